@@ -83,6 +83,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [One kind of location for every store](stores.md)
 - [Priorities: hold work in the leader, and let only small joins pass in the workers](priorities.md)
 - [Uploads under throttling, and a store that behaves like S3](uploads-under-throttling.md)
+- [Long Delta logs](long-delta-logs.md)
 - [How fast a join from S3 to S3 can be](s3-speed.md)
 - [Overlapping the download with the upload: tried, and not kept](s3-waves.md)
 - [Tables with a log, and what `--replace` may delete](table-formats.md)
@@ -302,6 +303,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Spark's CHAR is padded when it is read](char-padding.md)
 - [Variants that each file shreds in its own way](shredded-variants.md)
 - [Where a declared type changes what a value means](declared-types.md)
+- [Keys and targets that were refused](refused-keys-and-targets.md)
 
 ## Reviews and costs
 

@@ -190,6 +190,7 @@ pub fn output(
         partition_by,
         stores_partition_columns: false,
         spreads_files: false,
+        rules: Box::default(),
     };
     let (folder, base, warnings) = (write.table.clone(), Vec::new(), Vec::new());
     lazyjoin_model::Output::new(folder, layout, base, warnings).into()

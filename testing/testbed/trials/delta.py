@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 from deltalake import DeltaTable, QueryBuilder, write_deltalake
 from lake.engine import Engine, assert_same, spark_rows
 from lake.histories import VALUES, History
+from lake.rules import rules_apply_as_in_spark
 from lake.spark import start_session
 from nights.formats import spark_reads_and_vacuums_a_refreshed_delta_table
 
@@ -177,10 +178,11 @@ def main():
     seeds = range(options.seed, options.seed + options.histories)
     with tempfile.TemporaryDirectory(prefix="lazyjoin-delta-") as home, ThreadPoolExecutor(1) as pool:
         home = Path(home)
-        trial = SimpleNamespace(home=home, filters=options.filters, engine=Engine(Path(options.binary).resolve(), home, {}))
+        trial = SimpleNamespace(home=home, binary=options.binary, filters=options.filters, engine=Engine(Path(options.binary).resolve(), home, {}))
         without_spark = pool.map(lambda seed: deltalake_history(trial, seed, options.rounds), seeds)
         trial.spark = start_session(options.spark, options.jars, home, SETTINGS)
         rare_types(trial)
+        rules_apply_as_in_spark(trial)
         spark_reads_and_vacuums_a_refreshed_delta_table(trial)
         for seed in seeds:
             SparkHistory(trial, seed).run(options.rounds)

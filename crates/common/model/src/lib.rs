@@ -40,6 +40,7 @@ mod region;
 mod resource_use;
 mod roster;
 mod row_checksum;
+mod rules;
 mod side;
 mod sieve;
 mod span;
@@ -107,6 +108,7 @@ pub use roster::{
     DataLoss, LARGE_CLUSTER_WORKERS_MIN, Roster, TINY_PULL_BYTES, WorkerRecord, are_pulls_tiny,
 };
 pub use row_checksum::{RowChecksum, SplitTotals};
+pub use rules::{Identity, Rules};
 pub use side::{Side, Sides};
 pub use sieve::{Sieve, SieveTotals};
 pub use span::Span;

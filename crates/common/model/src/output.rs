@@ -24,6 +24,8 @@ pub struct Layout {
     /// Whether the table wants its files spread over the prefixes of an object store.
     #[serde(default)]
     pub spreads_files: bool,
+    #[serde(default)]
+    pub rules: Box<crate::Rules>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

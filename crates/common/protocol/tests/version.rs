@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 3931505345),
-        ("Response", digest::<Response>(), 2248006696),
+        ("Request", digest::<Request>(), 3456860950),
+        ("Response", digest::<Response>(), 1154283223),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 1403075007),
-        ("Event", digest::<Event>(), 1079828689),
+        ("Order", digest::<Order>(), 450685263),
+        ("Event", digest::<Event>(), 3023101801),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3116312296),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2016231758),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 698045734),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2558957013),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

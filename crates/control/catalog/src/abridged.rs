@@ -81,10 +81,11 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
     let OutputFormat::Files(Some(layout)) = format else {
         return [work, bytes(format), write].concat();
     };
-    let Layout { schema, partition_by, stores_partition_columns, spreads_files } = layout;
+    let Layout { schema, partition_by, stores_partition_columns, spreads_files, rules } = layout;
     let format = bytes(&(2u8, Some((schema, partition_by, stores_partition_columns))));
     let later = if *spreads_files { bytes(&"spreads_files") } else { Vec::new() };
-    [work, format, write, later].concat()
+    let rules = if *rules == Box::default() { Vec::new() } else { bytes(&("rules", rules)) };
+    [work, format, write, later, rules].concat()
 }
 
 fn bytes(value: &impl Serialize) -> Vec<u8> {

@@ -136,6 +136,7 @@ fn the_catalog_does_not_grow_with_the_options_of_loads() {
         partition_by: Vec::new(),
         stores_partition_columns: true,
         spreads_files: false,
+        rules: Box::default(),
     };
     let write = WriteOptions { format: OutputFormat::Files(Some(layout)), ..Default::default() };
     let load = |name: &str, digest| JobRequest {

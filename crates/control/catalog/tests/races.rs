@@ -154,6 +154,7 @@ fn ready_to_publish() -> Catalog {
         partition_by: Vec::new(),
         stores_partition_columns: false,
         spreads_files: false,
+        rules: Box::default(),
     };
     let (folder, (base, warnings)) = (Url::parse("s3://lake/out").unwrap(), Default::default());
     let output = Output::new(folder, layout, base, warnings).into();

@@ -30,14 +30,11 @@ impl KeyExpression {
     }
 
     /// Casts both sides to the type in which `=` would compare them. Two of their values are then
-    /// equal exactly if their bits are, which is why floats are refused.
+    /// equal exactly if their bits are, but for the zeros and NaNs of floats.
     pub fn unify(left: Self, right: Self) -> Result<[Expression; 2]> {
         let names = [&left, &right].map(|key| types::name(key.data_type()));
         let refuse = |why: String| Err(PredicateError::Types(why));
         let common = match types::common(left.data_type(), right.data_type()) {
-            Some(Float32 | Float64) => {
-                return refuse("floats cannot be keys; cast them to decimals or integers".into());
-            }
             Some(Null | Interval(_)) => return refuse(format!("{} cannot be a key", names[0])),
             Some(common) => common,
             None => return refuse(format!("{} cannot meet {}; cast one", names[0], names[1])),

@@ -76,9 +76,15 @@ pub fn add_partition_columns(
         }
         let values: BTreeSet<_> = partition_values.iter().filter_map(|own| own.get(name)).collect();
         let is_instant = values.iter().any(|it| has_offset(it));
+        let are_numbers = values.iter().all(|&it| it == NULL || it.parse::<i64>().is_ok());
         let mut types = values.into_iter().filter(|value| !is_null(value)).map(ValueType::of);
         let value_type = types.next().filter(|&first| types.all(|value_type| value_type == first));
-        fields.push(value_type.unwrap_or(ValueType::Text).field(name, is_instant));
+        let value_type = value_type.unwrap_or(ValueType::Text);
+        fields.push(
+            value_type
+                .field(name, is_instant)
+                .with_numbered_folders(are_numbers && value_type == ValueType::Text),
+        );
     }
     let schema = schema::encode(&fields).map_err(|_| ([0, 0], SchemaError::Malformed))?;
     Ok((schema, partition_values))

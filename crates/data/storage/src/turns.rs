@@ -357,6 +357,7 @@ mod tests {
                 partition_by,
                 stores_partition_columns: false,
                 spreads_files: false,
+                rules: Box::default(),
             };
             let output = Output::new(table.clone(), layout, base, warnings).into();
             let lists = FileLists { run: 0, count: 0 };

@@ -133,8 +133,13 @@ impl Staging {
         asked_bytes: Option<u64>,
     ) -> Result<(Vec<Part>, Option<io::Error>), Error> {
         let (schema, partition_by) = (table.schema.clone(), Vec::new());
-        let layout =
-            Layout { schema, partition_by, stores_partition_columns: true, spreads_files: false };
+        let layout = Layout {
+            schema,
+            partition_by,
+            stores_partition_columns: true,
+            spreads_files: false,
+            rules: Box::default(),
+        };
         // Small row groups are encoded again, and must not lose what `--encodings all` gave them.
         let mut found = (0..table.files.len()).map(|index| encodings_of(&self.part(index)));
         let encodings = found.find(|&it| it == Encodings::All).unwrap_or_default();

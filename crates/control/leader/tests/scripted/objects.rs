@@ -77,6 +77,7 @@ impl Script {
             partition_by: Vec::new(),
             stores_partition_columns: false,
             spreads_files: false,
+            rules: Box::default(),
         };
         let (folder, (base, warnings)) =
             (Url::parse("s3://bucket/out").unwrap(), Default::default());

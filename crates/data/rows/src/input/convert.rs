@@ -11,7 +11,7 @@ use lazyjoin_predicate::padding;
 use super::calendar::Rebase;
 use crate::bits::load;
 use crate::column::{Column, Values, place, reserve};
-use crate::schema::{Cast, Leaf, Number, Widening};
+use crate::schema::{Cast, Leaf, Number, Physical, Widening};
 
 const JULIAN_DAY_OF_EPOCH: i128 = 2_440_588;
 const DAY_NANOS: i128 = crate::schema::DAY_NANOS as i128;
@@ -19,10 +19,17 @@ const DAY_NANOS: i128 = crate::schema::DAY_NANOS as i128;
 /// The conversion of one leaf.
 pub enum Conversion {
     FloatToDouble,
+    /// From floats or doubles to the bits of [`float_key`].
+    FloatKey(Physical),
     IntegerToDouble(Number),
     Exact(Box<Exact>),
     /// Pads text with spaces to so many characters.
     Pad(usize),
+    /// Fits text to a `CHAR` or a `VARCHAR` that is being written. Only spaces may be cut off.
+    Limit {
+        length: usize,
+        pads: bool,
+    },
 }
 
 /// Reads a number as `from`, rebases it, widens it to its table's type, rescales it by `cast`, and
@@ -67,6 +74,11 @@ impl Conversion {
     ) -> Option<Conversion> {
         match widening {
             _ if let Some(length) = shipped.char_length => return Some(Conversion::Pad(length)),
+            _ if cast.is_canonical
+                && matches!(stored.physical, Physical::Float | Physical::Double) =>
+            {
+                return Some(Conversion::FloatKey(stored.physical));
+            }
             Widening::FloatToDouble => return Some(Conversion::FloatToDouble),
             Widening::IntegerToDouble => return stored.number.map(Conversion::IntegerToDouble),
             _ => {}
@@ -81,6 +93,11 @@ impl Conversion {
         let is_needed = !alike || rebase.is_some() || is_rescaled || cast.bound.is_some();
         let exact = Exact { from, to, rebase, widening, table: table.number, cast };
         is_needed.then(|| Conversion::Exact(Box::new(exact)))
+    }
+
+    /// Whether it is from nanoseconds to a coarser unit.
+    pub fn drops_digits(&self) -> bool {
+        matches!(self, Conversion::Exact(it) if matches!(it.widening, Widening::Divide(_)))
     }
 
     /// Whether the value is so early that rebasing may change it.
@@ -108,6 +125,29 @@ impl Conversion {
                     out.data.resize(start + bytes, b' ');
                     out.words.push(place(start, bytes));
                 }
+            }
+            &Conversion::Limit { length, pads } => {
+                for &word in &values.words {
+                    let (start, text) = (out.data.len(), values.bytes(word));
+                    let mut letters = (0..text.len()).filter(|&at| text[at] & 0xc0 != 0x80);
+                    let (text, rest) = text.split_at(letters.nth(length).unwrap_or(text.len()));
+                    let bytes = text.len() + if pads { padding(text, length) } else { 0 };
+                    let fits = rest.iter().all(|&it| it == b' ')
+                        && (!pads || bytes <= crate::row_bytes_max());
+                    fits.then_some(()).ok_or(Unfit::Length)?;
+                    reserve(&mut out.data, bytes);
+                    out.data.extend_from_slice(text);
+                    out.data.resize(start + bytes, b' ');
+                    out.words.push(place(start, bytes));
+                }
+            }
+            Conversion::FloatKey(Physical::Float) => {
+                out.words.extend(
+                    values.words.iter().map(|&it| float_key(f32::from_bits(it as u32).into())),
+                );
+            }
+            Conversion::FloatKey(_) => {
+                out.words.extend(values.words.iter().map(|&it| float_key(f64::from_bits(it))))
             }
             Conversion::FloatToDouble => {
                 let double = |&word: &u64| f64::from(f32::from_bits(word as u32)).to_bits();
@@ -184,6 +224,11 @@ fn holds(form: Number, number: i256) -> bool {
         Number::Signed64 => number.to_i128().is_some_and(|it| i64::try_from(it).is_ok()),
         Number::Unsigned32 | Number::Unsigned64 | Number::Int96 | Number::BigEndian(_) => true,
     }
+}
+
+/// Bits that are equal for floats that SQL calls equal, which both zeros are, and all NaNs.
+pub fn float_key(value: f64) -> u64 {
+    if value.is_nan() { u64::MAX } else { (value + 0.0).to_bits() }
 }
 
 fn is_scaled(cast: &Cast) -> bool {

@@ -64,6 +64,7 @@ use crate::resolved::Shipped;
 use crate::schema::{self, Field, Leaf, LeafMapping, ValueSource, Widening};
 pub(crate) use calendar::{Calendar, Rebase};
 pub use cancellation::cancellable;
+pub use convert::float_key;
 pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read_number};
 pub(crate) use deleted::{DeletedRows, deleted_positions};
 pub use describe::{Description, describe, describe_remote, describe_with, stats_estimator};
@@ -81,6 +82,7 @@ pub use remote::{Prefetched, Remote};
 pub(crate) use row_group::{Chunk, RowGroup};
 pub(crate) use statistics::Statistics;
 use unshred::ShreddedPlan;
+pub use unshred::unshred;
 use verified::{LocalFile, VerifiedFile};
 
 /// A footer is read 256 pieces (2 MiB) at a time, each of which is one request if the file is
@@ -364,11 +366,13 @@ impl Input {
         };
         let plan = |((LeafMapping { leaf, source }, table), shipped): ((_, Leaf), &Leaf)| {
             let plan = |widening| leaf_plan(leaf, &table, shipped, widening);
-            match source {
+            Ok(match source {
                 ValueSource::Stored(widening) => plan(Some(widening)),
                 ValueSource::Absent { shared_depth, default } => {
                     let levels = default.as_ref().map_or(0, |it| it.levels);
-                    let default = default.and_then(|it| Some(shipped.physical.value(&it.plain?)));
+                    let default = default
+                        .and_then(|it| Some(column.default_value(&table, shipped, &it.plain?)))
+                        .transpose()?;
                     LeafPlan {
                         absent: Some(Absent { shared_depth, levels, default }),
                         ..plan(None)
@@ -386,10 +390,10 @@ impl Input {
                         ..plan(None)
                     }
                 }
-            }
+            })
         };
         let mappings = mappings.into_iter().zip(column.source.leaves());
-        Ok(mappings.skip(column.first_leaf).zip(&column.leaves).map(plan).collect())
+        mappings.skip(column.first_leaf).zip(&column.leaves).map(plan).collect()
     }
 }
 

@@ -10,6 +10,7 @@ use super::variant_encoding::{self as encoding, FieldIds};
 use super::{FileError, Result, check_row, corrupt, read_number};
 use crate::bits::put_varint;
 use crate::column::{Batch, Column, Kind, SLOT_BYTES, Values, place};
+use crate::output::Selection;
 use crate::schema::{EntryFormat, Leaf, Primitive, Shape, Shredding, Typed};
 
 /// How a plain variant's `value` is read from a file that shreds it.
@@ -130,7 +131,7 @@ impl Unshredder {
         let LeafPlan { name, shipped, shredded, .. } = &*self.plan;
         let plan = shredded.as_ref().expect("it was opened as shredded");
         let part_bytes = (bytes_max / self.readers.len()).max(1);
-        let mut row = Row::new(plan, shipped);
+        let mut row = Row::new(plan.parts.iter().map(|it| &it.shipped), shipped);
         while out.len() < rows && out.values.data.len() < bytes_max {
             let (wanted, mut row_bytes) =
                 ((rows - out.len()).min(part_bytes.div_ceil(SLOT_BYTES)), 0);
@@ -145,11 +146,13 @@ impl Unshredder {
             }
             let mut used = 0;
             while used < ready && out.values.data.len() < bytes_max {
-                row.load(&self.batch, used)?;
+                row.load(self.batch.columns.iter().map(|it| (it, used)))?;
                 used += 1;
-                row.append(plan, shipped, out).map_err(|error| match error {
-                    FileError::Corrupt(why) => corrupt(format!("a variant in `{name}` {why}")),
-                    error => error,
+                row.append(&plan.shredding, plan.metadata, shipped, out).map_err(|error| {
+                    match error {
+                        FileError::Corrupt(why) => corrupt(format!("a variant in `{name}` {why}")),
+                        error => error,
+                    }
                 })?;
             }
             self.batch.advance(used, 2 * part_bytes);
@@ -158,13 +161,28 @@ impl Unshredder {
     }
 }
 
+/// The same for rows that are in memory. `parts` has those of each of the variant's `leaves`.
+pub fn unshred(
+    shredding: &Shredding,
+    leaves: &[Leaf],
+    metadata: usize,
+    parts: &[Selection<'_>],
+) -> Result<Column> {
+    let (mut row, mut out) = (Row::new(leaves.iter(), &leaves[metadata]), Column::new(Kind::Bytes));
+    for at in 0..parts[metadata].rows.len() {
+        row.load(parts.iter().map(|it| (it.column, it.rows[at] as usize)))?;
+        row.append(shredding, metadata, &leaves[metadata], &mut out)?;
+    }
+    Ok(out)
+}
+
 impl<'a> Row<'a> {
-    fn new(plan: &'a ShreddedPlan, shipped: &Leaf) -> Row<'a> {
-        let part = |plan: &'a Rc<LeafPlan>| {
-            let values = Values::new(plan.shipped.physical.kind());
-            Part { leaf: &plan.shipped, levels: Vec::new(), values, next: 0, next_value: 0 }
+    fn new(leaves: impl Iterator<Item = &'a Leaf>, shipped: &Leaf) -> Row<'a> {
+        let part = |leaf: &'a Leaf| {
+            let values = Values::new(leaf.physical.kind());
+            Part { leaf, levels: Vec::new(), values, next: 0, next_value: 0 }
         };
-        let parts = plan.parts.iter().map(part).collect();
+        let parts = leaves.map(part).collect();
         Row {
             parts,
             defined: defined(shipped),
@@ -173,14 +191,18 @@ impl<'a> Row<'a> {
         }
     }
 
-    fn load(&mut self, batch: &Batch, row: usize) -> Result<()> {
+    fn load<'c>(&mut self, rows: impl Iterator<Item = (&'c Column, usize)>) -> Result<()> {
         let mut row_bytes = 0;
-        for (part, Column { values, .. }) in self.parts.iter_mut().zip(&batch.columns) {
+        for (part, (Column { values, nulls }, row)) in self.parts.iter_mut().zip(rows) {
             part.levels.clear();
             part.values.clear(usize::MAX);
             (part.next, part.next_value) = (0, 0);
             let repetitions = u64::from(part.leaf.repetition_max()) + 1;
-            let mut entries = EntryFormat::of(part.leaf).read(values.bytes(values.words[row]));
+            let mut entries = EntryFormat::of(part.leaf).read(if nulls[row] {
+                &[]
+            } else {
+                values.bytes(values.words[row])
+            });
             while !entries.is_done() {
                 let levels = entries.next(&mut part.values).expect("the reader wrote this entry");
                 part.levels.push(((levels / repetitions) as u8, (levels % repetitions) as u8));
@@ -193,18 +215,24 @@ impl<'a> Row<'a> {
     }
 
     /// Appends the row's entries. They have the levels of its `metadata`, which is the sibling of `value`.
-    fn append(&mut self, plan: &ShreddedPlan, shipped: &Leaf, out: &mut Column) -> Result<()> {
+    fn append(
+        &mut self,
+        shredding: &Shredding,
+        metadata: usize,
+        shipped: &Leaf,
+        out: &mut Column,
+    ) -> Result<()> {
         let (data, repetitions) = (&mut out.values.data, u64::from(self.repeated) + 1);
         let (start, mut packer) = (data.len(), EntryFormat::of(shipped).packer());
-        while let Some((definition, repetition)) = self.parts[plan.metadata].peek() {
+        while let Some((definition, repetition)) = self.parts[metadata].peek() {
             put_varint(u64::from(definition) * repetitions + u64::from(repetition), data);
             if definition < self.defined {
                 self.parts.iter_mut().try_for_each(|part| part.take().map(drop))?;
             } else {
-                let metadata = &mut self.parts[plan.metadata];
+                let metadata = &mut self.parts[metadata];
                 let word = metadata.take()?.ok_or_else(uneven)?;
                 self.ids.load(metadata.values.bytes(word))?;
-                let value = self.value(&plan.shredding)?.unwrap_or(encoding::NULL.into());
+                let value = self.value(shredding)?.unwrap_or(encoding::NULL.into());
                 put_varint(value.len() as u64, data);
                 data.extend(value);
             }

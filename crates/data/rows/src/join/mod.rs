@@ -184,9 +184,10 @@ pub fn join<H: BlockHandle>(
 }
 
 /// As [`join`], but writes one piece for each partition of `layout` to `out`, one after another.
+/// The number beside the layout is the task's block of [`lazyjoin_model::Identity`] values.
 pub fn join_in_layout<H: BlockHandle>(
     resolved: &ResolvedJoin,
-    layout: &ResolvedLayout,
+    layout: (&ResolvedLayout, u32),
     input: JoinInput<H>,
     context: ExecContext<'_>,
     out: &mut dyn Write,

@@ -6,11 +6,13 @@ use parquet::basic::Repetition;
 use crate::JoinError;
 use crate::bits::put_varint;
 use crate::column::{Column, SLOT_BYTES, Values, place};
-use crate::input::Conversion;
+use crate::input::{Conversion, FileError, read_number, unshred};
 use crate::output::Selection;
 use crate::schema::{
-    Cast, EntryFormat, Field, LayoutError, Leaf, LeafMapping, Physical, ValueSource, map_result,
+    Cast, EntryFormat, Field, LayoutError, Leaf, LeafMapping, Physical, Shredding, ValueSource,
+    map_result,
 };
+use crate::steps::Rows;
 
 /// Has a plan for each leaf of the table.
 pub struct Conformer(Vec<LeafPlan>);
@@ -37,6 +39,15 @@ struct Source {
     /// Entries that repeat at a deeper level than this belong to that other member alone.
     repetition_max: u8,
     is_unchanged: bool,
+    /// Present for the value of a variant that the result shreds. `leaf` is then its metadata, which has the same levels.
+    shredded: Option<Shredded>,
+}
+
+struct Shredded {
+    shredding: Shredding,
+    /// The variant's leaves, which begin at the source's index, and the place of its metadata among them.
+    leaves: Vec<Leaf>,
+    metadata: usize,
 }
 
 /// Some rows in the table's leaves.
@@ -53,19 +64,26 @@ enum ConformedLeaf<'c> {
 
 enum Violation {
     Null,
-    Range,
+    /// With the value, for people to read.
+    Unfit(String),
+    Malformed,
+    Variant(FileError),
 }
 
 impl Conformer {
     pub fn new(table: &[Field], result: &[Field]) -> Result<Conformer, LayoutError> {
         let sources = Vec::from_iter(result.iter().flat_map(Field::leaves));
-        let targets =
-            table.iter().flat_map(|it| it.leaves().into_iter().zip(std::iter::repeat(it)));
-        let plan = |((target, column), mapping): ((Leaf, &Field), Option<LeafMapping>)| LeafPlan {
-            source: mapping.map(|it| Source::new(sources[it.leaf].clone(), it, &target)),
-            column: column.name().to_owned(),
-            target,
-        };
+        let targets = table.iter().flat_map(|it| {
+            it.leaves().into_iter().zip(it.varchar_lengths()).zip(std::iter::repeat(it))
+        });
+        let plan =
+            |(((target, length), column), mapping): (((Leaf, _), &Field), Option<LeafMapping>)| {
+                LeafPlan {
+                    source: mapping.map(|it| Source::new(&sources, it, &target, length)),
+                    column: column.name().to_owned(),
+                    target,
+                }
+            };
         Ok(Conformer(targets.zip(map_result(table, result)?).map(plan).collect()))
     }
 
@@ -94,11 +112,14 @@ impl Conformer {
         rows: usize,
     ) -> Result<Conformed<'c>, JoinError> {
         let conform = |plan: &LeafPlan| {
-            let selection = plan.source.as_ref().and_then(|source| selections[source.index]);
-            plan.apply(selection, rows).map_err(|violation| {
+            plan.apply(selections, rows).map_err(|violation| {
                 let why = match violation {
-                    Violation::Null => "a null where the table says NOT NULL",
-                    Violation::Range => "a value beyond the range or precision of the table's type",
+                    Violation::Null => "a null where the table says NOT NULL".into(),
+                    Violation::Unfit(value) => {
+                        format!("a value beyond the range or precision of the table's type: {value}; cast or cut it with --select")
+                    }
+                    Violation::Malformed => "a malformed value".into(),
+                    Violation::Variant(error) => format!("an unusable variant: {error}"),
                 };
                 JoinError::Unfit(format!("column `{}` of the result has {why}", plan.column))
             })
@@ -109,6 +130,21 @@ impl Conformer {
 }
 
 impl Conformed<'_> {
+    pub fn count(&self) -> usize {
+        self.all_rows.len()
+    }
+
+    pub fn rows(&self) -> Rows<'_> {
+        Rows {
+            count: self.count(),
+            leaves: (0..self.leaves.len()).map(|it| self.leaf(it)).collect(),
+        }
+    }
+
+    pub fn set(&mut self, index: usize, column: Column) {
+        self.leaves[index] = ConformedLeaf::Converted(column);
+    }
+
     pub fn leaf(&self, index: usize) -> Option<Selection<'_>> {
         match &self.leaves[index] {
             ConformedLeaf::Unchanged(selection) => *selection,
@@ -122,9 +158,10 @@ impl Conformed<'_> {
 impl LeafPlan {
     fn apply<'c>(
         &self,
-        selection: Option<Selection<'c>>,
+        selections: &[Option<Selection<'c>>],
         rows: usize,
     ) -> Result<ConformedLeaf<'c>, Violation> {
+        let selection = self.source.as_ref().and_then(|source| selections[source.index]);
         let has_null = |it: Selection| {
             it.has_nulls && it.rows.iter().any(|&row| it.column.nulls[row as usize])
         };
@@ -132,6 +169,17 @@ impl LeafPlan {
             return Err(Violation::Null);
         }
         match self.source.as_ref().zip(selection) {
+            Some((source, _))
+                if let Some(Shredded { shredding, leaves, metadata }) = &source.shredded =>
+            {
+                let parts = selections[source.index..][..leaves.len()].iter().copied();
+                let parts = parts.collect::<Option<Vec<_>>>().ok_or(Violation::Malformed)?;
+                let column =
+                    &unshred(shredding, leaves, *metadata, &parts).map_err(Violation::Variant)?;
+                let all =
+                    Selection { column, has_nulls: true, rows: &Vec::from_iter(0..rows as u32) };
+                source.convert_nested(all, &self.target).map(ConformedLeaf::Converted)
+            }
             Some((source, selection)) if !source.is_unchanged => match self.target.is_nested() {
                 true => source.convert_nested(selection, &self.target),
                 false => source.convert_flat(selection, &self.target),
@@ -143,18 +191,34 @@ impl LeafPlan {
 }
 
 impl Source {
-    fn new(leaf: Leaf, mapping: LeafMapping, target: &Leaf) -> Source {
+    fn new(
+        result: &[Leaf],
+        mapping: LeafMapping,
+        target: &Leaf,
+        varchar_length: Option<usize>,
+    ) -> Source {
+        let (mut leaf, mut shredded) = (result[mapping.leaf].clone(), None);
         let (conversion, shared_depth, has_values) = match mapping.source {
             ValueSource::Stored(widening) => {
-                let conversion =
-                    Conversion::between(&leaf, target, target, None, widening, Cast::NONE);
+                let conversion = match target.char_length.or(varchar_length) {
+                    Some(length) => {
+                        Some(Conversion::Limit { length, pads: varchar_length.is_none() })
+                    }
+                    None => Conversion::between(&leaf, target, target, None, widening, Cast::NONE),
+                };
                 (conversion, leaf.path.len(), true)
             }
             ValueSource::Absent { shared_depth, .. } => (None, shared_depth, false),
-            ValueSource::Shredded { .. } => {
-                unreachable!("only the files of a table are unshredded")
+            ValueSource::Shredded { shredding, leaves, metadata } => {
+                let leaves = result[mapping.leaf..][..leaves].to_vec();
+                leaf = leaves[metadata].clone();
+                shredded = Some(Shredded { shredding, leaves, metadata });
+                (None, leaf.path.len(), true)
             }
         };
+        // In an entry, only the bytes of a string are preceded by their length.
+        let gains_length = target.is_nested()
+            && (leaf.physical == Physical::Bytes) != (target.physical == Physical::Bytes);
         // In entries, the top-level column always counts as optional.
         let (mut definitions, mut level) = (vec![Some(0)], 1);
         for (&ours, &theirs) in leaf.path.iter().zip(&target.path).take(shared_depth).skip(1) {
@@ -173,12 +237,41 @@ impl Source {
             repetition_max: leaf.ancestor(shared_depth).repetition_max(),
             is_unchanged: has_values
                 && conversion.is_none()
+                && shredded.is_none()
+                && !gains_length
                 && definitions.iter().zip(0..).all(is_same_level),
             leaf,
             conversion,
             definitions,
             has_values,
+            shredded,
         }
+    }
+
+    fn convert(
+        &self,
+        conversion: &Conversion,
+        values: &Values,
+        out: &mut Values,
+    ) -> Result<(), Violation> {
+        let converted = out.words.len();
+        conversion.apply(values, out).map(drop).map_err(|_| {
+            let word = values.words[out.words.len() - converted];
+            let number = self.leaf.number.and_then(|it| read_number(it, values, word));
+            let nanos = number
+                .filter(|_| conversion.drops_digits())
+                .and_then(|it| it.as_i128().try_into().ok());
+            Violation::Unfit(match (nanos, number) {
+                (Some(nanos), _) => {
+                    chrono::DateTime::from_timestamp_nanos(nanos).naive_utc().to_string()
+                }
+                (_, Some(number)) => number.to_string(),
+                _ => format!(
+                    "`{}`",
+                    lazyjoin_predicate::excerpt(&String::from_utf8_lossy(values.bytes(word)))
+                ),
+            })
+        })
     }
 
     fn convert_flat(&self, selection: Selection, target: &Leaf) -> Result<Column, Violation> {
@@ -191,7 +284,7 @@ impl Source {
             }
         }
         let conversion = self.conversion.as_ref().expect("nothing else changes a flat leaf");
-        conversion.apply(&present, &mut out.values).map_err(|_| Violation::Range)?;
+        self.convert(conversion, &present, &mut out.values)?;
         out.spread(0);
         Ok(out)
     }
@@ -214,9 +307,10 @@ impl Source {
             let (start, mut packer) = (data.len(), target_format.packer());
             while !entries.is_done() {
                 value.clear(usize::MAX);
-                let levels = entries.next(&mut value).ok_or(Violation::Range)?;
+                let levels = entries.next(&mut value).ok_or(Violation::Malformed)?;
                 let (definition, repetition) = (levels / repetitions, levels % repetitions);
-                let mapped = self.definitions.get(definition as usize).ok_or(Violation::Range)?;
+                let mapped =
+                    self.definitions.get(definition as usize).ok_or(Violation::Malformed)?;
                 if repetition > self.repetition_max.into() {
                     continue;
                 }
@@ -225,7 +319,7 @@ impl Source {
                 match (value.words.first(), &self.conversion) {
                     (Some(_), Some(conversion)) => {
                         converted.clear(usize::MAX);
-                        conversion.apply(&value, &mut converted).map_err(|_| Violation::Range)?;
+                        self.convert(conversion, &value, &mut converted)?;
                         target.physical.put(&converted, converted.words[0], data);
                     }
                     (Some(&word), None) if self.has_values => {

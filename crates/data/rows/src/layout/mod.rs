@@ -4,7 +4,7 @@
 //! ```text
 //! result rows --Conformer--> the table's leaves --Partitioner--> LayoutWriter --> pieces
 //!             casts, nulls,                      a tuple of
-//!             NOT NULL                           values for each row
+//!             rules                              values for each row
 //!
 //! small pieces of many tasks --merge--> one file
 //! ```
@@ -17,13 +17,14 @@ mod long_rows;
 mod merge;
 mod partitioner;
 mod pieces;
+mod rules;
 mod transform;
 mod writer;
 
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Encodings, Layout, PartitionField, PartitionValues, Scalar, Schema, Transform,
+    Encodings, Layout, PartitionField, PartitionValues, Rules, Scalar, Schema, Transform,
 };
 use parquet::schema::types::SchemaDescriptor;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -35,6 +36,7 @@ pub(crate) use self::pieces::damaged;
 pub use self::pieces::{
     NewScratch, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, scratch_in_memory,
 };
+use self::rules::ResolvedRules;
 pub(crate) use self::writer::LayoutWriter;
 use crate::column::Kind;
 use crate::output::{EncodingCache, FileFormat};
@@ -54,6 +56,7 @@ struct Parts {
     partitions: Vec<PartitionColumn>,
     stores_partition_columns: bool,
     spreads_files: bool,
+    rules: Rules,
     /// The columns that files store, under their physical names.
     stored: Vec<Field>,
     /// For each leaf of those, its position among the leaves of `columns`, and its kind in memory.
@@ -68,8 +71,10 @@ pub struct StoredLeaf {
     /// The physical names from its column down to it.
     pub path: Vec<String>,
     pub field_id: Option<i32>,
-    /// Whether it is inside a list or a map.
-    pub is_repeated: bool,
+    /// Its column's logical name.
+    pub column: String,
+    /// Whether it is one value of each row, and not a part of a list, a map or a variant.
+    pub is_value: bool,
 }
 
 /// The layout of plain Parquet files with the result's own types, in Hive's folders.
@@ -98,7 +103,13 @@ pub fn plain_layout(
         }
     }
     let schema = schema::encode(&columns).map_err(|_| schema::SchemaError::Malformed)?;
-    Ok(Layout { schema, partition_by, stores_partition_columns: false, spreads_files: false })
+    Ok(Layout {
+        schema,
+        partition_by,
+        stores_partition_columns: false,
+        spreads_files: false,
+        rules: Box::default(),
+    })
 }
 
 impl ResolvedLayout {
@@ -151,6 +162,7 @@ impl ResolvedLayout {
             partitions,
             stores_partition_columns: layout.stores_partition_columns,
             spreads_files: layout.spreads_files,
+            rules: Rules::clone(&layout.rules),
             stored,
             stored_leaves,
             kinds,
@@ -162,22 +174,44 @@ impl ResolvedLayout {
 
     /// Fails unless a result with this schema can be written in the layout.
     pub fn check(&self, result: &Schema) -> Result<(), LayoutError> {
-        Conformer::new(&self.0.columns, &schema::decode(result)?).map(drop)
+        self.fitting(&schema::decode(result)?, 0).map(drop)
+    }
+
+    /// Whether a task needs a block of identity values.
+    pub fn numbers_rows(&self) -> bool {
+        !self.0.rules.identities.is_empty()
+    }
+
+    fn fitting(
+        &self,
+        result: &[Field],
+        block: u32,
+    ) -> Result<(Conformer, ResolvedRules), LayoutError> {
+        let rules = ResolvedRules::new(&self.0.rules, &self.0.columns, block)?;
+        Ok((Conformer::new(&rules.unfilled(&self.0.columns), result)?, rules))
     }
 
     /// In the order of a file's column statistics.
     pub fn leaves(&self) -> Vec<StoredLeaf> {
         let (root, _) = schema::footer_parts(&self.0.stored).expect("the schema was decoded");
         let descriptor = SchemaDescriptor::new(root);
-        let leaf = |column: &parquet::schema::types::ColumnDescPtr| {
+        let owners = self
+            .0
+            .columns
+            .iter()
+            .flat_map(|it| it.variant_leaves().into_iter().zip(std::iter::repeat(it.name())));
+        let owners = Vec::from_iter(owners);
+        let leaf = |(column, &at): (&parquet::schema::types::ColumnDescPtr, &usize)| {
+            let (is_in_variant, name) = owners[at];
             let info = column.self_type().get_basic_info();
             StoredLeaf {
                 path: column.path().parts().to_vec(),
                 field_id: info.has_id().then(|| info.id()),
-                is_repeated: column.max_rep_level() > 0,
+                column: name.to_owned(),
+                is_value: column.max_rep_level() == 0 && !is_in_variant,
             }
         };
-        descriptor.columns().iter().map(leaf).collect()
+        descriptor.columns().iter().zip(&self.0.stored_leaves).map(leaf).collect()
     }
 
     /// The `name=value/` folders of a partition.

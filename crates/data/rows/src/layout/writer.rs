@@ -23,12 +23,14 @@ use super::partitioner::Partitioner;
 use super::pieces::{
     BlockBuilder, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, damaged, decode_block,
 };
-use super::{ResolvedLayout, long_rows};
+use super::{ResolvedLayout, ResolvedRules, long_rows};
 use crate::block::{BLOCK_BYTES_MAX, Decoder, Encoder};
 use crate::column::{Batch, Kind, SLOT_BYTES, reserve};
 use crate::output::{SegmentWriter, Selection};
 use crate::{Checksummer, ExecContext, JoinError, NewScratch, ResolvedJoin};
 
+/// What a column that the table fills is taken to add to a row, besides a copy of it.
+const FILLED_BYTES: usize = 64;
 const LINK_BYTES: usize = 16;
 /// A row that is longer than this, and than the buffer, is spilled by itself.
 const LONG_ROW_BYTES: usize = 1 << 20;
@@ -37,6 +39,7 @@ pub(crate) struct LayoutWriter<'a> {
     layout: &'a ResolvedLayout,
     context: ExecContext<'a>,
     conformer: Conformer,
+    rules: ResolvedRules,
     partitioner: Partitioner<'a>,
     /// Writes partition number zero.
     first: SegmentWriter<'a>,
@@ -72,15 +75,15 @@ struct Buffered {
 
 impl<'a> LayoutWriter<'a> {
     pub fn new(
-        layout: &'a ResolvedLayout,
+        (layout, block): (&'a ResolvedLayout, u32),
         join: &ResolvedJoin,
         memory_bytes: usize,
         context: ExecContext<'a>,
         out: &'a mut dyn Write,
         new_scratch: NewScratch<'a>,
     ) -> Result<LayoutWriter<'a>, JoinError> {
-        let conformer = Conformer::new(&layout.0.columns, join.result());
-        let conformer = conformer.map_err(|error| JoinError::Unfit(error.to_string()))?;
+        let (conformer, rules) =
+            layout.fitting(join.result(), block).map_err(|it| JoinError::Unfit(it.to_string()))?;
         let sources = layout.0.stored_leaves.iter().map(|&leaf| conformer.source_of(leaf));
         let is_key =
             |source: Option<usize>| source.is_some_and(|it| join.result_keys().contains(&it));
@@ -95,6 +98,7 @@ impl<'a> LayoutWriter<'a> {
             layout,
             context,
             conformer,
+            rules,
             partitioner: Partitioner::new(partitions),
             first,
             keys,
@@ -118,10 +122,11 @@ impl<'a> LayoutWriter<'a> {
 
     /// How many rows of up to `row_bytes` each to append at once.
     pub fn rows_per_append(&self, row_bytes: usize) -> usize {
-        match self.conformer.row_bytes() {
+        let filled = self.rules.filled_columns();
+        match self.conformer.row_bytes().filter(|_| filled == 0) {
             Some(bytes) => (self.first.copy_bytes_max() / bytes.max(1))
                 .clamp(1, self.first.rows_per_append(row_bytes)),
-            None => self.first.rows_per_copy(row_bytes),
+            None => self.first.rows_per_copy(row_bytes + filled * (row_bytes + FILLED_BYTES)),
         }
     }
 
@@ -135,7 +140,9 @@ impl<'a> LayoutWriter<'a> {
         rows: usize,
         is_own_group: bool,
     ) -> Result<(), JoinError> {
-        let conformed = self.conformer.apply(result, rows)?;
+        let mut conformed = self.conformer.apply(result, rows)?;
+        let context = ExecContext { memory_bytes: self.first.copy_bytes_max(), ..self.context };
+        self.rules.apply(&mut conformed, context)?;
         let numbers = self.partitioner.number(&conformed, rows)?;
         let stored = &self.layout.0.stored_leaves;
         let leaves = stored.iter().map(|&index| conformed.leaf(index));

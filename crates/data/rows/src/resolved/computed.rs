@@ -3,12 +3,14 @@
 use std::sync::atomic::AtomicBool;
 
 use arrow_array::ArrayRef;
+use arrow_array::cast::AsArray;
+use arrow_array::types::{Float64Type, Int64Type};
 use arrow_buffer::BooleanBuffer;
 use lazyjoin_predicate::{Expression, PredicateError, excerpt};
 
 use super::{Scope, Shipped};
 use crate::column::Column;
-use crate::input::FileError;
+use crate::input::{FileError, float_key};
 use crate::schema::{Field, Leaf, Operand, append_array};
 
 #[derive(Debug)]
@@ -45,7 +47,12 @@ impl Computed {
         cancelled: &AtomicBool,
         out: &mut Column,
     ) -> Result<(), FileError> {
-        let sink = |values| append_array(&values, &self.leaf, out);
+        let sink = |values: ArrayRef| match values.data_type().is_floating()
+            && self.leaf.number.is_some()
+        {
+            true => append_array(&float_keys(&values), &self.leaf, out),
+            false => append_array(&values, &self.leaf, out),
+        };
         match self.expression.evaluate_where(operands, wanted, memory_bytes, cancelled, sink) {
             Ok(()) => Ok(()),
             Err(PredicateError::Cancelled) => Err(FileError::Cancelled),
@@ -55,4 +62,12 @@ impl Computed {
             ))),
         }
     }
+}
+
+fn float_keys(floats: &ArrayRef) -> ArrayRef {
+    let doubles =
+        arrow_cast::cast(floats, &arrow_schema::DataType::Float64).expect("they are floats");
+    std::sync::Arc::new(
+        doubles.as_primitive::<Float64Type>().unary::<_, Int64Type>(|it| float_key(it) as i64),
+    )
 }

@@ -32,17 +32,21 @@ impl JoinedRow {
                 Role::Key(at, field) => {
                     let kept = field.with(&output.name, field.is_nullable());
                     row.fields.push(kept.with_renamed_references(|_| None).rewritten());
-                    row.keys.push(row.leaves.len());
-                    let columns = keys[at].columns.as_ref().filter(|_| keys[at].is_computed());
-                    let mut ship = |side, it: &Sides<_>| row.ship(side, Shipped::whole(&it[side]));
-                    let leaf = match (columns, schema::key_source(how)) {
-                        (None, _) => ResultLeaf::Key(at),
-                        (Some(it), Some(side)) => ResultLeaf::Payload(side, ship(side, it).start),
+                    row.keys.extend((!field.is_nested()).then_some(row.leaves.len()));
+                    let mut ship = |side, it: &Sides<Shipped>| row.ship(side, it[side].clone());
+                    let leaves = match (&keys[at].shown, schema::key_source(how)) {
+                        (None, _) => vec![ResultLeaf::Key(at)],
+                        (Some(it), Some(side)) => {
+                            ship(side, it).map(|at| ResultLeaf::Payload(side, at)).collect()
+                        }
                         (Some(it), None) => {
-                            ResultLeaf::Coalesced(Sides::from_fn(|side| ship(side, it).start))
+                            let pairs = ship(Side::Left, it).zip(ship(Side::Right, it));
+                            pairs
+                                .map(|(left, right)| ResultLeaf::Coalesced(Sides { left, right }))
+                                .collect()
                         }
                     };
-                    row.leaves.push(leaf);
+                    row.leaves.extend(leaves);
                 }
                 Role::Payload(side, field) => {
                     let kept = field.with(&output.name, field.is_nullable());
@@ -126,6 +130,7 @@ impl Shipped {
     pub(super) fn is_unchanged(&self) -> bool {
         let (own, shipped) = (&self.source.leaves()[0], &self.leaves[0]);
         self.computed.is_none()
+            && !own.is_nested()
             && own.kind() == shipped.kind()
             && Conversion::between(own, own, shipped, None, Widening::None, self.cast).is_none()
     }

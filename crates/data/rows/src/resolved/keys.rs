@@ -27,6 +27,8 @@ pub struct Key {
     /// with an expression has neither.
     pub columns: Option<Sides<Field>>,
     pub result: Option<Field>,
+    /// What each side ships for `result`, if its values are not those that are compared.
+    pub shown: Option<Sides<Shipped>>,
     pub is_null_safe: bool,
 }
 
@@ -57,7 +59,7 @@ pub fn resolve(
         let sources = Sides::try_from_fn(|side| find(&tables[side], side, &pair[side]))?;
         let (KeySource::Column(left), KeySource::Column(right)) = (&sources.left, &sources.right)
         else {
-            keys.push(Key { is_null_safe, ..computed(pair, is_lone, &sources, tables)? });
+            keys.push(Key::hidden(computed(pair, is_lone, &sources, tables)?.0, is_null_safe));
             continue;
         };
         let columns = Sides { left: *left, right: *right };
@@ -66,12 +68,28 @@ pub fn resolve(
                 return Err(AnalysisError::RepeatedKey { column: columns[side].name().to_owned() });
             }
         }
+        if left.is_nested() && right.is_nested() {
+            keys.extend(nested(columns, how, is_null_safe)?);
+            continue;
+        } else if let Some(sources) = as_numbers(columns) {
+            let (shipped, numbers) = computed(pair, false, &sources, tables)?;
+            let shown = own_values(columns, how).map(Ok).unwrap_or_else(|| {
+                let field = schema::computed_field(left.name(), numbers.left.data_type())?;
+                let shown = |side: Side| {
+                    tables[side].computed(("key", &pair[side]), numbers[side].clone(), &field)
+                };
+                Ok::<_, AnalysisError>((Sides::from_fn(shown), field))
+            })?;
+            keys.push(Key::hidden(shipped, is_null_safe).showing(columns, shown));
+            continue;
+        }
         let mut key = stored(columns, how, is_null_safe)?;
         // They are compared at the greater length, but the result has each at its own.
         if let [Some(left), Some(right)] = [left, right].map(|it| it.leaves()[0].char_length)
             && left != right
         {
-            key.shipped = computed(pair, false, &sources, tables)?.shipped;
+            key.shipped = computed(pair, false, &sources, tables)?.0;
+            key.shown = Some(columns.map(|it| Shipped::whole(it)));
         }
         keys.push(key);
     }
@@ -83,7 +101,7 @@ fn constant(tables: &Sides<Scope<'_>>) -> Result<Key, AnalysisError> {
     let zero = Expression::bind("0", tables.left.types()).expect("it is a number");
     let field = schema::computed_field("key", zero.data_type())?;
     let shipped = tables.map(|table| table.computed(("key", "0"), zero.clone(), &field));
-    Ok(Key { shipped, columns: None, result: None, is_null_safe: false })
+    Ok(Key::hidden(shipped, false))
 }
 
 /// The sides of one key of `on`, without the spaces that are not part of a name. It is refused if the text that
@@ -127,9 +145,62 @@ impl Key {
         self.columns.as_ref().is_some_and(|it| it[side].name() == column.name())
     }
 
-    pub fn is_computed(&self) -> bool {
-        self.shipped.left.computed.is_some()
+    fn hidden(shipped: Sides<Shipped>, is_null_safe: bool) -> Key {
+        Key { shipped, columns: None, result: None, shown: None, is_null_safe }
     }
+
+    fn showing(self, columns: Sides<&Field>, (shown, result): (Sides<Shipped>, Field)) -> Key {
+        let is_nullable = columns.left.is_nullable() || columns.right.is_nullable();
+        let result = Some(result.with(columns.left.name(), is_nullable));
+        Key { columns: Some(columns.map(|&it| it.clone())), result, shown: Some(shown), ..self }
+    }
+}
+
+/// The values of two key columns as they are stored, and the result's column for them. `None` if it
+/// must hold those of both, and they have different types.
+fn own_values(columns: Sides<&Field>, how: JoinType) -> Option<(Sides<Shipped>, Field)> {
+    if let Some(side) = schema::key_source(how) {
+        return Some((columns.map(|it| Shipped::whole(it)), columns[side].clone()));
+    }
+    let both = columns.left.unify(columns.right)?;
+    Some((columns.map(|it| Shipped { leaves: both.leaves(), ..Shipped::whole(it) }), both))
+}
+
+fn nested(
+    columns: Sides<&Field>,
+    how: JoinType,
+    is_null_safe: bool,
+) -> Result<Vec<Key>, AnalysisError> {
+    let leaves = schema::key_leaves(columns).map_err(|why| refuse(columns, why))?;
+    let mut keys = leaves.into_iter().map(|pair| {
+        let shipped = |side: Side| Shipped {
+            leaves: vec![pair[side].leaf.clone()],
+            cast: pair[side].cast,
+            first_leaf: pair[side].position,
+            ..Shipped::whole(columns[side])
+        };
+        Key::hidden(Sides::from_fn(shipped), is_null_safe)
+    });
+    let (first, shown) = keys
+        .next()
+        .zip(own_values(columns, how))
+        .ok_or_else(|| refuse(columns, Unjoinable::Nested))?;
+    Ok([first.showing(columns, shown)].into_iter().chain(keys).collect())
+}
+
+/// What to compute of two columns whose equal numbers are not stored alike: floats, and folders
+/// such as `month=09` that meet an integer.
+fn as_numbers(columns: Sides<&Field>) -> Option<Sides<KeySource<'_>>> {
+    let types = columns.map(|it| schema::Operand::type_of(it));
+    let is_digits =
+        |side: Side| columns[side].has_numbered_folders() && types[side.other()].is_integer();
+    let is_float = |side: Side| types[side].is_floating() && types[side.other()].is_numeric();
+    let source = |side: Side| {
+        let cast = format!("CAST(\"{}\" AS BIGINT)", columns[side].name().replace('"', "\"\""));
+        let cast = Syntax::parse(&cast).ok().filter(|_| is_digits(side));
+        cast.map_or(KeySource::Column(columns[side]), KeySource::Expression)
+    };
+    Side::BOTH.into_iter().any(|it| is_digits(it) || is_float(it)).then(|| Sides::from_fn(source))
 }
 
 /// A column's name wins over any reading of `text` as SQL, so odd names need no quotes.
@@ -177,6 +248,7 @@ fn stored(columns: Sides<&Field>, how: JoinType, is_null_safe: bool) -> Result<K
         shipped,
         columns: Some(columns.map(|&it| it.clone())),
         result: Some(common.with(columns.left.name(), is_nullable)),
+        shown: None,
         is_null_safe,
     })
 }
@@ -188,7 +260,7 @@ fn computed(
     is_lone: bool,
     sources: &Sides<KeySource<'_>>,
     tables: &Sides<Scope<'_>>,
-) -> Result<Key, AnalysisError> {
+) -> Result<(Sides<Shipped>, Sides<Expression>), AnalysisError> {
     let condition = |side: Side| AnalysisError::ConditionAsKey { text: pair[side].clone() };
     for side in Side::BOTH {
         // In `a=b AND c`, the user did not mean `b AND c` for one side.
@@ -218,9 +290,10 @@ fn computed(
     };
     let node = Type::primitive_type_builder("key", storage).with_repetition(Repetition::OPTIONAL);
     let field = Field::of(Arc::new(node.build().expect("a bare physical type is valid")));
-    let shipped = |side: Side, it| tables[side].computed(("key", &pair[side]), it, &field);
-    let shipped = Sides { left: shipped(Side::Left, left), right: shipped(Side::Right, right) };
-    Ok(Key { shipped, columns: None, result: None, is_null_safe: false })
+    let values = Sides { left, right };
+    let shipped =
+        |side: Side| tables[side].computed(("key", &pair[side]), values[side].clone(), &field);
+    Ok((Sides::from_fn(shipped), values))
 }
 
 fn refuse(keys: Sides<&Field>, why: Unjoinable) -> AnalysisError {
@@ -228,9 +301,11 @@ fn refuse(keys: Sides<&Field>, why: Unjoinable) -> AnalysisError {
         columns: keys.map(|key| key.name().to_owned()),
         types: keys.map(|key| key.type_text()),
         advice: match why {
-            Unjoinable::Float => "floats cannot be keys; cast them to decimals or integers",
+            Unjoinable::Float => {
+                "a float of 32 or 64 bits can be joined only to a number; cast the keys to one type"
+            }
             Unjoinable::Nested => {
-                "lists, maps and structs cannot be keys; join on flat columns, or on a struct's fields"
+                "nested keys need the same members, in a full join also the same types, and no variant; join on a struct's fields"
             }
             Unjoinable::Collated => {
                 "keys are compared byte by byte, and not by a collation; join on a normalised copy"

@@ -22,12 +22,13 @@ use lazyjoin_model::{Encodings, JoinSpec, JoinType, PartitionValues, Schema, Sid
 use lazyjoin_predicate::{Bounds, Columns, Names, Predicate, PredicateError, Syntax};
 
 use crate::block::Content;
-use crate::column::{Batch, Column, Kind};
+use crate::column::{Batch, Column, Kind, Values};
 use crate::grouping::FirstRows;
+use crate::input::{Conversion, FileError};
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
 use crate::run::Habits;
-use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError};
+use crate::schema::{self, Cast, Field, Leaf, Operand, Operands, SchemaError, Widening};
 use crate::steps::ResolvedStep;
 pub(crate) use computed::Computed;
 pub use file_filter::{FileFilter, FilterColumn};
@@ -437,6 +438,24 @@ impl Shipped {
         let leaf = column.leaves.get(operand.leaf).cloned();
         let leaves = Vec::from_iter(leaf.map(|it| Leaf { char_length: None, ..it }));
         Shipped { leaves, first_leaf: operand.leaf, ..column }
+    }
+
+    /// A default of the `table`'s leaf, which is in the plain encoding, as that leaf is `shipped`.
+    pub fn default_value(
+        &self,
+        table: &Leaf,
+        shipped: &Leaf,
+        plain: &[u8],
+    ) -> Result<Values, FileError> {
+        let (stated, mut value) =
+            (table.physical.value(plain), Values::new(shipped.physical.kind()));
+        let conversion =
+            Conversion::between(table, table, shipped, None, Widening::None, self.cast);
+        let converted = conversion
+            .map_or(Ok(stated.clone()), |it| it.apply(&stated, &mut value).map(|_| value));
+        converted.map_err(|why| {
+            FileError::Unfit(format!("the default of `{}` {why}", self.source.name()))
+        })
     }
 
     /// If this column has all the leaves of `other` in the same types, so that they need be decoded

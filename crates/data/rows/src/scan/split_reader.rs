@@ -366,12 +366,14 @@ fn leaf_sources(
         if let Some(value) = default.map_err(|why| FileError::Unfit(why.to_string()))? {
             return Ok(vec![LeafSource::Constant(as_shipped(value).ok_or_else(unfit)?)]);
         }
-        let constant = |(default, leaf): (Option<LeafDefault>, &Leaf)| {
+        let constant = |((default, table), leaf): ((Option<LeafDefault>, Leaf), &Leaf)| {
             let mut value = Column::new(leaf.kind());
             match default {
                 None => value.push_null(),
                 Some(default) if leaf.is_nested() => {
-                    value.values.push_bytes(&default.entry(leaf));
+                    let stated =
+                        default.plain.as_ref().map(|it| column.default_value(&table, leaf, it));
+                    value.values.push_bytes(&default.entry(leaf, stated.transpose().ok()?));
                     value.nulls.push(false);
                 }
                 Some(LeafDefault { plain, .. }) => {
@@ -381,7 +383,12 @@ fn leaf_sources(
             }
             Some(LeafSource::Constant(value))
         };
-        let defaults = column.source.leaf_defaults().into_iter().skip(column.first_leaf);
+        let defaults = column
+            .source
+            .leaf_defaults()
+            .into_iter()
+            .zip(column.source.leaves())
+            .skip(column.first_leaf);
         return defaults.zip(&column.leaves).map(constant).collect::<Option<_>>().ok_or_else(unfit);
     }
     input.check_meaning(&column.source)?;

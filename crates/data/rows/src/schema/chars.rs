@@ -10,14 +10,14 @@ use parquet::schema::types::Type;
 
 use super::{leaf, node};
 
-/// The length of each leaf of `node` that `marker` declares as a `CHAR`. Like Spark, it matches the
+/// The length of each leaf of `node` that `marker` declares as `wanted`, which is "char" or "varchar". Like Spark, it matches the
 /// members of structs by position. Delta does not always update the marker when a member is added or
 /// dropped, which Spark then misreads, and there the names decide.
-pub fn lengths(node: &Type, marker: &str) -> Vec<Option<usize>> {
+pub fn lengths(node: &Type, marker: &str, wanted: &str) -> Vec<Option<usize>> {
     let (kind, arguments) = marker.split_once(['<', '(']).unwrap_or((marker, ""));
     let (kind, logical) = (kind.trim().to_ascii_lowercase(), node::logical_type(node));
     let children = match (kind.as_str(), logical) {
-        ("char", Some(LogicalType::String)) => {
+        (kind, Some(LogicalType::String)) if kind == wanted => {
             return vec![arguments.split(')').next().and_then(|it| it.trim().parse().ok())];
         }
         ("array", Some(LogicalType::List)) | ("map", Some(LogicalType::Map)) => {
@@ -32,7 +32,7 @@ pub fn lengths(node: &Type, marker: &str) -> Vec<Option<usize>> {
         true => parts[at].1,
         false => by_name.get(children[at].name()).copied().unwrap_or(""),
     };
-    (0..children.len()).flat_map(|at| lengths(&children[at], part(at))).collect()
+    (0..children.len()).flat_map(|at| lengths(&children[at], part(at), wanted)).collect()
 }
 
 /// The names and types in `a:int,b:map<int,int>>`.
@@ -71,7 +71,7 @@ mod tests {
             ("struct<dropped:char(1),a:string,b:int,c:char(4)>", [None, None, Some(4)]),
             ("char(4)", [None; 3]),
         ] {
-            assert_eq!(lengths(&node, marker), expected, "{marker}");
+            assert_eq!(lengths(&node, marker, "char"), expected, "{marker}");
         }
     }
 }

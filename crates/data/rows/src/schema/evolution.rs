@@ -83,7 +83,7 @@ impl Field {
     pub fn rewritten(mut self) -> Field {
         (self.metadata.evolution, self.metadata.stored_as) = Default::default();
         self.metadata.range_indexes.clear();
-        self
+        self.with_numbered_folders(false)
     }
 
     /// Whether its Parquet node says all that its values mean, so that a type derived from that

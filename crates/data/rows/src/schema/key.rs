@@ -55,7 +55,7 @@ impl Cast {
         drops_unfit: false,
         is_canonical: false,
     };
-    const UNSCALED: Cast = Cast { is_canonical: true, ..Cast::NONE };
+    pub(super) const UNSCALED: Cast = Cast { is_canonical: true, ..Cast::NONE };
 
     /// Converts from the unit `from` to the unit `to`. One must be a multiple of the other.
     fn between(from: i256, to: i256, drops_unfit: bool) -> Cast {

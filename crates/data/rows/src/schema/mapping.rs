@@ -85,10 +85,10 @@ pub struct LeafDefault {
 
 impl LeafDefault {
     /// The one entry that a nested leaf has in each row of a file that lacks its whole column.
-    pub fn entry(&self, leaf: &Leaf) -> Vec<u8> {
+    pub fn entry(&self, leaf: &Leaf, value: Option<crate::column::Values>) -> Vec<u8> {
         let mut entry = Vec::new();
         put_varint(u64::from(self.levels) * (u64::from(leaf.repetition_max()) + 1), &mut entry);
-        if let Some(value) = self.plain.as_ref().map(|it| leaf.physical.value(it)) {
+        if let Some(value) = value {
             leaf.physical.put(&value, value.words[0], &mut entry);
         }
         entry

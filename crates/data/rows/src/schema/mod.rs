@@ -24,6 +24,7 @@ mod key;
 mod leaf;
 mod mapping;
 mod metadata;
+mod nested_key;
 mod node;
 mod operand;
 mod scalar;
@@ -60,6 +61,7 @@ pub use mapping::{DeclaredColumn, StoredAs, declare};
 pub(crate) use mapping::{LeafDefault, LeafMapping, ValueSource};
 use metadata::{Documents, Metadata};
 pub(crate) use metadata::{SPARK_VERSION_KEY, arrow_footer_entries, find_value};
+pub(crate) use nested_key::key_leaves;
 pub use node::logical_type;
 pub(crate) use node::with_raw_leaves;
 pub(crate) use operand::{Operand, Operands};
@@ -123,12 +125,16 @@ pub fn merge_schema_into(found: &mut Vec<Schema>, schema: Schema) -> u32 {
 /// The Parquet node of each column, for a table format to derive its own types from. If a column's
 /// node does not say all that its values mean, as for a duration, the error has its name and type.
 pub fn self_describing_nodes(schema: &Schema) -> Result<Vec<TypePtr>, (String, String)> {
-    let node = |field: Field| match delta::foreign_hint(&field.hint).or(field.metadata.type_text())
-    {
+    let node = |field: Field| match delta::foreign_type(&field) {
         Some(kind) => Err((field.name().to_owned(), kind)),
         None => Ok(field.node),
     };
-    decode(schema).expect("the join made the schema").into_iter().map(node).collect()
+    decode(schema)
+        .expect("the join made the schema")
+        .iter()
+        .map(Field::unshredded)
+        .map(node)
+        .collect()
 }
 
 /// The name and type of each column, for people to read.
@@ -173,6 +179,10 @@ impl Field {
         }
     }
 
+    pub fn is_nested(&self) -> bool {
+        self.node.is_group()
+    }
+
     pub fn is_nullable(&self) -> bool {
         self.node.is_optional()
     }
@@ -185,10 +195,16 @@ impl Field {
     pub fn leaves(&self) -> Vec<Leaf> {
         let mut leaves = leaf::leaves(&self.node);
         if let Some(marker) = self.metadata.spark.as_ref().and_then(|it| it.char_marker()) {
-            let lengths = chars::lengths(&self.node, marker);
+            let lengths = chars::lengths(&self.node, marker, "char");
             leaves.iter_mut().zip(lengths).for_each(|(leaf, length)| leaf.char_length = length);
         }
         leaves
+    }
+
+    /// For each leaf, its length if it is a `VARCHAR`.
+    pub fn varchar_lengths(&self) -> Vec<Option<usize>> {
+        let marker = self.metadata.spark.as_ref().and_then(|it| it.char_marker());
+        chars::lengths(&self.node, marker.unwrap_or_default(), "varchar")
     }
 
     pub fn leaf_hints(&self) -> Vec<&Hint> {
@@ -222,6 +238,16 @@ impl Field {
 
     pub fn has_int128(&self) -> bool {
         hint::leaves(&self.hint).into_iter().any(|leaf| int128::name(leaf).is_some())
+    }
+
+    /// Whether it is a partition column of text, all of whose values are whole numbers such as `09`.
+    pub fn has_numbered_folders(&self) -> bool {
+        self.metadata.has_numbered_folders
+    }
+
+    pub(crate) fn with_numbered_folders(mut self, has_them: bool) -> Field {
+        self.metadata.has_numbered_folders = has_them;
+        self
     }
 
     pub fn is_from_spark(&self) -> bool {

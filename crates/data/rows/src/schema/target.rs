@@ -8,7 +8,9 @@
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::{Type, TypePtr};
 
-use super::{Field, LeafMapping, ScalarType, StoredAs, ValueSource, Widening, leaf, node};
+use super::{
+    Field, LeafMapping, ScalarType, Shredding, StoredAs, ValueSource, Widening, leaf, node, variant,
+};
 
 /// Why a result cannot be written in a layout. Each message says what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,8 +21,12 @@ pub enum LayoutError {
     NotInTable(String),
     #[error("column `{0}` is NOT NULL in the table, and is not in the result")]
     NotInResult(String),
-    #[error("column `{column}` is {result} in the result and {table} in the table; cast it")]
+    #[error(
+        "column `{column}` is {result} in the result and {table} in the table; cast it with --select"
+    )]
     Type { column: String, result: String, table: String },
+    #[error("a rule of the table cannot be applied: {0}")]
+    Rule(String),
     #[error("--partition-by: there is no column `{0}`")]
     NoPartitionColumn(String),
     #[error("--partition-by has `{0}` twice; name it once")]
@@ -101,6 +107,30 @@ fn map_node(
         leaves.push(Some(LeafMapping { leaf: first_leaf, source }));
         return Ok(());
     }
+    if variant::is_variant(table) && variant::is_plain(table) && result.is_group() {
+        let parts = result.get_fields();
+        // Spark 4.0 writes one as a bare struct.
+        if node::is_struct(result) && variant::is_plain(result) {
+            return map_members(table.get_fields(), parts, &path, first_leaf, leaves);
+        }
+        let shredding = variant::is_variant(result).then(|| Shredding::of(result)).flatten();
+        let metadata =
+            parts.iter().position(|it| it.name() == variant::METADATA && !it.is_optional());
+        let (shredding, metadata) = shredding.zip(metadata).ok_or_else(differs)?;
+        let metadata = leaf_starts(parts, 0)[metadata];
+        let value =
+            ValueSource::Shredded { shredding, leaves: leaf::leaves(result).len(), metadata };
+        let mut both = [
+            LeafMapping {
+                leaf: first_leaf + metadata,
+                source: ValueSource::Stored(Widening::None),
+            },
+            LeafMapping { leaf: first_leaf, source: value },
+        ];
+        both.rotate_left(usize::from(table.get_fields()[0].name() != variant::METADATA));
+        leaves.extend(both.map(Some));
+        return Ok(());
+    }
     if !node::are_alike_groups(table, result) {
         return Err(differs());
     }
@@ -113,14 +143,13 @@ fn map_node(
 }
 
 /// Reading is lenient about time zones, nanoseconds and text, because a table's schema says what its
-/// own files mean. Nothing says so of a result. An INT96 may have nanoseconds, which fail the join.
+/// own files mean. Nothing says so of a result. A value that would change fails the join.
 fn lossless(result: &TypePtr, table: &TypePtr) -> Option<Widening> {
-    let widening = Widening::between(result, table)?.exact();
+    let widening = Widening::for_writing(result, table)?;
     let keeps_meaning = match (node::logical_type(result), node::logical_type(table)) {
         _ if leaf::is_int96(result) => true,
         (Some(LogicalType::Timestamp(from)), Some(LogicalType::Timestamp(to))) => {
             from.is_adjusted_to_u_t_c == to.is_adjusted_to_u_t_c
-                && !matches!(widening, Widening::Divide(_))
         }
         (Some(LogicalType::Date), Some(LogicalType::Timestamp(to))) => !to.is_adjusted_to_u_t_c,
         (None, Some(LogicalType::String)) => false,

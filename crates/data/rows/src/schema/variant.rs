@@ -177,6 +177,17 @@ impl Primitive {
 }
 
 impl Field {
+    /// For each leaf, whether it is a part of a variant.
+    pub fn variant_leaves(&self) -> Vec<bool> {
+        fn within(node: &Type) -> Vec<bool> {
+            match node.is_primitive() || is_variant(node) {
+                true => vec![node.is_group(); leaf::leaves(node).len()],
+                false => node.get_fields().iter().flat_map(|it| within(it)).collect(),
+            }
+        }
+        within(&self.node)
+    }
+
     /// The same column with plain variants at every depth.
     pub(super) fn unshredded(&self) -> Field {
         let spark_type = self.metadata.spark.as_ref().map_or(&Value::Null, |it| it.data_type());

@@ -103,6 +103,36 @@ impl Widening {
         Widening::between(stored, table).or(is_readable.then_some(Widening::None))
     }
 
+    /// As [`Widening::between`], and for the types that table formats lack. It drops no digits, so a value
+    /// may not fit.
+    pub fn for_writing(result: &TypePtr, table: &TypePtr) -> Option<Widening> {
+        use Family::*;
+        match (Family::of(result), Family::of(table)) {
+            (Integer { bits: from, is_signed: false }, Integer { bits: to, is_signed: true }) => {
+                (from < to || to >= 32).then_some(Widening::None)
+            }
+            (
+                Integer { is_signed: false, .. },
+                Decimal { whole_digits: INT64_DIGITS.., scale: 0 },
+            ) => Some(Widening::None),
+            (Time { unit_nanos: from }, Time { unit_nanos: to })
+            | (Timestamp { unit_nanos: from }, Timestamp { unit_nanos: to }) => {
+                Some(if from < to {
+                    Widening::Divide((to / from).into())
+                } else {
+                    Widening::multiply((from / to).into())
+                })
+            }
+            (Other, Bytes) => match node::logical_type(result) {
+                Some(LogicalType::Uuid | LogicalType::Bson) => {
+                    node::logical_type(table).is_none().then_some(Widening::None)
+                }
+                _ => Widening::for_reading(result, table),
+            },
+            _ => Widening::between(result, table),
+        }
+    }
+
     /// The same, except that it drops no digits.
     pub fn exact(self) -> Widening {
         if let Widening::Truncate(unit) = self { Widening::Divide(unit) } else { self }

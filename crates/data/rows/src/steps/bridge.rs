@@ -88,6 +88,11 @@ impl<'a> RowScope<'a> {
         RowCondition(self.expression(text, predicate.into()))
     }
 
+    pub fn value(&self, text: &str) -> Result<RowExpression, AnalysisError> {
+        let bound = Expression::bind(text, self.scope.types());
+        Ok(self.expression(text, bound.map_err(unusable(text))?))
+    }
+
     pub(super) fn leaves_of(&self, columns: Range<usize>) -> Range<usize> {
         self.starts[columns.start]..self.starts[columns.end]
     }
@@ -190,6 +195,17 @@ impl RowExpression {
 }
 
 impl RowCondition {
+    /// The values that it reads in the first of these rows, for an error message.
+    pub fn describe(&self, rows: &Rows<'_>) -> String {
+        let options = arrow_cast::display::FormatOptions::new().with_null("NULL");
+        let described = self.0.operands.iter().filter_map(|it| {
+            let array = it.array(rows).ok()?;
+            let shown = arrow_cast::display::ArrayFormatter::try_new(&array, &options).ok()?;
+            Some(format!("{} = {}", it.operand.field.name(), excerpt(&shown.value(0).to_string())))
+        });
+        Vec::from_iter(described.take(8)).join(", ")
+    }
+
     /// A bit for each row, which is set if the condition is true.
     pub fn holds(
         &self,

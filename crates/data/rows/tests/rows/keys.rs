@@ -112,7 +112,7 @@ fn bad_joins_are_refused_with_advice() {
         ),
         (typed(Int32), Date32, "r", "key", "incompatible"),
         (typed(Timestamp(Second, None)), zoned, "r", "key", "incompatible"),
-        (typed(Float64), Float64, "r", "key", "floats cannot be keys"),
+        (typed(Float64), Utf8, "r", "key", "only to a number"),
         (typed(Int32), Int32, "r", "l", "the right table has no column `l`; use one of key, r"),
         (typed(Int32), Int32, "l", "key", "cannot hold `l` twice"),
     ];

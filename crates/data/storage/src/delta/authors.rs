@@ -71,8 +71,12 @@ impl Author {
 
 /// Goes by the first line, where lazyjoin and most other writers name themselves.
 pub(super) async fn author(bucket: &Bucket, table: &Url, version: u64) -> Result<Author> {
+    author_in(bucket, table, version, GetOptions::default()).await
+}
+
+async fn author_in(bucket: &Bucket, table: &Url, version: u64, part: GetOptions) -> Result<Author> {
     let is_enough = |text: &[u8]| text.contains(&b'\n');
-    let head = read(bucket, table, version, GetOptions::default(), is_enough).await?;
+    let head = read(bucket, table, version, part, is_enough).await?;
     let first_line = |text: Vec<u8>| Author::parse(lines(&text).next().unwrap_or_default());
     Ok(head.map_or(Author::Nobody, first_line))
 }
@@ -85,7 +89,8 @@ pub(super) async fn author_or_rival(
     version: u64,
     bytes: u64,
 ) -> Result<Author> {
-    let first = author(bucket, table, version).await?;
+    let head = Some(0..LINE_BYTES_MAX as u64).filter(|it| it.end < bytes);
+    let first = author_in(bucket, table, version, GetOptions::new().with_range(head)).await?;
     if first != Author::Unnamed || !can_be_overwritten(table) {
         return Ok(first);
     }

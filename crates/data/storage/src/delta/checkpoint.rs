@@ -15,7 +15,7 @@ use crate::{Bucket, Result, blocking};
 /// Delta's default.
 const INTERVAL: u64 = 10;
 /// Commits of this size take about as long to fetch as the requests for a checkpoint do.
-const HEAVY_BYTES_MIN: u64 = 8 << 20;
+const HEAVY_BYTES_MIN: u64 = 2 << 20;
 /// A checkpoint takes about so many times its size while it is written again.
 const EXPANSION: u64 = 4;
 const WAIT_MAX: Duration = Duration::from_secs(30);

@@ -17,6 +17,9 @@ use serde_json::Value;
 use super::unsupported;
 use crate::Result;
 
+/// The key of a column's metadata that has the lengths of its `CHAR`s and `VARCHAR`s.
+const LENGTHS: &str = "__CHAR_VARCHAR_TYPE_STRING";
+
 pub(crate) fn declare(schema: &StructType, mode: ColumnMappingMode) -> Result<Schema> {
     let columns = schema.fields().map(|field| member(field, mode)).collect::<Result<_>>()?;
     let mut json = serde_json::to_value(schema).map_err(invalid)?;
@@ -30,7 +33,9 @@ pub(crate) fn declare(schema: &StructType, mode: ColumnMappingMode) -> Result<Sc
 pub(crate) fn declare_target(schema: &str, is_mapped: bool) -> Result<Schema> {
     let schema: StructType = serde_json::from_str(schema).map_err(invalid)?;
     let columns = schema.fields().map(|it| target_member(it, is_mapped)).collect::<Result<_>>()?;
-    lazyjoin_rows::declare(columns, "{}").map_err(invalid)
+    let limited = schema.fields().filter(|it| it.metadata().contains_key(LENGTHS));
+    let limited = serde_json::json!({ "type": "struct", "fields": Vec::from_iter(limited) });
+    lazyjoin_rows::declare(columns, &limited.to_string()).map_err(invalid)
 }
 
 fn target_member(field: &StructField, is_mapped: bool) -> Result<DeclaredColumn> {
@@ -81,7 +86,7 @@ fn target_part(
             let value = inner("value", it.value_type(), it.value_contains_null())?;
             (LogicalType::Map, "key_value", vec![key, value])
         }
-        DataType::Variant(_) | DataType::Primitive(PrimitiveType::Void) => {
+        DataType::Primitive(PrimitiveType::Void) => {
             return Err(unsupported(&format!("the type {data_type} for `{name}`")));
         }
         _ => return part(name, data_type, repetition, ColumnMappingMode::None),

@@ -15,6 +15,7 @@ use super::definition::{Definition, Target};
 use super::features::is_enabled;
 use super::input::resolve;
 use super::log::{Log, unreadable};
+use super::rules::raise_mark;
 use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json, widened};
 use super::vectors::descriptor;
 use crate::Result;
@@ -70,8 +71,12 @@ pub(super) fn build(
     matches: Matches,
 ) -> Result<Vec<u8>> {
     let existing = earlier.map(Log::definition).transpose()?;
-    let Target { definition, layout, .. } =
+    let Target { mut definition, layout, .. } =
         Target::of(write, existing.as_ref(), intent.time_millis)?;
+    let leaves = ResolvedLayout::new(&layout).map_err(unfit)?.leaves();
+    for identity in &layout.rules.identities {
+        raise_mark(&mut definition.metadata["schemaString"], identity, &leaves, &edit.added)?;
+    }
     let (Definition { protocol, metadata, .. }, time) = (&definition, intent.time_millis);
     let mut text = Vec::new();
     let mut append = |action: Value| text.extend(format!("{action}\n").bytes());
@@ -126,8 +131,7 @@ pub(super) fn build(
     let tracks_rows =
         protocol.has("rowTracking") && !is_enabled(metadata, "delta.rowTrackingSuspended");
     let mut last_row_id = earlier.filter(|_| tracks_rows).map(Log::last_row_id).transpose()?;
-    let (leaves, indexed) =
-        (ResolvedLayout::new(&layout).map_err(unfit)?.leaves(), indexed_columns(metadata));
+    let indexed = indexed_columns(metadata);
     for file in &edit.added {
         let keys = layout.partition_by.iter().map(|field| &field.name);
         let mut add = json!({

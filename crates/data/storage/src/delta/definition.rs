@@ -11,8 +11,9 @@ use lazyjoin_rows::{DeltaColumns, DeltaSchema, LayoutError, ResolvedLayout};
 use serde_json::{Value, json};
 
 use super::columns::declare_target;
-use super::features::{LOCAL_TIME, Protocol, VECTORS, check_columns, is_enabled};
+use super::features::{LOCAL_TIME, Protocol, VARIANT, VECTORS, is_enabled};
 use super::log::unreadable;
+use super::rules;
 use crate::Result;
 use crate::output::unfit;
 
@@ -73,8 +74,6 @@ impl Target {
             definition.set_columns(&result, existing.is_none_or(Definition::is_own))?;
         }
         let schema: Value = serde_json::from_str(definition.schema_string()).map_err(unreadable)?;
-        let is_written = |name: &str| find_column(&result.json, name).is_some();
-        check_columns(&schema, &is_written)?;
 
         let (asked, present) =
             (partition_columns(&write.partition_by, &schema)?, definition.partition_columns());
@@ -91,7 +90,16 @@ impl Target {
             }
             definition.metadata["partitionColumns"] = asked.into();
         }
-        let layout = definition.layout(&schema)?;
+        let (mut layout, properties) =
+            (definition.layout(&schema)?, &definition.metadata["configuration"]);
+        let is_written = |name: &str| find_column(&result.json, name).is_some();
+        *layout.rules = rules::of((&schema, &layout.schema), properties, &is_written, time_millis)?;
+        if let Some(formats) = properties["delta.universalFormat.enabledFormats"].as_str() {
+            warning = Some(format!(
+                "readers of `{}` as {formats} see this commit only once Spark has next written the table",
+                write.table
+            ));
+        }
         if mode == WriteMode::ReplacePartitions && layout.partition_by.is_empty() {
             return Err(refusal(
                 "--replace-partitions needs a partitioned table; pass --replace".into(),
@@ -175,8 +183,10 @@ impl Definition {
         if is_own {
             self.metadata["configuration"][OWN_SCHEMA] = self.schema_checksum().into();
         }
-        if result.has_local_time {
-            self.protocol = self.protocol.clone().with(LOCAL_TIME);
+        for (name, feature) in [("timestamp_ntz", LOCAL_TIME), ("variant", VARIANT)] {
+            if result.types.contains(name) {
+                self.protocol = self.protocol.clone().with(feature);
+            }
         }
         Ok(())
     }
@@ -194,9 +204,10 @@ impl Definition {
         Ok(Layout {
             schema: declare_target(&schema.to_string(), self.has_column_mapping)?,
             partition_by: self.partition_keys()?.into_iter().map(field).collect::<Result<_>>()?,
-            stores_partition_columns: self.protocol.has("materializePartitionColumns"),
-            spreads_files: (self.metadata["configuration"]["delta.randomizeFilePrefixes"].as_str())
-                .is_some_and(|it| it.eq_ignore_ascii_case("true")),
+            stores_partition_columns: self.protocol.has("materializePartitionColumns")
+                || is_enabled(&self.metadata, "delta.enableIcebergCompatV2"),
+            spreads_files: is_enabled(&self.metadata, "delta.randomizeFilePrefixes"),
+            rules: Box::default(),
         })
     }
 }

@@ -1,7 +1,7 @@
 //! Which writer features of Delta lazyjoin honours, and which it refuses by name.
 //!
-//! lazyjoin only adds and removes files and deletion vectors, which most features allow as they are. It evaluates
-//! no expression of a table, so a table that has any is refused.
+//! lazyjoin only adds and removes files and deletion vectors, which most features allow as they are.
+//! Those that are about rows are in [`rules`](super::rules).
 
 use lazyjoin_model::WriteMode;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use super::unsupported;
 use crate::Result;
 
 pub(super) const LOCAL_TIME: &str = "timestampNtz";
+pub(super) const VARIANT: &str = "variantType";
 pub(super) const VECTORS: &str = "deletionVectors";
 /// What each writer version up to 6 adds to those before it, without naming it.
 const LEGACY: [(u32, &str); 7] = [
@@ -22,12 +23,14 @@ const LEGACY: [(u32, &str); 7] = [
     (5, "columnMapping"),
     (6, "identityColumns"),
 ];
-/// With the legacy ones, the features that a table may list. Some of them are refused if they are used.
-const KNOWN: [&str; 15] = [
+/// With the legacy ones, the features that a table may list.
+const KNOWN: [&str; 18] = [
     "allowColumnDefaults",
+    "checkpointProtection",
     "clustering",
     VECTORS,
     "domainMetadata",
+    "icebergCompatV2",
     "inCommitTimestamp",
     "materializePartitionColumns",
     "rowTracking",
@@ -37,15 +40,9 @@ const KNOWN: [&str; 15] = [
     "v2Checkpoint",
     "vacuumProtocolCheck",
     "variantShredding",
-    "variantType",
+    "variantShredding-preview",
+    VARIANT,
     "variantType-preview",
-];
-/// How the keys of a column's metadata begin that a writer would have to enforce.
-const COLUMN_RULES: [(&str, &str); 4] = [
-    ("delta.invariants", "an invariant"),
-    ("delta.generationExpression", "a generated column"),
-    ("delta.identity.", "an identity column"),
-    ("__CHAR_VARCHAR_TYPE_STRING", "a CHAR or VARCHAR length"),
 ];
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -98,10 +95,6 @@ impl Protocol {
         if let Some(name) = self.writer_features.iter().flatten().find(|it| !is_known(it)) {
             return Err(unsupported(&format!("the writer feature {name}")));
         }
-        let mut properties = metadata["configuration"].as_object().into_iter().flatten();
-        if let Some(name) = properties.find_map(|(key, _)| key.strip_prefix("delta.constraints.")) {
-            return Err(unsupported(&format!("the CHECK constraint `{name}` (checkConstraints)")));
-        }
         if is_enabled(metadata, "delta.appendOnly") && mode != WriteMode::Append {
             let reason = "the Delta table is append-only (delta.appendOnly); pass --append";
             return Err(lazyjoin_protocol::Fault::Unreadable(reason.into()));
@@ -112,23 +105,4 @@ impl Protocol {
 
 pub(super) fn is_enabled(metadata: &Value, property: &str) -> bool {
     metadata["configuration"][property].as_str().is_some_and(|it| it.eq_ignore_ascii_case("true"))
-}
-
-/// Fails if some column of a schema, at any depth, has a rule that lazyjoin would not enforce.
-/// `is_written` says whether the result has a column, since one that it lacks gets no default.
-pub(super) fn check_columns(schema: &Value, is_written: &dyn Fn(&str) -> bool) -> Result<()> {
-    for field in schema["fields"].as_array().into_iter().flatten() {
-        let name = field["name"].as_str().unwrap_or_default();
-        let default = (!is_written(name)).then_some(("CURRENT_DEFAULT", "a default value"));
-        for key in field["metadata"].as_object().into_iter().flat_map(|it| it.keys()) {
-            if let Some((_, rule)) =
-                COLUMN_RULES.iter().chain(&default).find(|it| key.starts_with(it.0))
-            {
-                return Err(unsupported(&format!("{rule} for `{name}`")));
-            }
-        }
-        check_columns(&field["type"], &|_| true)?;
-    }
-    let parts = ["elementType", "keyType", "valueType"].into_iter().filter_map(|it| schema.get(it));
-    parts.into_iter().try_for_each(|part| check_columns(part, &|_| true))
 }

@@ -21,6 +21,8 @@ mod opened;
 mod outline;
 mod pruning;
 mod rivals;
+mod rules;
+mod spark_sql;
 mod statistics;
 mod vectors;
 mod verified;

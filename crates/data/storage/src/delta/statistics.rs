@@ -32,10 +32,10 @@ enum Member<'a> {
     Struct(Members<'a>),
 }
 
-/// The `stats` of an `add` action, for the first `indexed` leaves outside lists and maps.
+/// The `stats` of an `add` action, for the first `indexed` leaves outside lists, maps and variants.
 pub(crate) fn statistics_json(file: &DataFile, leaves: &[StoredLeaf], indexed: usize) -> String {
     let mut all = Statistics { num_records: file.rows, ..Statistics::default() };
-    let columns = leaves.iter().zip(&file.columns).filter(|(leaf, _)| !leaf.is_repeated);
+    let columns = leaves.iter().zip(&file.columns).filter(|(leaf, _)| leaf.is_value);
     for (StoredLeaf { path, .. }, stats) in columns.take(indexed) {
         insert(&mut all.null_count, path, stats.nulls.to_string());
         // For Spark, NaN is greater than any number, and JSON cannot say NaN.

@@ -64,7 +64,11 @@ pub(crate) async fn prepare(
         None => check_vacant(bucket, table).await.map(|()| Default::default())?,
     };
     let target = opened.read(|write, log| {
-        let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0)?;
+        let target = Target::of(
+            write,
+            log.map(Log::definition).transpose()?.as_ref(),
+            intent_for(0).time_millis,
+        )?;
         let standing = log.filter(|_| write.refreshes.is_some()).map(|log| {
             Result::Ok(Standing {
                 origin: Origin {
@@ -189,7 +193,11 @@ fn check_same_table(
     then: Option<TableIdentity>,
 ) -> Result<Target> {
     let version = log.map_or(0, |it| it.snapshot.version());
-    let target = Target::of(write, log.map(Log::definition).transpose()?.as_ref(), 0);
+    let target = Target::of(
+        write,
+        log.map(Log::definition).transpose()?.as_ref(),
+        output.layout.rules.time_millis,
+    );
     let Some(target) = target.ok().filter(|it| it.layout == output.layout) else {
         let reason = "the table no longer has the definition for which the files were written";
         return Err(conflict(write, version, reason));

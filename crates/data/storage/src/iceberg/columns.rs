@@ -79,9 +79,6 @@ impl Columns {
                 let entries = group("key_value", Repetition::REPEATED, None, pair)?;
                 group(name, repetition, Some(LogicalType::Map), vec![entries])?
             }
-            Type::Variant(_) if self.keeps_required => {
-                return Err(unsupported(format!("the type variant for `{name}`")));
-            }
             Type::Variant(_) => declared(Node::clone(&plain_variant(name, repetition)), Vec::new()),
         };
         let names = |all: &HashMap<_, Vec<_>>| all.get(&field.id).cloned().unwrap_or_default();

@@ -72,7 +72,13 @@ pub fn parse_layout(json: &str) -> std::result::Result<Layout, String> {
     let schema = delta::declare_target(&schema.to_string(), true).map_err(|it| it.to_string())?;
     let partition_by =
         partition_by.into_iter().map(field).collect::<std::result::Result<_, _>>()?;
-    Ok(Layout { schema, partition_by, stores_partition_columns, spreads_files: false })
+    Ok(Layout {
+        schema,
+        partition_by,
+        stores_partition_columns,
+        spreads_files: false,
+        rules: Box::default(),
+    })
 }
 
 pub(super) fn prepare(write: &TableWrite, stated: Option<&Layout>) -> Result<Output> {

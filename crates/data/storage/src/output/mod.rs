@@ -8,6 +8,7 @@
 //! - `publish` makes that write, and reads whether it is this job's that is in the table. It says so,
 //!   or that a rival's is, only on the word of something that it has parsed. All else is an error.
 
+mod blocks;
 mod edit;
 mod files;
 mod flags;

@@ -69,8 +69,12 @@ impl JoinWork {
             filtered_out[side] = rows;
         }
         let (destination, steps) = (self.destination.clone(), self.steps.clone());
+        let block = match &destination {
+            Some(it) => it.claim_block(&node, segment, self.partitions).await?,
+            None => 0,
+        };
         let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
-            (queued.elapsed(), self.write(&shared, cancelled))
+            (queued.elapsed(), self.write(&shared, block, cancelled))
         });
         let (waited, written) = joining.await;
         let (draft, Joined { stats, sums, pieces, input_checksums, matched_rows, classes }) =
@@ -97,7 +101,12 @@ impl JoinWork {
         })
     }
 
-    fn write(self, node: &Node, cancelled: &AtomicBool) -> Result<(Draft, Joined), Fault> {
+    fn write(
+        self,
+        node: &Node,
+        block: u32,
+        cancelled: &AtomicBool,
+    ) -> Result<(Draft, Joined), Fault> {
         // The first step tells the leader that the join has a thread, and no longer waits for one.
         self.steps.store(1, Ordering::Relaxed);
         let draft = Draft::create(node.store.clone())?;
@@ -115,7 +124,12 @@ impl JoinWork {
         let joined = match self.destination.as_ref().and_then(|it| it.layout.as_ref()) {
             None => lazyjoin_rows::join(resolved, self.input, context, &mut out, scratch),
             Some(layout) => lazyjoin_rows::join_in_layout(
-                resolved, layout, self.input, context, &mut out, scratch,
+                resolved,
+                (layout, block),
+                self.input,
+                context,
+                &mut out,
+                scratch,
             ),
         };
         let joined = joined.map_err(join_fault)?;

@@ -26,6 +26,23 @@ pub struct Destination {
     pub layout: Option<ResolvedLayout>,
 }
 
+impl Destination {
+    /// The block from which a task numbers its rows, if the table has an identity column.
+    pub async fn claim_block(
+        &self,
+        node: &Arc<Node>,
+        task: SegmentId,
+        partitions: lazyjoin_model::Span,
+    ) -> Result<u32, Fault> {
+        if !self.layout.as_ref().is_some_and(ResolvedLayout::numbers_rows) {
+            return Ok(0);
+        }
+        JobFolder::new(bucket(node, &self.folder).await?, &self.folder, task.job)
+            .claim_block(task.serial, partitions.start)
+            .await
+    }
+}
+
 /// A piece that may be published as it is becomes an object of its own, and all others share one.
 pub async fn upload_pieces(
     node: &Arc<Node>,

@@ -70,7 +70,14 @@ pq.write_table(pa.table({"id": [1], "odd": pa.array([1], pa.bool8())}), "extensi
          COPY (SELECT 1 AS id, 'POINT(1 2)'::GEOMETRY AS odd) TO 'geometry.parquet'
              (GEOPARQUET_VERSION 'V2')",
     );
-    for kind in ["enum", "enums", "array", "extension", "variant", "json", "geometry"] {
+    for kind in ["enum", "enums", "array", "variant", "json"] {
+        shell.json(&format!("{} --format delta", join(&format!("{kind}.parquet"), kind)));
+        shell.sql(&format!(
+            "SELECT error('{kind} differs') WHERE (SELECT odd::VARCHAR FROM '{kind}.parquet')
+                 IS DISTINCT FROM (SELECT odd::VARCHAR FROM '{kind}/*/*.parquet')"
+        ));
+    }
+    for kind in ["extension", "geometry"] {
         let line = join(&format!("{kind}.parquet"), "s3://lake/out");
         shell.fails(&line, 2, &["a Delta table cannot hold column `odd`"]);
     }

@@ -90,7 +90,6 @@ fn files_that_disagree_in_other_ways_are_refused() {
     write_files(&shell);
     std::fs::create_dir(shell.path("t/dropped=y")).unwrap();
     for (file, columns, why) in [
-        ("t/2.parquet", "1.5::DOUBLE AS id", "floats cannot be keys"),
         ("t/2.parquet", "1.5::FLOAT AS id", "column `id` is"),
         ("t/2.parquet", "1.5::DOUBLE AS price", "column `price` is"),
         ("t/2.parquet", "1 AS ID", "is spelled"),

@@ -130,7 +130,6 @@ fn keys_can_be_casts_and_other_expressions() {
     for (keys, words) in [
         ("ref::INTEGER=id", "the key `ref::INTEGER` fails on a row"),
         ("lower(depot)=id", "text cannot meet an integer"),
-        ("n / 2=half", "floats cannot be keys"),
         ("lower(ghost)=code", "no column `ghost`"),
         ("n + random()=id", "not deterministic"),
         ("1=id", "at least one column"),

@@ -47,6 +47,7 @@ mod iceberg_types;
 mod interruptions;
 mod job_ids;
 mod kept_objects;
+mod key_types;
 mod keys;
 mod large_clusters;
 mod links;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use arrow_array::{Int32Array, RecordBatch, StructArray, Time64MicrosecondArray, UInt64Array};
+use arrow_array::{Int32Array, RecordBatch, StructArray, Time64MicrosecondArray};
 use lazyjoin_testbed::s3::{S3, ServerMode};
 use lazyjoin_testbed::{Cluster, ClusterSpec};
 
@@ -210,11 +210,8 @@ fn an_object_that_changes_after_the_attach_fails_the_join() {
 fn what_cannot_become_a_delta_table_is_refused_before_any_work() {
     let lake = Lake::alone();
     let Lake { shell, s3 } = &lake;
-    let odd = [
-        ("big", Arc::new(UInt64Array::from(vec![u64::MAX])) as _),
-        ("noon", Arc::new(Time64MicrosecondArray::from(vec![1])) as _),
-        ("CITY", texts(0..1)),
-    ];
+    let odd =
+        [("noon", Arc::new(Time64MicrosecondArray::from(vec![1])) as _), ("CITY", texts(0..1))];
     for (name, values) in odd {
         samples::write(&shell.path("odd.parquet"), [("id", numbers(300..301)), (name, values)]);
         let words = ["a Delta table cannot hold", &name.to_lowercase()];

@@ -270,10 +270,8 @@ def writer_features():
         return name
 
     for name, says in [
-        (table("check", ["checkConstraints"], {"delta.constraints.light": "kg < 9"}), "CHECK constraint `light`"),
-        (table("invariant", ["invariants"], column={"delta.invariants": '{"expression":{"expression":"kg < 9"}}'}), "an invariant for `kg`"),
-        (table("generated", ["generatedColumns"], column={"delta.generationExpression": "id + 1"}), "a generated column for `kg`"),
-        (table("identity", ["identityColumns"], column={"delta.identity.start": 1}), "an identity column for `kg`"),
+        (table("pattern", ["checkConstraints"], {"delta.constraints.odd": "hash(kg) > 0"}), "`hash(kg)` in the CHECK constraint `odd`"),
+        (table("identity", ["identityColumns"], column={"delta.identity.start": 1}), "`kg` is GENERATED ALWAYS"),
         (table("future", ["telepathy"]), "the writer feature telepathy"),
         (table("frozen", ["appendOnly"], {"delta.appendOnly": "true"}), "append-only"),
     ]:
@@ -282,8 +280,23 @@ def writer_features():
         assert not glob.glob(f"{name}/lazyjoin-*")
     copy(rows, "frozen", "--append")
     table("default", ["allowColumnDefaults"], column={"CURRENT_DEFAULT": "0"})
-    copy(rows, "default", "--append", "--select=id", code=2, says="a default value for `kg`")
+    copy(rows, "default", "--append", "--select=id")
     copy(rows, "default", "--append")
+    assert sorted(pq.read_table(glob.glob("default/lazyjoin-*/*.parquet"))["kg"].to_pylist()) == [0, 2]
+    for name, says in [
+        (table("check", ["checkConstraints"], {"delta.constraints.light": "kg < 9"}), "kg = 9 breaks the CHECK constraint `light`"),
+        (table("invariant", ["invariants"], column={"delta.invariants": '{"expression":{"expression":"kg < 9"}}'}), "the invariant of `kg`"),
+        (table("generated", ["generatedColumns"], column={"delta.generationExpression": "id + 1"}), "the generated column `kg`"),
+    ]:
+        copy(pa.table({"id": [1, 2], "kg": [2, 9]}), name, "--append", code=2, says=says)
+        assert len(glob.glob(f"{name}/_delta_log/*.json")) == 2
+        copy(rows, name, "--append")
+    for _ in range(2):
+        many = pa.table({"id": pc.multiply(pa.array(range(10**6)), 7_777_777_777)})
+        copy(many, "identity", "--append", "--memory=16MiB")
+    numbers = pq.read_table(glob.glob("identity/lazyjoin-*/*.parquet"))["kg"]
+    marked = json.loads(actions("identity", "metaData")[0]["schemaString"])["fields"][1]["metadata"]
+    assert (len(pc.unique(numbers)), pc.max(numbers).as_py()) == (2 * 10**6, marked["delta.identity.highWaterMark"])
 
     timed = {"delta.enableInCommitTimestamps": "true", "delta.inCommitTimestampEnablementVersion": "1",
              "delta.inCommitTimestampEnablementTimestamp": str(5 * 10**12)}
@@ -366,3 +379,55 @@ def stated_layout():
             bucket = BucketTransform(4).transform(LongType())(row["col-2"])
             hub = TruncateTransform(1).transform(StringType())((row["s"] or {}).get("hub"))
             assert file["partition"] == [str(day), str(bucket), hub], (file["partition"], row)
+
+
+def foreign_types():
+    moment = dt.datetime(2026, 3, 1, 10, 0, 0, 7)
+    columns = {
+        "u8": (pa.uint8(), 255, pa.int16()),
+        "u32": (pa.uint32(), 2**32 - 1, pa.int64()),
+        "u64": (pa.uint64(), 2**64 - 1, pa.decimal128(20, 0)),
+        "at": (pa.timestamp("ns"), moment, pa.timestamp("us")),
+        "pair": (pa.list_(pa.uint16(), 2), [65535, None], pa.list_(pa.int32())),
+        "hash": (pa.binary(2), b"ab", pa.binary()),
+        "hashes": (pa.list_(pa.binary(2)), [b"ab", None], pa.list_(pa.binary())),
+        "json": (pa.json_(), "{}", pa.string()),
+    }
+    rows, expected = (pa.table({"id": [1], **{name: pa.array([it[1]], it[at]) for name, it in columns.items()}}) for at in [0, 2])
+    copy(rows, "t", "--format=delta")
+    check(query("t"), expected, "Delta")
+    copy(rows, "i", "--format=iceberg")
+    check(pq.read_table(glob.glob("i/data/*/*.parquet")[0]).drop_columns("at"), expected.drop_columns("at"), "Iceberg")
+
+    fine = pa.table({"id": [2], "at": pa.array([1_772_359_200_000_000_001], pa.timestamp("ns"))})
+    copy(fine, "t", "--append", code=2, says="2026-03-01 10:00:00.000000001")
+    write_deltalake("narrow", pa.table({"id": [0], "u32": pa.array([7], pa.uint32())}))
+    copy(pa.table({"id": [1], "u32": pa.array([8], pa.uint32())}), "narrow", "--append")
+    copy(rows.select(["id", "u32"]), "narrow", "--append", code=2, says="4294967295")
+    assert (query("t").num_rows, query("narrow").num_rows) == (1, 2)
+
+
+def checkpoints():
+    rows, made = pa.table({"id": [1]}), lambda name: [int(it[-39:-19]) for it in sorted(glob.glob(f"{name}/_delta_log/*.checkpoint.parquet"))]
+    write_deltalake("often", rows, configuration={"delta.checkpointInterval": "2"})
+    for _ in range(3):
+        copy(rows, "often", "--append")
+    assert made("often") == [2], made("often")
+
+    # Another writer's commit of 12 MB, whose last lines are not about files.
+    copy(rows, "heavy", "--format=delta", "--job-id=first")
+    [metadata], [add] = actions("heavy", "metaData"), actions("heavy", "add")
+    metadata["configuration"]["delta.appendOnly"] = "true"
+    shutil.copy(f"heavy/{add['path']}", "heavy/copy.parquet")
+    lines = [{"remove": {"path": f"{n:0300}", "dataChange": True, "deletionTimestamp": 1}} for n in range(32_000)]
+    lines += [{"add": {**add, "path": "copy.parquet"}}, {"metaData": metadata}]
+    open(f"heavy/_delta_log/{1:020}.json", "w").write("\n".join(map(json.dumps, lines)))
+    copy(rows, "heavy", "--format=delta", "--replace", code=2, says="append-only")
+    copy(rows, "heavy", "--append", "--dry-run")
+    assert made("heavy") == []
+    copy(rows, "heavy", "--append", "--memory=4GiB")
+    assert made("heavy") == [1], made("heavy")
+    for version in [0, 1]:
+        os.remove(f"heavy/_delta_log/{version:020}.json")
+    copy(pa.table({"id": [5]}), "heavy", "--append", "--job-id=first", code=2, says="first")
+    assert query("heavy").num_rows == 3

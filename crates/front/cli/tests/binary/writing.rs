@@ -58,6 +58,16 @@ fn a_writer_feature_is_honoured_or_refused_by_name() {
 }
 
 #[test]
+fn a_type_that_a_format_lacks_is_written_as_another_unless_a_value_would_change() {
+    case("foreign_types");
+}
+
+#[test]
+fn a_log_is_checkpointed_by_its_size_and_at_the_tables_interval() {
+    case("checkpoints");
+}
+
+#[test]
 fn a_retry_with_no_cluster_finds_its_commit_in_the_table() {
     case("retries");
 }

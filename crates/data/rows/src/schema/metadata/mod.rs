@@ -27,7 +27,7 @@ pub struct Metadata {
     pub pandas: Option<pandas::Column>,
     pub geo: Option<geo::Column>,
     pub categories: Categories,
-    /// These three describe a table's files, and are not passed on to a result.
+    /// These four describe a table's files, and are not passed on to a result.
     #[serde(default)]
     pub evolution: Evolution,
     #[serde(default)]
@@ -36,6 +36,8 @@ pub struct Metadata {
     /// pandas' document. pandas stores the same index as a column unless its values are evenly spaced.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub range_indexes: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_numbered_folders: bool,
 }
 
 impl Metadata {

@@ -134,6 +134,9 @@ fn type_of(node: &Node, last_id: &mut i32) -> Result<Type> {
     let Some(logical) = logical_type(node) else {
         return Ok(Type::Struct(StructType::new(members(node.get_fields(), last_id)?)));
     };
+    if let LogicalType::Variant(_) = logical {
+        return Ok(Type::Variant(iceberg::spec::VariantType));
+    }
     let repeated = node.get_fields().first().filter(|it| it.is_group()).ok_or_else(unfit)?;
     let kind = |field: &NestedFieldRef| Type::clone(&field.field_type);
     match (logical, &members(repeated.get_fields(), last_id)?[..]) {
@@ -177,10 +180,18 @@ fn primitive_type(node: &Node) -> Option<PrimitiveType> {
         (None, Storage::FIXED_LEN_BYTE_ARRAY) => PrimitiveType::Fixed(*type_length as u64),
         (Some(LogicalType::Integer(it)), Storage::INT32) if it.is_signed => PrimitiveType::Int,
         (Some(LogicalType::Integer(it)), Storage::INT64) if it.is_signed => PrimitiveType::Long,
-        (Some(LogicalType::String), _) => PrimitiveType::String,
+        (Some(LogicalType::Integer(it)), _) => match it.bit_width {
+            ..32 => PrimitiveType::Int,
+            32 => PrimitiveType::Long,
+            _ => PrimitiveType::Decimal { precision: 20, scale: 0 },
+        },
+        (Some(LogicalType::Bson), _) => PrimitiveType::Binary,
+        (Some(LogicalType::String | LogicalType::Json | LogicalType::Enum), _) => {
+            PrimitiveType::String
+        }
         (Some(LogicalType::Uuid), _) => PrimitiveType::Uuid,
         (Some(LogicalType::Date), _) => PrimitiveType::Date,
-        (Some(LogicalType::Time(it)), _) if it.unit == TimeUnit::MICROS => PrimitiveType::Time,
+        (Some(LogicalType::Time(_)), _) => PrimitiveType::Time,
         (Some(LogicalType::Decimal(it)), _) if it.precision <= 38 => PrimitiveType::Decimal {
             precision: it.precision as u32,
             scale: it.scale.try_into().ok()?,

@@ -266,7 +266,12 @@ fn collect_leaves(field: &iceberg::spec::NestedField, is_repeated: bool, leaves:
         Type::Map(map) => [&map.key_field, &map.value_field]
             .into_iter()
             .for_each(|it| collect_leaves(it, true, leaves)),
-        Type::Variant(_) => unreachable!("a table with a variant is refused"),
+        // Its metadata and its value, whose bytes have no order that a reader could use.
+        Type::Variant(_) => leaves.extend([(); 2].map(|()| Leaf {
+            id: field.id,
+            kind: PrimitiveType::Binary,
+            is_repeated: true,
+        })),
     }
 }
 

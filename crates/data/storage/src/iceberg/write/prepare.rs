@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema};
 use lazyjoin_model::{
-    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Url, WriteMode,
+    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, Url, WriteMode,
 };
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
@@ -75,6 +75,7 @@ pub(crate) async fn prepare(
             .map_err(|why| refused(write, why))?,
         stores_partition_columns: true,
         spreads_files,
+        rules: Rules { constants: defaults(write, &base.schema)?, ..Rules::default() }.into(),
     };
     Ok(Found::Ready((Output::new(folder, layout, encode(&base), warnings), standing)))
 }
@@ -205,7 +206,6 @@ fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
         }
         _ => {}
     }
-    check_defaults(write, &schema)?;
     let current = table.current_snapshot_id().unwrap_or(0) as u64;
     let read = read_version(write, metadata.identity(MAIN_BRANCH), current);
     let existing = Existing {
@@ -219,19 +219,38 @@ fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
     Ok(Base { uuid, location, schema, spec, existing: Some(existing), takes_vectors })
 }
 
-/// The engine writes null for what the result lacks, where other writers would write the default.
-fn check_defaults(write: &TableWrite, schema: &Schema) -> Result<()> {
-    let with_default = schema.field_id_to_fields().values().filter(|it| it.write_default.is_some());
-    for name in with_default.filter_map(|it| schema.name_by_field_id(it.id)) {
-        let result = definition::schema(&write.result, None).map_err(|why| refused(write, why))?;
-        if result.field_by_name_case_insensitive(name).is_none() {
-            return Err(refused(
-                write,
-                format!("the result lacks `{name}`, and lazyjoin does not write defaults"),
-            ));
+/// The write default of each column that the result lacks.
+fn defaults(write: &TableWrite, schema: &Schema) -> Result<Vec<(String, Vec<u8>)>> {
+    let fields = schema.field_id_to_fields().values();
+    let mut with_default = Vec::from_iter(fields.filter(|it| it.write_default.is_some()));
+    with_default.sort_by_key(|it| it.id);
+    let (mut result, mut constants) = (None, Vec::new());
+    for field in with_default {
+        let name = schema.name_by_field_id(field.id).unwrap_or_default();
+        let result = result.get_or_insert_with(|| definition::schema(&write.result, None));
+        if result
+            .as_ref()
+            .map_err(|why| refused(write, why))?
+            .field_by_name_case_insensitive(name)
+            .is_some()
+        {
+            continue;
         }
+        let plain = match (&field.write_default, field.field_type.as_primitive_type()) {
+            (Some(iceberg::spec::Literal::Primitive(value)), Some(kind)) if name == field.name => {
+                crate::iceberg::values::plain(value, kind)
+            }
+            _ => None,
+        };
+        let nested = || {
+            refused(
+                write,
+                format!("the result lacks `{name}`, whose default is nested; add it with --select"),
+            )
+        };
+        constants.push((name.into(), plain.ok_or_else(nested)?));
     }
-    Ok(())
+    Ok(constants)
 }
 
 async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Base> {

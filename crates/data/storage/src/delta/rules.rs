@@ -1,0 +1,130 @@
+//! Reads a Delta table's constraints, defaults, and generated and identity columns into the engine's [`Rules`].
+
+use lazyjoin_model::{DataFile, Failure, Identity, Named, Rules, Scalar, Schema};
+use lazyjoin_predicate::excerpt;
+use lazyjoin_rows::StoredLeaf;
+use serde_json::Value;
+
+use super::log::unreadable;
+use super::spark_sql::{Translator, quoted};
+use super::unsupported;
+use crate::Result;
+
+const HIGH_WATER_MARK: &str = "delta.identity.highWaterMark";
+
+/// `schema` is the JSON of the table's `columns`, and `is_written` says whether the result has one.
+pub(super) fn of(
+    (schema, columns): (&Value, &Schema),
+    properties: &Value,
+    is_written: &dyn Fn(&str) -> bool,
+    time_millis: u64,
+) -> Result<Rules> {
+    let translator = Translator::new(columns, time_millis).map_err(unreadable)?;
+    let translate = |what: &str, text: &str| {
+        translator.translate(text).map_err(|part| unsupported(&format!("`{part}` in {what}")))
+    };
+    let (mut rules, mut generated, mut checks) = (Rules::default(), Vec::new(), Vec::new());
+    for field in schema["fields"].as_array().into_iter().flatten() {
+        let (name, metadata) = (field["name"].as_str().unwrap_or_default(), &field["metadata"]);
+        let value = |what: &str, text: &str| {
+            let kind = field["type"].as_str().unwrap_or("nested");
+            translate(what, &format!("CAST(({text}\n) AS {kind})"))
+        };
+        if let Some(text) = metadata["delta.generationExpression"].as_str() {
+            let what = format!("the generated column `{name}`");
+            let expression = value(&what, text)?;
+            match is_written(name) {
+                true => rules.checks.push(Named {
+                    name: format!("{what} ({})", excerpt(text)),
+                    expression: format!("{} IS NOT DISTINCT FROM {expression}", quoted(name)),
+                }),
+                false => generated.push(Named { name: name.into(), expression }),
+            }
+        } else if let Some(start) = metadata["delta.identity.start"].as_i64() {
+            let step = metadata["delta.identity.step"].as_i64().filter(|&it| it != 0).unwrap_or(1);
+            let first =
+                metadata[HIGH_WATER_MARK].as_i64().map_or(Some(start), |it| it.checked_add(step));
+            let refusal =
+                |why| Err(Failure::BadJoin(format!("the identity column `{name}` {why}")).into());
+            match first {
+                _ if is_written(name) && metadata["delta.identity.allowExplicitInsert"] == true => {
+                }
+                _ if is_written(name) => {
+                    return refusal("is GENERATED ALWAYS; leave it out with --select");
+                }
+                Some(first) => rules.identities.push(Identity { column: name.into(), first, step }),
+                None => return refusal("has run out of numbers"),
+            }
+        } else if let Some(text) = metadata["CURRENT_DEFAULT"].as_str()
+            && !is_written(name)
+            && !text.eq_ignore_ascii_case("null")
+        {
+            let expression = value(&format!("the default of `{name}`"), text)?;
+            rules.computed.push(Named { name: name.into(), expression });
+        }
+    }
+    rules.computed.extend(generated);
+    collect_invariants(schema, &mut checks)?;
+    for (key, text) in properties.as_object().into_iter().flatten() {
+        if let Some(name) = key.to_lowercase().strip_prefix("delta.constraints.") {
+            checks.push((
+                format!("the CHECK constraint `{name}`"),
+                text.as_str().unwrap_or_default().into(),
+            ));
+        }
+    }
+    for (what, text) in checks {
+        let name = format!("{what} ({})", excerpt(&text));
+        rules.checks.push(Named { name, expression: translate(&what, &text)? });
+    }
+    Ok(Rules { time_millis: translator.used_time(), ..rules })
+}
+
+/// Appends what each invariant within this type is, and its expression.
+fn collect_invariants(kind: &Value, found: &mut Vec<(String, String)>) -> Result<()> {
+    for field in kind["fields"].as_array().into_iter().flatten() {
+        if let Some(json) = field["metadata"].get("delta.invariants") {
+            let what = format!("the invariant of `{}`", field["name"].as_str().unwrap_or_default());
+            let json: Value =
+                serde_json::from_str(json.as_str().unwrap_or_default()).unwrap_or_default();
+            let text =
+                json["expression"]["expression"].as_str().ok_or_else(|| unsupported(&what))?;
+            found.push((what, text.into()));
+        }
+        collect_invariants(&field["type"], found)?;
+    }
+    let mut parts =
+        ["elementType", "keyType", "valueType"].into_iter().filter_map(|it| kind.get(it));
+    parts.try_for_each(|part| collect_invariants(part, found))
+}
+
+/// Records in a `schemaString` the last number that these files have taken of an identity column.
+pub(super) fn raise_mark(
+    schema_string: &mut Value,
+    Identity { column, step, .. }: &Identity,
+    leaves: &[StoredLeaf],
+    files: &[DataFile],
+) -> Result<()> {
+    let (leaf, mut ends) = (leaves.iter().position(|it| it.column == *column), Vec::new());
+    for file in files.iter().filter(|it| it.rows > 0) {
+        match leaf.and_then(|it| file.columns.get(it)?.bounds.as_ref()) {
+            Some(&(Scalar::Integer(least), Scalar::Integer(greatest))) => {
+                ends.extend([least, greatest])
+            }
+            _ => {
+                return Err(unsupported(&format!("the identity column `{column}` as a partition")));
+            }
+        }
+    }
+    let Some(&last) = (if *step > 0 { ends.iter().max() } else { ends.iter().min() }) else {
+        return Ok(());
+    };
+    let mut schema: Value =
+        serde_json::from_str(schema_string.as_str().unwrap_or_default()).map_err(unreadable)?;
+    let fields = schema["fields"].as_array_mut().into_iter().flatten();
+    fields
+        .filter(|it| it["name"] == *column)
+        .for_each(|it| it["metadata"][HIGH_WATER_MARK] = last.into());
+    *schema_string = schema.to_string().into();
+    Ok(())
+}

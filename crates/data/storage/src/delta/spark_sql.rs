@@ -1,0 +1,369 @@
+//! Translates an expression of a Delta table, which is in Spark's dialect, into one with the same
+//! meaning in DuckDB's. It knows only constructs whose meaning it can keep. The time zone is UTC.
+
+use std::cell::Cell;
+
+use arrow_schema::DataType;
+use lazyjoin_model::{Scalar, Schema};
+use lazyjoin_predicate::{Columns, Expression, excerpt};
+use lazyjoin_rows::{SchemaError, column_types, scalar_text};
+use sqlparser::ast::{
+    BinaryOperator as Op, CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
+    InTarget, UnaryOperator, Value,
+};
+use sqlparser::dialect::DatabricksDialect;
+use sqlparser::parser::{Parser, ParserOptions};
+use sqlparser::tokenizer::Token;
+
+const TEXT_BYTES_MAX: usize = 8 << 10;
+const DEPTH_MAX: usize = 48;
+/// The parts of Spark's patterns for dates, and those of `strftime`.
+const DATE_PARTS: [(&str, &str); 6] =
+    [("yyyy", "%Y"), ("MM", "%m"), ("dd", "%d"), ("HH", "%H"), ("mm", "%M"), ("ss", "%S")];
+
+/// An error is the part that cannot be translated.
+type Result<T = String> = std::result::Result<T, String>;
+
+pub(super) struct Translator {
+    columns: Columns,
+    time_millis: u64,
+    uses_time: Cell<bool>,
+    depth: Cell<usize>,
+}
+
+pub(super) fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+impl Translator {
+    pub fn new(table: &Schema, time_millis: u64) -> std::result::Result<Translator, SchemaError> {
+        let types = column_types(table)?;
+        let columns =
+            Columns::new(&Vec::from_iter(types.iter().map(|it| (it.0.as_str(), it.1.clone()))));
+        Ok(Translator { columns, time_millis, uses_time: false.into(), depth: 0.into() })
+    }
+
+    /// The time that stands for `current_timestamp`, or zero if nothing has asked for it.
+    pub fn used_time(&self) -> u64 {
+        if self.uses_time.get() { self.time_millis } else { 0 }
+    }
+
+    pub fn translate(&self, text: &str) -> Result {
+        let parse = || {
+            let parser = Parser::new(&DatabricksDialect {})
+                .with_options(ParserOptions::new().with_unescape(false));
+            let mut parser = parser.try_with_sql(text).ok()?;
+            parser.parse_expr().ok().filter(|_| parser.peek_token() == Token::EOF)
+        };
+        let parsed = (text.len() <= TEXT_BYTES_MAX).then(parse).flatten();
+        self.text(&parsed.ok_or_else(|| excerpt(text))?)
+    }
+
+    fn text(&self, expr: &Expr) -> Result {
+        let depth = self.depth.replace(self.depth.get() + 1);
+        let text = if depth < DEPTH_MAX { self.node(expr) } else { Ok(None) };
+        self.depth.set(depth);
+        // Some translations repeat an operand.
+        let text = text?.filter(|it| it.len() <= 8 * TEXT_BYTES_MAX);
+        text.map(|it| format!("({it})")).ok_or_else(|| excerpt(&expr.to_string()))
+    }
+
+    fn kind(&self, text: &str) -> DataType {
+        Expression::bind(text, &self.columns).map_or(DataType::Null, |it| it.data_type().clone())
+    }
+
+    /// Operands that meet. Beside any other number a float becomes a double in Spark, and stays one in DuckDB.
+    fn meeting<'e>(&self, operands: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<String>> {
+        let texts = operands.into_iter().map(|it| self.text(it)).collect::<Result<Vec<_>>>()?;
+        let floats = Vec::from_iter(texts.iter().map(|it| self.kind(it) == DataType::Float32));
+        let is_mixed = floats.contains(&false);
+        let widened = |(text, is_float)| {
+            if is_float && is_mixed { format!("CAST({text} AS DOUBLE)") } else { text }
+        };
+        Ok(texts.into_iter().zip(floats).map(widened).collect())
+    }
+
+    fn node(&self, expr: &Expr) -> Result<Option<String>> {
+        let not = |negated: &bool| if *negated { "NOT " } else { "" };
+        let infix = |left, op: &str, right| Result::Ok(self.meeting([left, right])?.join(op));
+        Ok(Some(match expr {
+            Expr::Nested(inner) => self.text(inner)?,
+            Expr::Identifier(name) => quoted(&name.value.replace("``", "`")),
+            Expr::CompoundIdentifier(names) => {
+                Vec::from_iter(names.iter().map(|it| quoted(&it.value.replace("``", "`"))))
+                    .join(".")
+            }
+            Expr::Value(value) => return Ok(literal(&value.value)),
+            Expr::TypedString(typed) => {
+                return Ok(literal(&typed.value.value)
+                    .and_then(|it| self.cast(it, &typed.data_type.to_string())));
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, ..
+            } => {
+                return Ok(self.cast(self.text(expr)?, &data_type.to_string()));
+            }
+            Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Not), expr } => {
+                format!("{op} {}", self.text(expr)?)
+            }
+            Expr::BinaryOp { left, op, right } => match op {
+                Op::Divide => {
+                    // Spark rounds a quotient of decimals, and by a zero it never gives an infinity.
+                    let [left, right] = [self.text(left)?, self.text(right)?];
+                    let kinds = [self.kind(&left), self.kind(&right)];
+                    if kinds.iter().any(DataType::is_decimal)
+                        && !kinds.iter().any(DataType::is_floating)
+                    {
+                        return Ok(None);
+                    }
+                    format!("CAST({left} AS DOUBLE) / nullif(CAST({right} AS DOUBLE), 0)")
+                }
+                Op::Spaceship => infix(left, " IS NOT DISTINCT FROM ", right)?,
+                Op::Plus
+                | Op::Minus
+                | Op::Multiply
+                | Op::Modulo
+                | Op::And
+                | Op::Or
+                | Op::Eq
+                | Op::NotEq
+                | Op::Lt
+                | Op::LtEq
+                | Op::Gt
+                | Op::GtEq => infix(left, &format!(" {op} "), right)?,
+                Op::StringConcat => return self.call("concat", &[left, right]),
+                _ => return Ok(None),
+            },
+            Expr::IsDistinctFrom(left, right) => infix(left, " IS DISTINCT FROM ", right)?,
+            Expr::IsNotDistinctFrom(left, right) => infix(left, " IS NOT DISTINCT FROM ", right)?,
+            Expr::IsNull(it) => format!("{} IS NULL", self.text(it)?),
+            Expr::IsNotNull(it) => format!("{} IS NOT NULL", self.text(it)?),
+            Expr::IsTrue(it) => format!("{} IS TRUE", self.text(it)?),
+            Expr::IsFalse(it) => format!("{} IS FALSE", self.text(it)?),
+            Expr::In { expr, target: InTarget::List(list), negated, .. } => {
+                let all = self.meeting([&**expr].into_iter().chain(list))?;
+                format!("{} {}IN ({})", all[0], not(negated), all[1..].join(", "))
+            }
+            Expr::Between { expr, negated, low, high } => {
+                let all = self.meeting([&**expr, low, high])?;
+                format!("{} {}BETWEEN {} AND {}", all[0], not(negated), all[1], all[2])
+            }
+            Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
+                format!(
+                    "{} {}LIKE {} ESCAPE '\\'",
+                    self.text(expr)?,
+                    not(negated),
+                    self.text(pattern)?
+                )
+            }
+            Expr::RLike { negated, expr, pattern, .. } => {
+                let Expr::Value(pattern) = &**pattern else { return Ok(None) };
+                let Some(pattern) = literal(&pattern.value).and_then(|it| regex(&it)) else {
+                    return Ok(None);
+                };
+                format!("{}regexp_matches({}, {pattern})", not(negated), self.text(expr)?)
+            }
+            Expr::Case { operand, conditions, else_result, .. } => {
+                let results = self.meeting(
+                    conditions.iter().map(|it| &it.result).chain(else_result.as_deref()),
+                )?;
+                let mut tests = self
+                    .meeting(conditions.iter().map(|it| &it.condition).chain(operand.as_deref()))?;
+                let subject = tests.split_off(conditions.len()).concat();
+                let arms = tests
+                    .iter()
+                    .zip(&results)
+                    .map(|(test, result)| format!(" WHEN {test} THEN {result}"));
+                let otherwise = results.get(conditions.len()).map_or("NULL", String::as_str);
+                format!("CASE {subject}{} ELSE {otherwise} END", String::from_iter(arms))
+            }
+            Expr::Extract { field, expr, .. } if field.to_string() != "SECOND" => {
+                return self.call(&field.to_string().to_lowercase(), &[expr]);
+            }
+            Expr::Substring { expr, substring_from, substring_for, .. } => {
+                let all = [Some(&**expr), substring_from.as_deref(), substring_for.as_deref()];
+                return self.call("substring", &Vec::from_iter(all.into_iter().map_while(|it| it)));
+            }
+            Expr::Trim { expr, trim_where: None, trim_what: None, trim_characters: None } => {
+                return self.call("trim", &[expr]);
+            }
+            Expr::Function(function) => {
+                let arguments = match &function.args {
+                    FunctionArguments::List(list) => &list.args[..],
+                    _ => &[],
+                };
+                let plain = arguments.iter().map(|it| match it {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) => Some(it),
+                    _ => None,
+                });
+                let Some(plain) = plain.collect::<Option<Vec<_>>>() else { return Ok(None) };
+                return self.call(&function.name.to_string().to_lowercase(), &plain);
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
+        let texts = self.meeting(arguments.iter().copied())?;
+        let is_positive = |it: &&Expr| it.to_string().parse::<u32>().is_ok_and(|it| it > 0);
+        let as_text = |it: &String| self.cast(it.clone(), "string");
+        let as_time = |it: &String| self.cast(it.clone(), "timestamp");
+        Ok(match (name, &texts[..]) {
+            ("current_timestamp" | "now", []) => Some(self.now()),
+            ("current_date", []) => self.cast(self.now(), "date"),
+            ("to_date" | "date", [it]) => self.cast(it.clone(), "date"),
+            ("year" | "quarter" | "month" | "day" | "hour" | "minute" | "second" | "abs", [it]) => {
+                Some(format!("{name}({it})"))
+            }
+            ("dayofmonth", [it]) => Some(format!("day({it})")),
+            ("date_trunc", [unit, it]) => as_time(it).map(|it| format!("date_trunc({unit}, {it})")),
+            ("date_format", [it, _]) => {
+                let pattern = date_pattern(&arguments[1].to_string());
+                as_time(it).zip(pattern).map(|(it, pattern)| format!("strftime({it}, '{pattern}')"))
+            }
+            ("length" | "char_length" | "character_length", [it]) => {
+                as_text(it).map(|it| format!("length({it})"))
+            }
+            ("trim" | "ltrim" | "rtrim", [it]) => {
+                as_text(it).map(|it| format!("{name}({it}, ' ')"))
+            }
+            ("substring", [it, rest @ ..]) if arguments[1..].iter().all(is_positive) => {
+                as_text(it).map(|it| format!("substring({it}, {})", rest.join(", ")))
+            }
+            ("concat", [_, ..]) => {
+                texts.iter().map(as_text).collect::<Option<Vec<_>>>().map(|it| it.join(" || "))
+            }
+            ("lower", [it]) => as_text(it).map(|it| recased(name, &it, "İΣ")),
+            ("upper", [it]) => {
+                let long =
+                    String::from_iter(('\0'..='\u{ffff}').filter(|it| it.to_uppercase().len() > 1));
+                as_text(it).map(|it| recased(name, &format!("replace({it}, 'ß', 'SS')"), &long))
+            }
+            ("startswith", [it, part]) => Some(format!("starts_with({it}, {part})")),
+            ("endswith", [it, part]) => Some(format!("ends_with({it}, {part})")),
+            ("isnull", [it]) => Some(format!("{it} IS NULL")),
+            ("isnotnull", [it]) => Some(format!("{it} IS NOT NULL")),
+            ("isnan", [it]) => Some(format!("coalesce(isnan({it}), false)")),
+            ("nvl" | "ifnull", [_, _]) => Some(format!("coalesce({})", texts.join(", "))),
+            ("coalesce" | "nullif" | "contains" | "greatest" | "least", _) => {
+                Some(format!("{name}({})", texts.join(", ")))
+            }
+            ("if", [test, _, _]) => Some(format!(
+                "CASE WHEN {test} THEN {} END",
+                self.meeting(arguments[1..].iter().copied())?.join(" ELSE ")
+            )),
+            _ => None,
+        })
+    }
+
+    fn now(&self) -> String {
+        self.uses_time.set(true);
+        let time = Scalar::Timestamp { micros: self.time_millis as i64 * 1000, is_utc: false };
+        format!("CAST('{}' AS TIMESTAMPTZ)", scalar_text(&time).unwrap_or_default())
+    }
+
+    /// `name` is Spark's or Delta's for the type.
+    fn cast(&self, text: String, name: &str) -> Option<String> {
+        let (from, name) = (self.kind(&text), name.to_lowercase());
+        let is_constant = || {
+            Expression::bind(&text, &self.columns).is_ok_and(|it| it.operand_paths().count() == 0)
+        };
+        let (is_number, is_time) = (from.is_numeric(), from.is_temporal());
+        let is_fraction = is_number && !from.is_integer();
+        let (to, is_alike) = match name.as_str() {
+            "byte" | "tinyint" => ("TINYINT", is_number),
+            "short" | "smallint" => ("SMALLINT", is_number),
+            "int" | "integer" => ("INT", is_number),
+            "long" | "bigint" => ("BIGINT", is_number),
+            "float" | "double" => (name.as_str(), is_number),
+            _ if name.starts_with("decimal(") => (name.as_str(), is_number && !from.is_floating()),
+            "boolean" => ("BOOLEAN", from == DataType::Boolean),
+            "date" => ("DATE", is_time),
+            "timestamp" => ("TIMESTAMPTZ", is_time),
+            "timestamp_ntz" => ("TIMESTAMP", is_time),
+            "string" => (
+                "VARCHAR",
+                !is_fraction && !matches!(from, DataType::Timestamp(..) | DataType::Binary),
+            ),
+            _ => return None,
+        };
+        // The two accept different spellings, so text may fail a row where Spark would not, and never differ.
+        let is_plain = from == DataType::Null || (from == DataType::Utf8 && is_constant());
+        (is_alike || is_plain).then(|| match to.ends_with("INT") && is_fraction {
+            true => format!("CAST(trunc({text}) AS {to})"),
+            false => format!("CAST({text} AS {to})"),
+        })
+    }
+}
+
+fn literal(value: &Value) -> Option<String> {
+    match value {
+        Value::Number(digits, true) => Some(format!("CAST({digits} AS BIGINT)")),
+        // DuckDB would give it the type of a narrower operand, in which the result may not fit.
+        Value::Number(digits, _) if digits.parse::<i32>().is_ok() => {
+            Some(format!("CAST({digits} AS INT)"))
+        }
+        Value::Number(..) | Value::Boolean(_) | Value::Null => Some(value.to_string()),
+        // Releases of Spark disagree on two quotes in a row.
+        Value::SingleQuotedString(raw) | Value::DoubleQuotedString(raw)
+            if !raw.contains("''") && !raw.contains("\"\"") =>
+        {
+            let (mut letters, mut text) = (raw.chars(), String::new());
+            while let Some(letter) = letters.next() {
+                text.push(if letter == '\\' {
+                    letters.next().filter(|&it| "\\'\"".contains(it))?
+                } else {
+                    letter
+                });
+            }
+            Some(format!("'{}'", text.replace('\'', "''")))
+        }
+        _ => None,
+    }
+}
+
+/// Spark changes some `letters` into several, or by their place in a word. A row that has one fails.
+fn recased(function: &str, text: &str, letters: &str) -> String {
+    let failure =
+        format!("error('lazyjoin cannot change the case of this text as Spark does: ' || {text})");
+    format!(
+        "CASE WHEN regexp_matches({text}, '[{letters}]') THEN {failure} ELSE {function}({text}) END"
+    )
+}
+
+/// From a quoted regular expression of Java's, if it has only the basic constructs.
+fn regex(quoted: &str) -> Option<String> {
+    const LINE_ENDS: &str = r"\n\r\x{85}\x{2028}\x{2029}";
+    let is_basic = !["(?", "&&", "--", "~~", "[]", "[^]", "++", "*+", "?+", "}+"]
+        .iter()
+        .any(|it| quoted.contains(it));
+    let (mut letters, mut text, mut is_in_class) = (quoted.chars(), String::new(), false);
+    while let Some(letter) = letters.next() {
+        match letter {
+            '\\' => match letters.next()? {
+                's' if !is_in_class => text += r"[ \t\n\x0B\f\r]",
+                next if r"dDwW\.+*?()|[]{}^$-".contains(next) => text.extend([letter, next]),
+                _ => return None,
+            },
+            '[' if is_in_class => return None,
+            '.' if !is_in_class => text += &format!("[^{LINE_ENDS}]"),
+            '$' if !is_in_class && letters.as_str().starts_with(['\'', '|']) => {
+                text += &format!(r"(\r\n|[{LINE_ENDS}])?$")
+            }
+            '$' if !is_in_class => return None,
+            _ => text.push(letter),
+        }
+        is_in_class = letter == '[' || (is_in_class && letter != ']');
+    }
+    is_basic.then_some(text)
+}
+
+/// From a quoted pattern, such as `'yyyy-MM'`.
+fn date_pattern(quoted: &str) -> Option<String> {
+    let letters = Vec::from_iter(quoted.strip_prefix('\'')?.strip_suffix('\'')?.chars());
+    let part = |run: &[char]| match String::from_iter(run) {
+        run if run.starts_with(['-', '/', ' ', ':', '.', '_']) => Some(run),
+        run => DATE_PARTS.iter().find(|it| it.0 == run).map(|it| it.1.into()),
+    };
+    letters.chunk_by(char::eq).map(part).collect()
+}
