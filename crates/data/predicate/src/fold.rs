@@ -58,6 +58,7 @@ impl Fold {
         // DataFusion's sums wrap around, so each is made in a type that no number of rows can fill.
         let summand = match given {
             Null | Boolean | Int64 => Some(decimal(0)),
+            Decimal128(..) if matches!(data_type, Decimal128(..=19, _)) => Some(given.clone()),
             Decimal128(_, scale) => Some(Decimal256(2 * PRECISION, scale)),
             _ => double.clone(),
         };
@@ -232,6 +233,10 @@ fn averages(sums: &ArrayRef, counts: &ArrayRef) -> Result<ArrayRef> {
         Decimal256(precision, scale) => {
             let sums = sums.as_primitive::<Decimal256Type>().clone();
             (Arc::new(sums.with_data_type(Decimal256(precision, 0))), 10f64.powi(scale.into()))
+        }
+        Decimal128(precision, scale) => {
+            let sums = sums.as_primitive::<Decimal128Type>().clone();
+            (Arc::new(sums.with_data_type(Decimal128(precision, 0))), 10f64.powi(scale.into()))
         }
         _ => (sums.clone(), 1.0),
     };

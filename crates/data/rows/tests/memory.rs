@@ -19,9 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
-use lazyjoin_model::{
-    AggregateMode, BlockLevel, Firsts, JoinType, Nearest, Side, Sides, SortKey, Step, Steps,
-};
+use lazyjoin_model::{BlockLevel, JoinType, Side};
 use lazyjoin_rows::{
     Content, Keep, MEMORY_BYTES_MIN, Merge, Scratch, join, light_level, scan, scratch_in_memory,
 };
@@ -136,50 +134,11 @@ impl Scratch for ScratchFile {
     }
 }
 
-/// Each step of a query that holds rows.
-fn queries() -> [(&'static str, Steps); 5] {
-    let order = vec![SortKey { column: "text".into(), is_descending: true, nulls_first: false }];
-    let firsts = |within, rows| Firsts {
-        within: plain::names(within),
-        order: order.clone(),
-        rows,
-        number: Some("n".into()),
-    };
-    let calls = "count() avg(low) max(text) covar_pop(low,id) arg_min(text,low)";
-    let aggregate = Step::Aggregate(plain::aggregate(AggregateMode::Whole, "id,text", calls));
-    let columns = Sides { left: "text".into(), right: "t".into() };
-    let ranges = Steps { condition: Some("low >= l AND low < h".into()), ..Steps::default() };
-    [
-        ("aggregate", Steps { after: vec![aggregate], ..ranges.clone() }),
-        ("numbers", Steps { after: vec![Step::Firsts(firsts("key", u64::MAX))], ..ranges.clone() }),
-        (
-            "firsts",
-            Steps {
-                firsts: Sides { left: Some(firsts("key,id", 1)), right: None },
-                ..ranges.clone()
-            },
-        ),
-        (
-            "asof",
-            Steps {
-                nearest: Some(Nearest { columns, is_below: true, may_equal: true }),
-                ..Steps::default()
-            },
-        ),
-        ("ranges", ranges),
-    ]
-}
-
-/// Half of each table has one key.
 fn excesses_of_queries() -> Vec<String> {
     let scratch = || Box::new(ScratchFile(tempfile::tempfile().unwrap())) as Box<dyn Scratch>;
     let mut excesses = Vec::new();
     for (rows, text_bytes) in [(80_000, 10), (500, 40_000)] {
-        let tables =
-            [1, 2].map(|seed| plain::batch_of(&plain::table(seed, rows, rows, rows, text_bytes)));
-        for (name, steps) in queries() {
-            let columns = ["key;id;low;text", "l=low;h=high;t=text"];
-            let job = plain::job(tables.each_ref(), JoinType::Left, columns, steps).unwrap();
+        for (name, job) in plain::holding_jobs(rows, text_bytes) {
             let input = job.input(job.extent().whole()).unwrap();
             for allowed in [MEMORY_BYTES_MIN, 16 << 20] {
                 let join =

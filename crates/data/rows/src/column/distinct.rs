@@ -45,6 +45,15 @@ impl Numbering {
         self.probe(hash, equal).ok()
     }
 
+    /// Call it for each of `hashes` in turn, before that is looked up.
+    #[inline(always)]
+    pub fn prefetch(&self, hashes: &[u64], at: usize) {
+        const AHEAD: usize = 12;
+        if let Some(hash) = hashes.get(at + AHEAD) {
+            crate::simd::prefetch(&self.slots, (hash >> 32) as usize & (self.slots.len() - 1));
+        }
+    }
+
     /// Looks a value up, and inserts it if it is absent. Returns its number and whether it was
     /// inserted.
     #[inline(always)]

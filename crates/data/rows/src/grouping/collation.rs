@@ -86,8 +86,32 @@ impl Collation {
             }
     }
 
+    /// Of each pair of rows whose values differ, adds the second to `out`.
+    pub fn note_unequal(
+        self,
+        (ours, theirs): (&View<'_>, &View<'_>),
+        pairs: &[(u32, u32)],
+        out: &mut Vec<usize>,
+    ) {
+        let pairs = pairs.iter().map(|&(ours, theirs)| (ours as usize, theirs as usize));
+        let (words, nulls) = ([&*ours.words, &*theirs.words], [&*ours.nulls, &*theirs.nulls]);
+        let differs =
+            |(a, b): (usize, usize)| (words[0][a] != words[1][b]) | (nulls[0][a] != nulls[1][b]);
+        if !matches!(self, Collation::Signed) || pairs.clone().any(differs) {
+            out.extend(
+                pairs.filter(|it| !self.equal(ours.value(it.0), theirs.value(it.1))).map(|it| it.1),
+            );
+        }
+    }
+
     /// Mixes each value into the hash of its row. Equal values do so alike.
     pub fn hash_into(self, view: &View<'_>, hashes: &mut [u64]) {
+        // A null has the word of a zero, and many columns of those would make many groups collide.
+        const NULL: u64 = 0x1319_8a2e_0370_7344;
+        hashes
+            .iter_mut()
+            .zip(&*view.nulls)
+            .for_each(|(hash, &null)| *hash ^= if null { NULL } else { 0 });
         let rows = hashes.iter_mut().zip(&*view.words);
         match self {
             Collation::Signed => vectorized(
@@ -98,8 +122,12 @@ impl Collation {
                 rows.for_each(|(hash, &word)| *hash = short::hash_with_seed(view.data, word, *hash))
             }
             _ => {
-                for (row, hash) in hashes.iter_mut().enumerate().filter(|it| !view.nulls[it.0]) {
-                    *hash = self.hash_any(view.value(row), *hash);
+                for (row, hash) in hashes.iter_mut().enumerate() {
+                    *hash = if view.nulls[row] {
+                        mix(*hash)
+                    } else {
+                        self.hash_any(view.value(row), *hash)
+                    };
                 }
             }
         }

@@ -49,6 +49,12 @@ impl<'a> View<'a> {
         View { words, nulls, data: &column.values.data }
     }
 
+    pub fn take(&self, rows: &[usize]) -> View<'a> {
+        let (words, nulls) = (&*self.words, &*self.nulls);
+        let words = rows.iter().map(|&row| words[row]).collect();
+        View { words, nulls: rows.iter().map(|&row| nulls[row]).collect(), data: self.data }
+    }
+
     pub fn append_to(&self, column: &mut Column) {
         let (start, values) = (column.len(), &mut column.values);
         reserve(&mut column.nulls, self.nulls.len());

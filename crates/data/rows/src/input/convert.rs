@@ -270,6 +270,9 @@ pub fn read(form: Number, values: &Values, word: u64) -> Option<i256> {
         Number::Int96 => int96_nanos(values.bytes(word)),
         Number::BigEndian(_) => {
             let bytes = values.bytes(word);
+            if let Ok(bytes) = bytes.try_into() {
+                return Some(i256::from_i128(i128::from_be_bytes(bytes)));
+            }
             let sign = bytes.first().map_or(0, |&first| first as i8 >> 7);
             if bytes.len() > 16 {
                 let mut wide = [sign as u8; 32];

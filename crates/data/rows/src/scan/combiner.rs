@@ -14,6 +14,8 @@ use crate::grouping::{Best, FirstRows, GroupTable, View};
 
 /// The table's size, by the count below. It fits beside the rest of a scan in the least memory.
 const TABLE_BYTES: usize = 1 << 20;
+/// A row with longer strings gets no place.
+const STRING_BYTES_MAX: usize = TABLE_BYTES / 16;
 /// What a group takes besides its values.
 const GROUP_BYTES: usize = 32;
 /// A group's place has room for strings that are this much longer than those of its first row.
@@ -31,7 +33,7 @@ pub struct Combiner<'a> {
     best: Best<'a>,
     /// For each group, the most bytes of strings that its row may have.
     places: Vec<u32>,
-    free_bytes: usize,
+    used_bytes: usize,
     /// The rows since the table was emptied, and those of this stretch that it has removed.
     seen_rows: usize,
     removed_lately: usize,
@@ -52,10 +54,10 @@ impl<'a> Combiner<'a> {
         let kinds = Vec::from_iter(kept.within.terms.iter().map(|it| kept.kinds[it.leaf]));
         Combiner {
             kept,
-            groups: GroupTable::new(kept.within.packed(), &kinds),
+            groups: GroupTable::new(kept.within.packed(), &kinds, STRETCH_ROWS),
             best: Best::new(&kept.order, &kept.kinds),
             places: Vec::new(),
-            free_bytes: TABLE_BYTES,
+            used_bytes: 0,
             seen_rows: 0,
             removed_lately: 0,
             resting_rows: 0,
@@ -117,19 +119,31 @@ impl<'a> Combiner<'a> {
         let fixed_bytes = GROUP_BYTES + SLOT_BYTES * (keys.len() + columns.len());
         let (hashes, known) = (self.groups.within.hashes(&keys, rows.len()), self.places.len());
         let mut offers = Vec::with_capacity(rows.len());
-        for (row, (hash, size)) in hashes.into_iter().zip(sizes).enumerate() {
-            if routes[rows.start + row].is_none() {
-                continue;
-            }
-            let room = size + size / 4 + SPARE_BYTES;
-            if let Some(group) = self.groups.find(&keys, row, hash) {
-                offers.extend((size <= self.places[group] as usize).then_some((row, group)));
-            } else if let Some(rest) = self.free_bytes.checked_sub(fixed_bytes + room + size / 2) {
-                self.free_bytes = rest;
-                self.places.push(room as u32);
-                offers.push((row, self.groups.number(&keys, row, hash)));
+        let mut start = 0;
+        while self.used_bytes < TABLE_BYTES && start < rows.len() {
+            let (row, size) = (start, sizes[start]);
+            start += 1;
+            if routes[rows.start + row].is_some() && size <= STRING_BYTES_MAX {
+                let (group, room) =
+                    (self.groups.number(&keys, row, hashes[row]), size + size / 4 + SPARE_BYTES);
+                if group == self.places.len() {
+                    self.used_bytes += fixed_bytes + room + size / 2;
+                    self.places.push(room as u32);
+                }
+                offers.push((row, group));
             }
         }
+        let mut count = offers.len();
+        offers.resize(rows.len(), (0, 0));
+        for (row, group) in self.groups.find_all(&keys, &hashes).into_iter().enumerate().skip(start)
+        {
+            offers[count] = (row, group);
+            count += usize::from(group != GroupTable::ABSENT);
+        }
+        offers.truncate(count);
+        offers.retain(|&(row, group)| {
+            sizes[row] <= self.places[group] as usize && routes[rows.start + row].is_some()
+        });
         let removed = offers.len() - (self.places.len() - known);
         self.removed_lately += removed;
         self.removed_rows += removed as u64;

@@ -131,13 +131,19 @@ fn values_have_duckdbs_types_and_do_not_overflow() {
     ]);
     let job = |call| {
         let steps = steps([aggregate(Partial, "", call), aggregate(Final, "", call)]);
-        job_of_one(&table, "key;tiny;u32;u64;money;huge;lacks=tiny IS NULL", steps)
+        job_of_one(
+            &table,
+            "key;tiny;u32;u64;money;huge;small=money::DECIMAL(5, 2);lacks=tiny IS NULL",
+            steps,
+        )
     };
     for (call, data_type, value) in [
         ("sum(key)", "Decimal128(38, 0)", "27670116110564327421"),
         ("sum(u64)", "Decimal128(38, 0)", "18446744073709551623"),
         ("sum(money)", "Decimal128(38, 2)", "-2.58"),
         ("avg(money)", "Float64", "-0.86"),
+        ("sum(small)", "Decimal128(38, 2)", "-2.58"),
+        ("avg(small)", "Float64", "-0.86"),
         ("max(tiny)", "Int8", "4"),
         ("max(u32)", "UInt32", "4294967295"),
         ("min(u64)", "UInt64", "1"),

@@ -17,6 +17,7 @@ mod refresh;
 mod remote;
 mod reproducible;
 mod sieve;
+mod spills;
 mod spread;
 mod steps;
 mod types;

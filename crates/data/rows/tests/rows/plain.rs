@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow_array::types::Float64Type;
 use arrow_array::{Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
 use lazyjoin_model::{
-    Aggregate, AggregateCall, AggregateMode, JoinSpec, JoinType, Named, Sides, Steps,
+    Aggregate, AggregateCall, AggregateMode, Firsts, JoinSpec, JoinType, Named, Nearest, Sides,
+    SortKey, Step, Steps,
 };
 use lazyjoin_rows::ResolvedJoin;
 use parquet::file::properties::WriterProperties;
@@ -111,6 +112,43 @@ pub fn job(
 /// Every row of the table is a joined row.
 pub fn job_of_one(table: &RecordBatch, columns: &str, steps: Steps) -> anyhow::Result<Job> {
     job([table, &table.slice(0, 0)], JoinType::Left, [columns, ""], steps)
+}
+
+/// A join for each step that holds rows.
+pub fn holding_jobs(rows: i64, text_bytes: usize) -> [(&'static str, Job); 5] {
+    let tables = [1, 2].map(|seed| batch_of(&table(seed, rows, rows, rows, text_bytes)));
+    let shown = ["key;id;low;text", "l=low;h=high;t=text"];
+    let order = vec![SortKey { column: "text".into(), is_descending: true, nulls_first: false }];
+    let firsts = |within, rows| Firsts {
+        within: names(within),
+        order: order.clone(),
+        rows,
+        number: Some("n".into()),
+    };
+    let calls = "count() avg(low) max(text) covar_pop(low,id) arg_min(text,low)";
+    let aggregate = Step::Aggregate(aggregate(AggregateMode::Whole, "id,text", calls));
+    let columns = Sides { left: "text".into(), right: "t".into() };
+    let ranges = Steps { condition: Some("low >= l AND low < h".into()), ..Steps::default() };
+    [
+        ("aggregate", Steps { after: vec![aggregate], ..ranges.clone() }),
+        ("numbers", Steps { after: vec![Step::Firsts(firsts("key", u64::MAX))], ..ranges.clone() }),
+        (
+            "firsts",
+            Steps {
+                firsts: Sides { left: Some(firsts("key,id", 1)), right: None },
+                ..ranges.clone()
+            },
+        ),
+        (
+            "asof",
+            Steps {
+                nearest: Some(Nearest { columns, is_below: true, may_equal: true }),
+                ..Steps::default()
+            },
+        ),
+        ("ranges", ranges),
+    ]
+    .map(|(name, steps)| (name, job(tables.each_ref(), JoinType::Left, shown, steps).unwrap()))
 }
 
 pub fn show(value: Option<impl ToString>) -> String {

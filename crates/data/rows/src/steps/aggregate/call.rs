@@ -15,7 +15,7 @@ use lazyjoin_predicate::{Fold, Folding, PredicateError};
 use crate::column::{Column, Kind};
 use crate::grouping::{Best, Order, Term, View};
 use crate::resolved::unusable;
-use crate::schema::Field;
+use crate::schema::{Field, Operand};
 use crate::steps::bridge::RowOperand;
 use crate::steps::firsts::ordering;
 use crate::steps::{RowScope, Rows, append_array, computed_field};
@@ -110,7 +110,9 @@ impl Call {
             } else {
                 input.operands = operands(arguments.iter().map(String::as_str), scope)?;
             }
-            let types = Vec::from_iter(input.operands.iter().map(|it| it.data_type().clone()));
+            let types = Vec::from_iter(
+                columns[..input.operands.len()].iter().map(|it| Operand::type_of(it.0)),
+            );
             let fold = if from_state {
                 Fold::on(function, &types[0])
             } else {

@@ -22,7 +22,7 @@ pub use call::{aggregate_types, is_aggregate};
 const GROUPED_ROWS_MAX: usize = 4096;
 /// The table may take this part of the step's memory. Its vectors grow by doubling, and its states are
 /// copied when it is emptied.
-const TABLE_DIVISOR: usize = 4;
+const TABLE_DIVISOR: usize = 3;
 /// The most that a new group takes in the hash table, or in one call's accumulator, apart from strings.
 const GROUP_BYTES_MAX: usize = 128;
 
@@ -114,7 +114,7 @@ impl ResolvedStep for Aggregate {
 
     fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError> {
         let runs = SortedRuns::new(&self.spilled, context.exec, context.new_scratch);
-        Ok(Box::new(Aggregating { table: Table::new(self)?, runs, context }))
+        Ok(Box::new(Aggregating { table: Table::new(self, 0)?, runs, context }))
     }
 }
 
@@ -172,12 +172,12 @@ impl Aggregating<'_> {
 }
 
 impl<'a> Table<'a> {
-    fn new(step: &'a Aggregate) -> Result<Table<'a>, JoinError> {
+    fn new(step: &'a Aggregate, capacity: usize) -> Result<Table<'a>, JoinError> {
         let FirstRows { within, kinds, .. } = &step.spilled;
         let accumulators = step.calls.iter().map(Call::start).collect::<Result<_, _>>()?;
         Ok(Table {
             step,
-            groups: GroupTable::new(within.clone(), &kinds[step.spilled_groups()]),
+            groups: GroupTable::new(within.clone(), &kinds[step.spilled_groups()], capacity),
             accumulators,
         })
     }
@@ -210,7 +210,8 @@ impl<'a> Table<'a> {
 
     /// Empties it into one row for each group.
     fn take(&mut self, all_as_states: bool) -> Result<Batch, JoinError> {
-        let Table { step, groups, accumulators } = std::mem::replace(self, Table::new(self.step)?);
+        let next = Table::new(self.step, self.groups.len())?;
+        let Table { step, groups, accumulators } = std::mem::replace(self, next);
         let mut batch = groups.keys;
         for (call, accumulator) in step.calls.iter().zip(accumulators) {
             batch.columns.extend(call.columns(accumulator, all_as_states || call.to_state)?);
