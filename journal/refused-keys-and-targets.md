@@ -42,6 +42,7 @@ a list of constructs, and refuses the rest by name. These would have differed in
 
 `CAST(t AS DATE)` depends on the Spark session's time zone, which a table does not record. We use UTC. Quotients of decimals stay refused, since Spark rounds them by rules of its own.
 `lower` and `upper` fail a row with one of the few letters, other than `ß`, that Spark treats differently. The `delta` trial gives the same rows to Spark and to lazyjoin, and compares the tables.
+It showed two mistakes of ours. We cut trailing spaces to fit a `VARCHAR`, as Spark does for its own tables, but Delta refuses them. And a list of variants from Spark was still refused.
 
 ## Identity columns
 

@@ -43,7 +43,6 @@ GENERATED = {
         "isnan(f)",
         "concat(s, '\n') RLIKE '^[a-c]{1,2}$'",
         "s RLIKE '^ .%'",
-        "d BETWEEN 0 AND 1",
     ],
 }
 
@@ -139,11 +138,14 @@ def constraints_lengths_and_defaults(trial):
             f"""CREATE TABLE delta.`{folder}` (id INT, n INT, c CHAR(3), v VARCHAR(2), l ARRAY<VARCHAR(1)>)
             USING delta"""
         )
-        trial.spark.sql(f"ALTER TABLE delta.`{folder}` ADD CONSTRAINT small CHECK (n < 9)")
+        trial.spark.sql(
+            f"ALTER TABLE delta.`{folder}` ADD CONSTRAINT small CHECK (n BETWEEN 0 AND 8)"
+        )
 
     pair = Pair(trial, "checked", define)
     for values, is_taken in [
-        ("1, 8, 'é', 'ab  ', array('é ', NULL)", True),
+        ("1, 8, 'é', 'ab', array('é', NULL)", True),
+        ("1, 8, 'a', 'ab ', array('a')", False),
         ("2, 9, 'a', 'a', array('a')", False),
         ("3, CAST(NULL AS INT), 'a', 'a', array('a')", False),
         ("4, 1, 'abcd', 'a', array('a')", False),

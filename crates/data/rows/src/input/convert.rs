@@ -25,7 +25,7 @@ pub enum Conversion {
     Exact(Box<Exact>),
     /// Pads text with spaces to so many characters.
     Pad(usize),
-    /// Fits text to a `CHAR` or a `VARCHAR` that is being written. Only spaces may be cut off.
+    /// Fits text to a `CHAR` or a `VARCHAR` that is being written. Longer text does not fit.
     Limit {
         length: usize,
         pads: bool,
@@ -129,10 +129,8 @@ impl Conversion {
             &Conversion::Limit { length, pads } => {
                 for &word in &values.words {
                     let (start, text) = (out.data.len(), values.bytes(word));
-                    let mut letters = (0..text.len()).filter(|&at| text[at] & 0xc0 != 0x80);
-                    let (text, rest) = text.split_at(letters.nth(length).unwrap_or(text.len()));
                     let bytes = text.len() + if pads { padding(text, length) } else { 0 };
-                    let fits = rest.iter().all(|&it| it == b' ')
+                    let fits = padding(text, length.saturating_add(1)) > 0
                         && (!pads || bytes <= crate::row_bytes_max());
                     fits.then_some(()).ok_or(Unfit::Length)?;
                     reserve(&mut out.data, bytes);

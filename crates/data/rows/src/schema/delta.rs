@@ -109,7 +109,9 @@ pub(super) fn foreign_type(field: &Field) -> Option<String> {
         DataType::Date64 => leaf.epoch_unit_nanos.is_none(),
         kind => matches!(kind, DataType::Duration(_)),
     });
-    let stated = field.metadata.type_text().filter(|it| it != "variant");
+    let mut stated = field.metadata.clone();
+    stated.spark.take_if(|it| it.is_ordinary_but_for_variants());
+    let stated = stated.type_text();
     foreign_extension(&field.hint)
         .or(counts.next().map(|it| it.1.data_type().to_string()))
         .or(stated)

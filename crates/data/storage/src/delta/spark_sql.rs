@@ -149,12 +149,9 @@ impl Translator {
                 format!("{} {}BETWEEN {} AND {}", all[0], not(negated), all[1], all[2])
             }
             Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
-                format!(
-                    "{} {}LIKE {} ESCAPE '\\'",
-                    self.text(expr)?,
-                    not(negated),
-                    self.text(pattern)?
-                )
+                let Expr::Value(pattern) = &**pattern else { return Ok(None) };
+                let Some(pattern) = literal(&pattern.value) else { return Ok(None) };
+                format!("{} {}LIKE {pattern} ESCAPE '\\'", self.text(expr)?, not(negated))
             }
             Expr::RLike { negated, expr, pattern, .. } => {
                 let Expr::Value(pattern) = &**pattern else { return Ok(None) };

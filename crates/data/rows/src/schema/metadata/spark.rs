@@ -102,6 +102,14 @@ impl Column {
         Column { data_type: infer(node), metadata }
     }
 
+    /// Whether Parquet's types say all of it, once its variants are marked as such.
+    pub fn is_ordinary_but_for_variants(&self) -> bool {
+        let plain = self.data_type.to_string().replace("\"variant\"", "\"binary\"");
+        let plain =
+            serde_json::from_str(&plain).map(|data_type| Column { data_type, ..self.clone() });
+        plain.is_ok_and(|it| it.type_text().is_none())
+    }
+
     /// Whether Spark compares some of its strings by other rules than their bytes.
     pub fn is_collated(&self) -> bool {
         self.metadata.contains_key(COLLATIONS)
