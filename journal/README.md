@@ -9,6 +9,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Blocks are made when they are asked for](merge-at-send-time.md)
 - [Rows travel as Parquet leaves, not as Arrow arrays](leaves-not-arrow.md)
 - [Predicates, selections and hive-style folders](predicates.md)
+- [SQL: the client compiles a statement into joins](queries.md)
 - [Predicates: DuckDB's values, at a bounded cost](predicate-limits.md)
 - [Block encoding](block-encoding.md)
 - [Result encoding](result-encoding.md)

@@ -23,6 +23,7 @@ PURE_CRATES = {
     "scheduler",
     "shapes",
     "simulator",
+    "sql",
     "stored",
 }
 PURE_TESTS = {("quorum", "model")}

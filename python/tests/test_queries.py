@@ -54,3 +54,18 @@ def test_jobs_and_describe(client: Client) -> None:
         (),
     )
     assert client.describe("parcels").rows == PARCELS
+
+
+def test_a_statement_runs_with_and_without_a_cluster(client: Client, tmp_path: Path) -> None:
+    table, out = tmp_path / "a,b=c.parquet", tmp_path / "out"
+    write(table, pa.table({"k": [1, 1, None]}))
+    statement = "-- totals\nSELECT k, count(*) AS n FROM t JOIN u USING (k) GROUP BY k"
+    lazyjoin.sql(statement, tables={"t": table, "u": table}, into=out, threads=1)
+    assert pq.read_table(out).to_pydict() == {"k": [1], "n": [4]}
+
+    client.load("sql_input", table)
+    tables = {"t": "sql_input", "u": "sql_input"}
+    assert client.dry_run_sql(statement, tables=tables, into="sql_totals")["stages"]
+    assert client.sql(statement, tables=tables, into="sql_totals", lookup_size="0").rows == 1
+    with pytest.raises(BadInputError, match="ROLLUP"):
+        client.sql("SELECT k FROM sql_input GROUP BY ROLLUP (k)", into="sql_refused")

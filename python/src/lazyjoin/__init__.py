@@ -9,7 +9,16 @@ With no cluster, `lazyjoin.join("scans/", "parcels/", on="parcel_id", into="out/
 """
 
 from lazyjoin import spark
-from lazyjoin._client import Client, JobOptions, JoinOptions, LocalJoinOptions, join
+from lazyjoin._client import (
+    Client,
+    JobOptions,
+    JoinOptions,
+    LocalJoinOptions,
+    LocalSqlOptions,
+    SqlOptions,
+    join,
+    sql,
+)
 from lazyjoin._errors import BadInputError, FailedError, LazyjoinError, OutcomeUnknownError
 from lazyjoin._progress import Progress, SlowLink
 from lazyjoin._records import Job, MatchCounts, Summary, TableDescription, TableStatus
@@ -24,14 +33,17 @@ __all__ = [
     "JoinOptions",
     "LazyjoinError",
     "LocalJoinOptions",
+    "LocalSqlOptions",
     "MatchCounts",
     "OutcomeUnknownError",
     "Progress",
     "SlowLink",
+    "SqlOptions",
     "Summary",
     "Table",
     "TableDescription",
     "TableStatus",
     "join",
     "spark",
+    "sql",
 ]

@@ -39,16 +39,8 @@ class LoadOptions(JobOptions, total=False):
 
 
 class QueryOptions(JobOptions, total=False):
-    """What every join takes, with or without a cluster."""
+    """What every join and every statement takes, with or without a cluster."""
 
-    how: Literal["inner", "left", "right", "full", "semi", "anti"]
-    left_where: str
-    """A SQL expression. Only the left rows for which it is true are joined."""
-    right_where: str
-    suffixes: tuple[str, str]
-    """For the columns that both tables have."""
-    select: Sequence[str]
-    """The result's columns. `"city AS destination"` renames one."""
     encodings: Literal["portable", "all"]
     """`all` makes floats smaller, in an encoding that Spark cannot read by default."""
     placement: Literal["lazy", "weighted", "even"]
@@ -74,16 +66,46 @@ class QueryOptions(JobOptions, total=False):
     """Such as `512MiB`. Small files are merged into ones of about this size."""
 
 
-class JoinOptions(QueryOptions, LoadOptions, total=False):
+class JoinShape(QueryOptions, total=False):
+    how: Literal["inner", "left", "right", "full", "semi", "anti"]
+    left_where: str
+    """A SQL expression. Only the left rows for which it is true are joined."""
+    right_where: str
+    suffixes: tuple[str, str]
+    """For the columns that both tables have."""
+    select: Sequence[str]
+    """The result's columns. `"city AS destination"` renames one."""
+
+
+class StatementOptions(QueryOptions, total=False):
+    tables: Mapping[str, Path]
+    """Where the statement's tables are. A cluster's own tables need not be named."""
+    lookup_size: str
+    """Such as `64MiB`. Smaller tables go whole to every worker, and are joined with no shuffle."""
+
+
+class SqlOptions(StatementOptions, LoadOptions, total=False):
+    """What a statement on a cluster takes."""
+
+
+class JoinOptions(JoinShape, LoadOptions, total=False):
     """What a join on a cluster takes."""
 
 
-class LocalJoinOptions(QueryOptions, total=False):
+class Resources(TypedDict, total=False):
     memory: str
     """Such as `2GiB`. The process that joins stays within this plus 64 MiB."""
     scratch: str
     """The disk space that it may use for spills."""
     threads: int
+
+
+class LocalJoinOptions(JoinShape, Resources, total=False):
+    """What a join with no cluster takes."""
+
+
+class LocalSqlOptions(StatementOptions, Resources, total=False):
+    """What a statement with no cluster takes."""
 
 
 def join(
@@ -97,6 +119,12 @@ def join(
     # An empty list of coordinators overrides LAZYJOIN_COORDINATORS.
     flags = {"coordinators": "", "on": on, "into": into, **options}
     return _run_job(["join"], [os.fspath(left), os.fspath(right)], flags, _job_id(flags))
+
+
+def sql(statement: str, *, into: Path, **options: Unpack[LocalSqlOptions]) -> Summary:
+    """Runs a `SELECT` in DuckDB's dialect into the folder `into`, as `join` runs a join."""
+    flags = {"coordinators": "", "into": into, **options}
+    return _run_job(["sql"], [statement], flags, _job_id(flags))
 
 
 class Client:
@@ -143,6 +171,17 @@ class Client:
         """Checks a join, and returns its plan, sizes and expected time. Nothing is run."""
         flags = {"on": on, "into": into, **options, "progress": None, "dry_run": True}
         return self._ask("join", [left, right], flags)
+
+    def sql(self, statement: str, *, into: str, **options: Unpack[SqlOptions]) -> Summary:
+        """Runs a `SELECT` in DuckDB's dialect into a table, as `join` runs a join."""
+        return self._run_job("sql", [statement], {"into": into, **options})
+
+    def dry_run_sql(
+        self, statement: str, *, into: str, **options: Unpack[SqlOptions]
+    ) -> dict[str, Any]:
+        """Checks a statement, and returns its stages and its result's columns. Nothing is run."""
+        flags = {"into": into, **options, "progress": None, "dry_run": True}
+        return self._ask("sql", [statement], flags)
 
     def attach(
         self,
@@ -293,6 +332,8 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags.append(f"{flag}={value // timedelta(milliseconds=1)}ms")
             case datetime():
                 flags.append(f"{flag}={value.astimezone(UTC).isoformat()}")
+            case Mapping() if name == "tables":
+                flags += [f"--table={table}={os.fspath(path)}" for table, path in value.items()]
             case Mapping():
                 flags.append(f"{flag}={','.join(f'{a}={b}' for a, b in value.items())}")
             case Sequence():

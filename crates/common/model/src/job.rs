@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Query,
-    Side, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
+    Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -164,18 +164,14 @@ impl JoinRequest {
         JoinRequest { tables, spec, policy, query: Box::default() }
     }
 
-    /// How to attach a folder for this join alone, as the table of those sides that `is_read_by`.
+    /// How to attach a folder for this join alone, under the names for which `is_it` holds.
     pub fn attach_options(
         &self,
-        is_read_by: impl Fn(Side) -> bool,
+        is_it: impl Fn(&String) -> bool,
         other_side: Option<String>,
         marks: Marks,
     ) -> AttachOptions {
-        let sides = Side::BOTH.into_iter().filter(|&side| is_read_by(side));
-        // A predicate may end with a comment.
-        let predicates =
-            sides.map(|side| Some(format!("({}\n)", self.spec.predicates[side].as_ref()?)));
-        let filter = predicates.collect::<Option<Vec<_>>>().map(|each| each.join(" OR "));
+        let filter = self.filter_of(is_it);
         AttachOptions { filter, other_side, marks, ..AttachOptions::default() }
     }
 }

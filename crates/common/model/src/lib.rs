@@ -45,6 +45,7 @@ mod side;
 mod sieve;
 mod span;
 mod stage;
+mod statement;
 mod summary;
 mod table;
 mod timestamp;

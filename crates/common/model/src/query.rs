@@ -9,6 +9,8 @@
 //! Every expression is text in DuckDB's dialect, which each node binds for itself. `journal/queries.md`
 //! has the reasons.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides};
@@ -18,6 +20,9 @@ use crate::{JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides};
 pub struct Query {
     /// The user's statement.
     pub sql: String,
+    /// The user's `--table`s, by their names in lower case.
+    #[serde(default)]
+    pub locations: BTreeMap<String, String>,
     /// The tables of the last join's [`Lookup`]s.
     pub lookups: Vec<String>,
     /// Each reads only tables, and the results of stages before it.

@@ -12,8 +12,8 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 3456860950),
-        ("Response", digest::<Response>(), 1154283223),
+        ("Request", digest::<Request>(), 3101592255),
+        ("Response", digest::<Response>(), 1508075211),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
@@ -22,8 +22,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 221866067),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 698045734),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2558957013),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 8935133),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 867764700),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

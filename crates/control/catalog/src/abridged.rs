@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 /// of an attach's options.
 pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
     let digest = format!("(abridged {:032x})", xxh3_128(&arguments(request)));
-    let work = match &request.work {
+    let work = match &*request.written_work() {
         Work::Join(JoinRequest { tables, spec, policy, .. }) => {
             let spec = JoinSpec { select: vec![digest], ..JoinSpec::new(Vec::new(), spec.how) };
             Work::Join(JoinRequest::new(tables.clone(), spec, *policy))
@@ -46,7 +46,7 @@ pub(crate) fn request_bytes(request: &JobRequest) -> usize {
 /// bytes for the same request. Leave the tuples as they are: append a new field after them, with its
 /// name, and only if it has another value than stored requests get by default.
 fn arguments(request: &JobRequest) -> Vec<u8> {
-    let work = match &request.work {
+    let work = match &*request.written_work() {
         Work::Join(JoinRequest { tables, spec, policy, query }) => {
             let JoinSpec { on, how, predicates, suffixes, select, encodings, steps } = spec;
             let mut work =

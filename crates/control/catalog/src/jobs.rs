@@ -134,8 +134,8 @@ impl Job {
     pub fn is_repeated_by(&self, request: &JobRequest) -> bool {
         let known = &self.request;
         let is_same = |it: &JobRequest| {
-            (&known.into, &known.work, known.copies_across, &known.write, known.refresh)
-                == (&it.into, &it.work, it.copies_across, &it.write, it.refresh)
+            (&known.into, known.written_work(), known.copies_across, &known.write, known.refresh)
+                == (&it.into, it.written_work(), it.copies_across, &it.write, it.refresh)
         };
         is_same(request) || is_same(&abridged(request))
     }

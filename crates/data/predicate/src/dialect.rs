@@ -15,7 +15,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 /// Supported syntax needs a few visits. With this limit, the time is linear in the text's length.
 const VISITS_MAX: u8 = 64;
 
-/// The part of DuckDB's dialect that supported expressions need, for parsing one text.
+/// The part of DuckDB's dialect that supported expressions and queries need, for parsing one text.
 #[derive(Debug)]
 pub struct BoundedDialect {
     /// How often an expression or a type has been tried at each token.
@@ -83,14 +83,25 @@ impl Dialect for BoundedDialect {
         self.visit(parser)
     }
 
+    fn supports_select_wildcard_rename(&self) -> bool {
+        true
+    }
+
     as_in_duckdb!(
         allow_extract_single_quotes,
         supports_comma_separated_trim,
         supports_comparison_in_between_low_bound,
+        supports_cte_materialization,
         supports_filter_during_aggregation,
+        supports_from_first_select,
+        supports_group_by_expr,
         supports_named_fn_args_with_assignment_operator,
+        supports_nested_comments,
         supports_notnull_operator,
         supports_numeric_literal_underscores,
+        supports_order_by_all,
+        supports_select_wildcard_exclude,
+        supports_select_wildcard_replace,
         supports_trailing_commas
     );
 }

@@ -51,6 +51,7 @@ use arrow_schema::{ArrowError, DataType};
 use bind::Bound;
 pub use conjuncts::Inequality;
 pub use cost::TextNeed;
+pub use dialect::BoundedDialect;
 pub use evaluate::rows_where;
 pub use expression::Expression;
 pub use fold::{Fold, Folding};
@@ -60,7 +61,9 @@ pub use prune::Bounds;
 pub use statistics::Statistics;
 pub use syntax::Syntax;
 pub use text::padding;
-pub use types::{COLLATED, JSON, UTC, UUID, character, counted, decimal, instant, opaque, widened};
+pub use types::{
+    COLLATED, HUGEINT, JSON, UTC, UUID, character, counted, decimal, instant, opaque, widened,
+};
 
 /// An expression whose names and types have been checked against a table.
 #[derive(Clone, Debug)]

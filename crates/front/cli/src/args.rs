@@ -8,8 +8,8 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use lazyjoin_model::{
-    Address, Encodings, FailureDomain, JobId, JoinSpec, JoinType, Marks, Policy, Priority, Sides,
-    Timestamp,
+    Address, Encodings, FailureDomain, JobId, JoinRequest, JoinSpec, JoinType, Marks, Policy,
+    Priority, Sides, Timestamp,
 };
 use lazyjoin_protocol::client::LISTED_JOBS_MAX;
 
@@ -55,6 +55,14 @@ Examples:
 
 With no cluster configured, LEFT, RIGHT and --into are paths, and the join runs in this process:
   lazyjoin join scans/ parcels.parquet --on parcel_id --into out/";
+
+const SQL_EXAMPLES: &str = "\
+Examples:
+  lazyjoin sql 'SELECT route_id, count(*) AS scans FROM scans JOIN parcels USING (parcel_id) GROUP BY ALL' --into loads
+  lazyjoin sql --file nightly.sql --table scans=s3://lake/scans/ --into s3://lake/enriched/ --dry-run
+
+With no cluster configured, locations and --into are paths, and the query runs in this process:
+  lazyjoin sql 'SELECT DISTINCT parcel_id FROM scans' --table scans=data/scans/ --into out/";
 
 const COORDINATOR_EXAMPLE: &str = "\
 Example, on each of three machines, followed by one `lazyjoin init`:
@@ -170,6 +178,9 @@ pub enum Command {
     /// Join two tables into a third, and wait for the commit
     #[command(after_help = JOIN_EXAMPLES)]
     Join(JoinArgs),
+    /// Run a SELECT into a table, and wait for the commit
+    #[command(after_help = SQL_EXAMPLES)]
+    Sql(SqlArgs),
     /// Write a table as DIR/*.parquet: all of it, or an error and no DIR
     #[command(after_help = "Example:\n  lazyjoin export enriched out/")]
     Export(ExportArgs),
@@ -432,9 +443,6 @@ pub struct JoinArgs {
     /// the tables, and LEFT<=>RIGHT for one whose nulls match each other
     #[arg(long, value_name = "KEY,...", required = true, value_parser = |text: &str| lazyjoin_rows::split_keys(text).map(JoinKeys))]
     pub on: Vec<JoinKeys>,
-    /// The table to make, or s3://BUCKET/FOLDER/ for a Delta table there
-    #[arg(long, value_name = "TABLE")]
-    pub into: String,
     /// Which rows to keep, as in SQL
     #[arg(long, default_value = "inner", value_parser = PossibleValuesParser::new(JoinType::ALL.map(JoinType::name)).try_map(|name| name.parse::<JoinType>()))]
     pub how: JoinType,
@@ -450,6 +458,36 @@ pub struct JoinArgs {
     /// The result's columns, in order, with any suffixes. `COLUMN AS NAME` renames one, and `SQL AS NAME` computes one [default: the keys, then all others]
     #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
     pub select: Vec<String>,
+    #[command(flatten)]
+    pub run: RunArgs,
+}
+
+#[derive(clap::Args)]
+pub struct SqlArgs {
+    /// One SELECT, in DuckDB's dialect. The rows of its result have no order
+    #[arg(required_unless_present = "file", conflicts_with = "file")]
+    pub statement: Option<String>,
+    /// Read the statement from this file
+    #[arg(long, value_name = "FILE")]
+    pub file: Option<PathBuf>,
+    /// Where a table is: anything that `join` takes. Without this, its name is that of a cluster's table,
+    /// or with no cluster, of a folder here. It can be repeated
+    #[arg(long, value_name = "NAME=LOCATION", value_parser = parse_table)]
+    pub table: Vec<(String, String)>,
+    /// Tables that take less memory than this are sent whole to every worker, and joined with no shuffle
+    /// [default: what the smallest worker has room for]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub lookup_size: Option<u64>,
+    #[command(flatten)]
+    pub run: RunArgs,
+}
+
+/// The flags that `join` and `sql` share.
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// The table to make, or s3://BUCKET/FOLDER/ for a Delta table there
+    #[arg(long, value_name = "TABLE")]
+    pub into: String,
     /// `all` adds BYTE_STREAM_SPLIT, which makes floats smaller, but which Spark cannot read by default
     #[arg(long, default_value = "portable", value_parser = PossibleValuesParser::new(Encodings::ALL.map(Encodings::name)).try_map(|name| name.parse::<Encodings>()))]
     pub encodings: Encodings,
@@ -502,13 +540,19 @@ impl JoinArgs {
             predicates: Sides { left: self.left_where.clone(), right: self.right_where.clone() },
             suffixes: self.suffixes.clone().unwrap_or_default(),
             select: self.select.clone(),
-            encodings: self.encodings,
+            encodings: self.run.encodings,
             steps: Box::default(),
         }
     }
 
-    pub fn tables(&self) -> Sides<String> {
-        Sides { left: self.left.clone(), right: self.right.clone() }
+    pub fn request(&self) -> JoinRequest {
+        self.run.request(Sides { left: self.left.clone(), right: self.right.clone() }, self.spec())
+    }
+}
+
+impl RunArgs {
+    pub fn request(&self, tables: Sides<String>, spec: JoinSpec) -> JoinRequest {
+        JoinRequest::new(tables, JoinSpec { encodings: self.encodings, ..spec }, self.placement)
     }
 }
 
@@ -520,6 +564,15 @@ pub struct ExportArgs {
     pub dir: PathBuf,
     #[command(flatten)]
     pub stall_timeout: ReadStallTimeout,
+}
+
+fn parse_table(text: &str) -> Result<(String, String), &'static str> {
+    match text.split_once('=') {
+        Some((name, location)) if !name.is_empty() && !location.is_empty() => {
+            Ok((name.into(), location.into()))
+        }
+        _ => Err("give a name and a location, such as scans=s3://lake/scans/"),
+    }
 }
 
 fn parse_suffixes(text: &str) -> Result<Sides<String>, &'static str> {

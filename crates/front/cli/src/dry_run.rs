@@ -1,4 +1,4 @@
-//! Formats the plan and the estimates of `join --dry-run`, as text and as JSON.
+//! Formats the plan and the estimates of `--dry-run`, as text and as JSON.
 
 use lazyjoin_model::{JobRequest, JoinSpec, RefreshKind, Side, Work};
 use lazyjoin_protocol::forecast::{Forecast, InputForecast};
@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::console::table;
 use crate::outcome::{CliError, CliResult, Report};
+use crate::stages;
 use crate::summary::{extend, job_json, refresh_json, refresh_line};
 use crate::units::{count, rate, size, time};
 
@@ -13,14 +14,22 @@ pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
     let Work::Join(join) = &request.work else { unreachable!("only a join has a dry run") };
     let columns = lazyjoin_rows::columns(&forecast.result).map_err(CliError::failed)?;
 
-    let keys = join.spec.on.iter().map(|pair| match pair.left == pair.right {
-        true => pair.left.clone(),
-        false => format!("{}={}", pair.left, pair.right),
-    });
-    let (how, keys) =
-        (join.spec.how, Vec::from_iter(keys.map(|key| key.trim().to_owned())).join(", "));
-    let mut text = format!("dry run: {how} join on {keys}, into `{}`\n", request.into);
-    for side in Side::BOTH {
+    // The sizes of a later stage are not known until those before it have run.
+    let (mut text, is_one_stage) = (String::new(), join.query.earlier.is_empty());
+    let mut json = job_json(request, "planned");
+    if join.is_query() {
+        let stages = stages::describe(join, &request.into);
+        text += &format!(
+            "dry run: {}\n{}",
+            count(join.query.earlier.len() as u64 + 1, "stage"),
+            stages.text
+        );
+        extend(&mut json, stages.json);
+    } else {
+        let (how, keys) = (join.spec.how, stages::keys(&join.spec.on));
+        text += &format!("dry run: {how} join on {keys}, into `{}`\n", request.into);
+    }
+    for side in join.spec.sides().filter(|_| is_one_stage) {
         text += &input_text(side, &join.tables[side], &join.spec, &forecast.inputs[side]);
     }
     let rows = columns.iter().map(|(name, kind)| [name.clone(), kind.clone()]);
@@ -29,14 +38,13 @@ pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
     if forecast.refresh.as_ref().is_some_and(|it| it.kind != RefreshKind::Full) {
         text += "         the other figures are those of a full join\n";
     }
-    text += &plan_text(forecast);
+    text.extend(is_one_stage.then(|| plan_text(forecast)));
+    text += "nothing was published\n";
 
-    let mut json = job_json(request, "planned");
     json.as_object_mut().expect("it is an object").remove("job");
     let column = |(name, kind)| json!({ "name": name, "type": kind });
     let input = |side| input_json(&join.spec.predicates[side], &forecast.inputs[side]);
     let details = json!({
-        "columns": columns.into_iter().map(column).collect::<Value>(),
         "inputs": { "left": input(Side::Left), "right": input(Side::Right) },
         "workers": forecast.workers,
         "partitions": forecast.partitions,
@@ -47,7 +55,10 @@ pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
         "expected_seconds": forecast.time.map(|time| time.as_secs_f64()),
         "links_bytes_per_second": forecast.throughput.as_ref().map(|throughput| throughput.bytes_per_second),
     });
-    extend(&mut json, details);
+    json["columns"] = columns.into_iter().map(column).collect();
+    if is_one_stage {
+        extend(&mut json, details);
+    }
     extend(&mut json, refresh_json(&forecast.refresh));
     Ok(Report { text, json })
 }
@@ -86,8 +97,7 @@ fn plan_text(forecast: &Forecast) -> String {
     format!(
         "plan:    {} on {}{popular_keys}\n\
          traffic: about {} shuffled, and {} copied if the result is as large as its input\n\
-         time:    {expected}\n\
-         nothing was published\n",
+         time:    {expected}\n",
         count(forecast.partitions.into(), "partition"),
         count(forecast.workers, "worker"),
         size(forecast.shuffled_bytes),

@@ -29,11 +29,7 @@ impl FileLists {
         let Work::Join(join) = &mut request.work else { return Ok(FileLists(lists)) };
         for side in Side::BOTH {
             let Some(path) = join.tables[side].strip_prefix(PREFIX) else { continue };
-            let json = std::fs::read(path).map_err(|error| error.to_string());
-            let (location, listed) =
-                json.and_then(|json| lazyjoin_storage::parse_file_list(&json)).map_err(|why| {
-                    CliError::bad_input(format!("cannot use the list `{path}`: {why}"))
-                })?;
+            let (location, listed) = read(path)?;
             join.tables[side] = format!("{}#{side}", request.name);
             lists.push(FileList { table: join.tables[side].clone(), location, listed });
         }
@@ -63,4 +59,10 @@ impl FileLists {
         }
         outcome
     }
+}
+
+pub fn read(path: &str) -> CliResult<(Url, Listed)> {
+    let json = std::fs::read(path).map_err(|error| error.to_string());
+    let list = json.and_then(|json| lazyjoin_storage::parse_file_list(&json));
+    list.map_err(|why| CliError::bad_input(format!("cannot use the list `{path}`: {why}")))
 }

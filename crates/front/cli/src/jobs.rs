@@ -1,4 +1,4 @@
-//! The commands that start a job on a cluster (`join`, `attach`, `load`), and `jobs`, `job` and
+//! The commands that start a job on a cluster (`join`, `sql`, `attach`, `load`), and `jobs`, `job` and
 //! `cancel`.
 
 use std::path::Path;
@@ -11,12 +11,14 @@ use lazyjoin_model::{
 use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Progress};
 use serde_json::json;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
-use crate::args::{AttachArgs, JobArgs, JoinArgs, LoadArgs, Resources};
-use crate::cluster::{self, Cluster};
+use crate::args::{AttachArgs, JobArgs, LoadArgs, Resources, RunArgs};
+use crate::cluster::Cluster;
 use crate::file_lists::{self, FileLists};
 use crate::outcome::{CliError, CliResult, Exit, Report, state_after};
 use crate::progress::{self, ProgressDisplay};
+use crate::sql::{Compilation, Source};
 use crate::units::{count, size};
 use crate::{console, dry_run, process, summary};
 
@@ -24,23 +26,22 @@ use crate::{console, dry_run, process, summary};
 const CANCEL_TIME: Duration = Duration::from_secs(3);
 const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
+pub fn join(
+    join: JoinRequest,
+    lookup_bytes: Option<u64>,
+    args: &RunArgs,
+    cluster: &Cluster,
+) -> CliResult {
     if args.resources != Resources::default() {
         return Err(CliError::bad_input(
             "--memory, --scratch and --threads are for a join without a cluster; on a cluster, \
              give them to `lazyjoin worker`",
         ));
     }
-    let is_path = |name: &&String| {
-        name.contains('/') && !Url::is_meant_by(name) && !name.starts_with(file_lists::PREFIX)
-    };
-    if let Some(path) = [&args.left, &args.right, &args.into].into_iter().find(is_path) {
-        return Err(CliError::bad_input(format!(
-            "`{path}` cannot be a name: a cluster joins its own tables, and URLs such as s3://; `lazyjoin \
-             load` makes a table, or unset LAZYJOIN_COORDINATORS to join local folders here"
-        )));
+    for name in [&join.tables.left, &join.tables.right, &args.into] {
+        source(name)?;
     }
-    let join = JoinRequest::new(args.tables(), args.spec(), args.placement);
+    let is_query = join.is_query();
     let request = request(&args.job, &args.into, Work::Join(join));
     let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&args.into)?);
     let mut request = JobRequest {
@@ -54,16 +55,73 @@ pub fn join(args: JoinArgs, cluster: &Cluster) -> CliResult {
         ..request
     };
     let (lists, marks) = (FileLists::take_from(&mut request)?, args.input.marks());
-    if args.dry_run {
-        let ask = async |client: &Client| {
-            let forecast = lists.attached(client, &request, client.forecast(&request));
-            dry_run::report(&request, &forecast.await?)
+    let client =
+        cluster.client(args.job.stall_timeout.filter(|_| !args.dry_run))?.with_marks(marks);
+    let request = &JobRequest { deadline: args.deadline, priority: args.priority, ..request };
+    let mut query = is_query.then(|| Compilation::new(&client, request, marks, lookup_bytes));
+    process::run(1, async |signal| {
+        let outcome = if args.dry_run {
+            let report = forecast(&client, request, lists, query.as_mut());
+            signal.run_until_cancelled(report).await.unwrap_or_else(|| Err(CliError::interrupted()))
+        } else {
+            let submit = async {
+                let planned = match &mut query {
+                    // The statement identifies the job, so a repeat needs neither a plan nor its tables.
+                    Some(query)
+                        if !client
+                            .is_repeat(request)
+                            .await
+                            .map_err(|it| allow_for_earlier_runs(it, &args.job))? =>
+                    {
+                        let plan = query
+                            .plan(|it, _| source(it), |it| allow_for_earlier_runs(it, &args.job))
+                            .await?;
+                        &JobRequest { work: Work::Join(plan), ..request.clone() }
+                    }
+                    _ => request,
+                };
+                let job = lists.attached(&client, planned, client.submit(planned)).await;
+                let mut job = job.map_err(|error| allow_for_earlier_runs(error, &args.job))?;
+                if let Some(query) = &mut query {
+                    job.state.warn(std::mem::take(&mut query.warnings));
+                    query.drop_temporary_tables().await;
+                }
+                Ok(job)
+            };
+            run_on_cluster(&client, request, &args.job, submit, &signal).await
         };
-        return cluster::run(cluster.client(None)?.with_marks(marks), ask, CliError::interrupted());
+        if let Some(query) = &mut query {
+            let patience = if signal.is_cancelled() { CANCEL_TIME } else { request.stall_timeout };
+            timeout(patience, query.drop_temporary_tables()).await.ok();
+        }
+        outcome
+    })
+}
+
+fn source(name: &str) -> CliResult<Source> {
+    match name.strip_prefix(file_lists::PREFIX) {
+        Some(path) => Ok(Source::List(path.into())),
+        None if Url::is_meant_by(name) => Ok(Source::Folder(name.into())),
+        None if !name.contains('/') => Ok(Source::Table(name.into())),
+        None => Err(CliError::bad_input(format!(
+            "`{name}` cannot be a name: a cluster joins its own tables, and URLs such as s3://; `lazyjoin \
+             load` makes a table, or unset LAZYJOIN_COORDINATORS to join local folders here"
+        ))),
     }
-    let client = cluster.client(args.job.stall_timeout)?.with_marks(marks);
-    let request = JobRequest { deadline: args.deadline, priority: args.priority, ..request };
-    run_on_cluster(&request, lists, &args.job, client)
+}
+
+async fn forecast(
+    client: &Client,
+    request: &JobRequest,
+    lists: FileLists,
+    query: Option<&mut Compilation<'_>>,
+) -> CliResult {
+    let (mut planned, mut shown) = (request.clone(), request.clone());
+    if let Some(query) = query {
+        let plan = query.plan(|it, _| source(it), CliError::from).await?;
+        (shown.work, planned.work) = (query.in_user_terms(&plan), Work::Join(plan));
+    }
+    dry_run::report(&shown, &lists.attached(client, &planned, client.forecast(&planned)).await?)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {
@@ -77,29 +135,32 @@ pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {
     };
     let work = Work::Attach { folder: args.subdir, options };
     let client = cluster.client(args.job.stall_timeout)?;
-    run_on_cluster(&request(&args.job, &args.table, work), FileLists::default(), &args.job, client)
+    let request = &request(&args.job, &args.table, work);
+    process::run(1, async |signal| {
+        let submit = async {
+            client.submit(request).await.map_err(|it| allow_for_earlier_runs(it, &args.job))
+        };
+        run_on_cluster(&client, request, &args.job, submit, &signal).await
+    })
 }
 
 /// Submits a job and follows it. The job goes on without its client, so a signal only detaches.
-fn run_on_cluster(
+async fn run_on_cluster(
+    client: &Client,
     request: &JobRequest,
-    lists: FileLists,
     args: &JobArgs,
-    client: Client,
+    submit: impl Future<Output = CliResult<JobStatus>>,
+    signal: &CancellationToken,
 ) -> CliResult {
     let name = &request.name;
-    let outcome = process::run(1, async |signal| {
-        console::stderr(format_args!("job {name}"));
-        let run = async {
-            let job = lists.attached(&client, request, client.submit(request)).await?;
-            follow(&client, job).await
-        };
-        match signal.run_until_cancelled(run).await {
-            Some(Ok(summary)) => Ok(summary::report(request, &summary)),
-            Some(Err(error)) => Err(allow_for_earlier_runs(error, args).into()),
-            None => Err(detached(name)),
-        }
-    });
+    console::stderr(format_args!("job {name}"));
+    let run = async {
+        let summary = follow(client, submit.await?)
+            .await
+            .map_err(|error| allow_for_earlier_runs(error, args))?;
+        Ok(summary::report(request, &summary))
+    };
+    let outcome = signal.run_until_cancelled(run).await.unwrap_or_else(|| Err(detached(name)));
     outcome.map_err(|error| error.of_job(name))
 }
 
@@ -160,10 +221,10 @@ pub fn request(args: &JobArgs, into: &str, work: Work) -> JobRequest {
 
 /// With `--job-id`, an earlier run may have submitted the same job. So if this run reaches no
 /// leader, the outcome is unknown and not a failure.
-fn allow_for_earlier_runs(error: Error, args: &JobArgs) -> Error {
+fn allow_for_earlier_runs(error: Error, args: &JobArgs) -> CliError {
     match (&error, &args.job_id) {
-        (Error::NoLeader { .. }, Some(name)) => error.leaving_unknown(name),
-        _ => error,
+        (Error::NoLeader { .. }, Some(name)) => error.leaving_unknown(name).into(),
+        _ => error.into(),
     }
 }
 

@@ -35,6 +35,8 @@ mod progress;
 mod reading;
 mod recovery;
 mod scrub;
+mod sql;
+mod stages;
 mod standalone;
 mod summary;
 mod units;
@@ -43,9 +45,10 @@ mod write_args;
 use std::process::ExitCode;
 
 use clap::CommandFactory;
+use lazyjoin_model::JoinRequest;
 use serde_json::json;
 
-use crate::args::{Args, Command};
+use crate::args::{Args, Command, RunArgs};
 use crate::cluster::Cluster;
 use crate::outcome::{CliError, CliResult, Exit, Report};
 
@@ -111,11 +114,10 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
         Command::Load(args) => jobs::load(args, cluster),
         Command::Join(args) => {
             lazyjoin_rows::check_syntax(&args.spec()).map_err(CliError::bad_input)?;
-            if cluster.is_configured() {
-                jobs::join(args, cluster)
-            } else {
-                standalone::join(&args)
-            }
+            join(args.request(), None, &args.run, cluster)
+        }
+        Command::Sql(args) => {
+            join(sql::request(&args)?, args.lookup_size, &args.run, cluster).map_err(sql::reword)
         }
         Command::Export(args) => cluster.run_read(args.stall_timeout.given, async |client| {
             catalog::export(client, &args).await
@@ -165,6 +167,18 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
             let text = String::from_utf8_lossy(&script).into_owned();
             Ok(Report { json: json!({ "script": text }), text })
         }
+    }
+}
+
+fn join(
+    join: JoinRequest,
+    lookup_bytes: Option<u64>,
+    args: &RunArgs,
+    cluster: &Cluster,
+) -> CliResult {
+    match cluster.is_configured() {
+        true => jobs::join(join, lookup_bytes, args, cluster),
+        false => standalone::join(join, lookup_bytes, args),
     }
 }
 

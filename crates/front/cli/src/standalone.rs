@@ -4,7 +4,7 @@
 //! third. The inputs stay where they lie, and the worker's store is beside the output folder, so
 //! the result's files are only renamed into place, once the small ones are merged.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fs;
 use std::hash::{Hash, Hasher};
 use std::io;
@@ -20,6 +20,7 @@ use lazyjoin_model::{
     WriteOptions, is_hidden,
 };
 use lazyjoin_rows::{FormatCheck, Glob, GlobMatch, Roots};
+use lazyjoin_sql::{SqlError, TableName};
 use lazyjoin_storage::{ListedFile, find_local_delta, find_local_iceberg};
 use lazyjoin_wire::Security;
 use lazyjoin_worker::Worker;
@@ -27,34 +28,34 @@ use tokio_util::sync::CancellationToken;
 use tracing::Level;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::args::JoinArgs;
+use crate::args::RunArgs;
 use crate::folder_jobs::FolderJobs;
 use crate::local::wait_for_workers;
 use crate::node::WorkerResources;
 use crate::outcome::{CliError, CliResult, Report};
 use crate::progress::ProgressDisplay;
+use crate::sql::{Compilation, Source};
 use crate::write_args::{LocalOutput, local_url};
 use crate::{delta, dry_run, jobs, process, summary};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 const RESULT_TABLE: &str = "result";
 
-pub fn join(args: &JoinArgs) -> CliResult {
+pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> CliResult {
     if args.copies.copies_across.is_some() {
         return Err(CliError::bad_input(
             "--copies-across is for a cluster; a join without one writes a single copy",
         ));
     }
-    let paths = args.tables();
-    let inputs = Sides::try_from_fn(|side| Input::find(&paths[side]))?;
+    let paths = join.inputs().filter(|_| !join.is_query());
+    let inputs = paths.map(|path| Input::find(path)).collect::<CliResult<Vec<_>>>()?;
     let out = Path::new(&args.into);
     let output = args.write.with_no_cluster(&args.into, args.refresh)?;
-    if (args.job.replace || args.refresh) && matches!(output, LocalOutput::Folder(_)) {
-        refuse_to_replace_inputs(out, &inputs)?;
-    }
+    let replaces = (args.job.replace || args.refresh) && matches!(output, LocalOutput::Folder(_));
+    let replaced = replaces.then(|| out.to_owned());
+    inputs.iter().try_for_each(|input| input.refuse_to_replace(replaced.as_deref()))?;
     process::start_logging(Level::ERROR, process::LogFormat::Text)?;
     let resources = WorkerResources::of(args.resources, 1);
-    let join = JoinRequest::new(paths, args.spec(), args.placement);
     let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
     let request = JobRequest {
         deadline: args.deadline,
@@ -65,9 +66,12 @@ pub fn join(args: &JoinArgs) -> CliResult {
 
     let (is_dry_run, fingerprint) = (args.dry_run, Cell::default());
     let standalone = Standalone {
+        shown: request.work.clone().into(),
         request,
         join,
-        inputs,
+        inputs: inputs.into(),
+        replaced,
+        lookup_bytes,
         marks: args.input.marks(),
         resources,
         is_dry_run,
@@ -83,7 +87,12 @@ struct Standalone {
     /// The request as the user gave it, with paths where a cluster would have tables.
     request: JobRequest,
     join: JoinRequest,
-    inputs: Sides<Input>,
+    /// A query's are found as it is compiled. So is its plan, which a dry run has to show.
+    inputs: RefCell<Vec<Input>>,
+    shown: RefCell<Work>,
+    /// The folder that the result may replace.
+    replaced: Option<PathBuf>,
+    lookup_bytes: Option<u64>,
     marks: Marks,
     resources: WorkerResources,
     is_dry_run: bool,
@@ -163,14 +172,12 @@ impl Standalone {
 
     /// Attaches the inputs, notes the fingerprint, and returns the job that joins them for a folder.
     async fn folder_job(&self, client: &Client, write: &WriteOptions) -> CliResult<JobRequest> {
-        let work = self.attach_inputs(client).await?;
-        if let Work::Join(join) = &work
-            && !self.request.is_name_generated
-        {
+        let (work, tables) = self.attach_inputs(client).await?;
+        if !self.request.is_name_generated {
             let mut hasher = Xxh3::new();
-            (&join.spec, &write.partition_by).hash(&mut hasher);
-            for side in Side::BOTH {
-                client.table(&join.tables[side]).await?.0.digest().hash(&mut hasher);
+            self.join.hash_arguments(&write.partition_by, &mut hasher);
+            for table in tables {
+                client.table(&table).await?.0.digest().hash(&mut hasher);
             }
             self.fingerprint.set(hasher.finish());
         }
@@ -263,7 +270,7 @@ impl Standalone {
         self.resources.run(async |signal| {
             let work = async |client: &Client| {
                 let jobs = async {
-                    let work = self.attach_inputs(client).await?;
+                    let (work, _) = self.attach_inputs(client).await?;
                     self.run(client, &JobRequest { work, ..request.clone() }).await
                 };
                 let ended = signal.run_until_cancelled(jobs).await;
@@ -294,32 +301,60 @@ impl Standalone {
         Error::Write { path: self.request.into.clone().into(), cause }
     }
 
-    /// Attaches the inputs as the tables `left` and `right`, and returns the work of joining those.
-    async fn attach_inputs(&self, client: &Client) -> CliResult<Work> {
+    /// Attaches the inputs. Returns the work of joining them, and their tables in the user's order.
+    async fn attach_inputs(&self, client: &Client) -> CliResult<(Work, Vec<String>)> {
+        if self.join.is_query() {
+            return self.compile(client).await;
+        }
         // A table that is joined to itself is attached once, so that both sides see one version.
-        let is_self_join = self.inputs.left.attached() == self.inputs.right.attached();
+        let folders = Sides::from_fn(|side| self.inputs.borrow()[side as usize].attached());
+        let is_self_join = folders.left == folders.right;
         let tables =
             Sides::from_fn(|side| if is_self_join { Side::Left } else { side }.to_string());
         for side in Side::BOTH.into_iter().filter(|&side| side == Side::Left || !is_self_join) {
-            let folder = self.inputs[side].attached();
+            let folder = folders[side].clone();
             let other_side = (side == Side::Right).then(|| tables.left.clone());
-            let options =
-                self.join.attach_options(|it| tables[it] == tables[side], other_side, self.marks);
+            let options = self.join.attach_options(
+                |it| is_self_join || *it == self.join.tables[side],
+                other_side,
+                self.marks,
+            );
             // The only worker is in this process, so none can be missing.
             let options = AttachOptions { min_copies: Some(1), ..options };
             let attach = self.inner_job(&tables[side], Work::Attach { folder, options });
             let attached = jobs::submit_and_follow(client, &attach).await;
-            attached.map_err(|error| in_user_terms(error, &self.inputs))?;
+            attached.map_err(|error| in_user_terms(error, &self.inputs.borrow()))?;
         }
-        Ok(Work::Join(JoinRequest { tables, ..self.join.clone() }))
+        let names = vec![tables.left.clone(), tables.right.clone()];
+        Ok((Work::Join(JoinRequest { tables, ..self.join.clone() }), names))
+    }
+
+    async fn compile(&self, client: &Client) -> CliResult<(Work, Vec<String>)> {
+        let locate = |path: &str, is_name: bool| {
+            if is_name && !Path::new(path).exists() && !path.contains(['/', '*', ':']) {
+                let name = TableName::Identifier(path.into());
+                return Err(CliError::bad_input(SqlError::MissingTable(name)));
+            }
+            let input = Input::find(path)?;
+            input.refuse_to_replace(self.replaced.as_deref())?;
+            let source = Source::Folder(input.attached());
+            self.inputs.borrow_mut().push(input);
+            Ok(source)
+        };
+        let mut query = Compilation::new(client, &self.request, self.marks, self.lookup_bytes);
+        let plan = query.plan(locate, |error| in_user_terms(error, &self.inputs.borrow())).await?;
+        ProgressDisplay::new().warn(&query.warnings);
+        self.shown.replace(query.in_user_terms(&plan));
+        Ok((Work::Join(plan), query.tables()))
     }
 
     /// Runs the job or its dry run. Errors have the user's paths in place of table names.
     async fn run(&self, client: &Client, job: &JobRequest) -> CliResult<Ended> {
-        let in_user_terms = |error| in_user_terms(error, &self.inputs);
+        let in_user_terms = |error| in_user_terms(error, &self.inputs.borrow());
         if self.is_dry_run {
             let forecast = client.forecast(job).await.map_err(in_user_terms)?;
-            return dry_run::report(&self.request, &forecast).map(Ended::Forecast);
+            let shown = JobRequest { work: self.shown.borrow().clone(), ..self.request.clone() };
+            return dry_run::report(&shown, &forecast).map(Ended::Forecast);
         }
         let summary = jobs::submit_and_follow(client, job).await.map_err(in_user_terms)?;
         Ok(Ended::Committed(summary.into()))
@@ -451,6 +486,17 @@ impl Input {
         }
     }
 
+    fn refuse_to_replace(&self, out: Option<&Path>) -> CliResult<()> {
+        match out.filter(|it| it.canonicalize().is_ok_and(|real| self.overlaps(&real))) {
+            Some(out) => Err(CliError::bad_input(format!(
+                "replacing `{}` would delete files of the input `{}`; choose another --into",
+                out.display(),
+                self.as_given.display()
+            ))),
+            None => Ok(()),
+        }
+    }
+
     /// Whether replacing the folder `real` would delete files of this input.
     fn overlaps(&self, real: &Path) -> bool {
         let input = Path::new("/").join(&self.from_root);
@@ -500,18 +546,6 @@ fn split_glob(path: &str) -> (&str, Option<String>) {
     }
 }
 
-fn refuse_to_replace_inputs(out: &Path, inputs: &Sides<Input>) -> CliResult<()> {
-    let Ok(real) = out.canonicalize() else { return Ok(()) };
-    match [&inputs.left, &inputs.right].into_iter().find(|input| input.overlaps(&real)) {
-        Some(input) => Err(CliError::bad_input(format!(
-            "replacing `{}` would delete files of the input `{}`; choose another --into",
-            out.display(),
-            input.as_given.display()
-        ))),
-        None => Ok(()),
-    }
-}
-
 fn explain_output(error: Error) -> CliError {
     match error {
         Error::OutputExists(out) => CliError::bad_input(format!(
@@ -523,9 +557,9 @@ fn explain_output(error: Error) -> CliError {
 }
 
 /// Rewrites an error with the user's paths, and without the internal workers, tables and jobs.
-fn in_user_terms(error: Error, inputs: &Sides<Input>) -> CliError {
+fn in_user_terms(error: Error, inputs: &[Input]) -> CliError {
     let user_path = |file: &str| {
-        let found = Side::BOTH.into_iter().find_map(|side| inputs[side].user_path(file));
+        let found = inputs.iter().find_map(|input| input.user_path(file));
         found.unwrap_or_else(|| format!("/{file}"))
     };
     let failure = match error {

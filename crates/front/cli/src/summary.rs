@@ -25,6 +25,9 @@ pub fn job_json(request: &JobRequest, state: &str) -> Value {
     let work = match &request.work {
         Work::Attach { folder, .. } => json!({ "kind": "attach", "folder": folder }),
         Work::Load { .. } => json!({ "kind": "load" }),
+        Work::Join(join) if join.is_query() => {
+            json!({ "kind": "join", "sql": join.query.sql, "placement": join.policy })
+        }
         Work::Join(join) => json!({
             "kind": "join",
             "left": join.tables.left,

@@ -35,11 +35,7 @@ impl Client {
             self.check_repeated_attach_of_objects(request, job.id).await?;
         }
         warnings.extend(job.repeat_warning.take());
-        match &mut job.state {
-            JobState::Running(progress) => progress.warnings.extend(warnings),
-            JobState::Ended(Outcome::Committed(summary)) => summary.warnings.extend(warnings),
-            JobState::Ended(Outcome::Failed(_) | Outcome::Unknown(_)) => {}
-        }
+        job.state.warn(warnings);
         Ok(job)
     }
 

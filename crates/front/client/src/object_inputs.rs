@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobId, JobRequest, Summary, Url, Work};
+use lazyjoin_model::{AttachOptions, Failure, JobId, JobRequest, Summary, Url, Work};
 use lazyjoin_protocol::client::Request;
 
 use crate::jobs::first_request_timeouts;
@@ -19,9 +19,11 @@ impl Client {
         &self,
         request: &JobRequest,
     ) -> Result<bool, Error> {
-        if object_inputs(request)?.is_empty() {
-            return Ok(false);
-        }
+        Ok(!object_inputs(request)?.is_empty() && self.is_repeat(request).await?)
+    }
+
+    /// Whether a job of the request's name exists.
+    pub async fn is_repeat(&self, request: &JobRequest) -> Result<bool, Error> {
         let question = Request::Job { name: request.name.clone(), wait: Duration::ZERO };
         match self.ask_about_job(question, first_request_timeouts(request)).await {
             Err(Error::Failed(Failure::NoSuchJob(_))) => Ok(false),
@@ -105,17 +107,26 @@ impl Client {
         other_side: Option<String>,
     ) -> Result<Summary, Error> {
         let Work::Join(work) = &join.work else { unreachable!("only a join has inputs") };
-        let is_read_by = |side| Url::parse(&work.tables[side]).as_ref() == Ok(folder);
+        let is_it = |name: &String| Url::parse(name).as_ref() == Ok(folder);
+        let options = work.attach_options(is_it, other_side, self.marks);
+        self.attach_for(join, &folder.table_for(&join.name), &folder.to_string(), options).await
+    }
+
+    /// Makes or replaces `table` for the sake of `join`.
+    pub async fn attach_for(
+        &self,
+        join: &JobRequest,
+        table: &str,
+        folder: &str,
+        options: AttachOptions,
+    ) -> Result<Summary, Error> {
         let request = JobRequest {
             name: format!("listing-{:016x}", rand::random::<u64>()),
-            into: folder.table_for(&join.name),
+            into: table.into(),
             is_name_generated: true,
             replace: true,
             write: Default::default(),
-            work: Work::Attach {
-                folder: folder.to_string(),
-                options: work.attach_options(is_read_by, other_side, self.marks),
-            },
+            work: Work::Attach { folder: folder.into(), options },
             ..join.clone()
         };
         let listing = async { self.follow(self.submit_as_is(&request).await?, |_| {}).await };

@@ -98,3 +98,14 @@ pub struct SlowLink {
     /// The rate of a typical link in the cluster.
     pub typical_bytes_per_second: u64,
 }
+
+impl JobState {
+    /// Adds warnings, unless the job has failed or been abandoned.
+    pub fn warn(&mut self, warnings: Vec<String>) {
+        match self {
+            JobState::Running(progress) => progress.warnings.extend(warnings),
+            JobState::Ended(Outcome::Committed(summary)) => summary.warnings.extend(warnings),
+            JobState::Ended(Outcome::Failed(_) | Outcome::Unknown(_)) => {}
+        }
+    }
+}

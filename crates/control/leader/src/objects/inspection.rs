@@ -1,13 +1,11 @@
 //! Has an adapter look at the table that a join is to write, before any work. That refuses early what
 //! cannot succeed, and gives the layout in which workers write.
 
-use std::hash::{Hash, Hasher};
+use std::hash::Hasher;
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{
-    Checksum, JobId, JobRequest, JoinSpec, Output, Plan, Sides, Table, Work, WorkerId,
-};
+use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Plan, Sides, Table, Work, WorkerId};
 use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
@@ -94,12 +92,7 @@ pub(super) fn table_write(
     let Work::Join(join) = &request.work else { unreachable!("only a join has a destination") };
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
     let mut arguments = Xxh3::new();
-    // Tables keep this hash, so a later field counts only if it is set.
-    let JoinSpec { on, how, predicates, suffixes, select, encodings, steps } = &join.spec;
-    (on, how, predicates, suffixes, select, encodings, mode, &partition_by).hash(&mut arguments);
-    if *steps != Box::default() || join.query != Box::default() {
-        (steps, &join.query).hash(&mut arguments);
-    }
+    join.hash_arguments((mode, &partition_by), &mut arguments);
     let origin = |input| catalog.tables().version(input)?.table.origin;
     let inputs = Sides::from_fn(|side| (digests[side], origin(plan.inputs[side])));
     Arc::new(TableWrite {

@@ -19,7 +19,7 @@ const CASES_DEFAULT: u64 = 18;
 #[test]
 fn a_cluster_agrees_with_duckdb() {
     let cluster = Cluster::start(ClusterSpec { memory_bytes: 16 << 20, ..spec(3) }).unwrap();
-    for seed in seeds() {
+    for seed in seeds(rand::random(), CASES_DEFAULT) {
         check(seed, Shell::empty().on(&cluster), |shell, flags| {
             shell.ok("load left left --replace");
             shell.ok("load right right --replace");
@@ -32,7 +32,7 @@ fn a_cluster_agrees_with_duckdb() {
 
 #[test]
 fn one_process_agrees_with_duckdb() {
-    for seed in seeds() {
+    for seed in seeds(rand::random(), CASES_DEFAULT) {
         let memory = ["16MiB", "1GiB"][(seed / 6 % 2) as usize];
         check(seed, Shell::empty(), |shell, flags| {
             shell.ok(&format!("join left right --into out --memory {memory} {flags}"));
@@ -76,9 +76,9 @@ fn narrow(query: &mut Query, how: &str, schemas: &[SchemaRef], rng: &mut StdRng)
     query.select.truncate(rng.random_range(0..5));
 }
 
-fn seeds() -> Range<u64> {
+pub fn seeds(default_first: u32, default_count: u64) -> Range<u64> {
     let setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let (seed, cases) = (setting("LAZYJOIN_SEED"), setting("LAZYJOIN_CASES"));
-    let first = seed.unwrap_or_else(|| rand::random::<u32>().into());
-    first..first + cases.unwrap_or(if seed.is_some() { 1 } else { CASES_DEFAULT })
+    let first = seed.unwrap_or(default_first.into());
+    first..first + cases.unwrap_or(if seed.is_some() { 1 } else { default_count })
 }

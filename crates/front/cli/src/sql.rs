@@ -1,0 +1,232 @@
+//! The `sql` command's own part: it finds the statement's tables, and compiles it into a join's request.
+//! From there on the job is that of `join`.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use lazyjoin_client::{Client, Error};
+use lazyjoin_model::{
+    AttachOptions, Failure, JobRequest, JoinRequest, JoinSpec, JoinType, Marks, Origin, Work,
+};
+use lazyjoin_sql::{Setting, SqlError, Table, TableName};
+
+use crate::args::SqlArgs;
+use crate::file_lists;
+use crate::outcome::{CliError, CliResult};
+
+const NO_FILES: &str = "false";
+
+/// Where a table of the statement is.
+#[derive(Clone, PartialEq)]
+pub enum Source {
+    /// The cluster has it under this name, in some case.
+    Table(String),
+    /// A folder or URL to attach.
+    Folder(String),
+    /// The path of a list of files.
+    List(String),
+}
+
+/// Compiles one statement. Its temporary tables must stay until the job has been submitted.
+pub struct Compilation<'a> {
+    client: &'a Client,
+    job: &'a JobRequest,
+    marks: Marks,
+    lookup_bytes_max: Option<u64>,
+    inputs: Vec<Input>,
+    temporary_tables: Vec<String>,
+    pub warnings: Vec<String>,
+}
+
+struct Input {
+    source: Source,
+    names: Vec<TableName>,
+    table: Table,
+    origin: Option<Origin>,
+    /// The filter by which a table format has left files out.
+    pruned_by: Option<String>,
+}
+
+/// The request with its statement, and no plan yet.
+pub fn request(args: &SqlArgs) -> CliResult<JoinRequest> {
+    let mut join = args.run.request(Default::default(), JoinSpec::new(Vec::new(), JoinType::Inner));
+    join.query.sql = match &args.file {
+        Some(path) => std::fs::read_to_string(path).map_err(|error| {
+            CliError::bad_input(format!("cannot read `{}`: {error}", path.display()))
+        })?,
+        None => args.statement.clone().unwrap_or_default(),
+    };
+    lazyjoin_sql::check_syntax(&join.query.sql).map_err(CliError::bad_input)?;
+    for (name, location) in &args.table {
+        if join.query.locations.insert(name.to_lowercase(), location.clone()).is_some() {
+            return Err(CliError::bad_input(format!("--table names `{name}` twice")));
+        }
+    }
+    Ok(join)
+}
+
+/// The cluster calls a scan's filter by the flag of `join`.
+pub fn reword(error: CliError) -> CliError {
+    let flag =
+        ["--left-where", "--right-where"].into_iter().find(|it| error.message.starts_with(it));
+    match flag {
+        Some(flag) => CliError { message: error.message.replacen(flag, "a filter", 1), ..error },
+        None => error,
+    }
+}
+
+impl<'a> Compilation<'a> {
+    pub fn new(
+        client: &'a Client,
+        job: &'a JobRequest,
+        marks: Marks,
+        lookup_bytes_max: Option<u64>,
+    ) -> Self {
+        let (inputs, temporary_tables, warnings) = Default::default();
+        Compilation { client, job, marks, lookup_bytes_max, inputs, temporary_tables, warnings }
+    }
+
+    /// Returns the job's request with its plan. `locate` is told a location, and whether that is only the
+    /// table's name in the statement. `explain` words the cluster's errors.
+    pub async fn plan(
+        &mut self,
+        locate: impl Fn(&str, bool) -> CliResult<Source>,
+        explain: impl Fn(Error) -> CliError,
+    ) -> CliResult<JoinRequest> {
+        let Work::Join(written) = &self.job.work else { unreachable!("a query is a join") };
+        let lookup_bytes_max = match self.lookup_bytes_max {
+            Some(bytes) => bytes,
+            None => self.client.status().await.map_err(&explain)?.lookup_bytes_max,
+        };
+        let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+        let mut setting = Setting { tables: BTreeMap::new(), lookup_bytes_max, now };
+        loop {
+            let named = self
+                .inputs
+                .iter()
+                .flat_map(|it| it.names.iter().map(|name| (name.clone(), it.table.clone())));
+            setting.tables = named.collect();
+            match lazyjoin_sql::compile(&written.query.sql, &setting) {
+                Err(SqlError::MissingTable(name)) => {
+                    let source = match &name {
+                        TableName::Location(location) => locate(location, false),
+                        TableName::Identifier(own) => {
+                            match written.query.locations.get(&own.to_lowercase()) {
+                                Some(location) => locate(location, false),
+                                None => locate(own, true),
+                            }
+                        }
+                    };
+                    self.add(name, source?).await.map_err(&explain)?;
+                }
+                Err(error) => return Err(CliError::bad_input(error)),
+                Ok(plan) if self.attach_for(&plan).await.map_err(&explain)? => {}
+                Ok(plan) => return Ok(written.with_plan(plan)),
+            }
+        }
+    }
+
+    /// In the order in which the statement first reads them.
+    pub fn tables(&self) -> Vec<String> {
+        self.inputs.iter().map(|it| it.table.name.clone()).collect()
+    }
+
+    /// The plan with the statement's names for its tables.
+    pub fn in_user_terms(&self, plan: &JoinRequest) -> Work {
+        let mut shown = plan.clone();
+        for name in shown.inputs_mut() {
+            let input = self.inputs.iter().find(|it| it.table.name == *name);
+            *name = input.expect("the plan reads only these").names[0].to_string();
+        }
+        Work::Join(shown)
+    }
+
+    pub async fn drop_temporary_tables(&mut self) {
+        while let Some(table) = self.temporary_tables.last() {
+            // A failed drop is harmless: the table takes no disk space, and `tables` lists it.
+            self.client.drop_table(table).await.ok();
+            self.temporary_tables.pop();
+        }
+    }
+
+    /// A source is read once, whatever its names, so that all its uses see one version.
+    async fn add(&mut self, name: TableName, source: Source) -> Result<(), Error> {
+        match self.inputs.iter_mut().find(|it| it.source == source) {
+            Some(input) => input.names.push(name),
+            None => {
+                // Its filter is not known before its columns are, and those need no file of a table format.
+                let input = self.read(source, Some(NO_FILES.into()), None).await?;
+                self.inputs.push(Input { names: vec![name], ..input });
+            }
+        }
+        Ok(())
+    }
+
+    /// Attaches anew each table that was pruned by another filter than the plan's. Returns whether there was one.
+    async fn attach_for(&mut self, plan: &JoinRequest) -> Result<bool, Error> {
+        let mut has_attached = false;
+        for at in 0..self.inputs.len() {
+            let Input { source, names, table, origin, pruned_by } = &self.inputs[at];
+            let filter = plan.filter_of(|name| *name == table.name);
+            if pruned_by.is_some() && *pruned_by != filter {
+                // If the filter has changed with the files, none is used, so that this comes to an end.
+                let filter = filter.filter(|_| pruned_by.as_deref() == Some(NO_FILES));
+                let is_same =
+                    |it: &&Input| it.origin.zip(*origin).is_some_and(|(a, b)| a.table == b.table);
+                let version_of = self.inputs.iter().find(is_same).map(|it| it.table.name.clone());
+                let names = names.clone();
+                self.inputs[at] =
+                    Input { names, ..self.read(source.clone(), filter, version_of).await? };
+                has_attached = true;
+            }
+        }
+        Ok(has_attached)
+    }
+
+    async fn read(
+        &mut self,
+        source: Source,
+        filter: Option<String>,
+        other_side: Option<String>,
+    ) -> Result<Input, Error> {
+        // Two clients may submit one job at once, so neither may be able to replace a table of the other.
+        let (mut name, mut pruned_by) = (format!("sql-{:016x}", rand::random::<u64>()), None);
+        match &source {
+            Source::Table(own) => name = self.spelling_of(own).await?,
+            Source::List(path) => {
+                let (location, listed) =
+                    file_lists::read(path).map_err(|error| Failure::BadRequest(error.message))?;
+                self.temporary_tables.push(name.clone());
+                self.client.attach_listed(&name, &location, listed, self.job).await?;
+            }
+            Source::Folder(folder) => {
+                // Only the one worker of a job with no cluster is asked for a local folder.
+                let (marks, min_copies) = (self.marks, Some(1));
+                let options = AttachOptions {
+                    filter: filter.clone(),
+                    other_side,
+                    marks,
+                    min_copies,
+                    ..Default::default()
+                };
+                self.temporary_tables.push(name.clone());
+                let summary = self.client.attach_for(self.job, &name, folder, options).await?;
+                pruned_by = summary.table_version.and(filter);
+                self.warnings.retain(|it| !summary.warnings.contains(it));
+                self.warnings.extend(summary.warnings);
+            }
+        }
+        let (found, _) = self.client.table(&name).await?;
+        let table = Table { name, bytes: found.lookup_bytes(), schema: found.schema };
+        Ok(Input { source, names: Vec::new(), table, origin: found.origin, pruned_by })
+    }
+
+    /// SQL ignores the case of a table's name, and the cluster does not.
+    async fn spelling_of(&self, name: &str) -> Result<String, Error> {
+        let names = self.client.tables().await?.into_iter().map(|it| it.name);
+        Ok(match &Vec::from_iter(names.filter(|it| it.eq_ignore_ascii_case(name)))[..] {
+            [only] => only.clone(),
+            _ => name.to_owned(),
+        })
+    }
+}

@@ -1,0 +1,217 @@
+//! `lazyjoin sql`: its dialect, its plans, its refusals and its jobs. DuckDB judges every result.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Shell, cluster, in_parallel};
+use crate::s3::Lake;
+
+const NIGHTLY_TABLES: [&str; 5] = ["scans", "parcels", "parcel_hist", "depots", "routes"];
+const DIALECT_TABLES: [&str; 5] = ["a", "b", "c", "e", "odd"];
+
+#[test]
+fn the_nightly_statements_agree_with_duckdb_on_a_cluster() {
+    let (cluster, _) = cluster(3);
+    let shell = nightly_tables().on(&cluster);
+    NIGHTLY_TABLES.iter().for_each(|it| drop(shell.ok(&format!("load {it} {it}"))));
+    let statements = Vec::from_iter(include_str!("nightly.sql").split_terminator(";\n"));
+    let cases = ["", "--lookup-size 0"].map(|flags| with_flags(&statements, flags));
+    shell.check_queries(&cases.concat(), &NIGHTLY_TABLES);
+    let stages = statements.iter().map(|it| steps(&shell, it, "").len());
+    assert_eq!(Vec::from_iter(stages)[..5], [1; 5]);
+}
+
+#[test]
+fn the_dialect_is_duckdbs() {
+    let (cluster, _) = cluster(2);
+    let (mut shell, statements) = (dialect_tables(), include_str!("queries.sql").lines());
+    let statements = statements.filter(|it| !it.is_empty() && !it.starts_with("--"));
+    let (local, others): (Vec<_>, Vec<_>) = statements.partition(|it| it.contains(".parquet"));
+    shell.check_queries(&with_flags(&local, ""), &DIALECT_TABLES);
+    shell = shell.on(&cluster);
+    DIALECT_TABLES.iter().for_each(|it| drop(shell.ok(&format!("load {it} {it}"))));
+    shell.check_queries(&with_flags(&others, ""), &DIALECT_TABLES);
+}
+
+#[test]
+fn what_is_not_supported_or_not_valid_is_refused_by_name() {
+    let shell = dialect_tables();
+    let deep = format!("SELECT {}k{} FROM a", "(".repeat(5000), ")".repeat(5000));
+    let long = format!("SELECT k{} FROM a", " + 1".repeat(15_000));
+    let backtracking = format!("SELECT {}k{} FROM a", "POSITION(".repeat(35), ")".repeat(35));
+    let aliases = (0..50).map(|at| format!(", (x{at} OR x{at}) IN (SELECT true) AS x{}", at + 1));
+    let aliases = format!("SELECT k > 0 AS x0{} FROM a", String::from_iter(aliases));
+    let doubling = (0..40).map(|at| format!(", w{} AS (FROM w{at} UNION ALL FROM w{at})", at + 1));
+    let doubling = format!("WITH w0 AS (FROM a){} FROM w40", String::from_iter(doubling));
+    let cases = [
+        ("MERGE INTO a USING b ON true", "`MERGE INTO`"),
+        ("FROM a; FROM b", "more than one statement"),
+        ("SELECT FROM WHERE", "SQL"),
+        ("SELECT 1", "reads no table"),
+        ("FROM nowhere", "--table nowhere=LOCATION"),
+        ("SELECT x.nothing FROM a AS x", "`x.nothing`; use one of x.id"),
+        ("SELECT k FROM a, b", "`a.k` or `b.k`"),
+        ("SELECT t, count(*) FROM a GROUP BY j", "`t` must be in GROUP BY"),
+        ("SELECT t FROM a WHERE sum(j) > 1", "WHERE cannot contain an aggregate"),
+        ("SELECT 1 + frobnicate(k) FROM a", "frobnicate"),
+        ("SELECT random() FROM a", "not deterministic"),
+        ("SELECT d * t FROM a", "`d * t`"),
+        ("SELECT lag(k) OVER (ORDER BY id) FROM a", "lag(k) OVER"),
+        ("SELECT string_agg(t, ',') FROM a", "string_agg"),
+        ("SELECT j FROM a GROUP BY ROLLUP (j)", "ROLLUP"),
+        ("WITH RECURSIVE r AS (FROM a) FROM r", "RECURSIVE"),
+        ("FROM a EXCEPT ALL FROM b", "EXCEPT ALL"),
+        ("FROM a TABLESAMPLE (10)", "TABLESAMPLE"),
+        ("FROM a POSITIONAL JOIN b", "needs ON or USING"),
+        ("FROM a ASOF JOIN b ON a.k = b.k", "ASOF JOIN b"),
+        ("FROM (FROM a ORDER BY id) LIMIT 3", "`LIMIT` that takes its order"),
+        ("SELECT (SELECT max(j) FROM b WHERE b.k < a.k) FROM a", "other than `=`"),
+        ("SELECT (SELECT id FROM c) FROM a", "more than one row"),
+        ("FROM a WHERE t::INTEGER > 0", "a filter fails on a row"),
+        (&aliases, "too deeply nested"),
+        (&deep, "too deeply nested"),
+        (&long, "too deeply nested"),
+        (&backtracking, "too deeply nested"),
+        (&doubling, "too deeply nested"),
+    ];
+    in_parallel(&cases, |(query, word)| {
+        drop(shell.fails(&format!("sql `{query}` --into out"), 2, &[word]))
+    });
+    shell.fails("sql `FROM x` --table x=a --into a --replace", 2, &["would delete"]);
+    assert_eq!(shell.names(), DIALECT_TABLES);
+}
+
+#[test]
+fn a_plan_reads_and_shuffles_no_more_than_it_must() {
+    let shell = dialect_tables();
+    let has = |query: &str, flags: &str, wanted: &[&[&str]]| {
+        let stages = steps(&shell, query, flags);
+        let fits = |(stage, words): (&String, &&[&str])| words.iter().all(|it| stage.contains(it));
+        assert!(stages.len() == wanted.len() && stages.iter().zip(wanted).all(fits), "{stages:#?}");
+    };
+    let (chain, large) =
+        ("SELECT a.t FROM b JOIN a USING (k) LEFT JOIN c USING (k)", "--lookup-size 0");
+    has(chain, "", &[&["lookup left, in `c`"]]);
+    has(chain, large, &[&["scan `b`", "scan `c`"], &["scan `a` for t AS t_1\n", "scan `#1`"]]);
+    let outer = "SELECT b.t FROM a LEFT JOIN b USING (k) LEFT JOIN c USING (k) WHERE k > 9";
+    has(
+        outer,
+        large,
+        &[&["`b` where k > 9", "`c` where k > 9", "join full"], &["`a` where k > 9"]],
+    );
+    let latest = "FROM b JOIN (SELECT DISTINCT ON (k) k, t FROM a ORDER BY d DESC) USING (k)";
+    has(latest, large, &[&["keep the first 1", "join inner"]]);
+    has("SELECT k, sum(a.f) FROM a JOIN b USING (k) GROUP BY k", large, &[&["aggregate sum"]]);
+    let totals = "SELECT b.j, count(DISTINCT k), count(*) FROM a JOIN b USING (k) GROUP BY ALL";
+    has(totals, large, &[&["join inner", "aggregate partial"], &["aggregate final"]]);
+
+    let plain = "sql `SELECT k, x.id, y.t FROM x LEFT JOIN y USING (k)` --table x=a --table y=b";
+    let join = "join a b --on k --how left --suffixes _a,_b --select `k,id_a AS id,t_b AS t`";
+    let [plain, join] = [plain, join].map(|it| shell.json(&format!("{it} --into out --dry-run")));
+    assert_eq!(plain["stages"][0]["steps"].as_array().unwrap().len(), 3, "two scans and a join");
+    assert_eq!(plain["columns"], join["columns"]);
+}
+
+#[test]
+fn a_job_id_stands_for_its_statement_whatever_the_plan() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let shell = &lake.shell;
+    shell.ok("load Parcels parcels");
+    let query = "SELECT id, count(*) AS scans, now() AS made FROM scans JOIN parcels USING (id) GROUP BY id";
+    let command = format!("sql `{query}` --table scans=s3://lake/scans/ --into out --job-id J");
+    let first = shell.json(&command);
+    assert_eq!(shell.tables(), ["Parcels", "out"]);
+    shell.ok("drop Parcels");
+    assert_eq!(shell.json(&format!("{command} --lookup-size 0")), first);
+    shell.fails(&command.replace("count(*)", "count(id)"), 2, &["other arguments"]);
+    shell.fails(&command.replace("lake/scans", "lake/parcels"), 2, &["other arguments"]);
+
+    let shell = Shell::new();
+    fs::write(shell.path("query.sql"), query).unwrap();
+    for format in ["parquet", "delta"] {
+        let command = format!("sql --file query.sql --into {format} --format {format} --job-id J");
+        assert_eq!(shell.json(&command)["rows"], first["rows"]);
+        assert!(shell.json(&command)["warnings"].to_string().contains("earlier run"));
+        shell.fails(&format!("{command} --table scans=parcels"), 2, &["`J`"]);
+    }
+}
+
+#[test]
+fn a_filter_keeps_a_table_format_from_listing_other_partitions() {
+    let shell = dialect_tables();
+    for (format, location) in [("delta", "delta"), ("iceberg", "iceberg/metadata/v1.metadata.json")]
+    {
+        shell.ok(&format!("sql `FROM b` --into {format} --format {format} --partition-by d"));
+        let query =
+            "SELECT a.id, b.t FROM a JOIN b USING (d, k) WHERE a.d IN ('2027-01-02', '2027-01-03')";
+        let flags = format!("--table b={location}");
+        let planned = shell.json(&format!("sql `{query}` {flags} --into out --dry-run"));
+        assert_eq!(planned["inputs"]["right"]["files"], 2);
+        let twice = "SELECT id FROM b WHERE d = '2027-01-02' AND j < (SELECT count(*) / 20 FROM b)";
+        shell.check_queries(&with_flags(&[query, twice], &flags), &DIALECT_TABLES);
+    }
+}
+
+/// The text of each stage of a dry run, without quotes around names.
+fn steps(shell: &Shell, query: &str, flags: &str) -> Vec<String> {
+    let text = |it: &Value| it.as_str().unwrap().replace('"', "");
+    let line = |it: &Value| format!("{} {}\n", text(&it["step"]), text(&it["detail"]));
+    let planned = shell.json(&format!("sql `{query}` --into out --dry-run {flags}"));
+    let stages = planned["stages"].as_array().unwrap().iter();
+    stages.map(|it| it["steps"].as_array().unwrap().iter().map(line).collect()).collect()
+}
+
+fn with_flags<'a>(statements: &[&'a str], flags: &'a str) -> Vec<(&'a str, &'a str)> {
+    statements.iter().map(|&it| (it, flags)).collect()
+}
+
+fn dialect_tables() -> Shell {
+    let shell = Shell::empty();
+    shell.write_query_tables(0);
+    let odd = "SELECT i AS \"My Key\", i::SMALLINT AS MiXed, {'city': 'c' || i % 3, 'zip': i % 6} AS place, \
+               [i % 2] AS tags FROM range(40) AS r(i)";
+    shell.write_query_table("odd", odd);
+    shell
+}
+
+/// Some scans are repeated, some have no parcel or a dirty tracking number, and a tenth are of one parcel.
+fn nightly_tables() -> Shell {
+    let (shell, start) = (Shell::empty(), "TIMESTAMP '2026-11-28'");
+    let scans = format!(
+        "SELECT i % 19000 AS scan_id,
+           CASE scan_id % 20 WHEN 0 THEN NULL WHEN 1 THEN 5 WHEN 2 THEN 5 ELSE scan_id * 7 % 2111 END AS parcel_id,
+           if(i % 9 = 0, ' tn', 'TN') || parcel_id % 1500 AS tracking_no,
+           {start} + to_seconds(scan_id * 40) AS scanned_at, scanned_at + to_seconds(i) AS ingested_at,
+           scanned_at::DATE AS scan_date, (i % 23)::INTEGER AS depot_id, ['IN', 'OUT'][1 + i % 2] AS event_type,
+           md5(i::TEXT) AS payload
+         FROM range(20000) AS r(i)"
+    );
+    shell.sql(&format!("COPY ({scans}) TO 'scans' (FORMAT parquet, PARTITION_BY scan_date)"));
+    let parcels = format!(
+        "i AS parcel_id, 'TN' || i % 1500 AS tracking_no, nullif(i % 55, 3)::INTEGER AS route_id,
+         ['OPEN', 'CANCELLED', 'DONE'][1 + i % 4] AS status, i % 3 AS service_level, i % 977 / 16 AS weight_kg,
+         {start} + to_minutes(i * 7) AS promised_at, i || ' Main Street' AS address"
+    );
+    let history = format!(
+        "'TN' || i % 1400 AS tracking_no, i AS parcel_id, {start} + to_days((i // 1400 * 3)::INTEGER) AS valid_from,
+         CASE WHEN i < 2800 THEN valid_from + INTERVAL 3 DAY END AS valid_to, (i % 55)::INTEGER AS route_id"
+    );
+    for (name, columns, rows) in [
+        ("parcels", &*parcels, 2000),
+        ("parcel_hist", &history, 4200),
+        (
+            "depots",
+            "i::INTEGER AS depot_id, 'depot ' || i AS depot_name, 'r' || i % 4 AS region",
+            20,
+        ),
+        (
+            "routes",
+            "i::INTEGER AS route_id, 'route ' || i AS route_name, 'c' || i % 5 AS carrier",
+            50,
+        ),
+    ] {
+        shell.write_query_table(name, &format!("SELECT {columns} FROM range({rows}) AS r(i)"));
+    }
+    shell
+}

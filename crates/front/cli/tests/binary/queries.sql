@@ -1,0 +1,129 @@
+-- One statement on each line, over the tables of query_tables.rs and `odd`.
+
+-- Names
+SELECT ID, A.K, k, K AS k_1, "J" FROM a
+SELECT * FROM b JOIN c ON b.j = c.j
+SELECT k_1, x.J FROM (SELECT b.k, c.k, b.j FROM b, c WHERE b.id = c.id) AS X
+SELECT k + 1, -j, - -j, UPPER(t), CAST(j AS BIGINT), f * (j + 2.50), t IS NULL, j NOT IN (1, 2), t LIKE 'x%', CASE WHEN j > 1 THEN 1 END, coalesce(k, 0), year(d), trim(t), 'it''s', j <> 2 FROM c
+SELECT count(*), COUNT(k), Sum(f), count(DISTINCT c.j), max(t) FILTER (WHERE j > 3) FROM c
+SELECT j + 1 AS x, x * 2 AS y, j + 1 AS j, j AS z FROM b WHERE y > 10
+SELECT x, y FROM c AS r(x, y) WHERE r.x > 3
+SELECT * EXCLUDE (t, b.f) REPLACE (b.j + 1 AS j) FROM b JOIN c USING (id)
+SELECT * RENAME (k AS key) FROM c
+FROM c SELECT t WHERE j > 5;
+FROM 'c/*.parquet'
+SELECT x.id FROM read_parquet('b/*.parquet') AS x JOIN c USING (k)
+SELECT '''''', '\''' || t, '$0' AS dollar, id AS "a "" b", id AS "x#0" FROM c /* a comment */ -- another
+SELECT "my key", mixed, odd.place.city, place, tags FROM odd WHERE place.zip > 2
+SELECT * FROM odd JOIN c ON "My Key" = c.id AND place.zip < c.j
+SELECT place, tags, count(*) AS n FROM odd GROUP BY ALL
+SELECT DISTINCT place FROM odd
+
+-- Joins
+SELECT * FROM a JOIN b USING (k)
+SELECT k, a.k AS ak, b.k AS bk FROM a FULL JOIN b USING (k)
+SELECT k, a.id, b.t FROM a FULL JOIN b USING (k)
+SELECT * FROM b RIGHT JOIN c USING (j, t) LEFT JOIN a USING (j, t)
+SELECT j, a.id FROM b FULL JOIN c USING (j) FULL JOIN (FROM a WHERE id < 50) a USING (j)
+SELECT * FROM (SELECT k, t FROM a) NATURAL JOIN (SELECT k, f FROM b)
+SELECT a.id, b.id, c.id FROM a, c, b WHERE a.k = b.k AND b.j = c.j AND a.f < c.f
+SELECT a.id, b.id FROM a, b WHERE (a.k = b.k AND a.j < 3) OR (b.j < 3 AND a.k = b.k)
+SELECT b.id, c.id FROM b CROSS JOIN c
+SELECT b.id, c.id FROM b LEFT JOIN c ON b.j BETWEEN c.j AND c.j + 1
+SELECT b.id, c.id FROM b FULL JOIN c ON b.j > c.j + 25
+SELECT * FROM a SEMI JOIN b ON a.k = b.k AND a.j < b.j
+SELECT * FROM a ANTI JOIN b USING (k)
+SELECT a.id, b.id FROM a FULL JOIN b ON a.k = b.k AND a.j < b.j AND a.f > 0 AND b.f > 0
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k WHERE b.id IS NULL OR b.j = 3
+SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k WHERE b.j > 3 AND a.k < 50
+SELECT b.id, c.id FROM b JOIN c ON b.k IS NOT DISTINCT FROM c.k
+SELECT b.id, c.id FROM b LEFT JOIN c ON b.f = c.f
+SELECT b.id, c.id FROM b JOIN c ON b.n = c.j
+SELECT b.j, c.k FROM b JOIN c ON b.j = c.k
+SELECT b.id, c.id FROM b JOIN c ON b.j = c.j AND b.j = c.id
+SELECT b.id, x.one FROM b LEFT JOIN (SELECT k, 1 AS one FROM c) x ON b.k = x.k
+SELECT b.id, x.k FROM b JOIN (SELECT k, 1 AS one FROM c) x ON b.j = x.one
+SELECT a.id, c.id FROM a LEFT JOIN (b JOIN c ON b.j = c.j) ON a.k = b.k
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b ON a.k = b.k LEFT JOIN c ON a.k = c.k
+SELECT a.id, b.id, c.id FROM a LEFT JOIN b ON a.k = b.k JOIN c ON a.k = c.k
+SELECT a.id, b.id FROM a ASOF JOIN b ON a.k = b.k AND a.id >= b.id
+SELECT a.id, b.id FROM a ASOF LEFT JOIN b ON b.id > a.j AND a.k = b.k WHERE a.f > 0
+SELECT a.id, b.id FROM a ASOF JOIN b ON a.k = b.k AND a.id >= b.id WHERE b.j < 9
+SELECT * FROM b ASOF JOIN c USING (j, id)
+SELECT b.id, c.id FROM b ASOF LEFT JOIN c ON b.k <= c.id
+SELECT a.id, e.id FROM a LEFT JOIN e USING (k)
+
+-- Groups
+SELECT j, count(*), sum(k), avg(f), min(t), max(d), sum(n), stddev(f), bool_or(f > 0), arg_max(t, id) FROM a GROUP BY j
+SELECT j % 3 AS m, d, count(*) AS rows FROM a GROUP BY m, 2 HAVING rows > 40 AND max(f) > 1
+SELECT upper(t), 1 AS one, j + 1, sum(f) FROM a GROUP BY ALL
+SELECT (j + 1) * 2, count(*) FROM a GROUP BY j + 1
+SELECT total // 2 AS half, sum(total) % 7 AS rest FROM (SELECT sum(j) AS total FROM a GROUP BY k) GROUP BY 1
+SELECT f, count(*) FROM a GROUP BY f
+SELECT sum(j) AS j FROM c HAVING j > 100
+SELECT count(*), sum(k), min(t), count(DISTINCT j) FROM e
+SELECT count(*) FROM a
+SELECT count(*) FROM a JOIN b USING (k)
+SELECT count(*) FROM c HAVING 1 = 0
+SELECT 1 AS one FROM (SELECT count(*) FROM c)
+SELECT 'all' AS kind, count(*) FROM c GROUP BY 1
+SELECT count(*) FROM (SELECT k FROM a GROUP BY k)
+SELECT d, count(DISTINCT k), count(DISTINCT t), sum(DISTINCT j), avg(f), count(*) FROM a GROUP BY d
+SELECT count(DISTINCT k), count(DISTINCT t) FILTER (WHERE j > 30) FROM a
+SELECT k, count(*), max(b.t) FROM a LEFT JOIN b USING (k) GROUP BY k
+SELECT b.k, count(*) FROM a LEFT JOIN b ON a.k = b.k GROUP BY b.k
+SELECT x.k, count(*) FROM b LEFT JOIN (SELECT k, max(j) AS j FROM c GROUP BY k) x ON b.j = x.j GROUP BY x.k
+
+-- First rows
+SELECT DISTINCT j, t, f, 1 AS one FROM a
+SELECT DISTINCT a.j, b.t FROM a JOIN b USING (k)
+SELECT b.id, x.j FROM b JOIN (SELECT DISTINCT k, j FROM a) x USING (k)
+SELECT DISTINCT ON (k) k, t FROM a ORDER BY k, f DESC, id
+SELECT * FROM (SELECT DISTINCT ON (k) k, j FROM a ORDER BY id) WHERE j > 10
+SELECT id FROM a QUALIFY row_number() OVER (PARTITION BY k ORDER BY d NULLS FIRST, id DESC) <= 2
+SELECT id, row_number() OVER w AS rn FROM a WINDOW w AS (PARTITION BY j % 2, t ORDER BY id) QUALIFY rn = 3
+SELECT id, row_number() OVER (ORDER BY f, id) AS x, row_number() OVER (PARTITION BY j ORDER BY id) AS y FROM b QUALIFY y = 1
+SELECT id, row_number() OVER (ORDER BY f, id) AS x, row_number() OVER (PARTITION BY j ORDER BY id) AS y FROM b QUALIFY x < 99
+SELECT a.id, b.id FROM a JOIN b USING (k) QUALIFY row_number() OVER (PARTITION BY k ORDER BY a.id, b.id) = 1
+SELECT j, d, count(*) FROM a GROUP BY j, d QUALIFY row_number() OVER (PARTITION BY j ORDER BY count(*) DESC, d) = 1
+SELECT t FROM a ORDER BY f DESC, id LIMIT 7 OFFSET 3
+SELECT j, count(*) AS rows FROM a GROUP BY j ORDER BY rows DESC, 1 LIMIT 5
+SELECT DISTINCT t FROM a ORDER BY ALL LIMIT 3
+SELECT -id AS id FROM c ORDER BY id LIMIT 2
+SELECT * FROM (FROM a ORDER BY id LIMIT 100) WHERE j > 20
+SELECT count(*) FROM (FROM a LIMIT 17)
+SELECT * FROM a LIMIT 0
+SELECT id FROM c ORDER BY t
+
+-- Sets
+SELECT k, t FROM a UNION ALL SELECT j, NULL FROM b UNION ALL SELECT id, 'e' FROM e
+SELECT j FROM a UNION SELECT k FROM b
+SELECT j FROM c UNION ALL SELECT f FROM c UNION SELECT n FROM b ORDER BY 1 LIMIT 9
+SELECT * FROM (SELECT j AS x FROM b UNION ALL SELECT t FROM c) WHERE x < '2'
+SELECT id, t FROM c UNION ALL BY NAME SELECT d, id FROM b
+SELECT k FROM a EXCEPT SELECT k FROM c
+SELECT j, t FROM a INTERSECT SELECT j, t FROM b
+SELECT * FROM odd UNION ALL SELECT * FROM odd WHERE mixed > 3
+SELECT k, count(*) FROM (SELECT k FROM a UNION ALL SELECT c.k FROM b JOIN c USING (j)) GROUP BY k
+
+-- Subqueries
+WITH b AS (SELECT k, max(j) AS j FROM b GROUP BY k), x(p, q) AS MATERIALIZED (FROM b WHERE j > 3) SELECT * FROM x JOIN b ON q = b.k
+WITH limits AS (SELECT 20 AS low, DATE '2027-01-05' AS day) SELECT id FROM b, limits WHERE j > low AND d = day
+SELECT id FROM a WHERE k IN (SELECT k FROM b WHERE j > 20) AND NOT EXISTS (FROM c WHERE c.k = a.k)
+SELECT id FROM a WHERE (k, j) IN (SELECT k, j FROM b)
+SELECT id FROM a WHERE k NOT IN (SELECT k FROM b)
+SELECT id FROM a WHERE k NOT IN (SELECT k FROM b WHERE k IS NOT NULL)
+SELECT id FROM a WHERE NOT (k IN (SELECT k FROM e))
+SELECT id FROM a WHERE j NOT IN (SELECT j FROM b WHERE b.k = a.k)
+SELECT id FROM b WHERE EXISTS (SELECT 1 FROM a WHERE a.k = b.k AND a.j <> b.j AND a.t IN (SELECT t FROM c))
+SELECT id FROM c WHERE EXISTS (FROM b) AND NOT EXISTS (FROM e)
+SELECT id FROM b WHERE j = 1 OR EXISTS (SELECT 1 FROM c WHERE c.k = b.k LIMIT 1)
+SELECT id, k IN (SELECT k FROM c) AS x, j NOT IN (SELECT j FROM c WHERE c.d = b.d) AS y FROM b
+SELECT id, f - (SELECT max(f) FROM c) AS below FROM b WHERE below > -5 AND j > (SELECT avg(j) FROM a)
+SELECT id, (SELECT t FROM b WHERE id = 3) AS x, (SELECT t FROM e) AS y FROM c
+SELECT id, (SELECT count(*) + 1 FROM a WHERE a.k = b.id) AS x FROM b
+SELECT id FROM a WHERE f = (SELECT max(f) FROM a AS other WHERE other.k = a.k)
+SELECT id, (SELECT t FROM a WHERE a.k = b.k ORDER BY id DESC LIMIT 1) AS latest FROM b
+SELECT j, count(*) / (SELECT count(*) FROM a) AS share FROM a GROUP BY j HAVING count(*) > (SELECT count(*) FROM c) AND j IN (SELECT j FROM c)
+SELECT sum(f - (SELECT min(f) FROM c)) AS x FROM b
+SELECT b.id, c.id FROM b JOIN c ON b.j = c.j AND b.k IN (SELECT id FROM c)

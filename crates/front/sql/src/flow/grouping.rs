@@ -1,0 +1,157 @@
+//! Plans aggregates and row numbers, which need all rows of a group in one task.
+//!
+//! They happen in the flow's own tasks if its keys follow from the groups. Otherwise each task reduces
+//! its rows as far as it can, and a further stage finishes.
+
+use std::collections::BTreeSet;
+
+use arrow_schema::DataType;
+use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
+
+use super::joins::key_of;
+use super::lower::Planner;
+use super::{
+    Column, Exchange, Firsts, Flow, Input, Key, On, Operation, Scalar, Size, Start, Value,
+};
+use crate::template::Template;
+
+/// More keys spread the rows no better, and cost more to hash.
+const KEYS_MAX: usize = 32;
+/// A cautious guess.
+const ROW_BYTES: u64 = 1 << 10;
+
+impl Planner<'_> {
+    pub(super) fn aggregate(
+        &mut self,
+        mut flow: Flow,
+        groups: &[Column],
+        mut values: Vec<Value>,
+    ) -> Flow {
+        let with =
+            |value: &Value| distinct(groups.iter().chain(&value.arguments).chain(&value.filter));
+        let Some(finer) = values.iter().find(|it| it.is_distinct).map(with) else {
+            return self.aggregate_all(flow, distinct(groups), values);
+        };
+        // One set of distinct arguments is grouped by first. For any other, only one row of each value counts.
+        let is_other = |it: &Value| it.is_distinct && with(it) != finer;
+        if values.iter().all(|it| it.is_distinct) && values.iter().any(is_other) {
+            flow = self.aggregate_all(
+                flow,
+                distinct(&Vec::from_iter(values.iter().flat_map(with))),
+                Vec::new(),
+            );
+        }
+        while let Some(within) = values.iter().find(|it| is_other(it)).map(with) {
+            let number = self.new_column("", &DataType::Int64);
+            let firsts = Firsts {
+                within: within.clone(),
+                order: Vec::new(),
+                rows: u64::MAX,
+                number: Some(number.clone()),
+            };
+            flow = self.firsts(flow, firsts);
+            for value in values.iter_mut().filter(|it| it.is_distinct && with(it) == within) {
+                let filter = value.filter.as_ref().map_or(Scalar::truth(true), Scalar::from);
+                let counts =
+                    Scalar::call(Template::test("$0 = 1 AND $1"), [(&number).into(), filter]);
+                (value.filter, value.is_distinct) =
+                    (Some(self.computed(&mut flow, counts, "")), false);
+            }
+        }
+        let carried = values
+            .iter()
+            .filter(|it| !it.is_distinct)
+            .map(|it| Value { to_state: true, ..it.clone() });
+        let flow = self.aggregate_all(flow, finer, carried.collect());
+        let outer = values.into_iter().map(|it| Value {
+            from_state: !it.is_distinct,
+            is_distinct: false,
+            ..it
+        });
+        self.aggregate_all(flow, distinct(groups), outer.collect())
+    }
+
+    /// An aggregate in which every row counts.
+    fn aggregate_all(&self, mut flow: Flow, groups: Vec<Column>, values: Vec<Value>) -> Flow {
+        if values.is_empty() && flow.is_scan() {
+            // A scan drops duplicates by itself then, and a join on these columns can share the exchange.
+            return self
+                .firsts(flow, Firsts { within: groups, order: Vec::new(), rows: 1, number: None });
+        }
+        flow.columns
+            .extend(values.iter().flat_map(|it| it.states.iter().chain([&it.column])).cloned());
+        let (mode, values) = if self.keeps_whole(&mut flow, &groups) {
+            (AggregateMode::Whole, values)
+        } else {
+            let partial = values.iter().map(|it| Value { to_state: true, ..it.clone() });
+            flow.after.push(Operation::Aggregate(
+                AggregateMode::Partial,
+                groups.clone(),
+                partial.collect(),
+            ));
+            flow = gather(Input { scan: flow.staged(), firsts: None }, &groups);
+            (
+                AggregateMode::Final,
+                values.into_iter().map(|it| Value { from_state: true, ..it }).collect(),
+            )
+        };
+        if groups.is_empty() {
+            flow.size = Size { bytes: ROW_BYTES, is_bound: true };
+        }
+        flow.after.push(Operation::Aggregate(mode, groups, values));
+        flow
+    }
+
+    pub(super) fn firsts(&self, mut flow: Flow, firsts: Firsts) -> Flow {
+        let firsts = Firsts { within: distinct(&firsts.within), ..firsts };
+        let (within, bytes) = (firsts.within.clone(), firsts.rows.saturating_mul(ROW_BYTES));
+        if self.keeps_whole(&mut flow, &within) {
+            flow.columns.extend(firsts.number.clone());
+            flow.after.push(Operation::Firsts(firsts));
+        } else {
+            // A scan's rows go straight to the exchange, unless one task would then get them all.
+            let has_key = within.iter().any(|it| key_of(it.into(), &it.data_type).is_some());
+            if !(flow.is_scan() && has_key) && firsts.rows < u64::MAX {
+                flow.after.push(Operation::Firsts(Firsts { number: None, ..firsts.clone() }));
+            }
+            flow = gather(Input { scan: flow.into_scan(), firsts: Some(firsts) }, &within);
+        }
+        if within.is_empty() && bytes < flow.size.bytes {
+            flow.size = Size { bytes, is_bound: true };
+        }
+        flow
+    }
+
+    /// Whether each group is in one of the flow's tasks. If its keys allow that, it sees to it.
+    fn keeps_whole(&self, flow: &mut Flow, groups: &[Column]) -> bool {
+        let Start::Exchange(exchange) = &mut flow.start else { return false };
+        let On { how, keys, .. } = &exchange.on;
+        let follows = |key: &Key, side: Side| {
+            !how.keeps_unmatched(side.other())
+                && key.sides[side].columns().iter().all(|it| groups.contains(it))
+        };
+        // A small table goes to every worker, which is better than sending the large one to so few keys.
+        let is_small = |side| exchange.input(side).scan.size.is_below(self.lookup_bytes_max);
+        let is_wanted = (exchange.keeps_keys_whole || !Side::BOTH.into_iter().any(is_small))
+            && keys.iter().all(|key| Side::BOTH.into_iter().any(|side| follows(key, side)));
+        exchange.keeps_keys_whole |= is_wanted;
+        is_wanted
+    }
+}
+
+/// Sends all rows of a group to one task.
+fn gather(input: Input, groups: &[Column]) -> Flow {
+    let keys = groups.iter().filter_map(|it| key_of(it.into(), &it.data_type)).take(KEYS_MAX);
+    let keys = keys.map(|it| Key {
+        sides: Sides::from_fn(|_| it.clone()),
+        is_null_safe: true,
+        is_alike: true,
+    });
+    let on =
+        On { how: JoinType::Left, keys: keys.collect(), conditions: Vec::new(), nearest: None };
+    Exchange { left: input, right: None, on, keeps_keys_whole: true }.into_flow()
+}
+
+fn distinct<'a>(columns: impl IntoIterator<Item = &'a Column>) -> Vec<Column> {
+    BTreeSet::from_iter(columns).into_iter().cloned().collect()
+}

@@ -1,0 +1,359 @@
+//! Walks DataFusion's plan from the tables up, and builds its flows.
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use arrow_schema::DataType;
+use datafusion_expr::utils::split_conjunction;
+use datafusion_expr::{self as logical, Expr, LogicalPlan};
+use lazyjoin_model::{JoinRequest, JoinType, Side, Sides};
+use lazyjoin_predicate::HUGEINT;
+
+use super::scalar::ColumnInfo;
+use super::{Column, Firsts, Flow, Nearest, On, Operation, Scalar, Size, SortKey, Start, Value};
+use crate::Result;
+use crate::logical::{as_call, scan_named, ungrouped};
+use crate::resolve::{Resolved, Scan, Unique};
+use crate::template::{Ceiling, Kind, Template};
+
+pub(super) struct Planner<'a> {
+    resolved: &'a Resolved,
+    pub lookup_bytes_max: u64,
+    names: Unique,
+    count: usize,
+    /// What the user calls the values that DataFusion names after their expressions.
+    hints: HashMap<String, &'a str>,
+}
+
+/// A node's columns, by DataFusion's names for them.
+type Row = HashMap<String, Column>;
+
+pub fn request(
+    plan: &LogicalPlan,
+    resolved: &Resolved,
+    lookup_bytes_max: u64,
+) -> Result<JoinRequest> {
+    let (names, hints) = Default::default();
+    let mut planner = Planner { resolved, lookup_bytes_max, names, count: 0, hints };
+    let (flow, row) = planner.lower(plan)?;
+    let result = Vec::from_iter(
+        resolved.names.iter().cloned().zip(names_of(plan).map(|it| row[it].clone())),
+    );
+    super::emit::request(&flow, &result)
+}
+
+impl Planner<'_> {
+    fn lower(&mut self, plan: &LogicalPlan) -> Result<(Flow, Row)> {
+        match plan {
+            LogicalPlan::TableScan(it) => {
+                let (mut flow, row) = self.scan(scan_named(self.resolved, &it.table_name));
+                flow.after
+                    .extend(self.scalars(&it.filters, &row)?.into_iter().map(Operation::Filter));
+                Ok((flow, row))
+            }
+            LogicalPlan::EmptyRelation(_) => Ok((self.one_row(), Row::new())),
+            LogicalPlan::Limit(it) => self.lower(&it.input),
+            LogicalPlan::Filter(it) => self.filter(it),
+            LogicalPlan::Window(it) => self.window(it, |_| u64::MAX),
+            LogicalPlan::Projection(it) => {
+                for (name, expr) in names_of(plan).zip(&it.expr) {
+                    if let (Expr::Column(source), Some(hint)) =
+                        (expr.clone().unalias(), self.resolved.user_names.get(name))
+                    {
+                        self.hints.insert(source.name, hint);
+                    }
+                }
+                let (mut flow, row) = self.lower(&it.input)?;
+                let column = |(name, expr): (&String, _)| {
+                    Ok((name.clone(), self.column(&mut flow, expr, &row, name)?))
+                };
+                let row = names_of(plan).zip(&it.expr).map(column).collect::<Result<_>>()?;
+                Ok((flow, row))
+            }
+            LogicalPlan::Aggregate(it) => self.group(it),
+            LogicalPlan::Union(_) => self.union(plan),
+            LogicalPlan::AsOfJoin(it) => self.as_of(it),
+            LogicalPlan::Join(it) => {
+                let how = match it.join_type {
+                    logical::JoinType::Inner => return self.inner_joins(plan),
+                    logical::JoinType::Left => JoinType::Left,
+                    logical::JoinType::Right => JoinType::Right,
+                    logical::JoinType::Full => JoinType::Full,
+                    logical::JoinType::LeftSemi => JoinType::Semi,
+                    logical::JoinType::LeftAnti => JoinType::Anti,
+                    other => unreachable!("nothing writes a {other} join"),
+                };
+                let ((left, mut row), (right, others)) =
+                    (self.lower(&it.left)?, self.lower(&it.right)?);
+                row.extend(others);
+                let conjuncts = self.scalars(it.filter.iter().flat_map(split_conjunction), &row)?;
+                let flows = Sides { left, right };
+                let on = On::new(how, conjuncts, &flows);
+                Ok((self.join(flows, on), row))
+            }
+            other => unreachable!("nothing writes {}", other.display()),
+        }
+    }
+
+    fn scan(&mut self, Scan { table, columns }: &Scan) -> (Flow, Row) {
+        let column = |(id, data_type): &(String, DataType)| {
+            let stored_name = self.resolved.user_names[id].clone();
+            Rc::new(ColumnInfo { stored_name, ..self.describe(id, data_type) })
+        };
+        let all = Vec::from_iter(columns.iter().map(column));
+        let row = columns.iter().map(|it| it.0.clone()).zip(all.clone()).collect();
+        let (columns, size) =
+            (all.iter().cloned().collect(), Size { bytes: table.bytes, is_bound: true });
+        (Flow { start: Start::Table(table.clone(), all), after: Vec::new(), columns, size }, row)
+    }
+
+    /// What a `SELECT` with no `FROM` reads. Every stage reads a table, so it is a count of no rows of one.
+    fn one_row(&mut self) -> Flow {
+        let (mut flow, _) = self.scan(&self.resolved.scans[0]);
+        flow.after.push(Operation::Filter(Scalar::truth(false)));
+        let count = self.value(&Template::plain_aggregate("count", &[]), Vec::new(), "");
+        self.aggregate(flow, &[], vec![count])
+    }
+
+    fn filter(&mut self, filter: &logical::Filter) -> Result<(Flow, Row)> {
+        let mut conjuncts = split_conjunction(&filter.predicate);
+        let (mut flow, row) = match &*filter.input {
+            LogicalPlan::Window(window) => self.window(window, |number| {
+                let rows = conjuncts.iter().filter_map(|it| Some(ceiling(it, number)?.rows)).min();
+                conjuncts.retain(|it| ceiling(it, number).is_none_or(|it| !it.is_exact));
+                rows.unwrap_or(u64::MAX)
+            })?,
+            input => self.lower(input)?,
+        };
+        flow.after.extend(self.scalars(conjuncts, &row)?.into_iter().map(Operation::Filter));
+        Ok((flow, row))
+    }
+
+    fn window(
+        &mut self,
+        window: &logical::Window,
+        mut rows_of: impl FnMut(&str) -> u64,
+    ) -> Result<(Flow, Row)> {
+        let (mut flow, mut row) = self.lower(&window.input)?;
+        for expr in &window.window_expr {
+            let name = expr.schema_name().to_string();
+            let Expr::WindowFunction(call) = expr.clone().unalias() else {
+                unreachable!("it is a window")
+            };
+            let mut column = |expr| self.column(&mut flow, expr, &row, "");
+            let within = call.params.partition_by.iter().map(&mut column).collect::<Result<_>>()?;
+            let order = call.params.order_by.iter().map(|it| {
+                Ok(SortKey {
+                    column: column(&it.expr)?,
+                    is_descending: !it.asc,
+                    nulls_first: it.nulls_first,
+                })
+            });
+            let (order, rows) = (order.collect::<Result<_>>()?, rows_of(&name));
+            let number = self.new_column(&name, &DataType::Int64);
+            flow = self.firsts(flow, Firsts { within, order, rows, number: Some(number.clone()) });
+            row.insert(name, number);
+        }
+        Ok((flow, row))
+    }
+
+    fn group(&mut self, aggregate: &logical::Aggregate) -> Result<(Flow, Row)> {
+        let (mut flow, below) = self.lower(&aggregate.input)?;
+        let (mut row, mut groups, mut values) = (Row::new(), Vec::new(), Vec::new());
+        let mut names = aggregate.schema.fields().iter().map(|it| it.name());
+        for (expr, name) in aggregate.group_expr.iter().zip(&mut names) {
+            if as_call(expr).is_none_or(|it| it.0.kind != Kind::NoGroup) {
+                groups.push(self.column(&mut flow, expr, &below, name)?);
+                row.insert(name.clone(), groups[groups.len() - 1].clone());
+            }
+        }
+        for (expr, name) in aggregate.aggr_expr.iter().zip(names) {
+            let (template, operands) = as_call(expr).expect("it is an aggregate");
+            let operands = operands.iter().map(|it| self.column(&mut flow, it, &below, ""));
+            let operands = operands.collect::<Result<_>>()?;
+            let value = self.value(template, operands, name);
+            row.insert(name.clone(), value.column.clone());
+            values.push(value);
+        }
+        Ok((self.aggregate(flow, &groups, values), row))
+    }
+
+    fn value(&mut self, template: &Template, mut arguments: Vec<Column>, name: &str) -> Value {
+        let Kind::Aggregate(call) = &template.kind else { unreachable!("it is an aggregate") };
+        let column = self.new_column(name, &template.data_type);
+        let state = |at| {
+            let name = format!("{}#{at}", column.name);
+            Rc::new(ColumnInfo {
+                number: column.number,
+                stored_name: name.clone(),
+                name,
+                data_type: DataType::Null,
+            })
+        };
+        let (states, filter) =
+            ((0..call.state_columns).map(state).collect(), arguments.pop_if(|_| call.has_filter));
+        let (function, is_distinct) = (call.function.clone(), call.is_distinct);
+        Value {
+            column,
+            states,
+            function,
+            arguments,
+            filter,
+            is_distinct,
+            from_state: false,
+            to_state: false,
+        }
+    }
+
+    fn union(&mut self, plan: &LogicalPlan) -> Result<(Flow, Row)> {
+        let (mut stages, mut columns) = (Vec::new(), Vec::new());
+        for branch in branches(plan) {
+            let (mut flow, row) = self.lower(branch)?;
+            if columns.is_empty() {
+                columns.extend(
+                    names_of(branch).map(|name| self.new_column(name, &row[name].data_type)),
+                );
+            }
+            for (column, name) in columns.iter().zip(names_of(branch)) {
+                flow.compute(column.clone(), (&row[name]).into());
+            }
+            stages.push(flow);
+        }
+        Ok((Flow::union(stages), names_of(plan).cloned().zip(columns).collect()))
+    }
+
+    fn inner_joins(&mut self, plan: &LogicalPlan) -> Result<(Flow, Row)> {
+        let (mut flows, mut row, mut conjuncts, mut rest) =
+            (Vec::new(), Row::new(), Vec::new(), vec![plan]);
+        while let Some(plan) = rest.pop() {
+            match plan {
+                LogicalPlan::Join(it) if it.join_type == logical::JoinType::Inner => {
+                    conjuncts.splice(..0, it.filter.iter().flat_map(split_conjunction));
+                    rest.extend([&*it.right, &it.left]);
+                }
+                _ => {
+                    let (flow, own) = self.lower(plan)?;
+                    flows.push(flow);
+                    row.extend(own);
+                }
+            }
+        }
+        Ok((self.join_all(flows, self.scalars(conjuncts, &row)?), row))
+    }
+
+    fn as_of(&mut self, join: &logical::AsOfJoin) -> Result<(Flow, Row)> {
+        let ((left, mut row), (right, others)) =
+            (self.lower(&join.left)?, self.lower(&join.right)?);
+        row.extend(others);
+        let mut flows = Sides { left, right };
+        let calls = Sides { left: &join.match_condition.left, right: &join.match_condition.right };
+        let calls = calls.map(|it| as_call(it).expect("the resolver wrote a call"));
+        let Kind::AsOf(as_of) = &calls.left.0.kind else {
+            unreachable!("the resolver wrote it so")
+        };
+        let columns =
+            Sides::try_from_fn(|side| self.column(&mut flows[side], &calls[side].1[0], &row, ""))?;
+        let equalities = as_of.equalities.iter().zip(1..).map(|(template, at)| {
+            Ok(Scalar::call(
+                template.clone(),
+                self.scalars(Side::BOTH.map(|side| &calls[side].1[at]), &row)?,
+            ))
+        });
+        let nearest =
+            Some(Nearest { columns, is_below: as_of.is_below, may_equal: as_of.may_equal });
+        let on = On { nearest, ..On::new(as_of.how, equalities.collect::<Result<_>>()?, &flows) };
+        Ok((self.join(flows, on), row))
+    }
+
+    /// A column that has the expression's value.
+    fn column(&mut self, flow: &mut Flow, expr: &Expr, row: &Row, name: &str) -> Result<Column> {
+        let scalar = self.scalar(expr, row)?;
+        Ok(self.computed(flow, scalar, name))
+    }
+
+    pub fn computed(&mut self, flow: &mut Flow, scalar: Scalar, name: &str) -> Column {
+        let mut latest = flow.after.iter().rev().take_while(|it| it.is_row_wise());
+        let same = latest.find_map(|operation| match operation {
+            Operation::Compute(column, it) if *it == scalar => Some(column),
+            _ => None,
+        });
+        scalar.as_column().or(same).cloned().unwrap_or_else(|| {
+            let column = self.new_column(name, scalar.data_type());
+            flow.compute(column.clone(), scalar);
+            column
+        })
+    }
+
+    pub fn new_column(&mut self, name: &str, data_type: &DataType) -> Column {
+        Rc::new(self.describe(name, data_type))
+    }
+
+    /// A column's name appears in dry runs and errors, so it resembles the user's.
+    fn describe(&mut self, name: &str, data_type: &DataType) -> ColumnInfo {
+        let hint = self
+            .resolved
+            .user_names
+            .get(name)
+            .map(String::as_str)
+            .or(self.hints.get(name).copied());
+        // Only the states of aggregates have a `#`.
+        let name = self.names.name(&hint.unwrap_or("value").replace('#', "_"));
+        self.count += 1;
+        ColumnInfo {
+            number: self.count,
+            stored_name: name.clone(),
+            name,
+            data_type: data_type.clone(),
+        }
+    }
+
+    fn scalars<'e>(
+        &self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        row: &Row,
+    ) -> Result<Vec<Scalar>> {
+        exprs.into_iter().map(|it| self.scalar(it, row)).collect()
+    }
+
+    fn scalar(&self, expr: &Expr, row: &Row) -> Result<Scalar> {
+        match expr {
+            Expr::Alias(it) => self.scalar(&it.expr, row),
+            Expr::Column(it) => {
+                let missing =
+                    || ungrouped(self.resolved.user_names.get(&it.name).unwrap_or(&it.name));
+                row.get(&it.name).map(Scalar::from).ok_or_else(missing)
+            }
+            _ => {
+                let (template, operands) = as_call(expr).expect("the resolver writes nothing else");
+                // A `HUGEINT` is stored as a decimal, whose arithmetic differs.
+                let typed =
+                    |it: Scalar| match it.as_column().is_some_and(|it| it.data_type == HUGEINT) {
+                        true => Scalar::call(Template::new("CAST($0 AS HUGEINT)", HUGEINT), [it]),
+                        false => it,
+                    };
+                Ok(Scalar::Call(
+                    template.clone(),
+                    self.scalars(operands, row)?.into_iter().map(typed).collect(),
+                ))
+            }
+        }
+    }
+}
+
+fn names_of(plan: &LogicalPlan) -> impl Iterator<Item = &String> {
+    plan.schema().fields().iter().map(|it| it.name())
+}
+
+fn branches(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+    match plan {
+        LogicalPlan::Union(it) => it.inputs.iter().flat_map(|it| branches(it)).collect(),
+        _ => vec![plan],
+    }
+}
+
+fn ceiling(conjunct: &Expr, number: &str) -> Option<Ceiling> {
+    match as_call(conjunct).map(|(template, operands)| (&template.kind, operands))? {
+        (Kind::Bound(ceiling), [Expr::Column(it)]) if it.name == number => *ceiling,
+        _ => None,
+    }
+}

@@ -1,0 +1,197 @@
+//! Cuts a logical plan into stages.
+//!
+//! A [`Flow`] is a stage that can still take further operations. An operation that needs its rows
+//! elsewhere ends that stage, and begins another which reads its result.
+
+mod emit;
+mod grouping;
+mod joins;
+mod lower;
+mod plain;
+mod rotation;
+mod scalar;
+
+use std::collections::BTreeSet;
+
+use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
+
+use crate::Table;
+pub use lower::request;
+use scalar::{Column, Scalar};
+
+struct Flow {
+    start: Start,
+    after: Vec<Operation>,
+    /// All that it has, or has had.
+    columns: BTreeSet<Column>,
+    size: Size,
+}
+
+#[derive(Clone, Copy)]
+struct Size {
+    bytes: u64,
+    /// Whether it can be no larger. After a join, the bytes are only a guess.
+    is_bound: bool,
+}
+
+enum Start {
+    /// With its columns.
+    Table(Table, Vec<Column>),
+    /// The rows of all these.
+    Stages(Vec<Flow>),
+    Exchange(Box<Exchange>),
+}
+
+struct Exchange {
+    left: Input,
+    right: Option<Input>,
+    on: On,
+    keeps_keys_whole: bool,
+}
+
+struct Input {
+    /// It [is a scan](Flow::is_scan).
+    scan: Flow,
+    firsts: Option<Firsts>,
+}
+
+/// Which rows of two flows match, and which are kept.
+#[derive(Clone)]
+struct On {
+    how: JoinType,
+    keys: Vec<Key>,
+    conditions: Vec<Scalar>,
+    nearest: Option<Nearest>,
+}
+
+#[derive(Clone)]
+struct Key {
+    sides: Sides<Scalar>,
+    is_null_safe: bool,
+    /// Whether either side can stand for the other in a further equality.
+    is_alike: bool,
+}
+
+#[derive(Clone)]
+struct Nearest {
+    columns: Sides<Column>,
+    is_below: bool,
+    may_equal: bool,
+}
+
+enum Operation {
+    Filter(Scalar),
+    Compute(Column, Scalar),
+    /// The table is a flow that is a scan.
+    Lookup(Flow, On),
+    Aggregate(AggregateMode, Vec<Column>, Vec<Value>),
+    Firsts(Firsts),
+}
+
+#[derive(Clone)]
+struct Value {
+    column: Column,
+    states: Vec<Column>,
+    function: String,
+    arguments: Vec<Column>,
+    filter: Option<Column>,
+    is_distinct: bool,
+    from_state: bool,
+    to_state: bool,
+}
+
+#[derive(Clone)]
+struct Firsts {
+    within: Vec<Column>,
+    order: Vec<SortKey>,
+    rows: u64,
+    number: Option<Column>,
+}
+
+#[derive(Clone)]
+struct SortKey {
+    column: Column,
+    is_descending: bool,
+    nulls_first: bool,
+}
+
+impl Flow {
+    /// The rows of all these, each of which is a stage.
+    fn union(stages: Vec<Flow>) -> Flow {
+        let size = Size {
+            bytes: stages.iter().map(|it| it.size.bytes).fold(0, u64::saturating_add),
+            is_bound: stages.iter().all(|it| it.size.is_bound),
+        };
+        Flow {
+            columns: stages[0].columns.clone(),
+            start: Start::Stages(stages),
+            after: Vec::new(),
+            size,
+        }
+    }
+
+    fn staged(self) -> Flow {
+        Flow::union(vec![self])
+    }
+
+    /// Whether a scan can do all of it, with a predicate and computed columns.
+    fn is_scan(&self) -> bool {
+        !matches!(self.start, Start::Exchange(_)) && self.after.iter().all(Operation::fits_a_scan)
+    }
+
+    fn into_scan(self) -> Flow {
+        if self.is_scan() { self } else { self.staged() }
+    }
+
+    /// Whether the expression reads some of its columns, and no others.
+    fn has(&self, scalar: &Scalar) -> bool {
+        let columns = scalar.columns();
+        !columns.is_empty() && columns.is_subset(&self.columns)
+    }
+
+    fn compute(&mut self, column: Column, scalar: Scalar) {
+        self.columns.insert(column.clone());
+        self.after.push(Operation::Compute(column, scalar));
+    }
+}
+
+impl Size {
+    fn is_below(self, bytes: u64) -> bool {
+        self.is_bound && self.bytes < bytes
+    }
+
+    fn joined(self, right: Size, how: JoinType) -> Size {
+        let pairs = Size { bytes: self.bytes.saturating_add(right.bytes), is_bound: false };
+        if how.emits_pairs() { pairs } else { self }
+    }
+}
+
+impl Exchange {
+    fn input(&self, side: Side) -> &Input {
+        self.right.as_ref().filter(|_| side == Side::Right).unwrap_or(&self.left)
+    }
+
+    fn into_flow(self) -> Flow {
+        let inputs = || [&self.left].into_iter().chain(&self.right);
+        let numbers = inputs().filter_map(|it| it.firsts.as_ref()?.number.as_ref());
+        let columns = inputs().flat_map(|it| &it.scan.columns).chain(numbers).cloned().collect();
+        let size =
+            inputs().map(|it| it.scan.size).reduce(|left, right| left.joined(right, self.on.how));
+        let size = size.expect("it has a left input");
+        Flow { start: Start::Exchange(self.into()), after: Vec::new(), columns, size }
+    }
+}
+
+impl Operation {
+    fn fits_a_scan(&self) -> bool {
+        match self {
+            Operation::Compute(_, Scalar::Call(it, _)) => it.kind != crate::template::Kind::Fence,
+            other => matches!(other, Operation::Filter(_) | Operation::Compute(..)),
+        }
+    }
+
+    /// Whether it treats each row by itself.
+    fn is_row_wise(&self) -> bool {
+        !matches!(self, Operation::Aggregate(..) | Operation::Firsts(_))
+    }
+}

@@ -1,0 +1,115 @@
+//! Compiles a `SELECT` in DuckDB's dialect into the joins that compute it. It does no I/O.
+//!
+//! ```text
+//!  parse    bounds the text, and parses it
+//!  resolve  applies DuckDB's rules for names and types, and hides each operator in a `template`
+//!  logical  has DataFusion plan what is left, makes joins of subqueries, and pushes filters down
+//!  flow     orders the joins, chooses lookups, cuts the plan into stages, and prunes their columns
+//! ```
+//!
+//! DataFusion sees no type, literal or operator of the user's, so none of its coercions can change a
+//! meaning. `journal/queries.md` has the reasons.
+
+mod flow;
+mod logical;
+mod parse;
+mod resolve;
+mod template;
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use lazyjoin_model::{JoinRequest, Schema};
+use lazyjoin_predicate::excerpt;
+
+/// Parsers and planners recurse. The limits in `parse` keep them within this.
+const STACK_BYTES: usize = 256 << 20;
+
+/// All that a plan depends on, besides its statement.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    pub tables: BTreeMap<TableName, Table>,
+    /// The lookups of one stage take less than this, together.
+    pub lookup_bytes_max: u64,
+    /// The value of `now()`, as `2027-01-01T06:00:00.000000Z`.
+    pub now: String,
+}
+
+/// A table as a statement writes it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TableName {
+    Identifier(String),
+    /// `FROM 'scans/'`, or `FROM read_parquet('scans/')`.
+    Location(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    /// What the request calls it.
+    pub name: String,
+    pub schema: Schema,
+    /// Its size as a lookup.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SqlError {
+    /// The caller can add the table to its [`Setting`], and try again.
+    #[error("there is no table `{0}`; say where it is with --table {0}=LOCATION")]
+    MissingTable(TableName),
+    #[error("the statement is not valid SQL: {0}")]
+    Syntax(String),
+    #[error("{0} is not supported; docs/sql.md lists what is")]
+    Unsupported(String),
+    #[error("the statement is too long or too deeply nested; make tables of some of its parts")]
+    TooLarge,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+type Result<T, E = SqlError> = std::result::Result<T, E>;
+
+/// The request has the default policy and encodings.
+pub fn compile(sql: &str, setting: &Setting) -> Result<JoinRequest> {
+    on_large_stack(|| {
+        let resolved = resolve::resolve(&*parse::parse(sql)?, setting)?;
+        let plan = logical::plan(&resolved)?;
+        let mut request = flow::request(&plan, &resolved, setting.lookup_bytes_max)?;
+        request.query.sql = sql.to_owned();
+        Ok(request)
+    })
+}
+
+/// Finds the errors that need no table.
+pub fn check_syntax(sql: &str) -> Result<()> {
+    on_large_stack(|| parse::parse(sql).map(drop))
+}
+
+fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+        let outcome = thread.expect("the process can start a thread").join();
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+impl Display for TableName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (TableName::Identifier(text) | TableName::Location(text)) = self;
+        f.write_str(text)
+    }
+}
+
+/// Refuses a part of the statement by quoting it.
+fn unsupported(part: impl Display) -> SqlError {
+    SqlError::Unsupported(quote(part))
+}
+
+/// A part of the statement, for a message.
+fn quote(part: impl Display) -> String {
+    format!("`{}`", excerpt(part.to_string().trim()))
+}
+
+fn joined(items: impl IntoIterator<Item = impl Display>, separator: &str) -> String {
+    Vec::from_iter(items.into_iter().map(|it| it.to_string())).join(separator)
+}

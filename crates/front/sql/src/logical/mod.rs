@@ -1,0 +1,103 @@
+//! Has DataFusion plan the resolved statement, and moves each filter as far down as it may go.
+//!
+//! The plan then has only scans, projections, filters, joins, aggregates, `row_number()` and unions.
+
+mod implied;
+mod opaque;
+mod subqueries;
+
+use std::sync::Arc;
+
+use datafusion_common::DataFusionError;
+use datafusion_common::tree_node::{Transformed, TreeNode};
+use datafusion_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion_optimizer::eliminate_outer_join::EliminateOuterJoin;
+use datafusion_optimizer::push_down_filter::PushDownFilter;
+use datafusion_optimizer::{Optimizer, OptimizerContext};
+use datafusion_sql::planner::SqlToRel;
+use datafusion_sql::sqlparser::dialect::GenericDialect;
+use datafusion_sql::sqlparser::parser::{Parser, ParserError};
+
+use crate::resolve::Resolved;
+use crate::template::Kind;
+use crate::{Result, SqlError, quote};
+pub use opaque::{as_call, scan_named};
+
+const PARSER_DEPTH_MAX: usize = 2000;
+/// How many joins a filter can cross, from key to key.
+const IMPLICATIONS_MAX: usize = 8;
+
+pub fn plan(resolved: &Resolved) -> Result<LogicalPlan> {
+    let parser = Parser::new(&GenericDialect).with_recursion_limit(PARSER_DEPTH_MAX);
+    let statement = match parser.try_with_sql(&resolved.sql).and_then(|mut it| it.parse_statement())
+    {
+        Err(ParserError::RecursionLimitExceeded) => return Err(SqlError::TooLarge),
+        parsed => parsed.expect("the resolver writes valid SQL"),
+    };
+    let provider = opaque::Provider(resolved, Default::default());
+    let plan = SqlToRel::new(&provider)
+        .sql_statement_to_plan(statement)
+        .and_then(|it| optimize(it, resolved));
+    plan.map_err(|error| explain(&error, resolved))
+}
+
+fn optimize(plan: LogicalPlan, resolved: &Resolved) -> Result<LogicalPlan, DataFusionError> {
+    let mut rules = Optimizer::with_rules(vec![Arc::new(PushDownFilter::new())]);
+    // This rule copies expressions past any fence, which can take exponential memory.
+    if !resolved.templates.values().any(|it| it.kind == Kind::Fence) {
+        rules.rules.insert(0, Arc::new(EliminateOuterJoin));
+    }
+    let push_down =
+        |plan| rules.optimize(plan, &OptimizerContext::new().with_max_passes(8), |_, _| {});
+    let mut plan = push_down(subqueries::into_joins(plan)?.transform_up(guard_total)?.data)?;
+    for _ in 0..IMPLICATIONS_MAX {
+        let implied = plan.transform_up(implied::add_filters)?;
+        if !implied.transformed {
+            return Ok(implied.data);
+        }
+        plan = push_down(implied.data)?;
+    }
+    Ok(plan)
+}
+
+/// DataFusion would push a filter that reads no column below an aggregate with no groups, which yields its
+/// row all the same. It pushes nothing below a limit.
+fn guard_total(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>, DataFusionError> {
+    match &plan {
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => {
+            LogicalPlanBuilder::from(plan).limit(0, Some(1))?.build().map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(plan)),
+    }
+}
+
+/// The error, with the user's names for columns.
+fn explain(error: &DataFusionError, resolved: &Resolved) -> SqlError {
+    if let DataFusionError::External(inner) = error.find_root()
+        && let Some(own) = inner.downcast_ref::<SqlError>()
+    {
+        return own.clone();
+    }
+    let message = error.find_root().message();
+    let mut words = message.split(|it: char| !it.is_ascii_alphanumeric());
+    match words.find_map(|word| resolved.user_names.get(word)) {
+        Some(column) if message.contains("GROUP BY") => ungrouped(column),
+        _ if message.starts_with("HAVING") => {
+            SqlError::Unsupported("`HAVING` with no aggregate".into())
+        }
+        _ => SqlError::Invalid(lazyjoin_predicate::excerpt(&message)),
+    }
+}
+
+pub fn ungrouped(column: &str) -> SqlError {
+    SqlError::Invalid(format!(
+        "{} must be in GROUP BY, or in an aggregate such as any_value",
+        quote(column)
+    ))
+}
+
+impl From<SqlError> for DataFusionError {
+    fn from(error: SqlError) -> DataFusionError {
+        DataFusionError::External(error.into())
+    }
+}

@@ -1,0 +1,158 @@
+//! What DataFusion is shown of a statement: tables of booleans, and functions of booleans that it cannot run.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow_schema::{DataType, Field, Schema};
+use datafusion_common::config::ConfigOptions;
+use datafusion_common::{Result, TableReference, internal_err};
+use datafusion_expr::builder::LogicalTableSource;
+use datafusion_expr::function::AccumulatorArgs;
+use datafusion_expr::planner::ContextProvider;
+use datafusion_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, HigherOrderUDF,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TableSource, TypeSignature,
+    Volatility, WindowUDF,
+};
+
+use crate::resolve::{Resolved, Scan};
+use crate::template::{Kind, Template};
+
+pub struct Provider<'a>(pub &'a Resolved, pub ConfigOptions);
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Opaque {
+    name: String,
+    template: Arc<Template>,
+}
+
+pub fn call(template: Template, operands: impl IntoIterator<Item = Expr>) -> Expr {
+    let operands = operands.into_iter().collect();
+    match template.kind {
+        Kind::Aggregate(_) => AggregateUDF::from(Opaque::of(template)).call(operands),
+        _ => ScalarUDF::from(Opaque::of(template)).call(operands),
+    }
+}
+
+/// The inverse of [`call`].
+pub fn as_call(expr: &Expr) -> Option<(&Arc<Template>, &[Expr])> {
+    let (function, operands): (&dyn std::any::Any, _) = match expr {
+        Expr::Alias(it) => return as_call(&it.expr),
+        Expr::ScalarFunction(it) => (it.func.inner().as_ref(), &it.args),
+        Expr::AggregateFunction(it) => (it.func.inner().as_ref(), &it.params.args),
+        _ => return None,
+    };
+    Some((&function.downcast_ref::<Opaque>()?.template, operands))
+}
+
+pub fn scan_named<'a>(resolved: &'a Resolved, name: &TableReference) -> &'a Scan {
+    &resolved.scans[name.table()[1..].parse::<usize>().expect("the resolver has numbered it")]
+}
+
+impl Opaque {
+    fn of(template: Template) -> Opaque {
+        Opaque { name: template.name(), template: template.into() }
+    }
+
+    fn any_operands(&self) -> &'static Signature {
+        static SIGNATURES: LazyLock<[Signature; 2]> = LazyLock::new(|| {
+            let any = || vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
+            [Volatility::Immutable, Volatility::Volatile].map(|it| Signature::one_of(any(), it))
+        });
+        // DataFusion copies nothing that is volatile.
+        &SIGNATURES[usize::from(self.template.kind == Kind::Fence)]
+    }
+}
+
+macro_rules! describe {
+    () => {
+        fn name(&self) -> &str {
+            &self.name
+        }
+
+        fn signature(&self) -> &Signature {
+            self.any_operands()
+        }
+
+        fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+            Ok(DataType::Boolean)
+        }
+    };
+}
+
+impl ScalarUDFImpl for Opaque {
+    describe!();
+
+    fn is_strict(&self) -> bool {
+        match &self.template.kind {
+            Kind::Equal(equality) => !equality.is_null_safe,
+            kind => matches!(kind, Kind::Strict | Kind::Bound(_)),
+        }
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("a template is only planned")
+    }
+}
+
+impl AggregateUDFImpl for Opaque {
+    describe!();
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        internal_err!("a template is only planned")
+    }
+}
+
+impl Provider<'_> {
+    fn function(&self, name: &str, is_aggregate: bool) -> Option<Opaque> {
+        let is_wanted = |it: &&Template| matches!(it.kind, Kind::Aggregate(_)) == is_aggregate;
+        self.0.templates.get(name).filter(is_wanted).cloned().map(Opaque::of)
+    }
+}
+
+impl ContextProvider for Provider<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let columns = scan_named(self.0, &name).columns.iter();
+        let fields = Vec::from_iter(columns.map(|(id, _)| Field::new(id, DataType::Boolean, true)));
+        Ok(Arc::new(LogicalTableSource::new(Schema::new(fields).into())))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        Some(Arc::new(self.function(name, false)?.into()))
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        Some(Arc::new(self.function(name, true)?.into()))
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        (name == "row_number").then(datafusion_functions_window::row_number::row_number_udwf)
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &self.1
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+}

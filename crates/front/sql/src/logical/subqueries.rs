@@ -1,0 +1,405 @@
+//! Makes joins of the subqueries in expressions.
+//!
+//! `EXISTS` or `IN` that is a conjunct of a filter becomes a semi or anti join. Any other subquery is reduced
+//! to one row for each value of its correlated columns, and joined with a left join. DataFusion's own rules
+//! for this must see the operators, and evaluate them.
+
+use arrow_schema::DataType;
+use datafusion_common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion_common::{Column, Result};
+use datafusion_expr::expr_rewriter::{NamePreserver, strip_outer_reference};
+use datafusion_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, col};
+
+use super::opaque::{as_call, call};
+use crate::SqlError;
+use crate::template::{Kind, Template, Use};
+
+pub fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Rewriter { names: 0 }.plan(plan)
+}
+
+struct Rewriter {
+    names: usize,
+}
+
+struct Subquery<'a> {
+    kind: &'a Use,
+    is_negated: bool,
+    data_type: &'a DataType,
+    subjects: &'a [Expr],
+    plan: &'a LogicalPlan,
+}
+
+/// A subquery whose references to the outer row have been pulled out of its plan.
+#[derive(Clone)]
+struct Pulled {
+    plan: LogicalPlan,
+    /// Its columns, from those of the plan and of the outer row.
+    values: Vec<Expr>,
+    conditions: Vec<Expr>,
+    /// Whether it is an aggregate with no groups. At most one row then meets the conditions, and the values are
+    /// right even for the nulls of a left join that finds none.
+    is_total: bool,
+}
+
+impl Rewriter {
+    fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        plan.transform_up(|node| self.node(node).map(Transformed::yes)).data()
+    }
+
+    fn node(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
+        if !node.expressions().iter().any(has_subquery) {
+            return node.recompute_schema();
+        }
+        let mut input = node.inputs()[0].clone();
+        match node {
+            LogicalPlan::Filter(filter) => self.filter(input, filter.predicate),
+            LogicalPlan::Join(mut join) if join.join_type == JoinType::Inner => {
+                let condition = join.filter.take().expect("it has a subquery");
+                self.filter(LogicalPlan::Join(join), condition)
+            }
+            LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => {
+                refuse("a subquery in the ON of any join but an inner one")
+            }
+            node => {
+                let names = NamePreserver::new(&node);
+                let exprs = node
+                    .expressions()
+                    .into_iter()
+                    .map(|expr| Ok(names.save(&expr).restore(self.values_in(expr, &mut input)?)));
+                node.with_new_exprs(exprs.collect::<Result<_>>()?, vec![input])
+            }
+        }
+    }
+
+    fn filter(&mut self, mut input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
+        let mut rest = Vec::new();
+        for conjunct in split_conjunction_owned(predicate) {
+            match Subquery::of(&conjunct).filter(|it| *it.kind != Use::Scalar) {
+                Some(test) => rest.extend(self.sift(&test, &mut input)?),
+                None => rest.push(self.values_in(conjunct, &mut input)?),
+            }
+        }
+        filtered(input, rest)
+    }
+
+    /// Applies a test as a semi or anti join. Returns what must be true of a row besides.
+    fn sift(&mut self, test: &Subquery, input: &mut LogicalPlan) -> Result<Option<Expr>> {
+        let pulled = self.pull_up(test, input)?;
+        let (mut equalities, mut rest) = (test.equalities(&pulled), None);
+        // `NOT IN` also drops a row that is compared with a null.
+        match (test.is_negated, test.subjects) {
+            (false, _) | (_, []) => {}
+            (true, [subject]) if pulled.conditions.is_empty() => {
+                rest = Some(self.is_decided(subject, &pulled, input)?);
+            }
+            (true, [_]) => equalities = vec![call(Template::test("$0 IS NOT FALSE"), equalities)],
+            (true, _) => return refuse("`NOT IN` with several columns"),
+        }
+        let how = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
+        match [pulled.conditions.clone(), equalities].concat() {
+            none if none.is_empty() => return self.value(test, input).map(Some),
+            conditions => join(input, pulled.plan, how, conditions)?,
+        }
+        Ok(rest)
+    }
+
+    fn values_in(&mut self, expr: Expr, input: &mut LogicalPlan) -> Result<Expr> {
+        let replace = |expr| match Subquery::of(&expr) {
+            Some(subquery) => self.value(&subquery, input).map(Transformed::yes),
+            None => Ok(Transformed::no(expr)),
+        };
+        expr.transform_up(replace).data()
+    }
+
+    /// Joins to `input` what it takes to compute the subquery's value, and returns that.
+    fn value(&mut self, subquery: &Subquery, input: &mut LogicalPlan) -> Result<Expr> {
+        let pulled = self.pull_up(subquery, input)?;
+        if *subquery.kind == Use::Scalar {
+            return self.scalar(pulled, subquery.data_type, input);
+        }
+        let conditions = [pulled.conditions.clone(), subquery.equalities(&pulled)].concat();
+        let [matches] =
+            self.summarize(&Pulled { conditions, ..pulled.clone() }, [count(None)], input)?;
+        let truth = match subquery.subjects {
+            [] => call(Template::test("$0 > 0"), [matches]),
+            [subject] => {
+                let is_decided = self.is_decided(subject, &pulled, input)?;
+                let text = "CASE WHEN $0 > 0 THEN true WHEN $1 THEN false END";
+                call(Template::test(text), [matches, is_decided])
+            }
+            _ => return refuse("`IN` with several columns, other than as a conjunct of a filter,"),
+        };
+        Ok(if subquery.is_negated { call(Template::test("NOT $0"), [truth]) } else { truth })
+    }
+
+    fn scalar(
+        &mut self,
+        pulled: Pulled,
+        data_type: &DataType,
+        input: &mut LogicalPlan,
+    ) -> Result<Expr> {
+        let value = pulled.values[0].clone();
+        if pulled.is_total {
+            // One alias may be used twice, and a join's columns must have distinct names.
+            let columns = pulled.plan.schema().columns();
+            let (named, renamed) = self.named(columns.iter().cloned().map(Expr::Column));
+            let conditions = pulled.conditions.iter().map(|it| substitute(it, &columns, &renamed));
+            let right = LogicalPlanBuilder::from(pulled.plan).project(named)?.build()?;
+            join(input, right, JoinType::Left, conditions.collect())?;
+            return Ok(strip_outer_reference(substitute(&value, &columns, &renamed)));
+        }
+        let data_type = if data_type.is_null() { DataType::Int32 } else { data_type.clone() };
+        let first =
+            call(Template::plain_aggregate("first", std::slice::from_ref(&data_type)), [value]);
+        let text =
+            "CASE WHEN $0 > 1 THEN error('a scalar subquery has more than one row') ELSE $1 END";
+        Ok(call(
+            Template::new(text, data_type),
+            self.summarize(&pulled, [count(None), first], input)?,
+        ))
+    }
+
+    /// Whether `subject IN (subquery)` is false, and not null, if it has no match.
+    fn is_decided(
+        &mut self,
+        subject: &Expr,
+        pulled: &Pulled,
+        input: &mut LogicalPlan,
+    ) -> Result<Expr> {
+        let [rows, values] =
+            self.summarize(pulled, [count(None), count(Some(&pulled.values[0]))], input)?;
+        let text = "$0 = 0 OR ($0 = $1 AND $2 IS NOT NULL)";
+        Ok(call(Template::test(text), [rows, values, subject.clone()]))
+    }
+
+    /// Appends to each row of `input` these aggregates of the subquery.
+    fn summarize<const N: usize>(
+        &mut self,
+        pulled: &Pulled,
+        calls: [Expr; N],
+        input: &mut LogicalPlan,
+    ) -> Result<[Expr; N]> {
+        let summary = self.aggregate(pulled.clone(), Vec::new(), calls.into())?;
+        join(input, summary.plan, JoinType::Left, summary.conditions)?;
+        Ok(summary.values.try_into().expect("each call has a value"))
+    }
+
+    fn pull_up(&mut self, subquery: &Subquery, input: &LogicalPlan) -> Result<Pulled> {
+        let plan = self.plan(subquery.plan.clone())?;
+        let pulled = self.pull(&plan)?;
+        let is_distant = |it: &Expr| {
+            Ok(matches!(it, Expr::OuterReferenceColumn(_, it) if !input.schema().has_column(it)))
+        };
+        for expr in pulled.values.iter().chain(&pulled.conditions) {
+            if expr.exists(is_distant)? {
+                return refuse(
+                    "a subquery that refers to a column two queries out, or to one that is not grouped by,",
+                );
+            }
+        }
+        if pulled.is_total && !pulled.conditions.is_empty() && *subquery.kind != Use::Scalar {
+            return refuse("`EXISTS` or `IN` of a correlated aggregate with no GROUP BY");
+        }
+        Ok(pulled)
+    }
+
+    fn pull(&mut self, plan: &LogicalPlan) -> Result<Pulled> {
+        if !plan.exists(|node| Ok(node.contains_outer_reference()))? {
+            let values = plan.schema().columns().into_iter().map(Expr::Column).collect();
+            return Ok(Pulled {
+                plan: plan.clone(),
+                values,
+                conditions: Vec::new(),
+                is_total: is_total(plan),
+            });
+        }
+        let [input] = plan.inputs()[..] else {
+            return refuse("a reference to the outer query from within a subquery's join or UNION");
+        };
+        let (mut below, columns) = (self.pull(input)?, input.schema().columns());
+        let values = below.values.clone();
+        let lowered = |exprs: &[Expr]| {
+            Vec::from_iter(exprs.iter().map(|it| substitute(it, &columns, &values)))
+        };
+        match plan {
+            LogicalPlan::Projection(it) => Ok(Pulled { values: lowered(&it.expr), ..below }),
+            _ if below.is_total && !below.conditions.is_empty() => {
+                refuse("`HAVING` or `LIMIT` on a correlated aggregate with no GROUP BY")
+            }
+            LogicalPlan::Filter(it) => {
+                let conjuncts = split_conjunction(&it.predicate).into_iter();
+                let (outer, own) = conjuncts
+                    .map(|it| substitute(it, &columns, &values))
+                    .partition(Expr::contains_outer);
+                let conditions = [below.conditions, outer].concat();
+                Ok(Pulled { plan: filtered(below.plan, own)?, values, conditions, is_total: false })
+            }
+            LogicalPlan::Aggregate(it) => {
+                self.aggregate(below, lowered(&it.group_expr), lowered(&it.aggr_expr))
+            }
+            LogicalPlan::Window(it) => {
+                let keys = Vec::from_iter(
+                    correlated_keys(&mut below.conditions)?.into_iter().map(|it| it.clone()),
+                );
+                let mut windows = inner_only(lowered(&it.window_expr))?;
+                for window in &mut windows {
+                    let Expr::WindowFunction(window) = window else {
+                        unreachable!("it has no alias")
+                    };
+                    window.params.partition_by.extend(keys.clone());
+                }
+                let (windows, numbers) = self.named(windows);
+                let plan = LogicalPlanBuilder::from(below.plan).window(windows)?.build()?;
+                Ok(Pulled { plan, values: [values, numbers].concat(), is_total: false, ..below })
+            }
+            _ => unreachable!("the resolver writes nothing else"),
+        }
+    }
+
+    /// Aggregates for all outer rows at once, by grouping also by what they are compared with.
+    fn aggregate(&mut self, pulled: Pulled, groups: Vec<Expr>, calls: Vec<Expr>) -> Result<Pulled> {
+        let (Pulled { plan, mut conditions, .. }, is_total) = (pulled, groups.is_empty());
+        let (mut groups, mut values) = self.named(inner_only(groups)?);
+        for key in correlated_keys(&mut conditions)? {
+            let (named, mut columns) = self.named([key.clone()]);
+            groups.extend(named);
+            *key = columns.remove(0);
+        }
+        let (calls, results) = self.named(inner_only(calls)?);
+        values.extend(calls.iter().zip(results).map(|(named, result)| {
+            match as_call(named).map(|it| &it.0.kind) {
+                Some(Kind::Aggregate(it)) if it.function == "count" => {
+                    call(Template::new("coalesce($0, 0)", DataType::Int64), [result])
+                }
+                _ => result,
+            }
+        }));
+        let plan = LogicalPlanBuilder::from(plan).aggregate(groups, calls)?.build()?;
+        Ok(Pulled { plan, values, conditions, is_total })
+    }
+
+    /// Each expression under a new name, and the columns of those names.
+    fn named(&mut self, exprs: impl IntoIterator<Item = Expr>) -> (Vec<Expr>, Vec<Expr>) {
+        let name = |expr: Expr| {
+            self.names += 1;
+            let name = format!("s{}", self.names);
+            (expr.alias(&name), col(name))
+        };
+        exprs.into_iter().map(name).unzip()
+    }
+}
+
+impl<'a> Subquery<'a> {
+    fn of(expr: &'a Expr) -> Option<Subquery<'a>> {
+        let (template, operands) = as_call(expr)?;
+        let (Kind::Subquery { kind, is_negated, .. }, [subjects @ .., Expr::Exists(last)]) =
+            (&template.kind, operands)
+        else {
+            return None;
+        };
+        let (data_type, plan) = (&template.data_type, &last.subquery.subquery);
+        Some(Subquery { kind, is_negated: *is_negated, data_type, subjects, plan })
+    }
+
+    /// Those of `IN`, written as conditions within the subquery.
+    fn equalities(&self, pulled: &Pulled) -> Vec<Expr> {
+        let Use::In(templates) = self.kind else { return Vec::new() };
+        let outer = |subject| {
+            replace_columns(subject, |it| datafusion_expr::out_ref_col(DataType::Boolean, it))
+        };
+        let pairs = self.subjects.iter().map(outer).zip(pulled.values.clone());
+        templates
+            .iter()
+            .zip(pairs)
+            .map(|(it, pair)| call(it.clone(), <[_; 2]>::from(pair)))
+            .collect()
+    }
+}
+
+/// The subquery's side of each condition. Those that have such a side must be equalities.
+fn correlated_keys(conditions: &mut [Expr]) -> Result<Vec<&mut Expr>> {
+    let mut keys = Vec::new();
+    for condition in conditions.iter_mut().filter(|it| it.any_column_refs()) {
+        // Two groups could equal one outer value if they were rounded to floats.
+        let equality = as_call(condition).and_then(|it| it.0.equality());
+        let is_exact = equality.is_some_and(|it| it.is_alike || !it.compared_as.is_floating());
+        let operands = match condition {
+            Expr::ScalarFunction(it) if is_exact => &mut it.args[..],
+            _ => &mut [],
+        };
+        let has_outer_side = operands.iter().any(|it| !it.any_column_refs());
+        let is_key = |it: &&mut Expr| has_outer_side && !it.contains_outer();
+        let Some(key) = operands.iter_mut().find(is_key) else {
+            return refuse(
+                "a subquery that is correlated by other than `=`, and is grouped or used as a value,",
+            );
+        };
+        keys.push(key);
+    }
+    Ok(keys)
+}
+
+fn inner_only(exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    match exprs.iter().any(Expr::contains_outer) {
+        true => refuse("a reference to the outer query outside a subquery's WHERE"),
+        false => Ok(exprs),
+    }
+}
+
+fn is_total(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(it) => is_total(&it.input),
+        LogicalPlan::Aggregate(it) => it.group_expr.is_empty(),
+        _ => false,
+    }
+}
+
+fn has_subquery(expr: &Expr) -> bool {
+    expr.exists(|it| Ok(matches!(it, Expr::Exists(_)))).expect("the test cannot fail")
+}
+
+fn count(operand: Option<&Expr>) -> Expr {
+    call(Template::plain_aggregate("count", &[]), operand.cloned())
+}
+
+fn join(
+    input: &mut LogicalPlan,
+    right: LogicalPlan,
+    how: JoinType,
+    conditions: Vec<Expr>,
+) -> Result<()> {
+    let condition = conjunction(conditions).map(strip_outer_reference);
+    let condition = condition.unwrap_or_else(|| call(Template::test("true"), []));
+    *input = LogicalPlanBuilder::from(std::mem::take(input))
+        .join_on(right, how, [condition])?
+        .build()?;
+    Ok(())
+}
+
+fn filtered(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+    match conjunction(conjuncts) {
+        Some(predicate) => LogicalPlanBuilder::from(plan).filter(predicate)?.build(),
+        None => Ok(plan),
+    }
+}
+
+fn substitute(expr: &Expr, columns: &[Column], values: &[Expr]) -> Expr {
+    replace_columns(expr, |column| {
+        values[columns.iter().position(|it| it.name == column.name).expect("the input has it")]
+            .clone()
+    })
+}
+
+fn replace_columns(expr: &Expr, replace: impl Fn(Column) -> Expr) -> Expr {
+    let each = |expr| match expr {
+        Expr::Column(column) => Ok(Transformed::yes(replace(column))),
+        other => Ok(Transformed::no(other)),
+    };
+    expr.clone().unalias().transform_up(each).data().expect("the replacing cannot fail")
+}
+
+fn refuse<T>(part: &str) -> Result<T> {
+    Err(SqlError::Unsupported(part.into()).into())
+}

@@ -1,0 +1,140 @@
+//! The functions that the evaluator does not compute from one row: aggregates, windows and the clock.
+
+use arrow_schema::DataType;
+use sqlparser::ast::{
+    DuplicateTreatment, Function, FunctionArg, FunctionArgExpr, FunctionArguments, NamedWindowExpr,
+    OrderByOptions, OrderBySort, WindowSpec, WindowType,
+};
+
+use super::scope::Scope;
+use super::term::{Term, explain};
+use super::{Resolver, invalid};
+use crate::template::{Kind, Template};
+use crate::{Result, joined, quote, unsupported};
+
+impl Resolver<'_> {
+    /// Returns `None` for an ordinary function.
+    pub(super) fn special_call(&mut self, call: &Function, scope: &Scope) -> Result<Option<Term>> {
+        let (arguments, is_distinct) = match &call.args {
+            FunctionArguments::None => (&[][..], false),
+            FunctionArguments::List(list) if list.clauses.is_empty() => {
+                (&list.args[..], list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
+            }
+            _ => return Err(unsupported(call)),
+        };
+        if call.parameters != FunctionArguments::None
+            || !call.within_group.is_empty()
+            || call.null_treatment.is_some()
+        {
+            return Err(unsupported(call));
+        }
+        let name = call.name.to_string().to_lowercase();
+        let name = if name == "count_star" { "count" } else { &name };
+        let is_plain = !is_distinct && call.filter.is_none();
+        match &call.over {
+            Some(window) if name == "row_number" && arguments.is_empty() && is_plain => {
+                self.window(window, scope).map(Some)
+            }
+            None if lazyjoin_rows::is_aggregate(name) => {
+                self.aggregate(call, name, arguments, is_distinct, scope).map(Some)
+            }
+            None if is_plain => Ok(self.clock(name, true).filter(|_| arguments.is_empty())),
+            _ => Err(unsupported(call)),
+        }
+    }
+
+    /// The time is fixed here, so that a row which is computed again gets the same value.
+    pub(super) fn clock(&mut self, name: &str, is_called: bool) -> Option<Term> {
+        let time = self.setting.now.trim_end_matches('Z').replace('T', " ");
+        let text = match (name, is_called) {
+            ("current_date", _) | ("today", true) => format!("DATE '{}'", time.split(' ').next()?),
+            ("current_timestamp", _) | ("now" | "get_current_timestamp", true) => {
+                format!("TIMESTAMPTZ '{time}+00'")
+            }
+            ("localtimestamp", _) => format!("TIMESTAMP '{time}'"),
+            _ => return None,
+        };
+        Some(self.typed_call(text, Kind::Other, &[]))
+    }
+
+    fn aggregate(
+        &mut self,
+        call: &Function,
+        name: &str,
+        arguments: &[FunctionArg],
+        is_distinct: bool,
+        scope: &Scope,
+    ) -> Result<Term> {
+        if scope.is_ordered && matches!(name, "first" | "last" | "any_value" | "arbitrary") {
+            return Err(super::inherited_order(name));
+        }
+        let (scope, mut terms) = (&Scope { groups: None, ..scope.clone() }, Vec::new());
+        for argument in arguments {
+            match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) => {
+                    terms.push(self.value(it, scope)?)
+                }
+                FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if !is_distinct => {}
+                _ => return Err(unsupported(call)),
+            }
+        }
+        let types = Vec::from_iter(terms.iter().map(Term::data_type));
+        let template = Template::aggregate(name, &types, is_distinct, call.filter.is_some());
+        terms.extend(call.filter.as_ref().map(|it| self.truth(it, scope)).transpose()?);
+        let term =
+            self.call(template.map_err(|error| explain(error, call))?, &Vec::from_iter(&terms));
+        Ok(Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() })
+    }
+
+    fn window(&mut self, window: &WindowType, scope: &Scope) -> Result<Term> {
+        let spec = match window {
+            WindowType::WindowSpec(spec) => spec,
+            WindowType::NamedWindow(name) => {
+                let found =
+                    scope.windows.iter().find(|it| it.0.value.eq_ignore_ascii_case(&name.value));
+                match found.map(|it| &it.1) {
+                    Some(NamedWindowExpr::WindowSpec(spec)) => spec,
+                    Some(other) => return Err(unsupported(format!("WINDOW {name} AS {other}"))),
+                    None => return invalid(format!("there is no window {}", quote(name))),
+                }
+            }
+        };
+        // No frame changes a row's number.
+        let WindowSpec { window_name: None, partition_by, order_by, window_frame: _ } = spec else {
+            return Err(unsupported(format!("OVER ({spec})")));
+        };
+        if scope.is_ordered && order_by.is_empty() {
+            return Err(super::inherited_order("row_number()"));
+        }
+        let mut operand = |tree| self.value(tree, scope)?.allowed_in("OVER", true);
+        let within = partition_by.iter().map(&mut operand).collect::<Result<Vec<_>>>()?;
+        let order = order_by.iter().map(|it| Ok((operand(&it.expr)?, direction(&it.options)?)));
+        let order = order.collect::<Result<Vec<_>>>()?;
+        Ok(row_number(&within, &order))
+    }
+}
+
+pub fn row_number(within: &[Term], order: &[(Term, String)]) -> Term {
+    let mut sql = "row_number() OVER (".to_owned();
+    if !within.is_empty() {
+        sql += &format!("PARTITION BY {}", joined(within.iter().map(|it| &it.sql), ", "));
+    }
+    if !order.is_empty() {
+        let keys = order.iter().map(|(term, direction)| format!("{} {direction}", term.sql));
+        sql += &format!(" ORDER BY {}", joined(keys, ", "));
+    }
+    let has_aggregate =
+        within.iter().chain(order.iter().map(|it| &it.0)).any(|it| it.has_aggregate);
+    let term = Term::column(sql + ")", DataType::Int64, 0);
+    Term { has_aggregate, has_window: true, ..term.into_operand() }
+}
+
+/// DuckDB puts nulls last in both directions.
+pub fn direction(options: &OrderByOptions) -> Result<String> {
+    let sort = match &options.sort {
+        None | Some(OrderBySort::Asc) => "ASC",
+        Some(OrderBySort::Desc) => "DESC",
+        Some(OrderBySort::Using(_)) => return Err(unsupported("ORDER BY ... USING")),
+    };
+    Ok(format!("{sort} NULLS {}", if options.nulls_first == Some(true) { "FIRST" } else { "LAST" }))
+}

@@ -1,0 +1,159 @@
+//! Rewrites a statement into plain SQL that means the same in any dialect.
+//!
+//! DuckDB's rules for names differ from DataFusion's: case is kept but ignored, aliases can be reused, and
+//! `USING` merges columns. So each column gets a name of its own here, such as `c7`, and each operator
+//! becomes a call of its [`Template`]. This is an allow-list: syntax that is not named here is refused.
+
+mod expression;
+mod from;
+mod functions;
+mod naming;
+mod scope;
+mod select;
+mod sets;
+mod stars;
+mod term;
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use arrow_schema::DataType;
+use sqlparser::ast::{Cte, Query};
+
+use crate::template::{Kind, Template};
+use crate::{Result, Setting, SqlError, Table};
+pub use naming::Unique;
+use scope::Scope;
+use term::Term;
+
+/// Every use of a `WITH` counts, since each is planned by itself.
+const RELATIONS_MAX: usize = 256;
+const COLUMNS_MAX: usize = 50_000;
+const SQL_BYTES_MAX: usize = 4 << 20;
+/// The most operators that a column takes over from the columns that it is computed from.
+const INHERITED_WEIGHT_MAX: usize = 24;
+
+#[derive(Default)]
+pub struct Resolved {
+    pub sql: String,
+    /// The names of the result's columns.
+    pub names: Vec<String>,
+    /// One for each mention of a table. The text calls them `t0`, `t1` and so on.
+    pub scans: Vec<Scan>,
+    pub templates: HashMap<String, Template>,
+    /// What the user calls each column.
+    pub user_names: HashMap<String, String>,
+}
+
+pub struct Scan {
+    pub table: Table,
+    pub columns: Vec<(String, DataType)>,
+}
+
+struct Resolver<'a> {
+    setting: &'a Setting,
+    resolved: Resolved,
+    relations: usize,
+    copied_bytes: usize,
+}
+
+/// A query in plain SQL, and its columns under the user's names.
+struct Relation {
+    sql: String,
+    columns: Vec<(String, Term)>,
+    /// Whether DuckDB would pass its rows on in an order that the user has chosen.
+    is_ordered: bool,
+}
+
+/// What surrounds a query.
+#[derive(Clone, Default)]
+struct Context<'a> {
+    with: Option<Rc<With<'a>>>,
+    outer: Option<&'a Scope<'a>>,
+}
+
+/// The innermost `WITH`, and the context in which it was written.
+struct With<'a>(&'a Cte, Context<'a>);
+
+pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
+    let mut resolver =
+        Resolver { setting, resolved: Resolved::default(), relations: 0, copied_bytes: 0 };
+    let Relation { sql, columns, .. } = resolver.query(query, &Context::default())?;
+    if resolver.resolved.scans.is_empty() {
+        return Err(SqlError::Unsupported("a statement that reads no table".into()));
+    }
+    let mut unique = Unique::default();
+    let names = columns.iter().map(|(name, _)| unique.name(name)).collect();
+    Ok(Resolved { sql, names, ..resolver.resolved })
+}
+
+impl Resolver<'_> {
+    fn column(&mut self, name: &str, data_type: DataType, weight: usize) -> Result<Term> {
+        let count = self.resolved.user_names.len();
+        if count == COLUMNS_MAX {
+            return Err(SqlError::TooLarge);
+        }
+        let id = format!("c{count}");
+        self.resolved.user_names.insert(id.clone(), name.to_owned());
+        Ok(Term::column(id, data_type, weight))
+    }
+
+    fn count_relation(&mut self) -> Result<usize> {
+        self.relations += 1;
+        Some(self.relations).filter(|&count| count <= RELATIONS_MAX).ok_or(SqlError::TooLarge)
+    }
+
+    /// `SELECT items clauses`.
+    fn project(&mut self, items: &[(String, Term)], clauses: &str) -> Result<Relation> {
+        let (mut sql, mut columns) = ("SELECT".to_owned(), Vec::new());
+        for (name, term) in items {
+            let data_type = term.data_type();
+            let (value, weight) = match term.is_column() {
+                false if term.inherited_weight > INHERITED_WEIGHT_MAX => {
+                    let fence = Template::new("$0", data_type.clone()).of_kind(Kind::Fence);
+                    (self.call(fence, &[term]).sql, 0)
+                }
+                _ => (term.sql.clone(), term.inherited_weight + term.weight),
+            };
+            let column = self.column(name, data_type, weight)?;
+            sql +=
+                &format!("{} {value} AS {}", if columns.is_empty() { "" } else { "," }, column.sql);
+            columns.push((name.clone(), column));
+            if sql.len() + clauses.len() > SQL_BYTES_MAX {
+                return Err(SqlError::TooLarge);
+            }
+        }
+        Ok(Relation { sql: format!("{sql} {clauses}"), columns, is_ordered: false })
+    }
+
+    fn group_by<'t>(&mut self, groups: impl IntoIterator<Item = &'t Term>) -> String {
+        let extra = self.call(Template::test("").of_kind(Kind::NoGroup), &[]);
+        let mut all = vec![extra.sql];
+        for group in groups {
+            if !all.contains(&group.sql) {
+                all.push(group.sql.clone());
+            }
+        }
+        format!(" GROUP BY {}", all.join(", "))
+    }
+
+    fn distinct(&mut self, Relation { sql, columns, .. }: Relation) -> Result<Relation> {
+        let groups = self.group_by(columns.iter().map(|(_, term)| term));
+        self.project(&columns, &format!("FROM ({sql}){groups}"))
+    }
+}
+
+fn invalid<T>(message: impl Into<String>) -> Result<T> {
+    Err(SqlError::Invalid(message.into()))
+}
+
+/// Rows have no order here, so what relies on that of a subquery would give other rows than in DuckDB.
+fn inherited_order(part: &str) -> SqlError {
+    SqlError::Unsupported(format!("`{part}` that takes its order from a subquery's ORDER BY"))
+}
+
+/// Refuses the first of these clauses that is present.
+fn refuse<const N: usize>(clauses: [(&str, bool); N]) -> Result<()> {
+    let present = clauses.into_iter().find(|&(_, is_present)| is_present);
+    present.map_or(Ok(()), |(name, _)| Err(crate::unsupported(name)))
+}

@@ -1,0 +1,103 @@
+//! What a name in an expression refers to.
+
+use sqlparser::ast::{Ident, NamedWindowDefinition};
+
+use super::term::Term;
+use super::{Context, invalid};
+use crate::{Result, joined, quote};
+
+/// A column of a `FROM` clause.
+#[derive(Clone)]
+pub struct Column {
+    pub table: Option<String>,
+    pub name: String,
+    pub term: Term,
+    /// Whether `USING` has put another in its place, so that only its table's name reaches it.
+    pub is_merged: bool,
+}
+
+#[derive(Clone)]
+pub struct Scope<'a> {
+    pub columns: &'a [Column],
+    /// The items of the `SELECT` list. A column of the same name wins, unless `groups` says otherwise.
+    pub aliases: &'a [(String, Term)],
+    /// Present in `HAVING`, where only a column that is one of these wins over an alias.
+    pub groups: Option<&'a [Term]>,
+    pub windows: &'a [NamedWindowDefinition],
+    /// As for a relation.
+    pub is_ordered: bool,
+    pub(super) context: Context<'a>,
+}
+
+/// What the first parts of a dotted name refer to. The other parts are fields of that.
+pub struct Found<'a, 'p> {
+    pub name: &'a str,
+    pub term: &'a Term,
+    pub fields: &'p [Ident],
+}
+
+impl<'a> Scope<'a> {
+    pub(super) fn new(columns: &'a [Column], context: &Context<'a>) -> Scope<'a> {
+        Scope {
+            columns,
+            aliases: &[],
+            groups: None,
+            windows: &[],
+            is_ordered: false,
+            context: context.clone(),
+        }
+    }
+
+    pub fn find<'p>(&self, path: &'p [Ident]) -> Result<Option<Found<'a, 'p>>> {
+        if let [table, name, fields @ ..] = path {
+            let own = self.columns.iter().filter(|it| it.is_of(&table.value));
+            if let Some(column) = only(own, &name.value)? {
+                return Ok(Some(Found { name: &column.name, term: &column.term, fields }));
+            }
+        }
+        let (name, fields) = (&path[0].value, &path[1..]);
+        let column = unqualified(self.columns, name)?.map(|it| (&it.name, &it.term));
+        let alias = self.aliases.iter().rfind(|(alias, _)| alias.eq_ignore_ascii_case(name));
+        let wins = |(_, term): &(_, &Term)| {
+            self.groups.is_none_or(|groups| groups.iter().any(|it| it.sql == term.sql))
+        };
+        match column.filter(wins).or(alias.map(|(name, term)| (name, term))).or(column) {
+            Some((name, term)) => Ok(Some(Found { name, term, fields })),
+            None => self.context.outer.map_or(Ok(None), |outer| outer.find(path)),
+        }
+    }
+
+    pub fn missing<T>(&self, path: &[Ident]) -> Result<T> {
+        let is_qualified = self.columns.iter().any(|it| it.is_of(&path[0].value));
+        let near = self.columns.iter().filter(|it| match is_qualified {
+            true => it.is_of(&path[0].value),
+            false => !it.is_merged,
+        });
+        let existing = lazyjoin_predicate::excerpt(&joined(near.map(Column::full_name), ", "));
+        let advice = if existing.is_empty() { "" } else { "; use one of " };
+        invalid(format!("there is no column {}{advice}{existing}", quote(joined(path, "."))))
+    }
+}
+
+impl Column {
+    pub fn is_of(&self, table: &str) -> bool {
+        self.table.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(table))
+    }
+
+    fn full_name(&self) -> String {
+        joined(self.table.iter().chain([&self.name]), ".")
+    }
+}
+
+pub fn unqualified<'a>(columns: &'a [Column], name: &str) -> Result<Option<&'a Column>> {
+    only(columns.iter().filter(|it| !it.is_merged), name)
+}
+
+fn only<'a>(columns: impl Iterator<Item = &'a Column>, name: &str) -> Result<Option<&'a Column>> {
+    let found = Vec::from_iter(columns.filter(|it| it.name.eq_ignore_ascii_case(name)));
+    if found.len() > 1 {
+        let candidates = joined(found.iter().map(|it| quote(it.full_name())), " or ");
+        return invalid(format!("{} could be {candidates}; name its table", quote(name)));
+    }
+    Ok(found.first().copied())
+}

@@ -1,0 +1,320 @@
+//! Resolves a query and the clauses of its `SELECT`.
+//!
+//! `DISTINCT` becomes `GROUP BY`, and `DISTINCT ON` and `LIMIT` become tests of `row_number()`. So planning
+//! has only those two to deal with.
+
+use std::rc::Rc;
+
+use sqlparser::ast::{
+    Distinct, Expr, Fetch, GroupByExpr, LimitClause, OrderByKind, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, Value,
+};
+
+use super::expression::{bare, path};
+use super::functions::{direction, row_number};
+use super::naming::printed;
+use super::scope::Scope;
+use super::term::Term;
+use super::{Context, Relation, Resolver, With, invalid, refuse};
+use crate::template::{Ceiling, Kind, Template};
+use crate::{Result, quote, unsupported};
+
+/// A query up to its `SELECT` list.
+struct Body<'a> {
+    items: Vec<(String, Term)>,
+    clauses: String,
+    distinct: Option<&'a Distinct>,
+    is_ordered: bool,
+}
+
+impl Resolver<'_> {
+    pub(super) fn query<'a>(
+        &mut self,
+        query: &'a Query,
+        context: &Context<'a>,
+    ) -> Result<Relation> {
+        self.count_relation()?;
+        let Query {
+            with,
+            body,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+            pipe_operators,
+            order_by: _,
+            limit_clause: _,
+            fetch: _,
+        } = query;
+        refuse([
+            ("WITH RECURSIVE", with.as_ref().is_some_and(|it| it.recursive)),
+            ("FOR", !locks.is_empty() || for_clause.is_some()),
+            ("SETTINGS", settings.is_some()),
+            ("FORMAT", format_clause.is_some()),
+            ("|>", !pipe_operators.is_empty()),
+        ])?;
+        let mut context = context.clone();
+        for table in with.iter().flat_map(|it| &it.cte_tables) {
+            context.with = Some(Rc::new(With(table, context.clone())));
+        }
+        if let SetExpr::Select(select) = &**body {
+            return self.select(select, Some(query), &context);
+        }
+        let Relation { sql, columns: items, is_ordered } = self.set(body, &context)?;
+        let scope = Scope { aliases: &items.clone(), ..Scope::new(&[], &context) };
+        let body = Body { items, clauses: format!("FROM ({sql})"), distinct: None, is_ordered };
+        self.finish(body, Some(query), &scope)
+    }
+
+    pub(super) fn select(
+        &mut self,
+        select: &Select,
+        query: Option<&Query>,
+        context: &Context,
+    ) -> Result<Relation> {
+        refuse_other_dialects(select)?;
+        let from = self.from(&select.from, context)?;
+        let scope = Scope {
+            windows: &select.named_window,
+            is_ordered: from.is_ordered,
+            ..Scope::new(&from.columns, context)
+        };
+        let (mut items, mut aliases) = (Vec::new(), Vec::new());
+        for item in &select.projection {
+            items.extend(self.item(item, &Scope { aliases: &aliases, ..scope.clone() })?);
+            if let SelectItem::ExprWithAlias { .. } = item {
+                aliases.extend(items.last().cloned());
+            }
+        }
+        if items.is_empty() {
+            return invalid("the SELECT list has no column");
+        }
+        let scope = Scope { aliases: &aliases, ..scope };
+
+        let mut clauses =
+            if select.from.is_empty() { String::new() } else { format!("FROM {}", from.sql) };
+        if let Some(condition) = &select.selection {
+            clauses += &self.condition("WHERE", condition, &scope)?;
+        }
+        let groups = self.groups(&select.group_by, &items, &scope)?;
+        if !groups.is_empty() {
+            clauses += &self.group_by(&groups);
+        }
+        if let Some(condition) = &select.having {
+            clauses += &self.condition(
+                "HAVING",
+                condition,
+                &Scope { groups: Some(&groups), ..scope.clone() },
+            )?;
+        }
+        if let Some(condition) = &select.qualify {
+            clauses += &self.condition("QUALIFY", condition, &scope)?;
+        }
+        let is_ordered = from.is_ordered && groups.is_empty();
+        self.finish(
+            Body { items, clauses, distinct: select.distinct.as_ref(), is_ordered },
+            query,
+            &scope,
+        )
+    }
+
+    fn item(&mut self, item: &SelectItem, scope: &Scope) -> Result<Vec<(String, Term)>> {
+        match item {
+            SelectItem::ExprWithAlias { expr, alias } => {
+                Ok(vec![(alias.value.clone(), self.value(expr, scope)?)])
+            }
+            SelectItem::UnnamedExpr(tree) => {
+                let term = self.value(tree, scope)?;
+                let name = match path(bare(tree)).map(|it| scope.find(it)).transpose()?.flatten() {
+                    Some(found) => {
+                        found.fields.last().map_or(found.name, |it| &it.value).to_owned()
+                    }
+                    None => printed(tree),
+                };
+                Ok(vec![(name, term)])
+            }
+            SelectItem::Wildcard(options) => self.star(None, options, scope),
+            SelectItem::QualifiedWildcard(
+                SelectItemQualifiedWildcardKind::ObjectName(table),
+                options,
+            ) => self.star(Some(table), options, scope),
+            other => Err(unsupported(other)),
+        }
+    }
+
+    fn groups(
+        &mut self,
+        clause: &GroupByExpr,
+        items: &[(String, Term)],
+        scope: &Scope,
+    ) -> Result<Vec<Term>> {
+        let groups = match clause {
+            GroupByExpr::All(modifiers) if modifiers.is_empty() => {
+                let terms = items.iter().map(|(_, term)| term.clone());
+                terms
+                    .filter(|it| !it.has_aggregate && !it.has_window && !it.is_constant())
+                    .collect()
+            }
+            GroupByExpr::Expressions(trees, modifiers) if modifiers.is_empty() => {
+                let group =
+                    |tree| by_position(tree, items).unwrap_or_else(|| self.value(tree, scope));
+                trees.iter().map(group).collect::<Result<Vec<_>>>()?
+            }
+            _ => return Err(unsupported(clause)),
+        };
+        groups.into_iter().map(|it| it.allowed_in("GROUP BY", false)).collect()
+    }
+
+    /// Applies `DISTINCT`, `ORDER BY` and `LIMIT`.
+    fn finish(&mut self, body: Body, query: Option<&Query>, scope: &Scope) -> Result<Relation> {
+        let Body { items, clauses, distinct, is_ordered } = body;
+        let order = self.order(query, &items, scope)?;
+        let (skipped, limit) = query.map(limits).transpose()?.unwrap_or_default();
+        let is_limited = skipped > 0 || limit.is_some();
+        let on = match distinct {
+            Some(Distinct::On(trees)) => {
+                trees.iter().map(|it| self.key(it, &items, scope)).collect()
+            }
+            _ => Ok::<_, crate::SqlError>(Vec::new()),
+        }?;
+        let needs_order = is_limited || !on.is_empty();
+        if needs_order && is_ordered && order.is_empty() {
+            return Err(super::inherited_order(if is_limited { "LIMIT" } else { "DISTINCT ON" }));
+        }
+        let is_ordered = is_ordered || !order.is_empty();
+        // An aggregate in `ORDER BY` changes the rows, even if their order does not.
+        let order =
+            Vec::from_iter(order.into_iter().filter(|it| needs_order || it.0.has_aggregate));
+
+        // What the rows are chosen by, and is not selected, is computed in further columns.
+        let (mut all, visible) = (items.clone(), items.len());
+        let mut place = |term: &Term| {
+            all.iter().position(|(_, it)| it.sql == term.sql).unwrap_or_else(|| {
+                all.push(("key".into(), term.clone()));
+                all.len() - 1
+            })
+        };
+        let on = Vec::from_iter(on.iter().map(&mut place));
+        let order = Vec::from_iter(order.iter().map(|(term, direction)| (place(term), direction)));
+        let mut relation = self.project(&all, &clauses)?;
+        if distinct == Some(&Distinct::Distinct) {
+            refuse([("DISTINCT, with ORDER BY of what is not selected", all.len() > visible)])?;
+            relation = self.distinct(relation)?;
+        }
+        let firsts = [
+            (!on.is_empty()).then_some((&on[..], 0, Some(1))),
+            is_limited.then_some((&[][..], skipped, limit)),
+        ];
+        for (within, skipped, limit) in firsts.into_iter().flatten() {
+            let column = |at: usize| relation.columns[at].1.clone();
+            let order = Vec::from_iter(
+                order.iter().map(|&(at, direction)| (column(at), direction.clone())),
+            );
+            let number = row_number(&Vec::from_iter(within.iter().copied().map(column)), &order);
+            let tests = self.number_tests(&number, skipped, limit);
+            relation = self
+                .project(&relation.columns, &format!("FROM ({}) QUALIFY {tests}", relation.sql))?;
+        }
+        if all.len() > visible {
+            relation =
+                self.project(&relation.columns[..visible], &format!("FROM ({})", relation.sql))?;
+        }
+        Ok(Relation { is_ordered, ..relation })
+    }
+
+    fn number_tests(&mut self, number: &Term, skipped: u64, limit: Option<u64>) -> String {
+        let upper = limit.map(|limit| {
+            let rows = skipped + limit;
+            let ceiling = Some(Ceiling { rows, is_exact: true }).filter(|_| rows > 0);
+            Template::test(&format!("$0 <= {rows}")).of_kind(Kind::Bound(ceiling))
+        });
+        let lower = (skipped > 0).then(|| Template::test(&format!("$0 > {skipped}")));
+        crate::joined(
+            upper.into_iter().chain(lower).map(|it| self.call(it, &[number]).sql),
+            " AND ",
+        )
+    }
+
+    fn order(
+        &mut self,
+        query: Option<&Query>,
+        items: &[(String, Term)],
+        scope: &Scope,
+    ) -> Result<Vec<(Term, String)>> {
+        match query.and_then(|it| it.order_by.as_ref()).map(|it| &it.kind) {
+            None => Ok(Vec::new()),
+            Some(OrderByKind::All(options)) => {
+                items.iter().map(|(_, term)| Ok((term.clone(), direction(options)?))).collect()
+            }
+            Some(OrderByKind::Expressions(keys)) => keys
+                .iter()
+                .map(|it| Ok((self.key(&it.expr, items, scope)?, direction(&it.options)?)))
+                .collect(),
+        }
+    }
+
+    /// An item of `ORDER BY` or `DISTINCT ON`, where a bare name is first that of a selected column.
+    fn key(&mut self, tree: &Expr, items: &[(String, Term)], scope: &Scope) -> Result<Term> {
+        let is_named = |(name, _): &&(String, _)| matches!(bare(tree), Expr::Identifier(it) if it.value.eq_ignore_ascii_case(name));
+        match scope.aliases.iter().rfind(is_named).or_else(|| items.iter().find(is_named)) {
+            Some((_, term)) => Ok(term.clone()),
+            None => by_position(tree, items).unwrap_or_else(|| self.value(tree, scope)),
+        }
+    }
+}
+
+fn by_position(tree: &Expr, items: &[(String, Term)]) -> Option<Result<Term>> {
+    let item = items.get((whole_number(tree)? as usize).wrapping_sub(1));
+    let missing = || invalid(format!("the SELECT list has no column {}", quote(tree)));
+    Some(item.map_or_else(missing, |(_, term)| Ok(term.clone())))
+}
+
+fn whole_number(tree: &Expr) -> Option<u64> {
+    let Expr::Value(it) = bare(tree) else { return None };
+    let Value::Number(digits, _) = &it.value else { return None };
+    digits.replace('_', "").parse::<i64>().ok()?.try_into().ok()
+}
+
+/// How many rows are skipped, and how many are then kept.
+fn limits(query: &Query) -> Result<(u64, Option<u64>)> {
+    let (offset, limit) = match &query.limit_clause {
+        None => (None, None),
+        Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+            (offset.as_ref().map(|it| &it.value), limit.as_ref())
+        }
+        Some(other) => return Err(unsupported(other)),
+    };
+    let number =
+        |clause, tree| whole_number(tree).ok_or_else(|| unsupported(format!("{clause} {tree}")));
+    let limit = match (limit, &query.fetch) {
+        (limit, None) => limit.map(|it| number("LIMIT", it)),
+        (None, Some(Fetch { with_ties: false, percent: false, quantity })) => {
+            Some(quantity.as_ref().map_or(Ok(1), |it| number("FETCH", it)))
+        }
+        (_, Some(fetch)) => return Err(unsupported(fetch)),
+    };
+    Ok((offset.map_or(Ok(0), |it| number("OFFSET", it))?, limit.transpose()?))
+}
+
+/// It names every field, so that a new one of the parser's cannot be ignored unnoticed.
+fn refuse_other_dialects(select: &Select) -> Result<()> {
+    #[rustfmt::skip]
+    let Select {
+        select_token: _, optimizer_hints: _, distinct: _, top_before_distinct: _, projection: _, from: _,
+        selection: _, group_by: _, having: _, named_window: _, qualify: _, window_before_qualify: _, flavor: _,
+        select_modifiers, top, exclude, into, lateral_views, prewhere, connect_by, cluster_by, distribute_by,
+        sort_by, value_table_mode,
+    } = select;
+    refuse([
+        ("SELECT with a modifier", select_modifiers.is_some() || value_table_mode.is_some()),
+        ("TOP", top.is_some()),
+        ("EXCLUDE without *", exclude.is_some()),
+        ("SELECT INTO", into.is_some()),
+        ("LATERAL VIEW", !lateral_views.is_empty()),
+        ("PREWHERE", prewhere.is_some()),
+        ("CONNECT BY", !connect_by.is_empty()),
+        ("CLUSTER BY", !cluster_by.is_empty()),
+        ("DISTRIBUTE BY", !distribute_by.is_empty()),
+        ("SORT BY", !sort_by.is_empty()),
+    ])
+}

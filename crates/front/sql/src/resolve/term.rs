@@ -1,0 +1,168 @@
+//! An expression whose names have been resolved.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use arrow_schema::DataType;
+use lazyjoin_predicate::{Columns, Expression, PredicateError};
+
+use super::Resolver;
+use crate::template::{Equality, Kind, Template, hole};
+use crate::{Result, SqlError, joined, quote};
+
+#[derive(Clone, Debug)]
+pub struct Term {
+    /// For DataFusion.
+    pub sql: String,
+    /// For the evaluator, which gives the type. Aggregates, windows and subqueries are `operands` in it.
+    pub text: String,
+    pub operands: BTreeMap<String, DataType>,
+    /// A part may have no type by itself, and yet be valid in the whole.
+    pub typed: Result<DataType, PredicateError>,
+    pub has_aggregate: bool,
+    pub has_window: bool,
+    /// How many operators it has, and how many more it would have with its columns' expressions in it.
+    pub weight: usize,
+    pub inherited_weight: usize,
+}
+
+impl Term {
+    pub fn column(id: String, data_type: DataType, inherited_weight: usize) -> Term {
+        // Only a set operation sees that a column is a bare `NULL`.
+        let stored = if data_type.is_null() { DataType::Int32 } else { data_type.clone() };
+        Term {
+            sql: id.clone(),
+            text: id.clone(),
+            operands: [(id, stored)].into(),
+            typed: Ok(data_type),
+            has_aggregate: false,
+            has_window: false,
+            weight: 0,
+            inherited_weight,
+        }
+    }
+
+    /// The same value as one operand, because a step of its own computes it.
+    pub fn into_operand(self) -> Term {
+        let id = format!("v{:x}", xxhash_rust::xxh3::xxh3_64(self.sql.as_bytes()));
+        let Term { text, operands, .. } = Term::column(id, self.data_type(), 0);
+        Term { text, operands, weight: 0, inherited_weight: 0, ..self }
+    }
+
+    pub fn is_column(&self) -> bool {
+        self.weight == 0
+    }
+
+    pub fn is_constant(&self) -> bool {
+        self.operands.is_empty()
+    }
+
+    pub fn data_type(&self) -> DataType {
+        self.typed.clone().unwrap_or(DataType::Null)
+    }
+
+    /// Fails unless the evaluator accepts it.
+    pub fn checked(self, written: impl Display) -> Result<Term> {
+        match self.typed {
+            Ok(_) => Ok(self),
+            Err(error) => Err(explain(error, written)),
+        }
+    }
+
+    /// Fails if it has what the clause is evaluated too early for.
+    pub fn allowed_in(self, clause: &str, allows_aggregates: bool) -> Result<Term> {
+        let what = match &self {
+            Term { has_window: true, .. } => "a window function",
+            Term { has_aggregate: true, .. } if !allows_aggregates => "an aggregate",
+            _ => return Ok(self),
+        };
+        Err(SqlError::Invalid(format!("{clause} cannot contain {what}")))
+    }
+}
+
+impl Resolver<'_> {
+    /// A call whose type is known.
+    pub(super) fn call(&mut self, template: Template, operands: &[&Term]) -> Term {
+        let name = template.name();
+        let term = Term {
+            sql: format!("{name}({})", joined(operands.iter().map(|it| &it.sql), ", ")),
+            text: applied(&template, operands),
+            operands: operands.iter().flat_map(|it| it.operands.clone()).collect(),
+            typed: Ok(template.data_type.clone()),
+            has_aggregate: operands.iter().any(|it| it.has_aggregate),
+            has_window: operands.iter().any(|it| it.has_window),
+            weight: 1 + operands.iter().map(|it| it.weight).sum::<usize>(),
+            inherited_weight: operands.iter().map(|it| it.inherited_weight).sum(),
+        };
+        self.resolved.templates.insert(name, template);
+        term
+    }
+
+    /// A call whose type the evaluator gives.
+    pub(super) fn typed_call(&mut self, text: String, kind: Kind, operands: &[&Term]) -> Term {
+        let template = Template { text, data_type: DataType::Null, kind };
+        let typed = type_of(&template, operands);
+        let data_type = typed.clone().unwrap_or(DataType::Null);
+        Term { typed, ..self.call(Template { data_type, ..template }, operands) }
+    }
+
+    pub(super) fn cast(&mut self, term: &Term, to: &DataType) -> Option<Term> {
+        if term.data_type() == *to {
+            return Some(term.clone());
+        }
+        let cast = Template::cast(to)?;
+        let term = match term.data_type() {
+            DataType::Null => self.typed_call(cast.fill(&["NULL"]), Kind::Other, &[]),
+            _ => self.typed_call(cast.text, cast.kind, &[term]),
+        };
+        term.typed.is_ok().then_some(term)
+    }
+}
+
+fn applied(template: &Template, operands: &[&Term]) -> String {
+    template.apply(&Vec::from_iter(operands.iter().map(|it| (&it.text, it.is_column()))))
+}
+
+fn type_of(template: &Template, operands: &[&Term]) -> Result<DataType, PredicateError> {
+    let text = applied(template, operands);
+    let columns = BTreeMap::from_iter(operands.iter().flat_map(|it| &it.operands));
+    let columns = Vec::from_iter(columns.into_iter().map(|(id, it)| (id.as_str(), it.clone())));
+    Ok(Expression::bind(&text, &Columns::new(&columns))?.data_type().clone())
+}
+
+pub fn common_type(terms: &[&Term]) -> Option<DataType> {
+    let typed = Vec::from_iter(terms.iter().copied().filter(|it| !it.data_type().is_null()));
+    let first = typed.first().unwrap_or(&terms[0]).data_type();
+    if typed.iter().all(|it| it.data_type() == first) {
+        return Some(first);
+    }
+    let text = format!("coalesce({})", joined((0..typed.len()).map(hole), ", "));
+    type_of(&Template { text, data_type: DataType::Null, kind: Kind::Other }, &typed).ok()
+}
+
+pub fn equality(left: &Term, right: &Term, is_null_safe: bool) -> Kind {
+    let types = [left, right].map(Term::data_type);
+    let is_alike = types[0] == types[1] || types.iter().all(DataType::is_signed_integer);
+    let compared_as = common_type(&[left, right]).unwrap_or(DataType::Null);
+    Kind::Equal(Equality { is_null_safe, compared_as, is_alike })
+}
+
+/// An equality that the statement implies.
+pub fn equal(
+    left: &Term,
+    right: &Term,
+    is_null_safe: bool,
+    written: impl Display,
+) -> Result<Template> {
+    let text = if is_null_safe { "$0 IS NOT DISTINCT FROM $1" } else { "$0 = $1" };
+    let template = Template::test(text).of_kind(equality(left, right, is_null_safe));
+    type_of(&template, &[left, right]).map_err(|error| explain(error, written))?;
+    Ok(template)
+}
+
+pub fn explain(error: PredicateError, written: impl Display) -> SqlError {
+    match error {
+        PredicateError::Unsupported(part) => crate::unsupported(part),
+        error => SqlError::Invalid(format!("{}: {error}", quote(written))),
+    }
+}
