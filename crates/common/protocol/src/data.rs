@@ -105,3 +105,39 @@ pub enum Piece {
         ready_after_micros: u32,
     },
 }
+
+/// Nearly all of a join's traffic is [`Piece::Bytes`], whose contents serde would copy at both ends.
+impl Piece {
+    const BYTES_VARIANT: u32 = 1;
+
+    /// What precedes the contents in the frame of a [`Piece::Bytes`] of this length.
+    pub fn bytes_header(length: usize) -> Vec<u8> {
+        postcard::to_extend(&(Self::BYTES_VARIANT, length), Vec::new()).expect("they are numbers")
+    }
+
+    pub fn decode(frame: &Bytes) -> postcard::Result<Piece> {
+        if let Ok(((Self::BYTES_VARIANT, bytes), [])) = postcard::take_from_bytes(frame) {
+            return Ok(Piece::Bytes(frame.slice_ref(bytes)));
+        }
+        match postcard::take_from_bytes(frame)? {
+            (piece, []) => Ok(piece),
+            _ => Err(postcard::Error::DeserializeBadEncoding),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_that_are_not_copied_have_the_same_frames() {
+        for length in [0, 1, 127, 128, PIECE_BYTES_MAX] {
+            let piece = Piece::Bytes(vec![7; length].into());
+            let frame = [Piece::bytes_header(length), vec![7; length]].concat();
+            assert_eq!(frame, postcard::to_extend(&piece, Vec::new()).unwrap());
+            assert!(Piece::decode(&[&frame[..], &[0]].concat().into()).is_err());
+            assert_eq!(Piece::decode(&frame.into()), Ok(piece));
+        }
+    }
+}

@@ -80,6 +80,10 @@ impl Connection {
         self.sender.send_bytes(frame).await
     }
 
+    pub async fn send_parts(&mut self, head: &[u8], tail: &[u8]) -> Result<(), WireError> {
+        self.sender.send_parts(head, tail).await
+    }
+
     pub fn queue<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), WireError> {
         self.sender.queue(message)
     }

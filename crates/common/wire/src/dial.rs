@@ -65,7 +65,7 @@ impl Security {
             Preamble::new(purpose, tls.as_ref().map(|tls| tls.authority_tags[0])).0.to_vec();
         let handshake = tls.as_ref().map(|tls| {
             let connector = tls.connector.with_alpn(vec![purpose.alpn()]);
-            connector.connect_with(server_name(Role::Node), socket.io(), |session| {
+            connector.connect_with(server_name(Role::Node), socket.dialer_io(), |session| {
                 session.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
                 session.write_tls(&mut opening).expect("a vector takes any write");
             })
@@ -79,7 +79,7 @@ impl Security {
                 peer.key = Some(key.map_err(io::Error::other)?.into());
                 Box::new(stream)
             }
-            _ => Box::new(socket.io()),
+            _ => Box::new(socket.dialer_io()),
         };
         Ok(Connection::new(transport, socket, peer))
     }

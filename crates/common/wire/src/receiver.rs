@@ -13,8 +13,9 @@ use crate::socket::Transport;
 
 const FRAME_BYTES_MAX_DEFAULT: usize = 4 * 1024 * 1024;
 
-/// A frame's buffer starts at most this large, and then at most doubles.
-const FIRST_ALLOCATION_BYTES: usize = 64 * 1024;
+/// A frame's buffer starts at most this large, and then at most doubles. It has room for
+/// 64 KiB of a file and their header.
+const FIRST_ALLOCATION_BYTES: usize = 65 * 1024;
 
 pub struct Receiver {
     stream: ReadHalf<Box<dyn Transport>>,

@@ -35,8 +35,14 @@ impl Sender {
 
     /// Sends all that is queued and then one frame, without copying it first.
     pub async fn send_bytes(&mut self, frame: &[u8]) -> Result<(), WireError> {
-        self.queued.extend(header(frame.len())?);
-        self.write(frame).await
+        self.send_parts(&[], frame).await
+    }
+
+    /// The same for a frame that is `head` and then `tail`. Only `head` is copied.
+    pub async fn send_parts(&mut self, head: &[u8], tail: &[u8]) -> Result<(), WireError> {
+        self.queued.extend(header(head.len() + tail.len())?);
+        self.queued.extend_from_slice(head);
+        self.write(tail).await
     }
 
     /// Holds `message` in memory until the next send or flush.

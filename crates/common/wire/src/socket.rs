@@ -17,6 +17,8 @@ use crate::{Cap, Meter, Purpose, options};
 
 /// rustls asks for 4 KiB at a time, which would be a system call each.
 const READ_AHEAD_BYTES: usize = 32 * 1024;
+/// Whoever dials gets the long answers, and has few connections that are reading at once.
+const DIALER_READ_AHEAD_BYTES: usize = 68 * 1024;
 pub(crate) const UNLIMITED: usize = usize::MAX;
 
 pub(crate) struct Socket {
@@ -39,7 +41,11 @@ impl Socket {
     }
 
     pub fn io(self: &Arc<Self>) -> SocketIo {
-        SocketIo { socket: self.clone(), ahead: Bytes::new() }
+        SocketIo { socket: self.clone(), ahead: Bytes::new(), ahead_bytes_max: READ_AHEAD_BYTES }
+    }
+
+    pub fn dialer_io(self: &Arc<Self>) -> SocketIo {
+        SocketIo { ahead_bytes_max: DIALER_READ_AHEAD_BYTES, ..self.io() }
     }
 
     /// Makes a [`SocketIo`] fall silent once it has read this many more bytes. An error would not
@@ -172,6 +178,7 @@ impl Unacknowledged {
 pub(crate) struct SocketIo {
     socket: Arc<Socket>,
     ahead: Bytes,
+    ahead_bytes_max: usize,
 }
 
 impl AsyncRead for SocketIo {
@@ -194,7 +201,7 @@ impl AsyncRead for SocketIo {
                 return self.socket.poll_read(cx, into).map_ok(drop);
             }
             ready!(self.socket.stream.poll_read_ready(cx))?;
-            let mut ahead = Vec::with_capacity(READ_AHEAD_BYTES);
+            let mut ahead = Vec::with_capacity(self.ahead_bytes_max);
             ready!(self.socket.poll_read(cx, &mut ahead))?;
             self.ahead = ahead.into();
         }

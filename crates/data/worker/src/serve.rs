@@ -463,9 +463,11 @@ impl DataConnection {
     async fn queue_bytes(&mut self, mut bytes: Bytes) -> Result<(), WireError> {
         while !bytes.is_empty() {
             let piece = bytes.split_to(bytes.len().min(PIECE_BYTES_MAX));
-            self.connection.queue(&Piece::Bytes(piece))?;
-            if self.connection.queued_bytes() >= PIECE_BYTES_MAX / 2 {
-                self.flush().await?;
+            if self.connection.queued_bytes() + piece.len() < PIECE_BYTES_MAX / 2 {
+                self.connection.queue(&Piece::Bytes(piece))?;
+            } else {
+                let header = Piece::bytes_header(piece.len());
+                while_bytes_move(&self.meter, self.connection.send_parts(&header, &piece)).await?;
             }
         }
         Ok(())

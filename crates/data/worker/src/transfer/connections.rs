@@ -204,7 +204,10 @@ impl Exchange<'_> {
         let piece = loop {
             let piece = match self.first.take() {
                 Some(first) => first,
-                None => self.monitor.wait(connection.recv()).await?,
+                None => {
+                    let piece = async { Ok(Piece::decode(&connection.recv_bytes().await?)?) };
+                    self.monitor.wait(piece).await?
+                }
             };
             let Piece::Train { bytes, ready_after_micros } = piece else { break piece };
             self.train =
