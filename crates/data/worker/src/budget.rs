@@ -111,7 +111,7 @@ impl Budget {
         let needs_bytes = (total / 16).saturating_sub(32 * MIB);
         let threads_bytes = workspaces as u64 * workspace_bytes + merges as u64 * merge_bytes;
         let oversized_bytes = oversized_reserve_for(memory_bytes as usize) as u64;
-        let rest = total.saturating_sub(
+        let rest = (total - Budget::freed_buffer_bytes(memory_bytes)).saturating_sub(
             threads_bytes + buffer_bytes + sums_bytes + needs_bytes + oversized_bytes,
         );
 
@@ -129,6 +129,11 @@ impl Budget {
             runs: Space { memory_bytes: rest / 3 * 2, scratch_bytes: scratch_bytes / 4 * 3 },
             blocks: Space { memory_bytes: rest / 3, scratch_bytes: scratch_bytes / 4 },
         }
+    }
+
+    /// What the allocator may keep of the buffers that threads have freed last.
+    pub fn freed_buffer_bytes(memory_bytes: u64) -> u64 {
+        (memory_bytes.saturating_sub(2 * MEMORY_BYTES_MIN) / 40).min(128 * MIB)
     }
 
     /// Refuses a list of `bytes` that is too long. The advice is enough for one of `full_bytes`.

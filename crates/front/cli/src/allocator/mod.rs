@@ -2,10 +2,12 @@
 //!
 //! A worker's private memory must stay within `--memory` plus 64 MiB, but its budget counts only live
 //! bytes. So freed memory that the allocator keeps needs a bound too. Large buffers come from
-//! [`pages`], which has one, and everything else from the system's allocator. `journal/allocator.md`
-//! has the measurements, including those of jemalloc and mimalloc.
+//! [`pages`], which has one, and everything else from the system's allocator. A few that were freed
+//! last wait in [`recent`], within a share of the budget. `journal/allocator.md` has the measurements,
+//! including those of jemalloc and mimalloc.
 
 mod pages;
+mod recent;
 
 use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,11 +17,12 @@ use std::time::Duration;
 
 use lazyjoin_model::MIB;
 use lazyjoin_rows::OversizedTurn;
-use lazyjoin_worker::private_bytes;
+use lazyjoin_worker::{Budget, private_bytes};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
-static ALLOCATOR: pages::PageRecycler = pages::PageRecycler::new();
+static ALLOCATOR: recent::Recent<pages::PageRecycler> =
+    recent::Recent::new(pages::PageRecycler::new());
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A process that used less of the processor than this since the last check is idle.
@@ -44,7 +47,8 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
     MEMORY_BYTES.store(memory_bytes, Relaxed);
     lazyjoin_rows::on_oversized_turn(note_turn);
     // Large buffers get three quarters of the memory. The rest is left for small allocations.
-    ALLOCATOR.keep_up_to((memory_bytes / 4 * 3 + 16 * MIB) as usize);
+    ALLOCATOR.inner.keep_up_to((memory_bytes / 4 * 3 + 16 * MIB) as usize);
+    ALLOCATOR.allow(Budget::freed_buffer_bytes(memory_bytes) as usize);
     let (alive, ended) = mpsc::channel::<()>();
     thread::scope(|scope| {
         scope.spawn(move || {
@@ -52,6 +56,7 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
             while ended.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let idle = cpu_time().saturating_sub(cpu_time_before) < IDLE_CPU_TIME;
                 cpu_time_before = cpu_time();
+                ALLOCATOR.empty();
                 let near_bound = memory_bytes.saturating_add(EXCESS_BYTES_MAX);
                 if private_bytes() > Some(if idle { IDLE_BYTES_MAX } else { near_bound }) {
                     return_free_pages();
@@ -76,8 +81,8 @@ pub fn machine_bytes() -> u64 {
 /// the other's free memory, so little of that is kept during such a turn.
 fn note_turn(turn: OversizedTurn) {
     match turn {
-        OversizedTurn::Begins => ALLOCATOR.set_aside(TURN_BYTES),
-        OversizedTurn::Ends => ALLOCATOR.set_aside(-TURN_BYTES),
+        OversizedTurn::Begins => ALLOCATOR.inner.set_aside(TURN_BYTES),
+        OversizedTurn::Ends => ALLOCATOR.inner.set_aside(-TURN_BYTES),
         OversizedTurn::Metadata if private_bytes() > Some(MEMORY_BYTES.load(Relaxed)) => {}
         OversizedTurn::Metadata => return,
     }
@@ -85,7 +90,8 @@ fn note_turn(turn: OversizedTurn) {
 }
 
 fn return_free_pages() {
-    ALLOCATOR.return_free_pages();
+    ALLOCATOR.empty();
+    ALLOCATOR.inner.return_free_pages();
     glibc::return_free_pages();
 }
 
