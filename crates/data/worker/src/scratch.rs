@@ -150,6 +150,14 @@ impl Write for ExtentWriter<'_> {
 }
 
 impl Extent {
+    /// Has the kernel start to fetch a range, and does not wait for it.
+    pub fn request(&self, range: Range<u64>) {
+        for (position, part) in self.locate(range.start, (range.end - range.start) as usize) {
+            let range = position..position + part.len() as u64;
+            self.file.disk.watch(|| lazyjoin_rows::DiskFile::request(self.file.handle(), range));
+        }
+    }
+
     /// Maps `length` bytes at `offset` to positions in the file, each with its part of those bytes.
     fn locate(&self, offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>)> {
         let mut passed = 0;

@@ -110,8 +110,8 @@ impl Cache {
         entries.for_each(|entry| self.discard(entry));
     }
 
-    pub fn has_runs(&self) -> bool {
-        !self.runs.is_empty()
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
     }
 
     pub fn memory_bytes(&self) -> u64 {

@@ -199,12 +199,17 @@ impl RunSink {
         runs.write_buffer.spill_if_full(runs)
     }
 
-    /// The last scan to end empties the write buffer, unless all runs have fitted in memory. The
-    /// read-ahead cache saves more reads with that memory than those runs would.
+    /// The last scan to end empties the write buffer, if the read-ahead cache needs the memory. It
+    /// saves more reads with that than those runs would.
     pub fn finish(self) -> Vec<Arc<RunSlot>> {
         if self.runs.scans() == 1 && self.runs.read_ahead.has_spilled_runs() {
-            self.runs.write_buffer.try_to_empty(&self.runs);
-            self.runs.is_serving.store(true, Ordering::Relaxed);
+            let runs = &*self.runs;
+            if runs.write_buffer.held_bytes() + runs.read_ahead.ample_bytes()
+                > runs.memory_for_rows()
+            {
+                runs.write_buffer.try_to_empty(runs);
+                runs.is_serving.store(true, Ordering::Relaxed);
+            }
         }
         self.kept
     }

@@ -8,6 +8,9 @@
 //! its pull, where it would have needed one for each run. So in any order of pulls, a row is at worst
 //! written and read once more. Only a repeated pull reads every run by itself, and then reads no more
 //! than it wants.
+//!
+//! If the runs are few and each pull wants much of them, the kernel is asked to read ahead instead. The
+//! cache's memory then stays unused, so the kernel has room for that.
 
 use std::io;
 use std::ops::Range;
@@ -32,6 +35,9 @@ const READ_AHEAD_BYTES_MIN: u64 = 12 * KIB;
 /// In a join that is cut by groups, a pull that wants this much of a run is for one worker's whole range.
 /// The next range is another worker's, which comes to that group at another time.
 const RANGE_BYTES_MIN: u64 = 32 * KIB;
+/// A read of this size costs less than its two copies through the cache would.
+const DIRECT_BYTES_MIN: usize = 32 << 10;
+const AMPLE_READS_PER_RUN: u64 = 3;
 /// Merges wait while overflow is written, so one eviction must not take long.
 const EVICTION_BYTES_MAX: u64 = 64 * MIB;
 
@@ -51,8 +57,9 @@ pub struct SpilledRun {
     counters: Counters,
     is_of_group: bool,
     cache: Arc<Mutex<Cache>>,
-    /// Held during a read, so that two pulls do not read the same granules ahead.
-    reading: Mutex<()>,
+    /// Held during a read, so that two pulls do not read the same granules ahead. It says for each
+    /// [`READ_BYTES_MAX`] of the run whether the kernel has been asked for that.
+    reading: Mutex<Vec<bool>>,
     _index: Reservation,
 }
 
@@ -91,7 +98,12 @@ impl ReadAhead {
     }
 
     pub fn has_spilled_runs(&self) -> bool {
-        lock(&self.cache).has_runs()
+        lock(&self.cache).run_count() > 0
+    }
+
+    /// With so much memory for the cache, more would save no reads.
+    pub fn ample_bytes(&self) -> u64 {
+        AMPLE_READS_PER_RUN * READ_BYTES_MAX * lock(&self.cache).run_count().max(8) as u64
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -184,7 +196,22 @@ impl ReadAt for CachedReader {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let SpilledRun { id, run, extent, cache, reading, .. } = &*self.spilled;
         let mut wanted = run.granule_at(offset)..run.granule_at(offset + buffer.len() as u64);
-        let (_reading, read_ahead_bytes) = (lock(reading), self.read_ahead_bytes());
+        let mut requested = lock(reading);
+        let mut read_ahead_bytes = self.read_ahead_bytes();
+        if read_ahead_bytes > 0
+            && buffer.len() >= DIRECT_BYTES_MIN
+            && self.runs.cache_bytes_max() >= self.runs.read_ahead.ample_bytes()
+        {
+            read_ahead_bytes = 0;
+            requested.resize(run.bytes().div_ceil(READ_BYTES_MAX) as usize, false);
+            for at in
+                offset / READ_BYTES_MAX..(offset + buffer.len() as u64).div_ceil(READ_BYTES_MAX)
+            {
+                if !std::mem::replace(&mut requested[at as usize], true) {
+                    extent.request(at * READ_BYTES_MAX..(at + 1) * READ_BYTES_MAX);
+                }
+            }
+        }
         while !wanted.is_empty() {
             let within = |granule| (run.offset(granule) - offset) as usize;
             let (start, first) = (run.offset(wanted.start), self.spilled.granule_id(wanted.start));
