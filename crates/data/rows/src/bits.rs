@@ -79,9 +79,11 @@ pub fn load(bytes: &[u8], at: usize) -> u64 {
         let tail = bytes.get(at..).unwrap_or_default();
         tail.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
     }
-    match bytes.get(at..at + 8).and_then(|eight| eight.try_into().ok()) {
-        Some(eight) => u64::from_le_bytes(eight),
-        None => load_tail(bytes, at),
+    // In a loop this is one comparison, where `bytes.get(at..at + 8)` is two.
+    match at < bytes.len().saturating_sub(7) {
+        // SAFETY: the eight bytes from `at` are within the slice.
+        true => u64::from_le_bytes(unsafe { *bytes.as_ptr().add(at).cast() }),
+        false => load_tail(bytes, at),
     }
 }
 

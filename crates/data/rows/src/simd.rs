@@ -27,6 +27,37 @@ pub fn vectorized<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
+/// Calls `visit` with the position of each item that passes `test`, in order. The test is made on 64
+/// items at once, so those that fail cost next to nothing.
+#[inline(always)]
+pub fn for_each_where<T: Copy>(
+    items: &[T],
+    test: impl Fn(T) -> bool,
+    mut visit: impl FnMut(usize),
+) {
+    /// Multiplying by it moves the low bit of each byte into the top byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    let (chunks, rest) = items.as_chunks::<64>();
+    for (number, chunk) in chunks.iter().enumerate() {
+        let (mut flags, mut passing) = ([0u8; 64], 0);
+        for at in 0..64 {
+            flags[at] = test(chunk[at]).into();
+        }
+        for (at, &eight) in flags.as_chunks().0.iter().enumerate() {
+            passing |= u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56 << (8 * at);
+        }
+        while passing != 0 {
+            visit(64 * number + passing.trailing_zeros() as usize);
+            passing &= passing - 1;
+        }
+    }
+    for (at, &item) in (64 * chunks.len()..).zip(rest) {
+        if test(item) {
+            visit(at);
+        }
+    }
+}
+
 /// Begins to load `items[at]` into the cache, without waiting for it.
 #[inline(always)]
 pub fn prefetch<T>(items: &[T], at: usize) {

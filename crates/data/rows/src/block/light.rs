@@ -87,19 +87,20 @@ pub fn read(body: &[u8], unpacker: &mut Unpacker, out: &mut Batch) -> Option<usi
         pieces.push(piece);
     }
     let mut forms = Vec::new();
-    for column in &mut out.columns {
-        let (mut stated, mut unformed) = (Vec::new(), pieces.as_slice());
-        forms.clear();
+    for column in &out.columns {
+        let (mut stated, mut unformed) = (Vec::new(), pieces.as_mut_slice());
         while !unformed.is_empty() {
-            let alike = unformed.split_off(..input.count(usize::MAX).filter(|&it| it > 0)?)?;
+            let alike = unformed.split_off_mut(..input.count(usize::MAX).filter(|&it| it > 0)?)?;
             let form =
                 Form::read(column.values.kind, &mut input, |it| read_dictionary(it, &mut stated))?;
             let rows: usize = alike.iter().map(|piece| piece.rows).sum();
             room_bytes = room_bytes.checked_sub(rows * form.length_max())?;
+            let record_bits = form.record_bits();
+            alike.iter_mut().for_each(|piece| piece.record_bits += record_bits);
             forms.push((form, alike.len()));
         }
-        unpacker.column(&forms, body, &mut pieces, column)?;
     }
+    unpacker.read(&mut forms, body, &mut pieces, out)?;
     let is_whole = input.0.is_empty() && pieces.iter().all(Unread::is_empty);
     is_whole.then(|| pieces.iter().map(|piece| piece.rows).sum())
 }

@@ -70,12 +70,12 @@ fn batch() -> impl Strategy<Value = Batch> {
         .prop_map(|columns| Batch { columns })
 }
 
-/// Batches of one column, which has the same kind in all of them.
+/// Batches of two columns, which have the same kind in all of them.
 fn alike_batches() -> impl Strategy<Value = Vec<Batch>> {
     prop::sample::select(vec![0..1, 1..3, 3..5, 5..9, 5..9]).prop_flat_map(|forms| {
-        let column = prop_oneof![1..4usize, 4..300usize, Just(2500)]
-            .prop_flat_map(move |rows| column(rows, forms.clone()));
-        vec(column.prop_map(|column| Batch { columns: vec![column] }), 1..=4)
+        let columns = prop_oneof![1..4usize, 4..300usize, Just(2500)]
+            .prop_flat_map(move |rows| vec(column(rows, forms.clone()), 2));
+        vec(columns.prop_map(|columns| Batch { columns }), 1..=4)
     })
 }
 

@@ -134,7 +134,7 @@ impl CodeMap {
     /// Replaces each of `words` by what `compute` makes of it. That is called only once for each
     /// entry of `dictionary` that `code_of` names, and whenever it names none. Those of any other
     /// dictionary are forgotten.
-    #[inline(always)]
+    #[inline(never)]
     pub fn map(
         &mut self,
         dictionary: &Arc<Dictionary>,
@@ -152,6 +152,7 @@ impl CodeMap {
             let code = code_of(*word);
             *word = match code.map_or(Self::UNKNOWN, |code| mapped[code]) {
                 Self::UNKNOWN => {
+                    std::hint::cold_path();
                     let computed = compute(*word);
                     if let Some(code) = code {
                         mapped[code] = computed;
@@ -268,14 +269,26 @@ impl Column {
 /// Appends these `rows` of `items`. Most are usually consecutive, and those are copied together.
 fn gather<T: Copy>(items: &[T], rows: &[u32], out: &mut Vec<T>) {
     const STEP: usize = 16;
-    let (steps, rest) = rows.as_chunks::<STEP>();
-    for step in steps {
-        match (0..STEP).fold(0, |gaps, at| gaps | step[at] ^ (step[0] + at as u32)) {
-            0 => out.extend_from_slice(&items[step[0] as usize..][..STEP]),
-            _ => out.extend(step.iter().map(|&row| items[row as usize])),
-        }
-    }
-    out.extend(rest.iter().map(|&row| items[row as usize]));
+    let is_range = |rows: &[u32]| {
+        rows.iter().zip(&rows[1..]).fold(0, |gaps, (&row, &next)| gaps | next ^ row.wrapping_add(1))
+            == 0
+    };
+    vectorized(
+        #[inline(always)]
+        move || {
+            if !rows.is_empty() && is_range(rows) {
+                return out.extend_from_slice(&items[rows[0] as usize..][..rows.len()]);
+            }
+            let (steps, rest) = rows.as_chunks::<STEP>();
+            for step in steps {
+                match is_range(step) {
+                    true => out.extend_from_slice(&items[step[0] as usize..][..STEP]),
+                    false => out.extend(step.iter().map(|&row| items[row as usize])),
+                }
+            }
+            out.extend(rest.iter().map(|&row| items[row as usize]));
+        },
+    );
 }
 
 /// The places of the strings that repeat most, if at least half of all strings repeat. A dictionary

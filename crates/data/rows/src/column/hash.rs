@@ -6,7 +6,7 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::short;
-use super::{Column, Kind};
+use super::{Column, Kind, Values};
 use crate::simd::vectorized;
 
 /// Scrambles a word, one to one.
@@ -33,45 +33,66 @@ pub fn key_hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
 /// The hash of each whole row, which is summed into the row checksum. Every step is one to one, so
 /// changing any one number in a row always changes its hash.
 pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
-    const NULL: u64 = 0x1319_8a2e_0370_7344;
-    let step = |hash: u64, word: u64, null: bool| {
-        (hash ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(29)
-            ^ NULL & u64::from(null).wrapping_neg()
-    };
+    /// The hashes of so many rows stay in the first-level cache while every column is added to them.
+    const TILE_ROWS: usize = 1024;
     let mut all_hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
-    let (hashes, of_empty) = (all_hashes.as_mut_slice(), short::hash(&[], 0));
+    let mut of_strings = vec![0; rows.len().min(TILE_ROWS)];
+    for (start, hashes) in rows.step_by(TILE_ROWS).zip(all_hashes.chunks_mut(TILE_ROWS)) {
+        let tile = start..start + hashes.len();
+        for Column { values, nulls } in columns {
+            let mut words = &values.words[tile.clone()];
+            if values.kind == Kind::Bytes {
+                hash_strings(values, words, &mut of_strings);
+                words = &of_strings;
+            }
+            add_column(words, &nulls[tile.clone()], hashes);
+        }
+        vectorized(
+            #[inline(always)]
+            move || {
+                for hash in hashes {
+                    *hash = mix(*hash);
+                }
+            },
+        );
+    }
+    all_hashes
+}
+
+fn add_column(words: &[u64], nulls: &[bool], hashes: &mut [u64]) {
+    const NULL: u64 = 0x1319_8a2e_0370_7344;
     vectorized(
         #[inline(always)]
         move || {
-            for Column { values, nulls } in columns {
-                let (words, data) = (&values.words[rows.clone()], values.data.as_slice());
-                let rows = hashes.iter_mut().zip(words).zip(&nulls[rows.clone()]);
-                if let Some(dictionary) = values.dictionary() {
-                    let (code_of, of_entries) = (dictionary.coder(), dictionary.hashes());
-                    for ((hash, &word), &null) in rows {
-                        let own = match code_of(word) {
-                            Some(code) => of_entries[code],
-                            None => short::hash(data, word),
-                        };
-                        *hash = step(*hash, own, null);
-                    }
-                } else if values.kind == Kind::Bytes {
-                    for ((hash, &word), &null) in rows {
-                        let own = if word == 0 { of_empty } else { short::hash(data, word) };
-                        *hash = step(*hash, own, null);
-                    }
-                } else {
-                    for ((hash, &word), &null) in rows {
-                        *hash = step(*hash, word, null);
-                    }
-                }
-            }
-            for hash in hashes {
-                *hash = mix(*hash);
+            for ((hash, &word), &null) in hashes.iter_mut().zip(words).zip(nulls) {
+                *hash = (*hash ^ word).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(29)
+                    ^ NULL & u64::from(null).wrapping_neg();
             }
         },
     );
-    all_hashes
+}
+
+/// Vectors have no wide multiplication, so these loops are quicker without them.
+#[inline(never)]
+fn hash_strings(values: &Values, places: &[u64], hashes: &mut [u64]) {
+    let (data, rows) = (values.data.as_slice(), hashes.iter_mut().zip(places));
+    if let Some(dictionary) = values.dictionary() {
+        let (code_of, of_entries) = (dictionary.coder(), dictionary.hashes());
+        for (hash, &place) in rows {
+            *hash = match code_of(place) {
+                Some(code) => of_entries[code],
+                None => {
+                    std::hint::cold_path();
+                    short::hash(data, place)
+                }
+            };
+        }
+    } else {
+        let of_empty = short::hash(&[], 0);
+        for (hash, &place) in rows {
+            *hash = if place == 0 { of_empty } else { short::hash(data, place) };
+        }
+    }
 }
 
 /// Maps a hash evenly onto `0..count`.

@@ -104,6 +104,14 @@ pub fn changes<T: Eq>(items: &[T]) -> usize {
     )
 }
 
+/// The greatest of `numbers`, or zero.
+pub fn greatest(numbers: &[u32]) -> u32 {
+    crate::simd::vectorized(
+        #[inline(always)]
+        || numbers.iter().fold(0, |most, &it| it.max(most)),
+    )
+}
+
 /// Applies `map` to the place of each string, but skips the call for a place that it has seen
 /// recently.
 ///
@@ -271,16 +279,14 @@ impl Column {
     /// then only the non-null values, so this moves each value to its row.
     pub fn spread(&mut self, start: usize) {
         let words = &mut self.values.words;
-        let mut unplaced = words.len();
-        words.resize(self.nulls.len(), 0);
-        for row in (start..self.nulls.len()).rev() {
-            if unplaced > row {
-                break;
-            }
-            let null = self.nulls[row];
-            unplaced -= usize::from(!null);
-            words[row] = if null { 0 } else { words[unplaced] };
+        if words.len() == self.nulls.len() {
+            return;
         }
+        let mut present = Vec::from_iter(words.drain(start..)).into_iter();
+        words.resize(self.nulls.len(), 0);
+        let words = &mut words[start..];
+        let place = |row: usize| words[row] = present.next().expect("the row has a value");
+        crate::simd::for_each_where(&self.nulls[start..], |null| !null, place);
     }
 
     /// Removes the first `rows` rows. For `keep_bytes`, see [`Values::clear`].

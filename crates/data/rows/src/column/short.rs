@@ -48,18 +48,21 @@ pub fn append_all(data: &[u8], places: &mut [u64], out: &mut Vec<u8>) {
     crate::simd::vectorized(
         #[inline(always)]
         move || {
-            let (mut end, mut bytes) = (out.len(), 0);
+            let (data, mut end, mut bytes) = (data, out.len(), 0);
             for &place in &*places {
                 bytes += length_of(place);
             }
-            reserve(out, bytes + WINDOW_BYTES);
-            out.resize(end + bytes + WINDOW_BYTES, 0);
+            // Two windows, since the lengths of free text often lie on both sides of one.
+            const COPIED_BYTES: usize = 2 * WINDOW_BYTES;
+            reserve(out, bytes + COPIED_BYTES);
+            out.resize(end + bytes + COPIED_BYTES, 0);
             let copies = out.as_mut_slice();
             for place in places {
                 let (length, string_at) = (length_of(*place), std::mem::take(place));
                 if length > 0 {
-                    match window(data, string_at) {
-                        Some(window) => copies[end..end + WINDOW_BYTES].copy_from_slice(window),
+                    let start = start_of(string_at);
+                    match data.get(start..start + COPIED_BYTES).filter(|_| length <= COPIED_BYTES) {
+                        Some(windows) => copies[end..end + COPIED_BYTES].copy_from_slice(windows),
                         None => copy_exactly(string(data, string_at), &mut copies[end..]),
                     }
                     (*place, end) = (super::place(end, length), end + length);

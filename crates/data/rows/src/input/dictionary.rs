@@ -12,7 +12,7 @@ use super::values::read_plain;
 use super::{Result, check_row, corrupt};
 use crate::column::dictionary;
 use crate::column::short::PADDING;
-use crate::column::{Values, length_of, place};
+use crate::column::{Values, greatest, length_of, place};
 use crate::schema::Physical;
 
 /// A dictionary of this size, whose strings are all this short, may be copied into a batch as a whole.
@@ -103,9 +103,7 @@ impl Dictionary {
         bytes_max: usize,
         out: &mut Values,
     ) -> Result<usize> {
-        if !indexes.is_empty()
-            && indexes.iter().fold(0, |most, &it| it.max(most)) as usize >= self.len
-        {
+        if !indexes.is_empty() && greatest(indexes) as usize >= self.len {
             return Err(corrupt("an index lies outside its dictionary"));
         }
         // For numbers, and for a small dictionary of short strings, it is cheaper to copy the

@@ -9,9 +9,13 @@
 use super::source::PageSource;
 use super::{Result, corrupt};
 use crate::bits::{bits_at, load, mask};
+use crate::simd::vectorized;
 
 /// Bit-packed values are copied from the page this many at a time, which bounds the buffer.
 const GROUP: usize = 512;
+
+/// Eight values of any width can be loaded from so many bytes.
+const WINDOW_BYTES: usize = 40;
 
 #[derive(Default)]
 pub struct HybridDecoder {
@@ -50,11 +54,7 @@ impl HybridDecoder {
             } else if !self.unread.is_empty() {
                 let step = self.unread.start..self.unread.end.min(self.unread.start + wanted);
                 self.unread.start = step.end;
-                let (packed, mask) = (self.packed.as_slice(), mask(width) as u32);
-                out.extend(
-                    step.map(|at| at * width as usize)
-                        .map(|bit| (load(packed, bit / 8) >> (bit % 8)) as u32 & mask),
-                );
+                unpack(&self.packed, width, step, out);
             } else if self.packed_left > 0 {
                 self.take_group(source)?;
             } else {
@@ -113,9 +113,41 @@ impl HybridDecoder {
         let count = self.packed_left.min(GROUP).min(available.max(1));
         self.packed.clear();
         self.packed.extend_from_slice(source.take((count * width).div_ceil(8))?);
-        self.packed.extend_from_slice(&[0; 8]);
+        self.packed.extend_from_slice(&[0; WINDOW_BYTES]);
         self.packed_left -= count;
         self.unread = 0..count;
         Ok(())
     }
+}
+
+/// Appends the values at these `positions`. `packed` goes on for a window after them.
+fn unpack(packed: &[u8], width: u32, positions: std::ops::Range<usize>, out: &mut Vec<u32>) {
+    let (start, width, mask) = (out.len(), width as usize, mask(width) as u32);
+    let unwanted = positions.start % 8;
+    crate::column::reserve(out, positions.len() + 16);
+    out.resize(start + (unwanted + positions.len()).next_multiple_of(8), 0);
+    let (groups, _) = out[start..].as_chunks_mut::<8>();
+    let packed = &packed[positions.start / 8 * width..];
+    vectorized(
+        #[inline(always)]
+        move || {
+            let (packed, width, mask) = (packed, width, mask);
+            for (number, group) in groups.iter_mut().enumerate() {
+                let window = &packed[number * width..][..WINDOW_BYTES];
+                if width <= 8 {
+                    let word = load(window, 0);
+                    for (at, value) in group.iter_mut().enumerate() {
+                        *value = (word >> (at * width)) as u32 & mask;
+                    }
+                } else {
+                    for (at, value) in group.iter_mut().enumerate() {
+                        *value =
+                            (load(window, at * width / 8 % 32) >> (at * width % 8)) as u32 & mask;
+                    }
+                }
+            }
+        },
+    );
+    out.drain(start..start + unwanted);
+    out.truncate(start + positions.len());
 }

@@ -14,6 +14,7 @@ use super::{Chunk, FileError, Result, check_row, corrupt};
 use crate::bits::put_varint;
 use crate::column::{Column, Values, place};
 use crate::schema::{EntryFormat, Leaf};
+use crate::simd::vectorized;
 
 /// Indexes into a pair of levels.
 const REPETITION: usize = 0;
@@ -105,9 +106,7 @@ impl LeafReader {
             let start = out.len();
             let (levels, defined) = (&self.levels[DEFINITION][self.next..], self.defined);
             let levels = &levels[..levels.len().min(rows - start)];
-            out.nulls.extend(levels.iter().map(|&level| level != defined));
-            let present =
-                levels.iter().map(|&level| u32::from(level == defined)).sum::<u32>() as usize;
+            let present = append_nulls(levels, defined, &mut out.nulls);
             let read = self.read_values(present, bytes_max, &mut out.values)?;
             // If the strings reached `bytes_max` first, the rows from the first unread value on
             // wait for the next call.
@@ -260,4 +259,21 @@ impl LeafReader {
         self.dropped = conversion.apply(&self.unconverted, out).map_err(unfit)?;
         Ok(read)
     }
+}
+
+/// Appends a flag for each level, and returns how many of those are not null.
+fn append_nulls(levels: &[u32], defined: u32, nulls: &mut Vec<bool>) -> usize {
+    let start = nulls.len();
+    nulls.resize(start + levels.len(), false);
+    let rows = nulls[start..].iter_mut().zip(levels);
+    vectorized(
+        #[inline(always)]
+        move || {
+            let (mut present, defined) = (0, defined);
+            for (null, &level) in rows {
+                (*null, present) = (level != defined, present + u32::from(level == defined));
+            }
+            present as usize
+        },
+    )
 }

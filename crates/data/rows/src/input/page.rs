@@ -117,7 +117,7 @@ impl Pages {
                 Some((hybrid, source)) => hybrid.read(source, count, out)?,
                 None => out.resize(count, 0),
             }
-            if max > 0 && out.iter().fold(false, |any, &level| any | (level > max)) {
+            if max > 0 && crate::column::greatest(out) > max {
                 return Err(corrupt("a page has a level that its column lacks"));
             }
         }

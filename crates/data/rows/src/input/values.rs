@@ -19,6 +19,7 @@ use super::{BATCH_ROWS_MAX, Result, check_size, corrupt};
 use crate::bits::{bits_at, unpack};
 use crate::column::{Values, place, short};
 use crate::schema::Physical;
+use crate::simd::{prefetch, vectorized};
 
 /// The values of the `Encoding` enum in `parquet.thrift`.
 const PLAIN: i64 = 0;
@@ -280,11 +281,11 @@ pub fn read_plain(
         Physical::Boolean => out.words.extend(unpack(source.take(count.div_ceil(8))?, 1, count)),
         Physical::Int32 | Physical::Float => {
             let (values, _) = source.take(4 * count)?.as_chunks();
-            out.words.extend(values.iter().map(|&value| i32::from_le_bytes(value) as u64));
+            append_numbers(values, |value| i32::from_le_bytes(value) as u64, &mut out.words);
         }
         Physical::Int64 | Physical::Double => {
             let (values, _) = source.take(8 * count)?.as_chunks();
-            out.words.extend(values.iter().map(|&value| u64::from_le_bytes(value)));
+            append_numbers(values, u64::from_le_bytes, &mut out.words);
         }
         Physical::Fixed(_) | Physical::Bytes => {
             let mut done = 0;
@@ -303,6 +304,24 @@ pub fn read_plain(
     Ok(count)
 }
 
+fn append_numbers<const N: usize>(
+    values: &[[u8; N]],
+    word: impl Fn([u8; N]) -> u64,
+    out: &mut Vec<u64>,
+) {
+    let start = out.len();
+    out.resize(start + values.len(), 0);
+    let pairs = out[start..].iter_mut().zip(values);
+    vectorized(
+        #[inline(always)]
+        move || {
+            for (to, &value) in pairs {
+                *to = word(value);
+            }
+        },
+    );
+}
+
 /// The fast path for `PLAIN` strings. It reads up to `count`, for as long as they are short,
 /// already in memory and within `bytes_max`, and returns how many it read.
 fn read_buffered(
@@ -313,7 +332,7 @@ fn read_buffered(
     out: &mut Values,
 ) -> usize {
     let (buffered, fixed) = (source.buffered(), physical.plain_bytes());
-    let (first, mut room_bytes) = (out.len(), bytes_max.saturating_sub(out.data.len()));
+    let mut room_bytes = bytes_max.saturating_sub(out.data.len());
     let (mut at, mut done) = (0, 0);
     while done < count {
         let (start, length) = match (fixed, buffered[at..].first_chunk()) {
@@ -324,9 +343,12 @@ fn read_buffered(
         if start + length > buffered.len() || length >= room_bytes || length > LONG_BYTES {
             break;
         }
+        // Each length must be read before the next can be found, so the processor cannot look ahead.
+        prefetch(buffered, at + 1024);
         out.words.push(place(start, length));
         (at, done, room_bytes) = (start + length, done + 1, room_bytes - length);
     }
+    let first = out.len() - done;
     short::append_all(buffered, &mut out.words[first..], &mut out.data);
     source.skip_buffered(at);
     done

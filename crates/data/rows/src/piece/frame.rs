@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::FIRST_ENTRY;
 use super::pattern::Pattern;
+use super::{FIRST_ENTRY, PLAIN, SPECIAL};
 use crate::bits::{Cursor, put_varint, unzigzag, width, zigzag};
 use crate::column::dictionary::Dictionary;
 use crate::column::{Kind, SLOT_BYTES};
@@ -19,6 +19,7 @@ pub struct Frame {
     pub columns: usize,
     /// The most that a row takes once it is decoded, apart from its text.
     pub row_bytes_max: usize,
+    pub(super) record_bits: usize,
 }
 
 /// How one column is stored.
@@ -28,6 +29,8 @@ pub struct Form {
     pub(super) tags: [u16; 2],
     /// For plain numbers, or for the lengths of plain strings.
     pub(super) plain: Option<Lane>,
+    /// Whether every record has a plain number, which means nothing in the few rows with another tag.
+    pub(super) is_mostly_plain: bool,
     /// For floats whose plain form is their decimal digits, how many places those have.
     pub(super) decimal_places: Option<u8>,
     pub(super) pattern: Option<Arc<Pattern>>,
@@ -53,6 +56,7 @@ impl Frame {
             groups: forms.chunks(GROUP_COLUMNS).enumerate().map(group).collect(),
             columns: forms.len(),
             row_bytes_max: forms.iter().map(|form| SLOT_BYTES + form.length_max()).sum(),
+            record_bits: forms.iter().map(Form::record_bits).sum(),
         };
         previous.filter(|it| ***it == frame).cloned().unwrap_or_else(|| Arc::new(frame))
     }
@@ -76,10 +80,11 @@ impl Frame {
     }
 }
 
-/// The bits of a stated form's first byte. Each says that a part follows.
+/// The bits of a stated form's first byte. All but the last say that a part follows.
 const HAS_PLAIN: u8 = 1;
 const HAS_DECIMAL_PLACES: u8 = 2;
 const HAS_PATTERN: u8 = 4;
+const IS_MOSTLY_PLAIN: u8 = 8;
 
 impl Form {
     pub(super) fn tag_width(&self) -> u32 {
@@ -88,6 +93,25 @@ impl Form {
 
     pub(super) fn may_have(&self, tag: u16) -> bool {
         (self.tags[0]..=self.tags[1]).contains(&tag)
+    }
+
+    /// Whether the values of the rows with this tag are in their records, and not in lanes.
+    pub(super) fn is_in_record(&self, tag: u16) -> bool {
+        self.tags == [tag, tag] || (tag == PLAIN && self.is_mostly_plain)
+    }
+
+    /// What the value of a row with this tag takes, apart from text.
+    pub(super) fn value_bits(&self, tag: u16) -> u32 {
+        match tag {
+            SPECIAL => self.pattern.as_ref().map_or(64, |it| it.bits()),
+            PLAIN => self.plain.map_or(0, |it| it.width),
+            _ => 0,
+        }
+    }
+
+    pub fn record_bits(&self) -> usize {
+        let tags = [SPECIAL, PLAIN].into_iter().filter(|&tag| self.is_in_record(tag));
+        (self.tag_width() + tags.map(|tag| self.value_bits(tag)).sum::<u32>()) as usize
     }
 
     /// The longest string that a row can have without any text in its piece.
@@ -102,7 +126,8 @@ impl Form {
         out.push(
             flag(self.plain.is_some(), HAS_PLAIN)
                 | flag(self.decimal_places.is_some(), HAS_DECIMAL_PLACES)
-                | flag(self.pattern.is_some(), HAS_PATTERN),
+                | flag(self.pattern.is_some(), HAS_PATTERN)
+                | flag(self.is_mostly_plain, IS_MOSTLY_PLAIN),
         );
         self.tags.iter().for_each(|&tag| put_varint(tag.into(), out));
         if let Some(Lane { base, divisor, width }) = self.plain {
@@ -120,6 +145,7 @@ impl Form {
     ) -> Option<Form> {
         let (flags, mut form) = (input.byte()?, Form::default());
         form.tags = [input.count(u16::MAX.into())? as u16, input.count(u16::MAX.into())? as u16];
+        form.is_mostly_plain = flags & IS_MOSTLY_PLAIN != 0;
         if flags & HAS_PLAIN != 0 {
             let (base, divisor) = (unzigzag(input.varint()?) as i64, input.varint()?);
             form.plain = Some(Lane { base, divisor, width: input.count(64)? as u32 });
@@ -135,7 +161,7 @@ impl Form {
             form.dictionary = Some(dictionary(input).filter(has_all)?);
         }
         let suits_kind = match kind {
-            Kind::Bytes => form.decimal_places.is_none(),
+            Kind::Bytes => form.decimal_places.is_none() && !form.is_mostly_plain,
             _ => form.pattern.is_none() && form.dictionary.is_none(),
         };
         (suits_kind && form.tags[0] <= form.tags[1]).then_some(form)

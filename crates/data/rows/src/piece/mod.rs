@@ -1,15 +1,15 @@
 //! The columnar format of rows in runs, on scratch, and on fast links.
 //!
-//! A *piece* is some rows of one partition, stored column by column in *lanes* of fixed-width bit
-//! fields. There are so many partitions that a piece often has only a few rows, so it has no headers.
-//! Its widths, bases and dictionaries are in a [`Frame`], which many pieces share.
+//! A *piece* is some rows of one partition, stored as bit fields of fixed widths. There are so many
+//! partitions that a piece often has only a few rows, so it has no headers. Its widths, bases and
+//! dictionaries are in a [`Frame`], which many pieces share.
 //!
 //! ```text
-//! piece    row count (varint), the lanes of each column, padding to a byte, text
+//! piece    row count (varint), a record for each row, lanes, padding to a byte, text
 //!
-//! lanes    tags        one for each row
-//!          special     only for the rows with that tag; a pattern has a lane for each eight bytes
-//!          plain       only for the rows with that tag
+//! record   the fields that every row has, padded to a byte: for each column its tag, and its
+//!          value if all rows have one tag, or if nearly all are plain numbers
+//! lanes    for each other column, the fields of its special rows, and then those of its plain rows
 //! ```
 //!
 //! | Tag | A number | A byte string |
@@ -19,13 +19,14 @@
 //! | 2 | null | null |
 //! | 3 + n | | entry n of the column's dictionary |
 //!
-//! A lane whose values are all the same has a width of zero, as the tags usually do. Text is laid
+//! A field that is the same in all rows has a width of zero, as the tags usually do. Text is laid
 //! from the piece's end backwards, so a reader finds that of each column as it comes to it, and one
 //! that wants only the keys stops early.
 //!
-//! Both directions handle one column of many pieces at a time. So their loops are as long as a run or
-//! a block, however small the pieces are.
+//! Both directions handle one column of many pieces at a time. So their loops are hundreds of rows
+//! long, however small the pieces are.
 
+mod fields;
 mod frame;
 mod pack;
 mod pattern;

@@ -1,16 +1,16 @@
 //! Packs the rows of a batch into pieces, by group.
 //!
 //! Rows are never sorted or gathered. The size of every piece is found first, and so its place. Then
-//! each lane is one pass over its column, which adds every row's field to the end of that row's piece.
-//! No branch in it depends on the data, so it takes as long for pieces of one row as of a thousand.
+//! the rows' records are built in their order of arrival, and each is copied to the end of its piece.
+//! No branch in that depends on the data, so it takes as long for pieces of one row as of a thousand.
 
 use std::sync::Arc;
 
+use super::fields::{FieldWriter, Lanes, Records};
 use super::frame::{Form, Frame};
 use super::survey::{Tags, survey};
 use super::{PLAIN, ROWS_MAX, SPECIAL};
 use crate::bits::{store_varint, varint_bytes};
-use crate::column::scale::{Decimals, Divisor};
 use crate::column::{Batch, Kind, Values, length_of, start_of};
 use crate::simd::{prefetch, vectorized};
 
@@ -20,6 +20,11 @@ const DECODED_BYTES_MAX: usize = 128 << 10;
 
 /// Text up to this length is copied with no branch on its length.
 const WINDOW_BYTES: usize = 64;
+
+/// Records are built for so many rows at a time: as many as take [`TILE_BYTES`], within these bounds.
+const TILE_ROWS_MIN: usize = 32;
+const TILE_ROWS_MAX: usize = 512;
+const TILE_BYTES: usize = 16 << 10;
 
 pub struct Packer<'a> {
     batch: &'a Batch,
@@ -37,7 +42,7 @@ pub struct Packer<'a> {
 pub struct PlannedPiece {
     pub group: u32,
     rows: u32,
-    /// Of its lanes and its text.
+    /// Of its records, its lanes and its text.
     bits: u64,
 }
 
@@ -45,7 +50,7 @@ pub struct PlannedPiece {
 struct Output<'a> {
     pieces: &'a [PlannedPiece],
     bytes: Vec<u8>,
-    /// For each piece, the bit at which its lanes end so far, and the byte at which its text begins.
+    /// For each piece, the bit at which its records or lanes end so far, and the byte at which its text begins.
     lane_ends: Vec<usize>,
     text_starts: Vec<usize>,
 }
@@ -123,6 +128,7 @@ impl<'a> Packer<'a> {
         let lane_ends = placed().map(begin).collect();
         let text_starts = placed().map(|(piece, start)| start + piece.bytes()).collect();
         let mut out = Output { pieces: &self.pieces, bytes, lane_ends, text_starts };
+        self.write_records(&mut out);
         for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
             out.column(self.frame.form(at), &column.values, tags, &self.piece_of);
         }
@@ -132,41 +138,76 @@ impl<'a> Packer<'a> {
         out.bytes
     }
 
-    /// What each row takes in all lanes and in text.
+    fn write_records(&self, out: &mut Output) {
+        let record_bytes = self.frame.record_bits.div_ceil(8);
+        let tile_rows = (TILE_BYTES / record_bytes.max(1)).clamp(TILE_ROWS_MIN, TILE_ROWS_MAX);
+        let tile_rows = tile_rows.next_multiple_of(TILE_ROWS_MIN);
+        let (mut records, mut offsets) = (Records::default(), Vec::new());
+        for (start, pieces) in (0..).step_by(tile_rows).zip(self.piece_of.chunks(tile_rows)) {
+            let (bytes, ends) = (out.bytes.as_slice(), out.lane_ends.as_mut_slice());
+            offsets.clear();
+            offsets.extend(pieces.iter().map(|&piece| {
+                let offset = ends[piece as usize] / 8;
+                ends[piece as usize] = 8 * (offset + record_bytes);
+                prefetch(bytes, offset + record_bytes);
+                offset
+            }));
+            let rows = start..start + pieces.len();
+            records.begin(rows.len(), self.frame.record_bits);
+            for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
+                let (form, values) = (self.frame.form(at), &column.values);
+                let (width, low) = (form.tag_width(), form.tags[0]);
+                match tags {
+                    &Tags::All(tag) => records.field(pieces, width, move |_| (tag - low).into()),
+                    Tags::Each(tags) => {
+                        records.field(&tags[rows.clone()], width, move |tag| (tag - low).into())
+                    }
+                }
+                if let Some(tag) = [SPECIAL, PLAIN].into_iter().find(|&it| form.is_in_record(it)) {
+                    records.values(form, tag, values, &values.words[rows.clone()]);
+                }
+            }
+            records.copy_to(&offsets, &mut out.bytes);
+        }
+    }
+
+    /// What each row takes in its record, in lanes and in text.
     fn row_bits(&self, rows: usize) -> Vec<u64> {
-        let (mut bits, mut common) = (vec![0; rows], 0);
+        let mut bits = vec![self.frame.record_bits.next_multiple_of(8) as u64; rows];
         for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
             let (form, Values { kind, words, .. }) = (self.frame.form(at), &column.values);
-            let special = form.pattern.as_ref().map_or(64, |it| it.bits()).into();
-            let plain = u64::from(form.plain.map_or(0, |it| it.width));
-            let text_mask = if *kind == Kind::Bytes { u64::MAX } else { 0 };
-            let bits_of = |tag: u16, word: u64| match tag {
-                SPECIAL => special,
-                PLAIN => plain + 8 * length_of(word & text_mask) as u64,
-                _ => 0,
-            };
-            common += u64::from(form.tag_width());
-            let rows = bits.iter_mut().zip(words);
-            match tags {
-                Tags::All(PLAIN) if *kind == Kind::Bytes => {
-                    rows.for_each(|(bits, &word)| *bits += bits_of(PLAIN, word))
-                }
-                &Tags::All(tag) => common += bits_of(tag, 0),
-                Tags::Each(_) if form.tags[0] > PLAIN => {}
-                Tags::Each(tags) => vectorized(
-                    #[inline(always)]
-                    || {
-                        for ((bits, &word), &tag) in rows.zip(tags) {
-                            let only = |wanted| {
-                                bits_of(wanted, word) & u64::from(tag == wanted).wrapping_neg()
-                            };
-                            *bits += only(SPECIAL) + only(PLAIN);
-                        }
-                    },
-                ),
+            let [special, plain] = [SPECIAL, PLAIN].map(|tag| {
+                let has_lanes = form.may_have(tag) && !form.is_in_record(tag);
+                if has_lanes { u64::from(form.value_bits(tag)) } else { 0 }
+            });
+            let text_mask = if *kind == Kind::Bytes && form.may_have(PLAIN) { u64::MAX } else { 0 };
+            if special | plain | text_mask == 0 {
+                continue;
             }
+            let rows = bits.iter_mut().zip(words);
+            vectorized(
+                #[inline(always)]
+                move || {
+                    let bits_of = move |tag: u16, word: u64| {
+                        let only = |wanted| u64::from(tag == wanted).wrapping_neg();
+                        let text = 8 * length_of(word & text_mask) as u64;
+                        special & only(SPECIAL) | (plain + text) & only(PLAIN)
+                    };
+                    match tags {
+                        &Tags::All(tag) => {
+                            for (bits, &word) in rows {
+                                *bits += bits_of(tag, word);
+                            }
+                        }
+                        Tags::Each(tags) => {
+                            for ((bits, &word), &tag) in rows.zip(tags) {
+                                *bits += bits_of(tag, word);
+                            }
+                        }
+                    }
+                },
+            );
         }
-        bits.iter_mut().for_each(|bits| *bits += common);
         bits
     }
 }
@@ -179,78 +220,29 @@ impl PlannedPiece {
 }
 
 impl Output<'_> {
+    /// Writes the lanes and the text of a column.
     fn column(&mut self, form: &Form, values: &Values, tags: &Tags, piece_of: &[u32]) {
-        let (width, low) = (form.tag_width(), form.tags[0]);
-        match tags {
-            &Tags::All(tag) => self.lane(piece_of, piece_of, width, |_| (tag - low).into()),
-            Tags::Each(tags) => self.lane(tags, piece_of, width, |tag| (tag - low).into()),
-        }
-        let rows_with = |tag| (tags.select(tag, &values.words), tags.select(tag, piece_of));
-        if form.may_have(SPECIAL) {
-            let ((words, pieces), data) = (rows_with(SPECIAL), values.data.as_slice());
-            match &form.pattern {
-                Some(pattern) => pattern.parts().for_each(|part| {
-                    self.lane(
-                        &words,
-                        &pieces,
-                        part.width(),
-                        #[inline(always)]
-                        move |it| part.field(data, start_of(it)),
-                    )
-                }),
-                None => self.lane(&words, &pieces, 64, |word| word),
+        for tag in [SPECIAL, PLAIN].into_iter().filter(|&tag| form.may_have(tag)) {
+            let has_text = tag == PLAIN && values.kind == Kind::Bytes;
+            if form.is_in_record(tag) && !has_text {
+                continue;
             }
-        }
-        let Some(lane) = form.plain.filter(|_| form.may_have(PLAIN)) else { return };
-        let ((words, pieces), divisor) = (rows_with(PLAIN), Divisor::new(lane.divisor));
-        let field = move |number: u64| divisor.divide(number.wrapping_sub(lane.base as u64));
-        match form.decimal_places.and_then(|places| Decimals::new(values.kind, places)) {
-            _ if values.kind == Kind::Bytes => {
-                self.lane(&words, &pieces, lane.width, move |it| field(length_of(it) as u64));
+            let (words, pieces) = (tags.select(tag, &values.words), tags.select(tag, piece_of));
+            if !form.is_in_record(tag) {
+                if words.len() > 4 * self.pieces.len() {
+                    self.fetch(form.value_bits(tag));
+                }
+                Lanes { bytes: &mut self.bytes, ends: &mut self.lane_ends, pieces: &pieces }
+                    .values(form, tag, values, &words);
+            }
+            if has_text {
                 self.text(&values.data, &words, &pieces);
             }
-            Some(decimals) => {
-                self.lane(&words, &pieces, lane.width, move |it| field(decimals.digits(it)))
-            }
-            None => self.lane(&words, &pieces, lane.width, field),
         }
     }
 
-    /// Adds the `field` of each item, which must fit in `width` bits, to the lanes of its piece.
-    fn lane<T: Copy>(
-        &mut self,
-        items: &[T],
-        pieces: &[u32],
-        width: u32,
-        field: impl Fn(T) -> u64 + Copy,
-    ) {
-        if width == 0 {
-            return;
-        }
-        if items.len() > 4 * self.pieces.len() {
-            self.fetch(width);
-        }
-        // With whole words, a processor can forward each store to the next load of the same piece.
-        let ((words, _), ends) = (self.bytes.as_chunks_mut::<8>(), self.lane_ends.as_mut_slice());
-        vectorized(
-            #[inline(always)]
-            move || {
-                let (words, ends, width, field) = (words, ends, width as usize, field);
-                let add = |word: &mut [u8; 8], bits| {
-                    *word = u64::to_le_bytes(u64::from_le_bytes(*word) | bits)
-                };
-                for (&item, &piece) in items.iter().zip(pieces) {
-                    let (field, at) = (field(item), ends[piece as usize]);
-                    ends[piece as usize] = at + width;
-                    add(&mut words[(at + width) / 64], field >> 1 >> (63 - at % 64));
-                    add(&mut words[at / 64], field << (at % 64));
-                }
-            },
-        );
-    }
-
-    /// Brings into the cache what a lane is about to write. Only one row in many begins a cache line,
-    /// so the lane's own loop would wait for each of those in turn.
+    /// Brings into the cache what lanes are about to write. Only one row in many begins a cache line,
+    /// so a lane's own loop would wait for each of those in turn.
     fn fetch(&self, width: u32) {
         const LINE_BITS: usize = 512;
         for (piece, &start) in self.pieces.iter().zip(&self.lane_ends) {
@@ -266,7 +258,10 @@ impl Output<'_> {
         vectorized(
             #[inline(always)]
             move || {
-                for (&place, &piece) in places.iter().zip(pieces) {
+                for (at, (&place, &piece)) in places.iter().zip(pieces).enumerate() {
+                    if let Some(&later) = pieces.get(at + 16) {
+                        prefetch(bytes, starts[later as usize].wrapping_sub(WINDOW_BYTES / 2));
+                    }
                     let (from, length) = (&data[start_of(place)..], length_of(place));
                     starts[piece as usize] -= length;
                     let to = &mut bytes[starts[piece as usize]..];

@@ -13,7 +13,7 @@ use super::{FIRST_ENTRY, NULL, PLAIN, SPECIAL};
 use crate::bits::{mask, width};
 use crate::column::scale::{Decimals, Divisor};
 use crate::column::{Column, Kind, Values, length_of};
-use crate::simd::vectorized;
+use crate::simd::{for_each_where, vectorized};
 
 /// The tag of each row of a column.
 pub enum Tags {
@@ -62,30 +62,37 @@ fn numbers(column: &Column, previous: Option<&Form>, widens: bool) -> (Form, Tag
         Some(previous) => previous.decimal_places.and_then(|places| Decimals::new(*kind, places)),
         None => Decimals::of(*kind, &plain),
     };
-    if let Some(decimals) = decimals {
-        let (mut digits, mut are_exact) = (plain.into_owned(), true);
-        vectorized(
-            #[inline(always)]
-            || {
-                let mut misses = 0;
-                for word in &mut digits {
-                    misses += u64::from(!decimals.is_exact(*word));
-                    *word = decimals.digits(*word);
-                }
-                are_exact = misses == 0;
-            },
-        );
-        if !are_exact {
-            let tag = |&word: &u64| if decimals.is_exact(word) { PLAIN } else { SPECIAL };
-            tags = Tags::of(words.iter().map(tag).collect(), nulls);
-            digits = tags.select(PLAIN, words).iter().map(|&word| decimals.digits(word)).collect();
-        }
-        plain = digits.into();
+    if let Some(decimals) = decimals.filter(|&it| !are_exact(it, &plain)) {
+        let tag = |&word: &u64| if decimals.is_exact(word) { PLAIN } else { SPECIAL };
+        tags = Tags::of(words.iter().map(tag).collect(), nulls);
+        plain = tags.select(PLAIN, words);
     }
+    let bounds = match decimals {
+        Some(decimals) => Bounds::of(&plain, move |word| decimals.digits(word)),
+        None => Bounds::of(&plain, |word| word),
+    };
+    // The bar is lower for a column that has passed it, so that its form does not change to and fro.
+    let divisor = if previous.is_some_and(|it| it.is_mostly_plain) { 6 } else { 8 };
+    let is_mostly_plain = words.len() - plain.len() <= words.len() / divisor;
+    let settled = previous.filter(|it| widens && it.plain.is_some());
+    let is_mostly_plain = settled.map_or(is_mostly_plain, |it| it.is_mostly_plain);
     let decimal_places = decimals.map(|it| it.places);
     let previous = previous.filter(|it| it.decimal_places == decimal_places);
-    let plain = fit(previous.and_then(|it| it.plain), &plain, widens);
-    (Form { plain, decimal_places, ..Form::default() }, tags)
+    let plain = fit(previous.and_then(|it| it.plain), bounds, widens);
+    (Form { plain, is_mostly_plain, decimal_places, ..Form::default() }, tags)
+}
+
+fn are_exact(decimals: Decimals, words: &[u64]) -> bool {
+    vectorized(
+        #[inline(always)]
+        move || {
+            let mut misses = 0;
+            for &word in words {
+                misses += u64::from(!decimals.is_exact(word));
+            }
+            misses == 0
+        },
+    )
 }
 
 fn strings(
@@ -116,9 +123,8 @@ fn strings(
     if pattern.is_none() && length.is_some() {
         tags = string_tags(values, nulls, None);
     }
-    let mut lengths = tags.select(PLAIN, &values.words).into_owned();
-    lengths.iter_mut().for_each(|word| *word = length_of(*word) as u64);
-    let plain = fit(previous.and_then(|it| it.plain), &lengths, widens);
+    let lengths = Bounds::of(&tags.select(PLAIN, &values.words), |word| length_of(word) as u64);
+    let plain = fit(previous.and_then(|it| it.plain), lengths, widens);
     (Form { plain, pattern, ..Form::default() }, tags)
 }
 
@@ -157,9 +163,9 @@ fn string_tags(values: &Values, nulls: &[bool], pattern_length: Option<usize>) -
     Tags::of(tags, nulls)
 }
 
-/// A lane for `numbers`.
-fn fit(previous: Option<Lane>, numbers: &[u64], widens: bool) -> Option<Lane> {
-    let Some(own) = Bounds::of(numbers) else { return previous };
+/// A lane for numbers within these bounds, if there are any numbers.
+fn fit(previous: Option<Lane>, bounds: Option<Bounds>, widens: bool) -> Option<Lane> {
+    let Some(own) = bounds else { return previous };
     Some(match previous {
         Some(lane) if own.is_within(lane) && (widens || lane.width <= own.lane().width) => lane,
         Some(lane) if widens => own.with(lane).lane(),
@@ -168,19 +174,19 @@ fn fit(previous: Option<Lane>, numbers: &[u64], widens: bool) -> Option<Lane> {
 }
 
 impl Bounds {
-    fn of(numbers: &[u64]) -> Option<Bounds> {
-        let first = *numbers.first()? as i64;
+    fn of(words: &[u64], number: impl Fn(u64) -> u64 + Copy) -> Option<Bounds> {
+        let first = number(*words.first()?) as i64;
         let (low, high) = vectorized(
             #[inline(always)]
-            || {
+            move || {
                 let (mut low, mut high) = (first, first);
-                for &number in numbers {
-                    (low, high) = (low.min(number as i64), high.max(number as i64));
+                for &word in words {
+                    (low, high) = (low.min(number(word) as i64), high.max(number(word) as i64));
                 }
                 (low, high)
             },
         );
-        let distances = numbers.iter().map(|number| number.wrapping_sub(low as u64));
+        let distances = words.iter().map(|&word| number(word).wrapping_sub(low as u64));
         Some(Bounds {
             low,
             high,
@@ -219,7 +225,15 @@ impl Bounds {
 
 impl Tags {
     fn of(mut tags: Vec<u16>, nulls: &[bool]) -> Tags {
-        tags.iter_mut().zip(nulls).for_each(|(tag, &null)| *tag = if null { NULL } else { *tag });
+        let rows = tags.iter_mut().zip(nulls);
+        vectorized(
+            #[inline(always)]
+            move || {
+                for (tag, &null) in rows {
+                    *tag ^= (*tag ^ NULL) & u16::from(null).wrapping_neg();
+                }
+            },
+        );
         let each = Tags::Each(tags);
         match each.range() {
             [low, high] if low == high => Tags::All(low),
@@ -228,11 +242,18 @@ impl Tags {
     }
 
     fn range(&self) -> [u16; 2] {
-        // Signed, since every processor can compare vectors of those.
-        let widen = |[low, high]: [i16; 2], &tag: &u16| [low.min(tag as i16), high.max(tag as i16)];
         match self {
             &Tags::All(tag) => [tag, tag],
-            Tags::Each(tags) => tags.iter().fold([i16::MAX, 0], widen).map(|tag| tag as u16),
+            Tags::Each(tags) => vectorized(
+                #[inline(always)]
+                || {
+                    let [mut low, mut high] = [u16::MAX, 0];
+                    for &tag in tags {
+                        (low, high) = (low.min(tag), high.max(tag));
+                    }
+                    [low, high]
+                },
+            ),
         }
     }
 
@@ -242,16 +263,14 @@ impl Tags {
             &Tags::All(all) => return if all == tag { items } else { &[] }.into(),
             Tags::Each(tags) => tags,
         };
-        let count =
-            |tags: &[u16]| tags.iter().map(|&it| u32::from(it == tag)).sum::<u32>() as usize;
-        let (mut selected, mut end) = (vec![items[0]; count(tags) + 1], 0);
-        if selected.len() > 1 {
-            for (&item, &it) in items.iter().zip(tags) {
-                selected[end] = item;
-                end += usize::from(it == tag);
-            }
+        let count = vectorized(
+            #[inline(always)]
+            || tags.iter().fold(0, |count, &it| count + u32::from(it == tag)),
+        );
+        let mut selected = Vec::with_capacity(count as usize);
+        if count > 0 {
+            for_each_where(tags, |it| it == tag, |row| selected.push(items[row]));
         }
-        selected.truncate(end);
         selected.into()
     }
 }

@@ -7,11 +7,11 @@ use std::ops::Range;
 use super::frame::{Form, Lane};
 use super::pattern::Pattern;
 use super::{FIRST_ENTRY, NULL, PLAIN, Piece, ROWS_MAX, SPECIAL};
-use crate::bits::{Cursor, STEP_BITS, bits_at, mask};
+use crate::bits::{Cursor, STEP_BITS, bits_at, load, mask};
 use crate::column::dictionary::CodeMap;
 use crate::column::scale::Decimals;
 use crate::column::{Batch, Column, Kind, Values, place, reserve, short};
-use crate::simd::vectorized;
+use crate::simd::{for_each_where, vectorized};
 
 /// Fields are read so many at a time, and the excess is overwritten by those of the next piece.
 const STEP: usize = 8;
@@ -22,6 +22,10 @@ const ADOPTED_BYTES_PER_ROW: usize = 64;
 /// What is left of one piece.
 pub struct Unread {
     pub rows: usize,
+    /// The byte at which its records begin, what each of them has, and the bit of their next field.
+    records: usize,
+    pub record_bits: usize,
+    field_at: usize,
     /// The bit at which the next lane begins, and the byte at which the next text ends.
     at: usize,
     end: usize,
@@ -35,17 +39,16 @@ pub struct Unpacker {
     tags: Vec<u16>,
     /// The rows that have the tag whose lanes are being read.
     rows: Vec<u16>,
-    /// Where the entries of a dictionary are in the column that is being filled.
-    copies: CodeMap,
 }
 
 impl Unread {
-    /// The piece that is this `range` of `bytes`.
+    /// The piece that is this `range` of `bytes`. The caller must set `record_bits`.
     #[inline]
     pub fn open(bytes: &[u8], range: Range<usize>) -> Option<Unread> {
         let (end, mut input) = (range.end, Cursor(bytes.get(range)?));
         let rows = input.count(ROWS_MAX).filter(|&rows| rows > 0)?;
-        Some(Unread { rows, at: 8 * (end - input.0.len()), end, count: 0 })
+        let records = end - input.0.len();
+        Some(Unread { rows, records, record_bits: 0, field_at: 0, at: 0, end, count: 0 })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -56,62 +59,71 @@ impl Unread {
 impl Default for Unpacker {
     fn default() -> Unpacker {
         let (fields, rows) = (vec![0; ROWS_MAX + STEP], vec![0; ROWS_MAX + 1]);
-        Unpacker { fields, tags: Vec::new(), rows, copies: CodeMap::default() }
+        Unpacker { fields, tags: Vec::new(), rows }
     }
 }
 
 impl Unpacker {
     /// Appends the rows of `pieces`, which lie in `bytes`. `out` may have only their leading columns.
     pub fn append(&mut self, bytes: &[u8], pieces: &[Piece<'_>], out: &mut Batch) -> Option<()> {
-        let open = |piece: &Piece| Unread::open(bytes, piece.bytes.clone());
-        let (mut unread, mut forms) =
-            (pieces.iter().map(open).collect::<Option<Vec<_>>>()?, Vec::new());
-        out.columns.iter_mut().enumerate().try_for_each(|(at, column)| {
-            forms.clear();
-            forms.extend(super::forms(pieces, at));
-            self.column(&forms, bytes, &mut unread, column)
-        })
+        let open = |piece: &Piece| {
+            let record_bits = piece.frame.record_bits;
+            Some(Unread { record_bits, ..Unread::open(bytes, piece.bytes.clone())? })
+        };
+        let mut unread = pieces.iter().map(open).collect::<Option<Vec<_>>>()?;
+        let forms = (0..out.columns.len()).flat_map(|at| super::forms(pieces, at));
+        self.read(&mut Vec::from_iter(forms), bytes, &mut unread, out)
     }
 
-    /// Appends the next column of `pieces`. `forms` is as [`super::forms`] gives it.
-    pub fn column(
+    /// Appends the rows of `pieces`. `forms` has what [`super::forms`] gives for each column in turn.
+    pub fn read(
         &mut self,
-        forms: &[(impl Borrow<Form>, usize)],
+        mut forms: &mut [(impl Borrow<Form>, usize)],
         bytes: &[u8],
         mut pieces: &mut [Unread],
-        out: &mut Column,
+        out: &mut Batch,
     ) -> Option<()> {
         let rows = pieces.iter().map(|piece| piece.rows).sum();
-        reserve(&mut out.nulls, rows);
-        reserve(&mut out.values.words, rows);
-        self.copies.clear();
-        let dictionaries = forms
-            .iter()
-            .filter_map(|(form, count)| Some((form.borrow().dictionary.as_ref()?, count)));
-        if out.values.data.is_empty()
-            && let Some((dictionary, _)) = dictionaries.max_by_key(|&(_, count)| count)
-            && dictionary.data().len() < ADOPTED_BYTES_PER_ROW * rows
-        {
-            out.values.begin_with(dictionary);
+        // For each column: its unread forms, and where the entries of their dictionary are in `out`.
+        let mut cursors = Vec::with_capacity(out.columns.len());
+        for column in &mut out.columns {
+            let (mut count, mut formed) = (0, 0);
+            while formed < pieces.len() {
+                (count, formed) = (count + 1, formed + forms.get(count)?.1);
+            }
+            let own = forms.split_off_mut(..count)?;
+            prepare(own, rows, column);
+            cursors.push((own, CodeMap::default()));
         }
-        for (form, count) in forms {
-            let mut alike = pieces.split_off_mut(..*count)?;
-            while !alike.is_empty() {
-                let (mut count, mut rows) = (0, 0);
-                while let Some(next) = alike.get(count).filter(|it| rows + it.rows <= ROWS_MAX) {
-                    (count, rows) = (count + 1, rows + next.rows);
+        while !pieces.is_empty() {
+            let (mut count, mut rows) = (0, 0);
+            while let Some(next) = pieces.get_mut(count).filter(|it| rows + it.rows <= ROWS_MAX) {
+                next.at = 8 * next.records + next.rows * next.record_bits.next_multiple_of(8);
+                (count, rows) = (count + 1, rows + next.rows);
+            }
+            let tile = pieces.split_off_mut(..count)?;
+            for ((forms, copies), column) in cursors.iter_mut().zip(&mut out.columns) {
+                let mut rest = &mut *tile;
+                while !rest.is_empty() {
+                    let (form, unread) = forms.first_mut()?;
+                    let alike = rest.split_off_mut(..rest.len().min(*unread))?;
+                    *unread -= alike.len();
+                    self.some_rows((*form).borrow(), bytes, alike, copies, column)?;
+                    if *unread == 0 {
+                        forms.split_off_first_mut();
+                    }
                 }
-                self.some_rows(form.borrow(), bytes, (alike.split_off_mut(..count)?, rows), out)?;
             }
         }
-        pieces.is_empty().then_some(())
+        Some(())
     }
 
     fn some_rows(
         &mut self,
         form: &Form,
         bytes: &[u8],
-        (pieces, rows): (&mut [Unread], usize),
+        pieces: &mut [Unread],
+        copies: &mut CodeMap,
         out: &mut Column,
     ) -> Option<()> {
         let start = out.len();
@@ -121,12 +133,19 @@ impl Unpacker {
         {
             let words = self.values(form, tag, bytes, pieces, &mut out.values)?;
             out.values.words.extend_from_slice(words);
-            out.nulls.resize(start + rows, false);
+            out.nulls.resize(out.values.len(), false);
             return Some(());
         }
-        self.tags_and_entries(form, bytes, pieces, out)?;
+        self.read_tags(form, bytes, pieces, &mut out.nulls)?;
+        if form.is_mostly_plain {
+            let words = self.values(form, PLAIN, bytes, pieces, &mut out.values)?;
+            let word = |(&word, &null): (&u64, &bool)| word & u64::from(null).wrapping_sub(1);
+            out.values.words.extend(words.iter().zip(&out.nulls[start..]).map(word));
+        } else {
+            self.entries(form, copies, &mut out.values);
+        }
         for tag in [SPECIAL, PLAIN] {
-            if form.may_have(tag) && self.find_rows(tag, pieces) > 0 {
+            if form.may_have(tag) && !form.is_in_record(tag) && self.find_rows(tag, pieces) > 0 {
                 let count = self.values(form, tag, bytes, pieces, &mut out.values)?.len();
                 let (found, words) =
                     (self.rows.iter().zip(&self.fields[..count]), &mut out.values.words[start..]);
@@ -136,54 +155,60 @@ impl Unpacker {
         Some(())
     }
 
-    /// Appends the rows, with the words of those that are null or coded, and zero for the others.
-    fn tags_and_entries(
+    fn read_tags(
         &mut self,
         form: &Form,
         bytes: &[u8],
         pieces: &mut [Unread],
-        out: &mut Column,
+        nulls: &mut Vec<bool>,
     ) -> Option<()> {
-        let (Unpacker { fields, tags, copies, .. }, [low, high]) = (self, form.tags);
-        let fields = read_lane(bytes, pieces, form.tag_width(), fields);
-        tags.clear();
-        tags.extend(fields.iter().map(|&field| low + field as u16));
-        if tags.iter().fold(false, |any, &tag| any | (tag > high)) {
-            return None;
-        }
-        out.nulls.extend(tags.iter().map(|&tag| tag == NULL));
-        let (codes, values) =
-            (tags.iter().map(|tag| usize::from(tag.saturating_sub(FIRST_ENTRY))), &mut out.values);
+        let fields = read_records(bytes, pieces, form.tag_width(), &mut self.fields);
+        let ([low, high], start) = (form.tags, nulls.len());
+        self.tags.resize(fields.len(), 0);
+        nulls.resize(start + fields.len(), false);
+        let rows = self.tags.iter_mut().zip(&mut nulls[start..]).zip(&*fields);
+        let highest = vectorized(
+            #[inline(always)]
+            move || {
+                let (mut highest, low) = (0, low);
+                for ((tag, null), &field) in rows {
+                    *tag = low.wrapping_add(field as u16);
+                    (*null, highest) = (*tag == NULL, highest.max(*tag));
+                }
+                highest
+            },
+        );
+        (highest <= high).then_some(())
+    }
+
+    /// Appends the words of the rows that are coded, and zero for the others.
+    fn entries(&self, form: &Form, copies: &mut CodeMap, values: &mut Values) {
+        let codes = self.tags.iter().map(|tag| usize::from(tag.saturating_sub(FIRST_ENTRY)));
         let mut words = std::mem::take(&mut values.words);
+        let start = words.len();
         match form.dictionary.as_ref().map(|it| (it, it.places())) {
-            None => words.resize(out.nulls.len(), 0),
+            None => words.resize(start + codes.len(), 0),
             Some((own, places)) if values.dictionary() == Some(own) => {
                 words.extend(codes.map(|code| places[code]))
             }
             Some((other, places)) => {
-                let start = words.len();
                 words.extend(codes.map(|code| code as u64));
                 let copy = |code| values.intern(other.data(), places[code as usize]);
                 copies.map(other, &mut words[start..], |code| Some(code as usize), copy);
             }
         }
         values.words = words;
-        Some(())
     }
 
     /// Lists the rows that have this tag, counts them for each piece, and returns how many they are.
     fn find_rows(&mut self, tag: u16, pieces: &mut [Unread]) -> usize {
-        let (rows, mut first, mut found) = (self.rows.as_mut_slice(), 0, 0);
-        if !self.tags.contains(&tag) {
-            return 0;
-        }
-        for piece in pieces {
-            let before = found;
-            for (row, &it) in (first..).zip(&self.tags[first..first + piece.rows]) {
-                rows[found] = row as u16;
-                found += usize::from(it == tag);
-            }
-            (first, piece.count) = (first + piece.rows, found - before);
+        let (rows, mut found) = (self.rows.as_mut_slice(), 0);
+        let note = |row| (rows[found], found) = (row as u16, found + 1);
+        for_each_where(&self.tags, |it| it == tag, note);
+        let mut tags = self.tags.as_slice();
+        for piece in pieces.iter_mut().take_while(|_| found > 0) {
+            let own = tags.split_off(..piece.rows).expect("every row has a tag");
+            piece.count = own.iter().map(|&it| u16::from(it == tag)).sum::<u16>().into();
         }
         found
     }
@@ -199,16 +224,17 @@ impl Unpacker {
         out: &mut Values,
     ) -> Option<&[u64]> {
         let fields = &mut self.fields;
+        let read: ReadFields = if form.is_in_record(tag) { read_records } else { read_lane };
         if tag == SPECIAL {
             return Some(match out.kind {
                 Kind::Bytes => {
-                    read_pattern(form.pattern.as_ref()?, bytes, pieces, fields, &mut out.data)
+                    read_pattern(form.pattern.as_ref()?, read, bytes, pieces, fields, &mut out.data)
                 }
-                _ => read_lane(bytes, pieces, 64, fields),
+                _ => read(bytes, pieces, 64, fields),
             });
         }
         let Lane { base, divisor, width } = form.plain?;
-        let words = read_lane(bytes, pieces, width, fields);
+        let words = read(bytes, pieces, width, fields);
         let number = move |field: u64| field.wrapping_mul(divisor).wrapping_add(base as u64);
         match form.decimal_places {
             Some(places) => {
@@ -224,6 +250,20 @@ impl Unpacker {
     }
 }
 
+/// Makes room in a column for `rows` that have these forms, and gives it their commonest dictionary if it is empty.
+fn prepare(forms: &[(impl Borrow<Form>, usize)], rows: usize, out: &mut Column) {
+    reserve(&mut out.nulls, rows);
+    reserve(&mut out.values.words, rows);
+    let dictionaries =
+        forms.iter().filter_map(|(form, count)| Some((form.borrow().dictionary.as_ref()?, count)));
+    if out.values.data.is_empty()
+        && let Some((dictionary, _)) = dictionaries.max_by_key(|&(_, count)| count)
+        && dictionary.data().len() < ADOPTED_BYTES_PER_ROW * rows
+    {
+        out.values.begin_with(dictionary);
+    }
+}
+
 #[inline(always)]
 fn map(words: &mut [u64], map: impl Fn(u64) -> u64 + Copy) {
     vectorized(
@@ -234,6 +274,44 @@ fn map(words: &mut [u64], map: impl Fn(u64) -> u64 + Copy) {
             }
         },
     );
+}
+
+type ReadFields = for<'a> fn(&[u8], &mut [Unread], u32, &'a mut [u64]) -> &'a mut [u64];
+
+/// Reads the next field of every record into the start of `out`, and returns that.
+fn read_records<'a>(
+    bytes: &[u8],
+    pieces: &mut [Unread],
+    width: u32,
+    out: &'a mut [u64],
+) -> &'a mut [u64] {
+    vectorized(
+        #[inline(always)]
+        move || {
+            let (bytes, width, mask, mut end) = (bytes, width, mask(width), 0);
+            for piece in pieces {
+                let (stride, shift) = (piece.record_bits.div_ceil(8), piece.field_at as u32 % 8);
+                let mut at = piece.records + piece.field_at / 8;
+                let fields = &mut out[end..][..piece.rows.next_multiple_of(STEP)];
+                if width == 0 {
+                    fields.fill(0);
+                } else if shift + width <= 64 {
+                    for step in fields.as_chunks_mut::<STEP>().0 {
+                        for field in step {
+                            (*field, at) = (load(bytes, at) >> shift & mask, at + stride);
+                        }
+                    }
+                } else {
+                    for field in fields {
+                        (*field, at) =
+                            (bits_at(bytes, 8 * at + shift as usize, width), at + stride);
+                    }
+                }
+                (piece.field_at, end) = (piece.field_at + width as usize, end + piece.rows);
+            }
+            &mut out[..end]
+        },
+    )
 }
 
 /// Reads the next lane of every piece into the start of `out`, and returns that.
@@ -288,6 +366,7 @@ fn read_lane<'a>(
 /// Appends the strings that follow `pattern` to `data`, and returns their places, in `fields`.
 fn read_pattern<'a>(
     pattern: &Pattern,
+    read: ReadFields,
     bytes: &[u8],
     pieces: &mut [Unread],
     fields: &'a mut [u64],
@@ -299,7 +378,7 @@ fn read_pattern<'a>(
     data.resize(start + count * length + 8, 0);
     // Only the first part can be short of eight bytes, and the next part or string overwrites its excess.
     for part in pattern.parts() {
-        let words = read_lane(bytes, pieces, part.width(), fields);
+        let words = read(bytes, pieces, part.width(), fields);
         map(
             words,
             #[inline(always)]
