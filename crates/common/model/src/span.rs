@@ -29,6 +29,7 @@ impl Span {
         self.len() == 0
     }
 
+    #[inline]
     pub fn contains(self, number: u32) -> bool {
         self.iter().contains(&number)
     }

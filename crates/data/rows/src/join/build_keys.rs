@@ -55,33 +55,60 @@ impl BuildKeys {
 
     /// Adds the keys of `rows`, and returns their groups.
     pub fn insert(&mut self, batch: &Batch, rows: Range<usize>) -> Vec<u32> {
+        let (mut groups, mut were_known) = (Vec::with_capacity(rows.len()), false);
+        for tile in tiles(rows) {
+            // Looking keys up is several times quicker than inserting them.
+            let (start, keys_before) = (groups.len(), self.numbering.len());
+            if were_known {
+                groups.extend(self.find_tile(batch, tile.clone()));
+            }
+            if !were_known || groups[start..].contains(&NO_MATCH) {
+                groups.truncate(start);
+                groups.extend(self.insert_tile(batch, tile));
+            }
+            were_known =
+                self.numbering.len() == keys_before && !groups[start..].contains(&NO_MATCH);
+        }
+        groups
+    }
+
+    fn insert_tile(&mut self, batch: &Batch, rows: Range<usize>) -> Vec<u32> {
         let theirs = &batch.columns[..self.keys.columns.len()];
         let hashes = hashes(theirs, rows.clone(), self.seed);
         let strict_keys = self.resolved.strict_keys(batch);
-        let group = |(row, hash): (usize, u64)| {
+        let group = |(at, row): (usize, usize)| {
+            self.numbering.prefetch(&hashes, at);
             if strict_keys.iter().any(|key| key.nulls[row]) {
                 return NO_MATCH;
             }
             let ours = &mut self.keys.columns;
-            let (number, new) = self.numbering.number(hash, |key| equal(ours, key, theirs, row));
+            let (number, new) =
+                self.numbering.number(hashes[at], |key| equal(ours, key, theirs, row));
             if new {
                 ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.push_from(theirs, row));
             }
             number + 1
         };
-        rows.zip(hashes).map(group).collect()
+        rows.enumerate().map(group).collect()
     }
 
     /// Looks up the keys of `rows`, and returns their groups.
-    ///
+    pub fn find(&self, batch: &Batch, rows: Range<usize>) -> impl Iterator<Item = u32> {
+        let mut groups = Vec::with_capacity(rows.len());
+        tiles(rows).for_each(|tile| groups.extend(self.find_tile(batch, tile)));
+        groups.into_iter()
+    }
+
     /// It first goes by the hashes alone, and then compares the keys a column at a time. Each loop is
     /// so short that the processor waits for the memory of many rows at once.
-    pub fn find(&self, batch: &Batch, rows: Range<usize>) -> impl Iterator<Item = u32> {
+    fn find_tile(&self, batch: &Batch, rows: Range<usize>) -> Vec<u32> {
         let (ours, theirs) = (&self.keys.columns, &batch.columns[..self.keys.columns.len()]);
         let hashes = hashes(theirs, rows.clone(), self.seed);
         let group = |number: Option<u32>| number.map_or(NO_MATCH, |number| number + 1);
-        let mut groups =
-            Vec::from_iter(hashes.iter().map(|&it| group(self.numbering.find(it, |_| true))));
+        let mut groups = Vec::from_iter(hashes.iter().enumerate().map(|(at, &hash)| {
+            self.numbering.prefetch(&hashes, at);
+            group(self.numbering.find(hash, |_| true))
+        }));
         if !ours
             .iter()
             .zip(theirs)
@@ -91,7 +118,7 @@ impl BuildKeys {
                 *found = group(self.numbering.find(hash, |key| equal(ours, key, theirs, row)));
             }
         }
-        groups.into_iter()
+        groups
     }
 
     /// Every group but [`NO_MATCH`], sorted by its key. Sorted keys compress better, and their
@@ -120,6 +147,12 @@ impl BuildKeys {
         }
         ranked.iter().map(|&(_, group)| group).collect()
     }
+}
+
+/// As many rows at a time as have their keys and their slots in the first-level cache.
+fn tiles(rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    const TILE_ROWS: usize = 256;
+    rows.clone().step_by(TILE_ROWS).map(move |start| start..rows.end.min(start + TILE_ROWS))
 }
 
 /// These never leave the process, so they need not be the slower hashes that pick partitions.
@@ -159,7 +192,7 @@ fn has_keys(ours: &Column, groups: &[u32], theirs: &Column, rows: Range<usize>) 
 }
 
 /// Here a null equals a null. The table has none but those of null-safe keys.
-#[inline]
+#[inline(always)]
 fn equal(ours: &[Column], our_row: usize, theirs: &[Column], their_row: usize) -> bool {
     ours.iter().zip(theirs).all(|(ours, theirs)| {
         let (our_word, their_word) = (ours.values.words[our_row], theirs.values.words[their_row]);
