@@ -29,6 +29,8 @@ const PIECE_BYTES: u32 = 16 << 10;
 /// Pieces are packed into slabs of up to this size. As many small allocations, their freed memory would
 /// stay resident, and break the bound on the worker's memory.
 const SLAB_BYTES_MAX: usize = 256 << 10;
+/// A block of this size is as good as a slab.
+const UNCOPIED_BYTES_MIN: u64 = 64 * KIB;
 /// Pulls wait while a spool is spilled, so one spill must not take long.
 const SPILL_BYTES_MAX: u64 = 64 * MIB;
 const READ_BYTES_MAX: u64 = 512 * KIB;
@@ -84,14 +86,11 @@ struct Piece {
 enum Place {
     /// The piece has not arrived yet, or its pull failed.
     Nowhere,
+    /// The piece is the start of these bytes, which may go on to the end of its block.
     Memory(Bytes),
     /// `extent` is a position in [`State::extents`]. The pieces of the same partition and side
     /// follow this one up to `group_end`.
-    Scratch {
-        extent: u32,
-        offset: u32,
-        group_end: u32,
-    },
+    Scratch { extent: u32, offset: u32, group_end: u32 },
 }
 
 /// The bytes that the last read from scratch fetched, of which the join will next want the rest.
@@ -207,7 +206,11 @@ impl Spool {
         let mut held = Vec::new();
         for (position, piece) in lock(&self.state).pieces.iter().enumerate() {
             if let Place::Memory(bytes) = &piece.place {
-                held.push(((piece.partition, piece.side), position, bytes.clone()));
+                held.push((
+                    (piece.partition, piece.side),
+                    position,
+                    bytes.slice(..piece.bytes as usize),
+                ));
             }
         }
         held.sort_unstable_by_key(|&(group, position, _)| (group, position));
@@ -244,7 +247,7 @@ impl Spool {
         let Piece { bytes, place, .. } = &state.pieces[position];
         let (length, extent, offset, group_end) = match place.clone() {
             Place::Nowhere => unreachable!("only a whole pull has handles"),
-            Place::Memory(bytes) => return Ok(bytes),
+            Place::Memory(rest) => return Ok(rest.slice(..*bytes as usize)),
             Place::Scratch { extent, offset, group_end } => (*bytes, extent, offset, group_end),
         };
         let has_piece = |it: &ReadBuffer| {
@@ -331,6 +334,27 @@ impl SpoolWriter {
         Ok(())
     }
 
+    /// The same, but a whole block of the usual size is kept where it is.
+    pub async fn take(&mut self, bytes: Bytes) -> Result<(), Fault> {
+        let bytes_max = self.spool.spools.memory.bytes_max() / 16;
+        if self.blocks.last().is_none_or(|block| block.handle.bytes() != bytes.len() as u64)
+            || !(UNCOPIED_BYTES_MIN..=bytes_max).contains(&(bytes.len() as u64))
+        {
+            return self.append(&bytes).await;
+        }
+        assert_eq!(std::mem::take(&mut self.lacking_bytes) as usize, bytes.len());
+        {
+            let mut state = lock(&self.spool.state);
+            state.held.absorb(self.spool.spools.memory.charge(bytes.len() as u64));
+            let starts = (0..bytes.len()).step_by(PIECE_BYTES as usize);
+            for (piece, start) in state.pieces[self.piece..].iter_mut().zip(starts) {
+                piece.place = Place::Memory(bytes.slice(start..));
+            }
+            state.appended_at = Some(Instant::now());
+        }
+        self.spool.spools.make_room().await
+    }
+
     pub fn finish(mut self) -> Vec<StoredBlock<Handle>> {
         assert_eq!(self.lacking_bytes, 0, "the last block is not whole");
         std::mem::take(&mut self.blocks)
@@ -396,6 +420,11 @@ impl BlockHandle for Handle {
         if self.pieces().len() == 1 {
             return self.spool.read_piece(self.first_piece as usize);
         }
+        if let Place::Memory(bytes) = &lock(&self.spool.state).pieces[self.pieces().start].place
+            && bytes.len() == self.bytes as usize
+        {
+            return Ok(bytes.clone());
+        }
         let mut block = Vec::with_capacity(self.bytes as usize);
         for position in self.pieces() {
             block.extend_from_slice(&self.spool.read_piece(position)?);
@@ -458,6 +487,22 @@ mod tests {
         }
         drop((waiting, active, blocks));
         assert_eq!((spools.memory.used_bytes(), spools.scratch.free_bytes()), (0, 10 * MIB));
+    }
+
+    #[tokio::test]
+    async fn blocks_that_were_not_copied_read_back_from_memory_and_from_scratch() {
+        let (_folder, spools) = spools(2 * MIB, 10 * MIB);
+        let spool = spools.open(Counters::default());
+        let (mut writer, side, content) =
+            (SpoolWriter::new(spool.clone()), Side::Left, Content::Rows);
+        for partition in 0..30 {
+            writer.begin(StoredBlock { side, content, partition, rows: 1, handle: 100_000 });
+            writer.take(contents(partition, 100_000).into()).await.unwrap();
+        }
+        assert!((1..3_000_000).contains(&spool.counters.total().spilled_bytes));
+        for StoredBlock { partition, handle, .. } in writer.finish() {
+            assert!(handle.read().unwrap() == contents(partition, 100_000));
+        }
     }
 
     #[tokio::test]

@@ -29,7 +29,8 @@ pub struct Parts {
 
 impl Outgoing {
     /// Blocks if the bytes must be spilled.
-    pub fn new(node: &Node, bytes: Vec<u8>) -> Outgoing {
+    pub fn new(node: &Node, mut bytes: Vec<u8>) -> Outgoing {
+        bytes.shrink_to_fit();
         if bytes.len() as u64 <= 2 * node.budget.merge_target_bytes {
             return Outgoing::Held(bytes);
         }

@@ -143,7 +143,7 @@ async fn pull_locally(
             spool.begin(StoredBlock { side, content, partition, rows, handle: handle.bytes() });
             let mut parts = handle.parts(node);
             while let Some(part) = parts.next().await.map_err(TransferError::Refused)? {
-                spool.append(&part).await.map_err(TransferError::Local)?;
+                spool.take(part).await.map_err(TransferError::Local)?;
             }
         }
     }
