@@ -283,3 +283,9 @@ pub struct Part {
     pub index: u32,
     pub count: u32,
 }
+
+impl Part {
+    /// A file is cut inside its row groups only into parts that are more than those, and smaller than
+    /// this. A planner that has not read the footer takes a row group to have this size.
+    pub const WHOLE_GROUPS_BYTES: u64 = 64 << 20;
+}

@@ -37,6 +37,7 @@ const WORKSPACE_BYTES_AMPLE: u64 = 64 * MIB;
 /// A scan with this much holds the row groups of common writers whole. It uses only half of a larger
 /// workspace, and lends the rest to the write buffer, which makes better use of it.
 const SCAN_BYTES_AMPLE: u64 = 21 * MIB;
+const SCAN_BYTES_PER_LEAF: u64 = 64 * KIB;
 /// Up to this size, buffers get a tenth of the memory, and beyond it a twentieth.
 const BUFFER_BYTES_AMPLE: u64 = 9 * MIB;
 /// Indexes that outgrow half of the runs' memory may take this much more, out of the 64 MiB.
@@ -169,6 +170,11 @@ impl Budget {
 
     pub fn scan_bytes(&self) -> u64 {
         self.workspace_bytes.min(SCAN_BYTES_AMPLE.max(self.workspace_bytes / 2)).min(SCAN_BYTES_MAX)
+    }
+
+    /// The same for rows of so many leaves, each of which needs a page and a dictionary at hand.
+    pub fn scan_bytes_for(&self, leaves: usize) -> u64 {
+        (leaves as u64 * SCAN_BYTES_PER_LEAF).clamp(self.scan_bytes(), self.workspace_bytes)
     }
 
     pub fn capacity(&self) -> Capacity {

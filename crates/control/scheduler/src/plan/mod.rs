@@ -27,6 +27,9 @@ use crate::{ByWorker, Fleet, cheapest};
 /// Enough that scanning can be shared out evenly, and few enough that runs are large.
 const SPLITS_PER_SCANNER: u64 = 16;
 const SPLIT_BYTES_MIN: u64 = MIB;
+/// Every part of a row group reads the bytes before its own, though it does not decode them.
+const CUT_GROUP_PARTS_MAX: u64 = 16;
+const CUT_GROUP_ROWS_MIN: u64 = 1 << 19;
 /// A lost or moved task wastes little at this many for each worker.
 const TASKS_PER_WORKER: u64 = 64;
 /// A large cluster with little input gets fewer, so that pulls stay worth their overhead.
@@ -253,14 +256,18 @@ impl<'a> Draft<'a> {
         // So are the new files of a refresh, which all of their holders must help to send.
         let [split_bytes, new_split_bytes] = [own_bytes, self.new_bytes(side).unwrap_or(own_bytes)]
             .map(|it| (it / (scanners.max(1) * SPLITS_PER_SCANNER)).max(SPLIT_BYTES_MIN));
-        let files = self.files_read(side).filter(|(file, _)| file.stats.rows > 0);
-        files
+        let files = || self.files_read(side).filter(|(file, _)| file.stats.rows > 0);
+        let row_groups: u64 = files().map(|(file, _)| u64::from(file.stats.parts_max)).sum();
+        let of_holder = self.capacities().map(|it| u64::from(it.scans)).min().unwrap_or(1);
+        let scanners_per_group = (scanners / row_groups.max(1)).min(of_holder);
+        files()
             .flat_map(|(entry, file)| {
                 let only_dirty = self.only_dirty[side].get(file as usize) == Some(&true);
                 let split_bytes = if only_dirty { split_bytes } else { new_split_bytes };
                 let wanted = (entry.stats.bytes + split_bytes / 2) / split_bytes;
-                let parts_max = if self.keeps_files_whole() { 1 } else { entry.stats.parts_max };
                 let wanted = self.kept_part_count(entry).unwrap_or(wanted);
+                let parts_max =
+                    if self.keeps_files_whole() { 1 } else { parts_max(entry, scanners_per_group) };
                 let count = wanted.min(parts_max.into()).max(1) as u32;
                 (0..count).map(move |index| Split { file, part: Part { index, count }, only_dirty })
             })
@@ -406,4 +413,15 @@ pub(crate) fn task_bytes(input_bytes: u64, workers: usize, fleet: &Fleet) -> u64
     let bytes = (workers * PULL_BYTES_MIN).min(share / TASKS_PER_WORKER_MIN);
     let least = (workers * PULL_BYTES_LEAST).min(share / TASKS_PER_WORKER_FEWEST);
     bytes.max(least).max((share / TASKS_PER_WORKER).min(fitting)).max(TASK_BYTES_MIN)
+}
+
+/// Long row groups are cut if scanners would otherwise be idle. Those of an object are not, since each
+/// part would download them whole.
+fn parts_max(file: &TableFile, scanners_per_group: u64) -> u32 {
+    let groups = u64::from(file.stats.parts_max.max(1));
+    let cuts = (file.stats.rows / groups / CUT_GROUP_ROWS_MIN).min(CUT_GROUP_PARTS_MAX);
+    let parts = groups * cuts.min(scanners_per_group);
+    let is_cut = !matches!(file.location, Location::Object(_))
+        && parts > file.stats.bytes / Part::WHOLE_GROUPS_BYTES;
+    if is_cut { parts as u32 } else { file.stats.parts_max }
 }

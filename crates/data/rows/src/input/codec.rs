@@ -42,7 +42,8 @@ pub struct StoredPage {
 /// Decompresses whole pages, for all columns of a file.
 #[derive(Default)]
 pub struct Decompressor {
-    zstd: zstd::bulk::Decompressor<'static>,
+    /// Made on first use. That asks the processor for its features, which is slow in a virtual machine.
+    zstd: Option<zstd::bulk::Decompressor<'static>>,
 }
 
 impl StoredPage {
@@ -170,7 +171,10 @@ impl Decompressor {
             Codec::UNCOMPRESSED => input()?,
             Codec::ZSTD => {
                 let mut bytes = Vec::with_capacity(size);
-                self.zstd.decompress_to_buffer(&input()?, &mut bytes).map_err(unwrap_error)?;
+                self.zstd
+                    .get_or_insert_default()
+                    .decompress_to_buffer(&input()?, &mut bytes)
+                    .map_err(unwrap_error)?;
                 bytes
             }
             Codec::SNAPPY => {

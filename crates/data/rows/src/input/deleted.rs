@@ -6,7 +6,7 @@ use std::ops::Range;
 use lazyjoin_model::Deletes;
 use roaring::RoaringTreemap;
 
-use super::{Input, Result, corrupt};
+use super::{GroupRows, Input, Result, corrupt};
 use crate::column::Batch;
 
 /// It is empty for a file without deletes, and then costs nothing.
@@ -37,11 +37,11 @@ impl DeletedRows {
             .is_some_and(|start| self.positions.contains(start + row as u64))
     }
 
-    pub fn count_in(&self, group: usize) -> u64 {
-        let Some(&[start, end]) = self.group_starts.get(group..group + 2) else { return 0 };
+    pub fn count_in(&self, GroupRows { group, rows }: &GroupRows) -> u64 {
+        let Some(start) = self.group_starts.get(*group) else { return 0 };
         let before =
             |position: u64| position.checked_sub(1).map_or(0, |it| self.positions.rank(it));
-        before(end) - before(start)
+        before(start + rows.end as u64) - before(start + rows.start as u64)
     }
 
     /// Removes the deleted rows from a batch that begins with `rows` of the row group `group`, and

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::path::Path;
 use std::rc::Rc;
 
-use lazyjoin_model::{Checksum, FileStats, Schema};
+use lazyjoin_model::{Checksum, FileStats, Part, Schema};
 use parquet::basic::Type as Storage;
 
 use super::categories::fields_with_categories;
@@ -27,7 +27,7 @@ const STRING_BYTES_GUESS: f64 = 16.0;
 /// What is assumed of a file whose footer has not been read. If it has fewer row groups than that
 /// implies, some of its splits are empty.
 const COMPRESSION_GUESS: f64 = 2.0;
-const ROW_GROUP_BYTES_GUESS: u64 = 64 << 20;
+const ROW_GROUP_BYTES_GUESS: u64 = Part::WHOLE_GROUPS_BYTES;
 
 /// What [`describe`] learns of a file.
 #[derive(Clone, Debug, PartialEq, Eq)]

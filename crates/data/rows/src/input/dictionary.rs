@@ -11,7 +11,7 @@ use super::source::PageSource;
 use super::values::read_plain;
 use super::{Result, check_row, corrupt};
 use crate::column::dictionary;
-use crate::column::short::PADDING;
+use crate::column::short::{self, PADDING};
 use crate::column::{Values, greatest, length_of, place};
 use crate::schema::Physical;
 
@@ -27,6 +27,10 @@ const BOOLEANS_MAX: usize = 128;
 /// A streamed dictionary is spilled once it has decompressed this many bytes for each byte that it
 /// has returned.
 const WASTE_MAX: usize = 20;
+
+/// A read from scratch takes about as long as so many more bytes in it do.
+const READ_BACK_BYTES_PER_LOOK_UP: usize = 1 << 10;
+const READ_BACK_BYTES_MAX: usize = 256 << 10;
 
 /// The memory that even a spilled dictionary takes, so a smaller one is always held.
 const SPILLED_BYTES: usize = 1 << 10;
@@ -122,10 +126,20 @@ impl Dictionary {
                 out.words.extend(indexes.iter().map(|&index| words[index as usize]));
                 return Ok(indexes.len());
             }
+            // In loops of their own, the cache misses of many rows overlap.
+            let start = out.len();
+            out.words.extend(indexes.iter().map(|&index| values.words[index as usize]));
+            let bytes: usize = out.words[start..].iter().map(|&it| length_of(it)).sum();
+            if out.data.len() + bytes < bytes_max {
+                short::append_all(&values.data, &mut out.words[start..], &mut out.data);
+                return Ok(indexes.len());
+            }
+            out.words.truncate(start);
         }
+        let read_back = self.read_back(indexes.len())?;
         for (done, &index) in indexes.iter().enumerate() {
-            match &self.location {
-                Location::InMemory { values, .. } => {
+            match (&self.location, &read_back) {
+                (Location::InMemory { values, .. }, _) | (_, Some(values)) => {
                     out.push_from(values, values.words[index as usize])
                 }
                 _ => self.fetch(index as usize, out)?,
@@ -147,6 +161,32 @@ impl Dictionary {
                 rest.memory_bytes() + page.memory_bytes() + bounds.memory_bytes()
             }
         }
+    }
+
+    /// All the values of a spilled dictionary, if one read of those costs less than a read for each of
+    /// so many `look_ups`.
+    fn read_back(&self, look_ups: usize) -> Result<Option<Values>> {
+        let Location::Spilled { rest, page, bounds } = &self.location else { return Ok(None) };
+        let bytes_max = (look_ups * READ_BACK_BYTES_PER_LOOK_UP).min(READ_BACK_BYTES_MAX);
+        if rest.remaining() > 0 || page.len() + bounds.len() > bytes_max {
+            return Ok(None);
+        }
+        let whole = |spilled: &Spilled| {
+            let mut bytes = vec![0; spilled.len()];
+            spilled.read(&mut bytes, 0).map(|()| bytes)
+        };
+        let mut values = Values::new(self.physical.kind());
+        if self.physical == Physical::Bytes {
+            let string = |&[start, end]: &[[u8; 4]; 2]| {
+                let [start, end] = [start, end].map(|it| u32::from_le_bytes(it) as usize);
+                place(start, end - start)
+            };
+            values.words = whole(bounds)?.as_chunks().0.array_windows().map(string).collect();
+            values.data = whole(page)?;
+        } else {
+            read_plain(self.physical, &mut whole(page)?.into(), self.len, usize::MAX, &mut values)?;
+        }
+        Ok(Some(values).filter(|it| it.len() >= self.len))
     }
 
     /// Appends one value of a dictionary that is not in memory.

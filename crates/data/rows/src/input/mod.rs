@@ -36,6 +36,7 @@ mod limits;
 mod lz;
 mod page;
 mod page_spill;
+mod parts;
 mod plain_pages;
 mod range_reader;
 mod read_ahead;
@@ -55,7 +56,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
 
-use lazyjoin_model::{FileStats, Part};
+use lazyjoin_model::FileStats;
 use lazyjoin_predicate::PredicateError;
 use parquet::file::metadata::ParquetMetaData;
 
@@ -74,6 +75,7 @@ pub(crate) use limits::check_row;
 use limits::check_size;
 pub(crate) use limits::too_large;
 pub use page_spill::{PageSpiller, page_spiller_in_memory};
+pub(crate) use parts::GroupRows;
 pub use plain_pages::bounded_batches;
 use range_reader::RangeReader;
 pub(crate) use reader::{BATCH_ROWS_MAX, Reader};
@@ -233,15 +235,6 @@ impl Input {
         })
     }
 
-    /// The row groups of one split. A file's non-empty row groups are divided evenly among its
-    /// parts.
-    pub fn groups(&self, part: Part) -> Vec<usize> {
-        assert!(part.index < part.count, "{part:?}");
-        let groups = self.non_empty_groups();
-        let cut = |index: u32| groups.len() * index as usize / part.count as usize;
-        groups[cut(part.index)..cut(part.index + 1)].to_vec()
-    }
-
     /// The footer again, with every leaf's statistics and the places of its page index and Bloom filter.
     pub fn footer_with_indexes(&self) -> Result<ParquetMetaData> {
         let (input, bytes_max) = self.footer_input();
@@ -267,26 +260,22 @@ impl Input {
         self.row_groups[group].rows as u64
     }
 
-    pub fn stored_bytes(&self, groups: &[usize], columns: &[Shipped]) -> Result<StoredBytes> {
+    pub fn stored_bytes(&self, groups: &[GroupRows], columns: &[Shipped]) -> Result<StoredBytes> {
         let mut wanted = vec![false; self.footer.file_metadata().schema_descr().num_columns()];
         for column in columns {
             self.plan(column)?.iter().for_each(|plan| wanted[plan.chunks()].fill(true));
         }
         let (mut all, mut selected) = (0, 0);
-        for &group in groups {
+        for &GroupRows { group, ref rows } in groups {
+            let share = rows.len() as f64 / self.group_rows(group) as f64;
             for (chunk, &is_wanted) in self.row_groups[group].chunks.iter().zip(&wanted) {
                 let bytes = u64::try_from(chunk.compressed_bytes).map_err(corrupt)?;
-                all += bytes.min(self.file.len());
-                selected += bytes.min(self.file.len()) * u64::from(is_wanted);
+                let bytes = (bytes.min(self.file.len()) as f64 * share) as u64;
+                all += bytes;
+                selected += bytes * u64::from(is_wanted);
             }
         }
         Ok(StoredBytes { all, selected })
-    }
-
-    /// The row groups that have any rows.
-    fn non_empty_groups(&self) -> Vec<usize> {
-        let groups = 0..self.row_groups.len();
-        groups.filter(|&group| self.row_groups[group].rows > 0).collect()
     }
 
     /// Whether the file has a table's column. If not, the column is null in all of its rows.

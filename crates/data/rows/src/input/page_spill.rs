@@ -35,6 +35,8 @@ const SLAB_BYTES: usize = SLAB_PIECES * PIECE_BYTES;
 pub struct PageSpill {
     page_spiller: PageSpiller,
     reserve_bytes: Rc<Cell<usize>>,
+    /// Keeps small data pages out of the reserve. Once spilled they are read in order, and a dictionary is not.
+    pub favours_dictionaries: bool,
 }
 
 /// Memory taken from the reserve, which is returned when this is dropped.
@@ -63,7 +65,11 @@ pub fn page_spiller_in_memory() -> PageSpiller {
 
 impl PageSpill {
     pub fn new(page_spiller: PageSpiller, reserve_bytes: usize) -> PageSpill {
-        PageSpill { page_spiller, reserve_bytes: Rc::new(Cell::new(reserve_bytes)) }
+        PageSpill {
+            page_spiller,
+            reserve_bytes: Rc::new(Cell::new(reserve_bytes)),
+            favours_dictionaries: false,
+        }
     }
 
     /// Takes `bytes` from the reserve, or returns `None` if it has too few left.

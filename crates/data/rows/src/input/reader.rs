@@ -10,7 +10,7 @@ use super::limits::{Holding, check_held};
 use super::page_spill::{PageSpill, PageSpiller};
 use super::unshred::ColumnReader;
 use super::verified::VerifiedFile;
-use super::{DeletedRows, FileError, Input, Prefetched, Result, check_row, corrupt};
+use super::{DeletedRows, FileError, GroupRows, Input, Prefetched, Result, check_row, corrupt};
 use crate::KeyTest;
 use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::resolved::Shipped;
@@ -28,6 +28,9 @@ const WHOLE_GROUP_FACTOR_MAX: f64 = 1.6;
 /// they have very many columns.
 const RESERVE_BYTES_MIN: usize = 6 << 20;
 
+/// With so many leaves, the first pages could take all of the reserve.
+const WIDE_LEAVES_MIN: usize = 512;
+
 /// A batch with more strings than this, and than its budget, has a long value in it.
 const LONG_BATCH_BYTES_MIN: usize = 1 << 20;
 
@@ -35,7 +38,7 @@ pub(crate) struct Reader {
     input: Input,
     plans: Vec<Rc<LeafPlan>>,
     /// The row groups that have not been opened yet.
-    groups: std::vec::IntoIter<usize>,
+    groups: std::vec::IntoIter<GroupRows>,
     /// One reader for each leaf in the current row group.
     leaves: Vec<ColumnReader>,
     decompressor: Decompressor,
@@ -51,6 +54,7 @@ pub(crate) struct Reader {
     given: Range<usize>,
     given_rows: usize,
     is_released: bool,
+    /// Where the wanted rows of that row group end.
     group_rows: usize,
     rows_max: usize,
     /// The size of the next batch. It adapts to the rows that actually fit, so that few columns run
@@ -75,6 +79,19 @@ impl Reader {
         page_bytes: usize,
         batch_bytes: usize,
     ) -> Result<Reader> {
+        let groups = input.whole(groups);
+        Reader::of_rows(input, columns, groups, page_spiller, page_bytes, batch_bytes)
+    }
+
+    /// The same for what [`Input::rows_of`] has given.
+    pub fn of_rows(
+        input: Input,
+        columns: &[Shipped],
+        groups: Vec<GroupRows>,
+        page_spiller: &PageSpiller,
+        page_bytes: usize,
+        batch_bytes: usize,
+    ) -> Result<Reader> {
         let mut plans = Vec::new();
         for column in columns {
             plans.extend(input.plan(column)?.into_iter().map(Rc::new));
@@ -83,7 +100,7 @@ impl Reader {
             .file
             .expect_readers(plans.iter().map(|it| it.chunks().len()).sum(), page_bytes * 2 / 5);
         if let VerifiedFile::Local(file) = &*input.file {
-            file.expect_ranges(groups.iter().flat_map(|&it| chunk_ranges(&input, &plans, it)));
+            file.expect_ranges(groups.iter().flat_map(|it| chunk_ranges(&input, &plans, it.group)));
         }
 
         let kinds: Vec<_> = plans.iter().map(|plan| plan.shipped.kind()).collect();
@@ -260,7 +277,7 @@ impl Reader {
     /// Fetches what the first read of a remote file would, and hands it over. A local file has nothing
     /// to fetch.
     pub fn into_prefetched(mut self) -> Result<Option<Prefetched>> {
-        if let Some(group) = self.groups.next() {
+        if let Some(GroupRows { group, .. }) = self.groups.next() {
             self.prefetch_from(group)?;
         }
         let VerifiedFile::Remote(file) = &*self.input.file else { return Ok(None) };
@@ -278,10 +295,13 @@ impl Reader {
             }
             hits.cursors.iter_mut().for_each(|cursor| cursor.position = 0);
         }
+        if !self.leaves.is_empty() && (self.group_rows as u64) < self.input.group_rows(self.group) {
+            self.leaves.drain(..).try_for_each(|leaf| leaf.finish(&mut self.decompressor))?;
+        }
         if !self.leaves.drain(..).all(|leaf| leaf.is_exhausted()) {
             return Err(corrupt("a column has more rows than its row group"));
         }
-        let Some(group) = self.groups.next() else { return Ok(false) };
+        let Some(GroupRows { group, rows }) = self.groups.next() else { return Ok(false) };
         self.group = group;
         self.prefetch_from(group)?;
         let group = &self.input.row_groups[group];
@@ -293,6 +313,8 @@ impl Reader {
             usual if total < usual * WHOLE_GROUP_FACTOR_MAX => usual.max(1.01 * total),
             usual => usual,
         };
+        self.page_spill.favours_dictionaries =
+            self.plans.len() >= WIDE_LEAVES_MIN && total > 2.0 * page_bytes;
         let open = |plan: &Rc<LeafPlan>| {
             // With shares in proportion to size, every column decompresses its pages equally often
             // if memory is short.
@@ -309,7 +331,14 @@ impl Reader {
         for plan in &self.plans {
             self.leaves.push(ColumnReader::new(plan, open)?);
         }
-        (self.given, self.group_rows) = (0..0, group.rows as usize);
+        // Where keys are tested, the other leaves skip to their first hit instead.
+        let eager = self.hits.as_ref().map_or(usize::MAX, |hits| hits.keys.columns.len());
+        for leaf in self.leaves.iter_mut().take(eager) {
+            if leaf.skip(rows.start, &mut self.decompressor)? < rows.start {
+                return Err(too_few_rows());
+            }
+        }
+        (self.given, self.group_rows) = (rows.start..rows.start, rows.end);
         Ok(true)
     }
 
@@ -317,7 +346,7 @@ impl Reader {
     /// are small.
     fn prefetch_from(&self, group: usize) -> Result<()> {
         let VerifiedFile::Remote(file) = &*self.input.file else { return Ok(()) };
-        let groups = [&group].into_iter().chain(self.groups.as_slice());
+        let groups = [&group].into_iter().chain(self.groups.as_slice().iter().map(|it| &it.group));
         file.prefetch(groups.map(|&group| chunk_ranges(&self.input, &self.plans, group)))
     }
 }

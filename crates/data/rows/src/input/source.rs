@@ -66,7 +66,9 @@ impl PageSource {
             |bytes: usize| stored.page_spill.try_reserve(bytes.saturating_sub(share_bytes));
         if stored.uncompressed_bytes <= share_bytes.max(whole_bytes) {
             let bytes = whole.whole(&stored)?;
-            return match take_reserve(bytes.len().saturating_sub(SPILL_STEP_BYTES_MIN)) {
+            let reservation = take_reserve(bytes.len().saturating_sub(SPILL_STEP_BYTES_MIN))
+                .filter(|it| it.is_empty() || !stored.page_spill.favours_dictionaries);
+            return match reservation {
                 reservation @ Some(_) => Ok(Self { reservation, ..Self::from(bytes) }),
                 None => Self::from(bytes).spill_page(&stored.page_spill, share_bytes),
             };

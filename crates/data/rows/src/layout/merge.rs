@@ -9,7 +9,7 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use lazyjoin_model::{ColumnStats, Encodings, KIB, Part};
+use lazyjoin_model::{ColumnStats, Encodings, KIB};
 use parquet::basic::Encoding;
 
 use super::ResolvedLayout;
@@ -111,7 +111,7 @@ fn append_file(
         group.compressed_size() as u64 >= bytes_min
             || group.total_byte_size() as usize >= input_row_bytes_max() / 2
     };
-    let (large, small): (Vec<_>, Vec<_>) = (input.groups(Part { index: 0, count: 1 }).into_iter())
+    let (large, small): (Vec<_>, Vec<_>) = (input.non_empty_groups().into_iter())
         .partition(|&group| is_large(footer.row_group(group)));
     for group in large {
         writer.copy_group(footer.row_group(group), &|range| match context.is_cancelled() {

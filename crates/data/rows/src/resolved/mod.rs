@@ -303,6 +303,11 @@ impl ResolvedJoin {
         self.0.result_schema.clone()
     }
 
+    /// How many leaves this side's rows have.
+    pub fn width(&self, side: Side) -> usize {
+        self.kinds(side, Content::Rows).len()
+    }
+
     /// Partition pruning: returns a function that says whether the side's predicate rejects every
     /// row of a file with the given partition values. After a fixed amount of work it prunes no new
     /// combinations of values, and leaves those to the scans.

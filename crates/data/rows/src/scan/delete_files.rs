@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lazyjoin_model::{Deletes, Part, Schema, Url};
+use lazyjoin_model::{Deletes, Schema, Url};
 use parquet::basic::Type as Storage;
 use parquet::schema::types::Type;
 use roaring::RoaringTreemap;
@@ -133,7 +133,7 @@ impl<'a> DeleteSearch<'a> {
         if let Some(column) = self.columns.iter().find(|it| !input.has(&it.source)) {
             return Err(corrupt(format!("it lacks the column `{}`", column.source.name())));
         }
-        let groups = input.groups(Part { index: 0, count: 1 });
+        let groups = input.non_empty_groups();
         let (page_bytes, batch_bytes) = self.reader_bytes();
         Reader::new(input, &self.columns, groups, self.split.page_spiller, page_bytes, batch_bytes)
     }

@@ -25,7 +25,7 @@ pub fn size_estimate(
     columns.retain(|column| column.computed.is_none());
     let input = Input::open(split.origin)?;
     let StoredBytes { all: stored_bytes, selected: column_bytes } =
-        input.stored_bytes(&input.groups(split.part), &columns)?;
+        input.stored_bytes(&input.rows_of(split.part), &columns)?;
     drop(input);
 
     let (page_bytes, batch_bytes) = (context.memory_bytes / 3, context.memory_bytes / 24);

@@ -15,7 +15,8 @@ use lazyjoin_model::PartitionValues;
 use super::long_texts::{self, Needs};
 use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
-    Conversion, DeletedRows, FileError, Input, Prefetched, Reader, Statistics, check_row, converted,
+    Conversion, DeletedRows, FileError, GroupRows, Input, Prefetched, Reader, Statistics,
+    check_row, converted,
 };
 use crate::resolved::{Computed, Condition, Shipped, bounds_of};
 use crate::schema::{Leaf, LeafDefault, Operand, Widening};
@@ -117,12 +118,13 @@ impl<'a> SplitReader<'a> {
     ) -> Result<SplitReader<'a>> {
         let input = Input::open(split.origin)?;
         let deleted = DeletedRows::of(&input, split.deletes)?;
-        let group_rows = |&group: &usize| input.group_rows(group) - deleted.count_in(group);
-        let rows = |groups: &[usize]| groups.iter().map(group_rows).sum();
-        let mut groups = input.groups(split.part);
-        let first_row =
-            (0..groups.first().map_or(0, |&it| it)).map(|it| input.group_rows(it)).sum();
-        groups.retain(|group| group_rows(group) > 0);
+        let group_rows = |it: &GroupRows| it.rows.len() as u64 - deleted.count_in(it);
+        let rows = |groups: &[GroupRows]| groups.iter().map(group_rows).sum();
+        let mut groups = input.rows_of(split.part);
+        let first_row = groups.first().map_or(0, |GroupRows { group, rows }| {
+            (0..*group).map(|it| input.group_rows(it)).sum::<u64>() + rows.start as u64
+        });
+        groups.retain(|it| group_rows(it) > 0);
         let stored = rows(&groups);
         if condition.is_some() || sieve.is_some() {
             let is_stored = |it: &&Operand| split.partition_values.get(it.field.name()).is_none();
@@ -131,7 +133,7 @@ impl<'a> SplitReader<'a> {
                 .flat_map(|it| &it.operands)
                 .chain(sieve.iter().map(|(_, key)| key));
             let statistics = Statistics::read(&input, operands.filter(is_stored))?;
-            groups.retain(|&group| {
+            groups.retain(|&GroupRows { group, .. }| {
                 let (values, stated) =
                     (split.partition_values, |it: &_| statistics.bounds(group, it));
                 let may_match = |(keys, key): &(&SieveKeys, _)| {
@@ -160,7 +162,7 @@ impl<'a> SplitReader<'a> {
         let (added_bytes, copies) = growth(&outputs, &operands);
         let rows_max = (batch_bytes / added_bytes.max(1)).max(1);
         let reader =
-            Reader::new(input, &read, groups, split.page_spiller, page_bytes, batch_bytes)?
+            Reader::of_rows(input, &read, groups, split.page_spiller, page_bytes, batch_bytes)?
                 .without(deleted)
                 .leaving_room(rows_max, copies.div_ceil(KEY_COPIES));
         let output = Batch::new(&kinds);

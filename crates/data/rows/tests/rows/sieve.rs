@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use arrow_array::types::Int64Type;
-use arrow_array::{ArrayRef, Int64Array, ListArray};
+use arrow_array::{ArrayRef, Int64Array, ListArray, StringArray};
 use arrow_schema::{DataType, TimeUnit};
 use bytes::Bytes;
-use lazyjoin_model::{JoinSpec, JoinType, Side, Sides, Sieve, SieveTotals, Span};
+use lazyjoin_model::{
+    Deletes, JoinSpec, JoinType, Part, Side, Sides, Sieve, SieveTotals, Span, SplitId,
+};
 use lazyjoin_rows::*;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::WriterProperties;
+use roaring::RoaringTreemap;
 
 use crate::pipeline::*;
 
@@ -106,6 +109,47 @@ fn a_page_that_misstates_its_length_is_noticed_though_the_last_hit_is_early() {
         header[at + 2] = 96;
         replace_big_file(&mut job, &big);
         assert!(job.segment().is_err());
+    }
+}
+
+#[test]
+fn parts_of_row_groups_have_every_row_once_with_deletes_and_with_a_sieve() {
+    let key = |row: i64| Some(row % 700).filter(|_| row % 11 != 0);
+    let text = |row: i64| Some(format!("row {row}")).filter(|_| row % 5 != 0);
+    let rows = batch([
+        ("key", Arc::new(Int64Array::from_iter((0..2000).map(key))) as ArrayRef),
+        ("text", Arc::new(StringArray::from_iter((0..2000).map(text)))),
+    ]);
+    let pages = WriterProperties::builder().set_max_row_group_row_count(Some(1300));
+    let big = parquet_with(
+        &rows,
+        pages.set_write_batch_size(50).set_data_page_row_count_limit(100).build(),
+    );
+    let small = table((0..700).step_by(3).map(Some), &DataType::Int64);
+    let (dead, mut bytes) =
+        (RoaringTreemap::from_iter((0..2000).step_by(7).chain(480..790)), Vec::new());
+    dead.serialize_into(&mut bytes).unwrap();
+    let joined = |count, sieve| {
+        let mut job = job(big.clone(), small.clone(), "key", sieve);
+        let (path, sums, _) = job.splits.left[0].clone();
+        let part = |index| (path.clone(), sums.clone(), Part { index, count });
+        job.splits.left = (0..count).map(part).collect();
+        job.splits.right.truncate(1);
+        for index in 0..count {
+            let deletes = Deletes::Bitmap { rows: dead.len(), bytes: bytes.clone() };
+            job.deletes.insert(SplitId { side: Side::Left, index }, deletes);
+        }
+        let scanned = |index| job.scan(Side::Left, index, Span::new(0, 0)).unwrap().0.totals;
+        assert!((0..count).all(|index| scanned(index).shipped.rows <= 2000 / u64::from(count) + 1));
+        lines(&read(job.segment().unwrap()))
+    };
+    let expected = joined(1, None);
+    assert!(expected.len() > 200);
+    for count in [3, 4, 16] {
+        assert!(
+            joined(count, None) == expected && joined(count, Some(SIEVE)) == expected,
+            "{count}"
+        );
     }
 }
 

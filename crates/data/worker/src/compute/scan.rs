@@ -157,7 +157,8 @@ impl ScanWork {
             let afresh = || (self.sink(&shared), Downloaded::default());
             let (sink, downloaded) = first.take().unwrap_or_else(afresh);
             let (split, waited) = (self.scan.split, queued.elapsed());
-            let unused_bytes = shared.budget.workspace_bytes - shared.budget.scan_bytes();
+            let used_bytes = shared.budget.scan_bytes_for(self.resolved.width(split.side));
+            let unused_bytes = shared.budget.workspace_bytes - used_bytes;
             let scan = || {
                 cancellable(cancelled, || self.clone().run(&shared, sink, downloaded, cancelled))
             };
@@ -178,7 +179,7 @@ impl ScanWork {
     ) -> ScanOutcome {
         let ScanWork { mut scan, resolved, descriptor, is_suspect, pass, counters, steps, .. } =
             self;
-        let memory_bytes = node.budget.scan_bytes() as usize;
+        let memory_bytes = node.budget.scan_bytes_for(resolved.width(scan.split.side)) as usize;
         let context = ExecContext { memory_bytes, cancelled, steps: &steps };
         let scan_file = ScanFile::of(node, &scan, cancelled, &steps)?;
         let scan_file = scan_file.kept(node, &descriptor, &scan, &steps);
