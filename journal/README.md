@@ -19,9 +19,10 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A review of a result's indexes](result-indexes-review.md)
 - [Making a result read back as its input did](reading-back.md)
 - [CPU for each row](cpu.md)
-- [The columnar data path, a design](columnar-path.md)
 - [The sieve: skipping rows that cannot match](sieve.md)
 - [The columnar data path](columnar-path.md)
+- [Where a full join's CPU goes](cpu-budget.md)
+- [Wide tables, huge row groups and other shapes](odd-shapes.md)
 - [Leaving popular rows where they are](homes.md)
 - [Not sending rows that match nothing](filter.md)
 - [Whole partitions, or a streamed big side](streaming-the-big-side.md)

@@ -40,6 +40,8 @@ Scatter wins except at full size, where every field misses the cache. Cells that
 In the engine the same loop took 45 ns, with 74% of its samples on the one load. One row in 16 begins a cache line, which is too few for the misses to overlap, so each lane now prefetches its lines.
 The compiler had also fused its two words into one unaligned vector, and each fresh page faulted twice, since it was read before it was written. Cells of 24 rows cost the same as cells of 64, within the noise: the scan gained what the merge lost.
 
+Most lanes have since become fields of [a record for each row](cpu-budget.md#records), which is scattered once.
+
 ### Frames
 
 A frame is exact, so numbers need no escape. Floats have one, since a single NaN would otherwise cost a whole run its decimals.

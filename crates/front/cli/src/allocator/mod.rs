@@ -32,6 +32,7 @@ const IDLE_BYTES_MAX: u64 = 8 * MIB;
 /// A busy process returns its free memory once it exceeds `--memory` by this much, of the 64 MiB
 /// that it is allowed.
 const EXCESS_BYTES_MAX: u64 = 28 * MIB;
+const MEMORY_BYTES_PER_ARENA: u64 = 64 * MIB;
 /// So much less is kept for large buffers while something oversized is in memory.
 const TURN_BYTES: isize = 32 << 20;
 
@@ -43,7 +44,9 @@ static MEMORY_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 /// A background thread returns freed memory to the system when the worker is idle or near its
 /// bound. Returning it at other times would only cost page faults.
 pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T) -> T {
-    glibc::tune(threads);
+    // Each arena keeps its own free memory, but threads that share one wait for each other.
+    let affordable = (memory_bytes / MEMORY_BYTES_PER_ARENA) as usize;
+    glibc::tune(affordable.clamp(threads.min(8), 2 * threads) + 2);
     MEMORY_BYTES.store(memory_bytes, Relaxed);
     lazyjoin_rows::on_oversized_turn(note_turn);
     // Large buffers get three quarters of the memory. The rest is left for small allocations.
@@ -101,10 +104,9 @@ fn cpu_time() -> Duration {
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod glibc {
-    /// Each arena keeps its own free memory, but threads that share one wait for each other.
-    pub fn tune(threads: usize) {
+    pub fn tune(arenas: usize) {
         let settings = [
-            (libc::M_ARENA_MAX, threads.min(8) as libc::c_int + 2),
+            (libc::M_ARENA_MAX, arenas as libc::c_int),
             (libc::M_MMAP_THRESHOLD, 1 << 20),
             (libc::M_TRIM_THRESHOLD, 1 << 20),
         ];
@@ -122,7 +124,7 @@ mod glibc {
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod glibc {
-    pub fn tune(_threads: usize) {}
+    pub fn tune(_arenas: usize) {}
 
     pub fn return_free_pages() {}
 }
