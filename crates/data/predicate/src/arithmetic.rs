@@ -41,6 +41,8 @@ pub fn bind(kind: Arithmetic, operands: Vec<Expr>) -> Result<Expr> {
         (Add, Timestamp(..), Utf8) if is_untyped(&right) => {
             bind(kind, vec![left, convert(right, &INTERVAL)?])
         }
+        (Add | Subtract, Date32, Null) => bind(kind, vec![left, convert(right, &Int64)?]),
+        (Add | Subtract, Timestamp(..), Null) => bind(kind, vec![left, convert(right, &INTERVAL)?]),
         (Add | Subtract, Date32, Int64) => intervals::add_days(left, kind, right),
         (Add | Subtract, Date32, Interval(_)) => {
             intervals::add(convert(left, &TIMESTAMP)?, kind, right)

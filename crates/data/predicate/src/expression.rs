@@ -37,6 +37,11 @@ impl Expression {
         &self.0.root.declared
     }
 
+    /// As [`Predicate::weight`](crate::Predicate::weight). It also measures the memory of the tree.
+    pub fn weight(&self) -> usize {
+        self.0.weight
+    }
+
     /// The most that one value takes: so many bytes, and so many copies of its operands' text.
     pub fn bytes_and_copies(&self) -> (usize, usize) {
         let value = self.0.root.cost.value;

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
-use lazyjoin_model::{BlockLevel, JoinType, Side};
+use lazyjoin_model::{BlockLevel, JoinType, Named, Side, Step, Steps};
 use lazyjoin_rows::{
     Content, Keep, MEMORY_BYTES_MIN, Merge, Scratch, join, light_level, scan, scratch_in_memory,
 };
@@ -134,11 +134,23 @@ impl Scratch for ScratchFile {
     }
 }
 
+fn computing_job(rows: i64, text_bytes: usize) -> Job {
+    let tables =
+        [1, 2].map(|seed| plain::batch_of(&plain::table(seed, rows, rows, rows, text_bytes)));
+    let computed = ["upper(text) || t", "rpad(t, 500, 'x')", "low / h"]
+        .map(|it| Named { name: it.into(), expression: it.into() });
+    let after = vec![Step::Filter("lower(text) <> t".into()), Step::Project(computed.into())];
+    let steps = Steps { after, condition: Some("low >= l AND low < h".into()), ..Steps::default() };
+    plain::job(tables.each_ref(), JoinType::Left, ["low;text", "l=low;h=high;t=text"], steps)
+        .unwrap()
+}
+
 fn excesses_of_queries() -> Vec<String> {
     let scratch = || Box::new(ScratchFile(tempfile::tempfile().unwrap())) as Box<dyn Scratch>;
     let mut excesses = Vec::new();
     for (rows, text_bytes) in [(80_000, 10), (500, 40_000)] {
-        for (name, job) in plain::holding_jobs(rows, text_bytes) {
+        let computing = ("computing", computing_job(rows, text_bytes));
+        for (name, job) in plain::holding_jobs(rows, text_bytes).into_iter().chain([computing]) {
             let input = job.input(job.extent().whole()).unwrap();
             for allowed in [MEMORY_BYTES_MIN, 16 << 20] {
                 let join =

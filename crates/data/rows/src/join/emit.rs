@@ -134,6 +134,8 @@ impl<'a, 'w> Emitter<'a, 'w> {
         // If both rows of a pair are larger than a row group, the pair gets a row group of its own.
         // It would end the current one anyway, since at least one of its rows is new.
         let overflows = |side| match (self.batches[side], &*self.rows[side]) {
+            // A step may wait for its turn, which it must not do while merges are excluded.
+            _ if matches!(self.writer, ResultWriter::Steps(_)) => false,
             (Some(batch), &[row]) => self.writer.limits().overflows(batch.row_bytes(row as usize)),
             _ => false,
         };

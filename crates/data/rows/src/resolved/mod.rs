@@ -196,6 +196,8 @@ pub enum AnalysisError {
     Unnamed { text: String },
     #[error("column `{column}` cannot be stored: {advice}")]
     Unstorable { column: String, advice: &'static str },
+    #[error("the expressions are too large together; compute fewer or simpler columns")]
+    TooManyOperations,
     #[error("two columns are named `{column}`; rename one with AS")]
     NamedTwice { column: String },
     #[error("{0} is not supported")]

@@ -9,6 +9,10 @@ use super::{AnalysisError, ResolvedJoin, Scope};
 use crate::schema::{self, Field};
 use crate::steps::{self, ResolvedLookup, ResolvedStep, computed_field};
 
+/// The limit on the weights of one list of columns, and on those of all steps after a join. A short text can
+/// stand for a long literal or a large pattern, so the limits on each expression are not enough.
+const WEIGHT_MAX: usize = 1 << 16;
+
 /// What the expression of a [`Named`] turns out to be.
 pub(crate) enum Selected {
     /// Only the name of the column at this position.
@@ -26,8 +30,13 @@ pub fn resolve_after<'s>(
         let step = steps::resolve(step, resolved.last().map_or(joined, |it| it.fields()))?;
         check_distinct(step.fields())?;
         resolved.push(step);
+        check_weight(resolved.iter().map(|it| it.weight()).sum())?;
     }
     Ok(resolved)
+}
+
+fn check_weight(total: usize) -> Result<(), AnalysisError> {
+    if total <= WEIGHT_MAX { Ok(()) } else { Err(AnalysisError::TooManyOperations) }
 }
 
 pub fn check_distinct(fields: &[Field]) -> Result<(), AnalysisError> {
@@ -84,7 +93,14 @@ impl Scope<'_> {
                     .map_err(unusable(text)),
             }
         };
-        let selected = columns.iter().map(select).collect::<Result<Vec<_>, _>>()?;
+        let (mut selected, mut weight) = (Vec::new(), 0);
+        for column in columns {
+            selected.push(select(column)?);
+            if let Some(Selected::Computed(expression)) = selected.last() {
+                weight += expression.weight();
+                check_weight(weight)?;
+            }
+        }
         let renamed = |name: &str| {
             let is_it =
                 |it: &_| matches!(*it, Selected::Column(at) if self.fields[at].name() == name);

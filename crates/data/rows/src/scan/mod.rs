@@ -3,6 +3,7 @@
 //! Rows are picked, then routed, then packed. Memory decides only where one run ends and the next
 //! begins.
 
+mod coded;
 mod combiner;
 mod delete_files;
 mod long_texts;

@@ -12,6 +12,7 @@ use arrow_array::ArrayRef;
 use arrow_buffer::BooleanBuffer;
 use lazyjoin_model::PartitionValues;
 
+use super::coded::Coded;
 use super::long_texts::{self, Needs};
 use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
@@ -218,13 +219,26 @@ impl<'a> SplitReader<'a> {
             let memory_bytes = (EVALUATION_BATCHES - 1) * self.batch_bytes;
             let mut mask = match self.condition {
                 Some(condition) => {
-                    let operands =
-                        operand_arrays(&condition.operands, &self.operands, batch, rows)?;
+                    let every_row = &BooleanBuffer::new_set(rows);
+                    let coded = coded(&condition.operands, &self.operands, batch, every_row);
+                    let (operands, rows) = match &coded {
+                        Some(coded) => (coded.operands.to_vec(), coded.all.len()),
+                        None => (
+                            operand_arrays(&condition.operands, &self.operands, batch, rows)?,
+                            rows,
+                        ),
+                    };
                     let need = condition.predicate.text_need(&operands, rows, memory_bytes)?;
                     // Which rows pass is not known, so the advice allows for the keys of all.
-                    let all = || key_needs(&self.outputs, batch, &BooleanBuffer::new_set(rows));
+                    let all = || key_needs(&self.outputs, batch, every_row);
                     let _turn = long_texts::admit(need.peak_bytes, memory_bytes, all)?;
-                    condition.predicate.evaluate(&operands, rows, memory_bytes, self.cancelled)?
+                    let bits = condition.predicate.evaluate(
+                        &operands,
+                        rows,
+                        memory_bytes,
+                        self.cancelled,
+                    )?;
+                    coded.map(|it| it.spread_bits(&bits)).unwrap_or(bits)
                 }
                 None => BooleanBuffer::new_set(rows),
             };
@@ -235,16 +249,22 @@ impl<'a> SplitReader<'a> {
                           column: &mut Column| match source {
                 OutputSource::Read(source) => {
                     source.append(batch, passing, column);
-                    Ok(())
+                    Result::Ok(())
                 }
                 OutputSource::Computed(key, sources) => {
-                    let operands = operand_arrays(&key.operands, sources, batch, rows)?;
+                    let coded = coded(&key.operands, sources, batch, mask);
+                    let (operands, wanted) = match &coded {
+                        Some(coded) => (coded.operands.to_vec(), &coded.all),
+                        None => (operand_arrays(&key.operands, sources, batch, rows)?, mask),
+                    };
                     // `append` reports a row that fails whatever the memory.
-                    let need = key.expression.text_need(&operands, mask, memory_bytes);
+                    let need = key.expression.text_need(&operands, wanted, memory_bytes);
                     let peak_bytes = need.map_or(0, |it| it.peak_bytes);
                     let needs = || key_needs(&self.outputs, batch, mask);
                     let _turn = long_texts::admit(peak_bytes, memory_bytes, needs)?;
-                    key.append(&operands, mask, memory_bytes, self.cancelled, column)
+                    key.append(&operands, wanted, memory_bytes, self.cancelled, column)?;
+                    coded.inspect(|it| it.spread(column));
+                    Ok(())
                 }
             };
             if let Some((test, count)) = self.test {
@@ -416,6 +436,16 @@ fn operand_sources(
         sources.extend(leaf_sources(&Shipped::of_operand(operand), input, partition_values, read)?);
     }
     Ok(sources)
+}
+
+fn coded(
+    operands: &[Operand],
+    sources: &[LeafSource],
+    batch: &Batch,
+    wanted: &BooleanBuffer,
+) -> Option<Coded> {
+    let ([operand], [LeafSource::Leaf(at)]) = (operands, sources) else { return None };
+    Coded::of(operand, &batch.columns[*at], wanted)
 }
 
 fn operand_arrays(

@@ -7,7 +7,9 @@ use arrow_array::cast::AsArray;
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use arrow_schema::DataType;
 use lazyjoin_model::{Named, Schema};
-use lazyjoin_predicate::{Expression, Predicate, PredicateError, Syntax, excerpt, rows_where};
+use lazyjoin_predicate::{
+    Expression, Predicate, PredicateError, Syntax, TextNeed, excerpt, rows_where,
+};
 
 use super::{Project, ResolvedStep, Rows};
 use crate::oversized::{self, held_bytes_max, row_bytes_max};
@@ -144,6 +146,10 @@ impl RowExpression {
         Rows { count: rows.count, leaves }
     }
 
+    pub fn weight(&self) -> usize {
+        self.expression.weight()
+    }
+
     /// An upper bound on the memory for the value of one row.
     pub fn value_bytes_max(&self, operands: &Rows<'_>) -> usize {
         match self.expression.bytes_and_copies() {
@@ -179,19 +185,24 @@ impl RowExpression {
             let arrays = arrays.collect::<Result<Vec<_>, _>>()?;
             let all = BooleanBuffer::new_set(part.count);
             let need = self.expression.text_need(&arrays, &all, half_bytes).map_err(failed)?;
-            if need.value_bytes > row_bytes_max() || need.peak_bytes > held_bytes_max() {
-                return Err(JoinError::Unfit(format!(
-                    "`{}` builds {} bytes of text from one row, which needs more --memory",
-                    self.text, need.peak_bytes
-                )));
-            }
-            oversized::hold(need.peak_bytes);
+            admit(need)?;
             self.expression
                 .evaluate(&arrays, part.count, half_bytes, context.cancelled, &mut sink)
                 .map_err(failed)?;
         }
         Ok(())
     }
+}
+
+/// Call this before building so much text from one row. It waits for its turn if that is oversized.
+pub(super) fn admit(TextNeed { value_bytes, peak_bytes }: TextNeed) -> Result<(), JoinError> {
+    if value_bytes > row_bytes_max() || peak_bytes > held_bytes_max() {
+        return Err(JoinError::Unfit(format!(
+            "the expressions build {peak_bytes} bytes of text from one row, which needs more --memory"
+        )));
+    }
+    oversized::hold(peak_bytes);
+    Ok(())
 }
 
 impl RowCondition {
@@ -204,6 +215,10 @@ impl RowCondition {
             Some(format!("{} = {}", it.operand.field.name(), excerpt(&shown.value(0).to_string())))
         });
         Vec::from_iter(described.take(8)).join(", ")
+    }
+
+    pub fn weight(&self) -> usize {
+        self.0.weight()
     }
 
     /// A bit for each row, which is set if the condition is true.

@@ -23,6 +23,10 @@ impl ResolvedStep for Filter {
         &self.fields
     }
 
+    fn weight(&self) -> usize {
+        self.condition.weight()
+    }
+
     fn passes_on(&self, leaf: usize) -> Option<usize> {
         Some(leaf)
     }

@@ -34,6 +34,7 @@ pub(crate) use firsts::{ordering, resolve_firsts};
 pub use lookup::{LookupRows, ResolvedLookup};
 pub(crate) use pipeline::{Pipeline, memory_bytes};
 use project::Project;
+pub(crate) use repeats::Repeats;
 pub(crate) use rows::Rows;
 
 /// Where an [`Operator`] sends the rows that it yields.
@@ -47,6 +48,11 @@ pub(crate) trait ResolvedStep: Debug + Send + Sync {
     /// Whether it keeps rows from one batch to the next, and so needs much of the task's memory.
     fn holds_rows(&self) -> bool {
         false
+    }
+
+    /// The sum of [`lazyjoin_predicate::Expression::weight`] over its expressions.
+    fn weight(&self) -> usize {
+        0
     }
 
     /// Where a leaf of its input comes out unchanged, if it does.

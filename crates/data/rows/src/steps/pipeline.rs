@@ -5,7 +5,7 @@ use lazyjoin_model::{FileStats, RowChecksum};
 use super::{Next, Operator, ResolvedStep, Rows, StepContext};
 use crate::join::ResultWriter;
 use crate::resolved::ResultLeaf;
-use crate::{ChunkSums, ExecContext, JoinError, NewScratch, Piece, ResolvedJoin};
+use crate::{ChunkSums, ExecContext, JoinError, NewScratch, Piece, ResolvedJoin, oversized};
 
 /// The steps that work row by row share this part of a task's memory, up to a limit for each beyond which
 /// batches would be no larger. Those that hold rows share another part.
@@ -131,8 +131,9 @@ impl Sink<'_> {
         }
         let row_bytes = rows.row_bytes_max();
         for part in rows.chunks(self.writer.rows_per_append(row_bytes, 0)) {
-            let is_own_group =
-                part.count == 1 && self.writer.limits().overflows(part.row_bytes_max() / 2);
+            let bytes = if part.count == 1 { part.row_bytes_max() } else { 0 };
+            let is_own_group = self.writer.limits().overflows(bytes / 2);
+            let _merges = self.writer.limits().overflows(bytes).then(oversized::exclude_merges);
             let leaves = part.leaves.into_iter().take(self.written_leaves);
             self.writer.append(leaves, part.count, is_own_group)?;
         }

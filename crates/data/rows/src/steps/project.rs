@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use lazyjoin_model::Named;
+use lazyjoin_predicate::TextNeed;
 
-use super::bridge::RowExpression;
+use super::bridge::{RowExpression, admit};
 use super::repeats::Repeats;
 use super::{Next, Operator, ResolvedStep, RowScope, Rows, StepContext, append_array};
 use crate::column::Column;
 use crate::output::Selection;
+use crate::oversized::COPIES;
 use crate::resolved::Selected;
 use crate::schema::{Field, Leaf};
 use crate::{AnalysisError, ExecContext, JoinError};
@@ -62,6 +64,10 @@ impl ResolvedStep for Project {
         &self.fields
     }
 
+    fn weight(&self) -> usize {
+        self.computed().map(|(expression, _)| expression.weight()).sum()
+    }
+
     fn passes_on(&self, leaf: usize) -> Option<usize> {
         let leaves = |source: &Source| match source {
             Source::Leaves(leaves) => leaves.clone(),
@@ -88,7 +94,7 @@ impl Operator for Projecting<'_> {
 impl Projecting<'_> {
     fn project(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError> {
         self.in_order.extend(self.in_order.len() as u32..rows.count as u32);
-        let mut computed = Vec::new();
+        let (mut computed, mut value_bytes) = (Vec::new(), 0);
         for (expression, leaf) in self.project.computed() {
             let (operands, mut column) = (expression.operands(rows), Column::new(leaf.kind()));
             let repeats = Repeats::find(&operands);
@@ -98,6 +104,11 @@ impl Projecting<'_> {
             column.nulls.reserve_exact(operands.count);
             let append = |values| append_array(&values, leaf, &mut column);
             expression.evaluate(&operands, self.context, append)?;
+            // Only a row that comes alone can exceed the budget, and then in all its columns together.
+            if rows.count == 1 {
+                value_bytes += column.values.string_bytes();
+                admit(TextNeed { value_bytes, peak_bytes: COPIES * value_bytes })?;
+            }
             computed.push((column, repeats.map(|it| it.numbers)));
         }
 

@@ -75,3 +75,30 @@ fn two_columns_of_one_name_are_refused() {
     let error = job("key", JoinType::Inner, ["k=key", "k=key"], vec![]).err().unwrap();
     assert!(error.to_string().contains("two columns are named `k`"), "{error}");
 }
+
+#[test]
+fn many_short_texts_cannot_stand_for_more_literals_than_a_node_should_hold() {
+    let long =
+        |count| String::from_iter((0..count).map(|it| format!("c{it}=rpad('', 400000, 'x');")));
+    let refusal = |left: &str, after| job("key", JoinType::Inner, [left, ""], after).err();
+    assert!(refusal(&long(2), vec![]).is_none());
+    let steps = vec![Step::Project(named(&long(2))); 50];
+    for error in [refusal(&long(100), vec![]), refusal("k=key", steps)] {
+        assert!(error.unwrap().to_string().contains("too large together"));
+    }
+}
+
+#[test]
+fn a_scan_computes_nothing_for_the_entries_of_a_dictionary_that_no_passing_row_has() {
+    let digits = [Some("1"), Some("x"), None, Some("22"), Some("")].repeat(400);
+    let left = [parquet(&batch([("digits", Arc::new(StringArray::from(digits)))]))];
+    let right = [parquet(&batch([("key", Arc::new(Int64Array::from(vec![22])))]))];
+    let on = Sides { left: "digits::INT".into(), right: "key".into() };
+    let mut spec = JoinSpec::new(vec![on], JoinType::Left);
+    spec.predicates.left = Some("digits IS NULL OR digits NOT IN ('x', '')".into());
+    spec.steps.columns =
+        Some(Sides { left: named("t=concat(digits::INT, '!')"), right: named("k=key") });
+    let job = Job::resolved_by(&left, &right, |it| ResolvedJoin::new(it, &spec));
+    let expected = ["!,null", "1!,null", "22!,22"].map(|it| [it; 400]).concat();
+    assert_eq!(result(job), expected.join(" "));
+}

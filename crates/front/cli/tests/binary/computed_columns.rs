@@ -68,3 +68,18 @@ fn on_a_cluster_a_bad_value_publishes_nothing_and_long_values_stay_within_memory
     shell.ok(&format!("{JOIN} --how left --select `rpad(depot, 100000, '.') AS long`"));
     assert_within_memory(&cluster);
 }
+
+#[test]
+fn a_long_row_is_computed_in_its_turn_and_refused_if_its_columns_are_too_long_together() {
+    let (cluster, shell) = cluster_with_tables(2);
+    let rows = "SELECT i AS id, repeat(md5(i::TEXT), 20000 + 15000 * i) AS v FROM range(8) t(i)";
+    shell.sql(&format!("COPY ({rows}) TO 'long.parquet'"));
+    shell.ok("load long long.parquet");
+    let join = "join long long --on id --how semi --into out --select";
+    let copies = "v || 1 AS a,v || 2 AS b,v || 3 AS c,v || 4 AS d,v || 5 AS e,v || 6 AS f";
+    shell.fails(&format!("{join} `{copies}`"), 2, &["more --memory"]);
+    shell.ok(&format!("{join} `upper(v) AS u,v`"));
+    assert_within_memory(&cluster);
+    shell.ok("export out out");
+    shell.check_sql("out", "SELECT upper(v) AS u, v FROM 'long.parquet'");
+}

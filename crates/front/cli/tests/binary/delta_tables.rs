@@ -193,6 +193,19 @@ pq.write_table(pa.table({"id": [1], "day": [""]}, strict), "t.parquet")
 }
 
 #[test]
+fn computed_columns_take_the_types_of_a_table_and_may_be_its_partitions() {
+    let lake = Lake::alone();
+    python(&lake, r#"write("parted", rows.slice(0, 1), partition_by=["day"])"#);
+    let select = "--append --select `upper(day) AS day,(id * 10)::SMALLINT AS id`";
+    lake.shell.ok(&format!("{} {select}", join("rows.parquet", "s3://lake/parted")));
+    let check = r#"
+found = table("parted").to_pyarrow_table().sort_by("id")
+assert found.to_pydict() == {"id": [1, 10, 20, 30], "day": ["a", "A", "A", "B"]}, found
+"#;
+    python(&lake, check);
+}
+
+#[test]
 fn replacing_keeps_the_definition_of_a_table_or_is_refused() {
     let lake = Lake::alone();
     python(

@@ -153,6 +153,16 @@ fn a_result_without_its_key_follows_every_change() {
 }
 
 #[test]
+fn computed_columns_follow_every_change_with_or_without_the_key() {
+    for select in ["upper(city) || scan AS both,id", "id + 1 AS next,scan,length(city) AS n"] {
+        let mut nights = Nights::start("scans", "full", "parcels");
+        nights.join += &format!(" --select `{select}`");
+        nights.sql = format!("SELECT {select} {}", nights.sql);
+        nights.run("incremental");
+    }
+}
+
+#[test]
 fn the_same_rows_in_other_files_leave_the_table_as_it_is() {
     let nights = Nights::start("scans", "inner", "parcels");
     let (shell, command) = (&nights.shell, nights.command());
