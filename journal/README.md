@@ -11,6 +11,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Predicates, selections and hive-style folders](predicates.md)
 - [SQL: the client compiles a statement into joins](queries.md)
 - [Predicates: DuckDB's values, at a bounded cost](predicate-limits.md)
+- [One evaluator, and computed columns](expressions.md)
 - [Block encoding](block-encoding.md)
 - [Result encoding](result-encoding.md)
 - [Our Parquet column writer against the library's](parquet-writer.md)
