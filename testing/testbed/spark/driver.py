@@ -1,7 +1,7 @@
-"""One Spark application that joins twice: a part of the data to warm its JVMs, then all of it.
+"""One Spark application that runs each statement twice: on a part of the data to warm its JVMs, then on all of it.
 
-Its one argument is a JSON request. It creates `warm` in its directory, waits for `go`, and creates `done` once the
-result is written.
+Its one argument is a JSON request. It creates `warm` in its directory. For each statement it then takes `go`,
+and creates `done` once the result is written.
 """
 
 import json
@@ -88,33 +88,38 @@ def for_s3():
     } | MAGIC_COMMITTER
 
 
-def main(master, settings, options, left, right, key, how, into):
+def main(master, settings, options, tables, statements, into):
     options = ALWAYS | (for_s3() if into.startswith("s3") else {}) | SETTINGS[settings] | options
     if TUNED.items() <= options.items():
         options["sql.shuffle.partitions"] = TUNED_PARTITIONS_PER_CORE * options["cores.max"]
     spark = SparkSession.builder.master(master).config(map={f"spark.{name}": it for name, it in options.items()}).getOrCreate()
-    big = spark.read.parquet(left)
-    big.createTempView("big")
-    spark.read.parquet(*sorted(big.inputFiles())[::WARM_UP_FILE_STRIDE]).createTempView("sample")
-    spark.read.parquet(right).createTempView("small")
 
-    def join(table):
-        return spark.sql(f"SELECT * FROM {table} {how} JOIN small USING ({key})")
+    def use(stride):
+        for name, path in tables:
+            table = spark.read.parquet(path)
+            is_sampled = stride > 1 and name == tables[0][0]
+            (spark.read.parquet(*sorted(table.inputFiles())[::stride]) if is_sampled else table).createOrReplaceTempView(name)
 
-    plan = join("big")._jdf.queryExecution().executedPlan().toString()
+    use(1)
+    plan = spark.sql(statements[0])._jdf.queryExecution().executedPlan().toString()
     print(plan, flush=True)
     if {it for it in OPERATORS.values() if it in plan} != {OPERATORS.get(settings)} - {None}:
         raise Exception(f"the plan is not that of {settings}")
 
     table_format = "delta" if settings == "plugin-delta" else "parquet"
-    join("sample").write.format(table_format).save(f"{into.rstrip('/')}-warm-up")
+    use(WARM_UP_FILE_STRIDE)
+    for number, statement in enumerate(statements):
+        spark.sql(statement).write.format(table_format).save(f"{into.rstrip('/')}-warm-up-{number}")
+    use(1)
     if OPERATORS.get(settings) == "LazyJoin" and not spark._jvm.io.lazyjoin.spark.cluster.DriverHost.current().wroteFiles().getCount():
         raise Exception("the plugin has left the write to Spark")
     Path("warm").touch()
-    while not Path("go").exists():
-        time.sleep(0.002)
-    join("big").write.format(table_format).save(into)
-    Path("done").touch()
+    for statement in statements:
+        while not Path("go").exists():
+            time.sleep(0.002)
+        Path("go").unlink()
+        spark.sql(statement).write.format(table_format).save(into)
+        Path("done").touch()
     # The executors would exit with the application, before the testbed has read their CPU time and memory.
     time.sleep(3600)
 

@@ -54,9 +54,10 @@ pub struct SparkSpec<'a> {
     /// It has a host for each worker, and [`Spark::OTHER_HOSTS`] more.
     pub network: &'a Network,
     pub rate: Rate,
-    /// The folders of the two tables, as paths or as `s3a://` URLs.
-    pub tables: [String; 2],
-    pub key: &'a str,
+    /// The name and folder of each table, as a path or an `s3a://` URL. The big one is first.
+    pub tables: Vec<(String, String)>,
+    /// The first must be a plain join, by whose plan the settings are checked.
+    pub statements: Vec<String>,
     /// Where the result goes, or `None` for [`Spark::result_dir`].
     pub into_s3: Option<String>,
     /// Variables for the driver alone, which say where S3 is.
@@ -65,12 +66,11 @@ pub struct SparkSpec<'a> {
     /// The plugin's jar, which has the binary inside, and the memory for each of its workers.
     pub plugin_jar: &'a Path,
     pub plugin_memory_bytes: u64,
-    pub how: &'a str,
     pub work_dir: &'a Path,
     pub log_dir: Option<PathBuf>,
 }
 
-/// A cluster whose JVMs are warmed up, and that is ready for one join. Dropping it kills its processes and deletes its disks.
+/// A cluster whose JVMs are warmed up, and that is ready for its statements. Dropping it kills its processes and deletes its disks.
 pub struct Spark<'a> {
     /// Indexed by host: the workers, the master, and the driver. Declared first, so that they are killed before the rest is dropped.
     nodes: Vec<Process>,
@@ -117,6 +117,11 @@ impl<'a> Spark<'a> {
     /// The hosts of the master and of the driver, which are numbered after the workers'.
     pub const OTHER_HOSTS: usize = 2;
 
+    /// The heap for an executor with this share of the input.
+    pub fn heap_bytes(input_bytes: u64) -> u64 {
+        (16 * input_bytes).max(2 << 30)
+    }
+
     /// Installs Spark if need be, starts it, warms it up, and only then shapes the workers' links.
     pub fn start(spec: SparkSpec<'a>) -> Result<Self> {
         let (python, class_path) = (install_spark(VERSION)?, spec.class_path()?);
@@ -124,7 +129,7 @@ impl<'a> Spark<'a> {
         locate.args(["-c", "import pyspark; print(pyspark.__path__[0], end='')"]);
         let home = PathBuf::from(run_tool(locate, |_| Ok(String::new()))?);
 
-        let SparkSpec { workers, network, tables: [ref left, ref right], .. } = spec;
+        let SparkSpec { workers, network, .. } = spec;
         let (master, driver) = (workers, workers + 1);
         let dir = Workdir::new_in(spec.work_dir)?;
         let log_dir = path::absolute(spec.log_dir.unwrap_or_else(|| dir.path().join("logs")))
@@ -163,7 +168,7 @@ impl<'a> Spark<'a> {
         });
         let request = json!({
             "master": url, "settings": spec.settings.name(), "options": options,
-            "left": left, "right": right, "key": spec.key, "how": spec.how,
+            "tables": spec.tables, "statements": spec.statements,
             "into": spec.into_s3.unwrap_or_else(|| spark.result_dir().display().to_string()),
         });
         spark.env = spec.env;
@@ -180,11 +185,11 @@ impl<'a> Spark<'a> {
         Ok(spark)
     }
 
-    /// Submits the join, and returns once its result is written.
-    pub fn join(&self, timeout: Duration) -> Result<()> {
+    /// Submits the next statement, and returns once its result is written.
+    pub fn run_next(&self, timeout: Duration) -> Result<()> {
         File::create(self.dir().join("go")).doing("submit to Spark")?;
         let done = self.dir().join("done");
-        self.wait_until("Spark's join", timeout, || done.exists())
+        self.wait_until("Spark's join", timeout, || fs::remove_file(&done).is_ok())
     }
 
     pub fn dir(&self) -> &Path {

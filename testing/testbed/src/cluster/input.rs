@@ -30,9 +30,9 @@ impl Cluster {
         copies: usize,
         seed: u64,
     ) -> Result<Vec<Vec<usize>>> {
-        let holders = self.place_new(data, racks, copies, seed)?;
+        let holders = self.place_new(&data.tables(), racks, copies, seed)?;
         let vouching: &[_] = if copies == 1 { &["--min-copies", "1"] } else { &[] };
-        self.attach_both(data, vouching).map(|()| holders)
+        self.attach_each(&data.tables(), vouching).map(|()| holders)
     }
 
     /// Deletes the input files that `data` no longer has, puts each new one on two workers, and attaches both tables again.
@@ -44,12 +44,18 @@ impl Cluster {
             create_dir(&copies)?;
             delete_absent(&copies, &table.dir).doing("delete expired input")?;
         }
-        self.place_new(data, &workers, 2, seed)?;
-        self.attach_both(data, &["--replace"])
+        self.place_new(&data.tables(), &workers, 2, seed)?;
+        self.attach_each(&data.tables(), &["--replace"])
     }
 
-    fn attach_both(&self, data: &Dataset, flags: &[&str]) -> Result<()> {
-        for table in data.tables() {
+    /// Puts each file of these tables on two workers, and attaches them.
+    pub fn attach_tables(&self, tables: &[&Table], seed: u64) -> Result<()> {
+        self.place_new(tables, &Vec::from_iter(0..self.spec.workers), 2, seed)?;
+        self.attach_each(tables, &[])
+    }
+
+    fn attach_each(&self, tables: &[&Table], flags: &[&str]) -> Result<()> {
+        for table in tables {
             self.run(&[&["attach", &table.name, &table.name], flags].concat())?.succeeded()?;
         }
         Ok(())
@@ -58,7 +64,7 @@ impl Cluster {
     /// Places the files that no worker has yet.
     fn place_new(
         &self,
-        data: &Dataset,
+        tables: &[&Table],
         racks: &[usize],
         copies: usize,
         seed: u64,
@@ -67,10 +73,9 @@ impl Cluster {
             !(0..racks.len())
                 .any(|it| self.input_dir(it).join(&table.name).join(&file.name).exists())
         };
-        let mut files: Vec<(&Table, &TableFile)> = data
-            .tables()
-            .into_iter()
-            .flat_map(|table| table.files.iter().map(move |file| (table, file)))
+        let mut files: Vec<(&Table, &TableFile)> = tables
+            .iter()
+            .flat_map(|&table| table.files.iter().map(move |file| (table, file)))
             .filter(is_new)
             .collect();
         // Placing the largest files first leaves the small ones to even out the workers' shares.

@@ -18,6 +18,8 @@ mod month_report;
 mod options;
 mod plot;
 mod proxy;
+mod queries;
+mod query_tables;
 mod report;
 mod rivals;
 mod test_data;
@@ -122,6 +124,8 @@ enum Command {
     StoreProxy(proxy::ProxyOptions),
     /// Refresh a table for a month, and report what the nights cost. Exits with 1 if a join failed or was wrong.
     Month(Box<month::MonthOptions>),
+    /// Time the nightly statements beside the plain join. Exits with 1 if one failed or was wrong.
+    Queries(Box<queries::QueryOptions>),
     /// Run scenarios on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
     Scenario(Box<options::Options>),
 }
@@ -189,6 +193,7 @@ fn main() -> anyhow::Result<ExitCode> {
             std::io::read_to_string(std::io::stdin())?;
         }
         Command::Month(options) => month::run(&options)?,
+        Command::Queries(options) => queries::run(&options)?,
         Command::Scenario(options) => return comparison::run(&options),
     }
     Ok(ExitCode::SUCCESS)

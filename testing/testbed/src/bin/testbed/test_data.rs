@@ -93,7 +93,7 @@ impl Recipe {
 }
 
 /// Reads `dir/what.json`, or calls `make` and saves its value there.
-fn cached<T: Serialize + DeserializeOwned>(
+pub fn cached<T: Serialize + DeserializeOwned>(
     dir: &Path,
     what: &str,
     make: impl FnOnce() -> Result<T>,

@@ -28,8 +28,6 @@ use crate::timeline::Timeline;
 
 /// The name of the table that each join makes.
 const RESULT: &str = "result";
-/// Each of Spark's executors has a heap of sixteen times its share of the input, and at least this.
-const HEAP_BYTES_MIN: u64 = 2 << 30;
 
 /// Everything that determines one join. [`TimedJoin::run`] starts the cluster, and destroys it before returning.
 pub struct TimedJoin<'a> {
@@ -169,22 +167,25 @@ impl TimedJoin<'_> {
         let mut proxy = self.start_proxy(&network, s3_host)?;
         let s3 = setup.in_s3.then(|| self.start_s3(&network, s3_host, dir.path())).transpose()?;
         let url = |table: &str| SeaweedFs::url(table).replace("s3:", "s3a:");
+        let location = |table: &lazyjoin_testbed::data::Table| match s3 {
+            Some(_) => url(&table.name),
+            None => table.dir.display().to_string(),
+        };
         let mut spark = Spark::start(SparkSpec {
             settings,
             workers,
             network: &network,
             rate: self.size.rate,
-            tables: data.tables().map(|table| match s3 {
-                Some(_) => url(&table.name),
-                None => table.dir.display().to_string(),
-            }),
-            key: &data.key,
+            tables: data.tables().map(|table| (table.name.clone(), location(table))).into(),
+            statements: vec![format!(
+                "SELECT * FROM {} {} JOIN {} USING ({})",
+                data.left.name, self.options.how, data.right.name, data.key
+            )],
             into_s3: setup.in_s3.then(|| url(RESULT)),
             env: self.s3_env(s3_host),
-            heap_bytes: (16 * self.size.input_per_worker.0).max(HEAP_BYTES_MIN),
+            heap_bytes: Spark::heap_bytes(self.size.input_per_worker.0),
             plugin_jar: &self.options.plugin_jar,
             plugin_memory_bytes: self.size.memory.0,
-            how: &self.options.how,
             work_dir: &self.options.work,
             log_dir: self.log_dir(),
         })?;
@@ -192,7 +193,7 @@ impl TimedJoin<'_> {
         let coordinators = spark.coordinator_hosts().to_vec();
         let injector = FaultInjector::new(self, &network, coordinators, None, &[], &plan)?;
 
-        let join = || Ok(spark.join(self.timeout()).map(|()| settings.name())?);
+        let join = || Ok(spark.run_next(self.timeout()).map(|()| settings.name())?);
         let mut observed = self.observe(&injector, spark.dir(), || spark.usage(), join)?;
         spark.stop();
         observed.measured.store = proxy.as_mut().map(HostedProxy::counts).transpose()?;
