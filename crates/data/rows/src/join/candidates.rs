@@ -82,6 +82,22 @@ impl<'a> Candidates<'a> {
         Ok(candidates)
     }
 
+    /// One made-up row, which has the group's strongest value for each limit. An empty group has none.
+    pub fn strongest_of(&self, group: u32) -> Option<Candidates<'a>> {
+        let positions = Some(self.positions(group)).filter(|it| !it.is_empty())?;
+        let values = self.values.iter().enumerate().map(|(limit, all)| {
+            let mut one = Values::new(all.kind);
+            one.push_from(all, self.strongest_word(limit, &all.words[positions.clone()]));
+            one
+        });
+        let (groups, strongest) = (Groups::of(Vec::new(), 0), Vec::new());
+        Some(Candidates { rows: vec![0], groups, values: values.collect(), strongest, ..*self })
+    }
+
+    pub fn string_bytes(&self) -> usize {
+        self.values.iter().map(Values::string_bytes).sum()
+    }
+
     pub fn positions(&self, group: u32) -> Range<usize> {
         self.groups.range(group)
     }
@@ -128,15 +144,18 @@ impl<'a> Candidates<'a> {
 
     /// A null counts as zero here, which at worst keeps a stretch from being skipped.
     fn grow_tree(&mut self) {
-        let (limit, values) = (&self.limits[1], &self.values[1]);
-        let stronger = |ours: &u64, theirs: &u64| {
-            limit.strength(self.side, value_of(values, *ours), value_of(values, *theirs))
-        };
-        while let below @ [_, _, ..] = &self.strongest.last().unwrap_or(&values.words)[..] {
-            let stretches = below.chunks(1 << FAN_OUT_BITS);
-            let level = stretches.flat_map(|it| it.iter().copied().max_by(stronger)).collect();
+        while let below @ [_, _, ..] = &self.strongest.last().unwrap_or(&self.values[1].words)[..] {
+            let level =
+                below.chunks(1 << FAN_OUT_BITS).map(|it| self.strongest_word(1, it)).collect();
             self.strongest.push(level);
         }
+    }
+
+    fn strongest_word(&self, limit: usize, words: &[u64]) -> u64 {
+        let values = words.iter().map(|&word| value_of(&self.values[limit], word));
+        let strongest =
+            values.max_by(|&ours, &theirs| self.limits[limit].strength(self.side, ours, theirs));
+        strongest.expect("there is a word").word
     }
 }
 

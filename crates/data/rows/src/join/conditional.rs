@@ -7,6 +7,9 @@
 //!
 //! Semi, anti and `ASOF` joins want only a left row's first match, so they build on the right side. For
 //! `ASOF` that match must be the nearest, so a right side that does not fit in one portion is sorted first.
+//!
+//! If there are many portions and the condition has an inequality, both sides are sorted. A portion then
+//! skips most stretches of the probe side, so one giant key does not take quadratic time.
 
 use std::ops::Range;
 
@@ -14,14 +17,15 @@ use lazyjoin_model::{JoinType, Side, Sides};
 
 use super::JoinError;
 use super::blocks::Partition;
-use super::build_keys::BuildKeys;
+use super::build_keys::{BuildKeys, NO_MATCH};
 use super::candidates::{Candidates, PairReader};
 use super::emit::Emitter;
+use super::flags::FlagFile;
 use super::joiner::Joiner;
+use super::reproducible::compare;
 use crate::column::{Batch, SLOT_BYTES, length_of};
-use crate::layout::damaged;
 use crate::resolved::Matching;
-use crate::{ExecContext, Scratch};
+use crate::{Content, ExecContext};
 
 /// The memory for a row besides its values: its group, its flag, its positions and its cursor.
 const WORKING_BYTES: usize = 40;
@@ -29,8 +33,10 @@ const WORKING_BYTES: usize = 40;
 const TESTED_PAIRS: usize = 4096;
 /// Expressions are evaluated in this part of the memory for rows.
 const EVALUATION_DIVISOR: usize = 8;
-/// How a flag is stored if it is clear, and if it is set. Any other byte shows damage.
-const STORED_FLAGS: [u8; 2] = [0x5a, 0xa5];
+/// With more portions than this, sorting both sides costs less than probing each with every row.
+const UNSORTED_PORTIONS_MAX: u64 = 4;
+/// A stretch whose key and values are longer than this is not summarized.
+const SUMMARY_BYTES_MAX: usize = 1 << 10;
 
 /// As many rows of one side as fit in memory.
 struct Loaded<'a> {
@@ -38,6 +44,22 @@ struct Loaded<'a> {
     batch: Batch,
     candidates: Candidates<'a>,
     matched: Vec<bool>,
+}
+
+/// What is remembered of probe blocks that have been loaded together.
+struct Stretch<'a> {
+    blocks: Range<usize>,
+    /// Where its flags are, once any is set.
+    flags: Option<Range<u64>>,
+    prospect: Prospect<'a>,
+}
+
+/// Which matches the rows of a stretch may still find.
+enum Prospect<'a> {
+    Nothing,
+    /// All have the key in this batch, and none matches more than this made-up row would.
+    OneKey(Box<(Batch, Candidates<'a>)>),
+    Unknown,
 }
 
 impl<'a> Joiner<'a, '_> {
@@ -52,29 +74,53 @@ impl<'a> Joiner<'a, '_> {
         assert!(!Side::BOTH.into_iter().any(is_keyed), "a condition needs rows, and got only keys");
         let build_bytes_max = self.rows_bytes() / 2;
         let (earlier_pairs, mut matched_rows) = (self.pairs, Sides::<u64>::default());
-        let (mut unbuilt, mut unsorted) =
-            (partition.rows[side].clone(), matching.nearest_first.as_ref());
-        let mut earlier_flags: Option<Box<dyn Scratch>> = None;
+        let (mut unbuilt, mut may_sort) = (partition.rows[side].clone(), true);
+        let (mut flags, mut stretches) = (FlagFile::new(self.new_scratch), Vec::<Stretch>::new());
         loop {
             let mut keys = self.build_keys(side, unbuilt.clone(), build_bytes_max);
             let mut build =
                 self.load(matching, (side, true), &mut unbuilt, &mut keys, build_bytes_max)?;
-            if let Some(order) = unsorted.take().filter(|_| !unbuilt.is_empty()) {
-                drop((build, keys));
-                self.reduce(partition, side, order)?;
-                unbuilt = partition.rows[side].clone();
-                continue;
+            if std::mem::take(&mut may_sort) && !unbuilt.is_empty() {
+                let portions =
+                    1 + self.blocks.rows(unbuilt.clone()) / build.matched.len().max(1) as u64;
+                let is_wanted = |&it: &Side| {
+                    portions > UNSORTED_PORTIONS_MAX || (it == side && matching.is_nearest)
+                };
+                let wanted = Side::BOTH.into_iter().filter(is_wanted);
+                let sorts = Vec::from_iter(
+                    wanted.filter_map(|it| Some((it, matching.sorted[it].as_ref()?))),
+                );
+                if !sorts.is_empty() {
+                    drop((build, keys));
+                    sorts
+                        .into_iter()
+                        .try_for_each(|(it, order)| self.reduce(partition, it, order))?;
+                    unbuilt = partition.rows[side].clone();
+                    continue;
+                }
             }
             let (order, mut unread) = (keys.order(), partition.rows[side.other()].clone());
-            let (mut flags, mut position) = ((self.new_scratch)(), 0);
+            let (is_last, mut known) =
+                (unbuilt.is_empty(), std::mem::take(&mut stretches).into_iter());
             while !unread.is_empty() {
-                let (role, bytes_max) = ((side.other(), false), self.rows_bytes() / 3);
-                let mut probe = self.load(matching, role, &mut unread, &mut keys, bytes_max)?;
-                let stored = position..position + probe.matched.len() as u64;
-                position = stored.end;
-                if let Some(earlier) = earlier_flags.as_ref().filter(|_| !stored.is_empty()) {
-                    probe.matched = read_flags(&**earlier, stored)?;
+                let (mut blocks, bytes_max, mut stored) = match known.next() {
+                    None => (unread.clone(), self.rows_bytes() / 3, None),
+                    Some(it) if is_last || it.prospect.may_match(&keys, &build.candidates) => {
+                        (it.blocks, usize::MAX, it.flags)
+                    }
+                    Some(skipped) => {
+                        unread.start = skipped.blocks.end;
+                        stretches.push(skipped);
+                        continue;
+                    }
+                };
+                let mut probe =
+                    self.load(matching, (side.other(), false), &mut blocks, &mut keys, bytes_max)?;
+                let blocks = std::mem::replace(&mut unread.start, blocks.start)..blocks.start;
+                if let Some(stored) = &stored {
+                    probe.matched = flags.read(stored.clone())?;
                 }
+                let earlier_matches = probe.matched_rows();
                 match self.pair_up(matching, &order, &mut build, &mut probe) {
                     Err(JoinError::TooLarge { rows_estimate }) => {
                         self.pairs = rows_estimate;
@@ -83,22 +129,60 @@ impl<'a> Joiner<'a, '_> {
                     }
                     outcome => outcome?,
                 }
-                match unbuilt.is_empty() {
-                    true => matched_rows[probe.side] += self.conclude(&probe, alone)?,
-                    false => write_flags(&probe.matched, &mut *flags)?,
+                if is_last {
+                    matched_rows[probe.side] += self.conclude(&probe, alone)?;
+                    continue;
                 }
+                if probe.matched_rows() > earlier_matches {
+                    stored = Some(flags.write(&probe.matched)?);
+                }
+                stretches.push(Stretch {
+                    blocks,
+                    flags: stored,
+                    prospect: self.prospect(matching, &probe)?,
+                });
             }
             matched_rows[side] += self.conclude(&build, alone)?;
-            if unbuilt.is_empty() {
+            if is_last {
                 let is_known = |it| it != side || !self.wants_one_match(matching);
                 return Ok(Sides::from_fn(|it| is_known(it).then_some(matched_rows[it])));
             }
-            earlier_flags = Some(flags);
         }
     }
 
+    fn prospect(
+        &self,
+        matching: &'a Matching,
+        probe: &Loaded<'_>,
+    ) -> Result<Prospect<'a>, JoinError> {
+        let (Loaded { side, batch, matched, .. }, wants_one) =
+            (probe, self.wants_one_match(matching));
+        let keys = &batch.columns[..self.resolved.keys()];
+        if matched.is_empty() || (1..batch.rows()).any(|row| compare(keys, 0, row).is_ne()) {
+            return Ok(Prospect::Unknown);
+        }
+        let groups =
+            Vec::from_iter(matched.iter().map(|&it| if it && wants_one { NO_MATCH } else { 1 }));
+        let open = match Candidates::of(
+            matching,
+            (*side, false),
+            batch,
+            (&groups, 2),
+            self.evaluation(),
+        ) {
+            // A row may fail the join only once its key has been found.
+            Err(JoinError::Unfit(_)) => return Ok(Prospect::Unknown),
+            outcome => outcome?,
+        };
+        let Some(strongest) = open.strongest_of(1) else { return Ok(Prospect::Nothing) };
+        let mut key = Batch::new(self.resolved.kinds(*side, Content::Keys));
+        key.columns.iter_mut().zip(keys).for_each(|(to, from)| to.push_from(from, 0));
+        let is_short = key.bytes() + strongest.string_bytes() <= SUMMARY_BYTES_MAX;
+        Ok(if is_short { Prospect::OneKey((key, strongest).into()) } else { Prospect::Unknown })
+    }
+
     fn wants_one_match(&self, matching: &Matching) -> bool {
-        matching.nearest_first.is_some() || !self.resolved.how().emits_pairs()
+        matching.is_nearest || !self.resolved.how().emits_pairs()
     }
 
     fn evaluation(&self) -> ExecContext<'a> {
@@ -227,7 +311,24 @@ impl<'a> Joiner<'a, '_> {
             emitter.alone(&rows)?;
             self.classes += emitter.finish()?;
         }
-        Ok(matched.iter().filter(|&&it| it).count() as u64)
+        Ok(loaded.matched_rows())
+    }
+}
+
+impl Loaded<'_> {
+    fn matched_rows(&self) -> u64 {
+        self.matched.iter().filter(|&&it| it).count() as u64
+    }
+}
+
+impl Prospect<'_> {
+    fn may_match(&self, keys: &BuildKeys, build: &Candidates<'_>) -> bool {
+        let Prospect::OneKey(summary) = self else { return matches!(self, Prospect::Unknown) };
+        let (key, row) = &**summary;
+        keys.find(key, 0..1).filter(|&group| group != NO_MATCH).any(|group| {
+            let among = build.positions(group);
+            build.find(build.start(among.clone(), row, 0)..among.end, row, 0).is_some()
+        })
     }
 }
 
@@ -244,15 +345,4 @@ fn candidates_bytes(matching: &Matching, side: Side, batch: &Batch, rows: Range<
         (SLOT_BYTES + bytes) * rows.len() + copies * text_bytes
     });
     WORKING_BYTES * rows.len() + of_limits.sum::<usize>()
-}
-
-fn write_flags(flags: &[bool], scratch: &mut dyn Scratch) -> Result<(), JoinError> {
-    let bytes = Vec::from_iter(flags.iter().map(|&flag| STORED_FLAGS[usize::from(flag)]));
-    scratch.write_all(&bytes).and_then(|()| scratch.flush()).map_err(JoinError::Write)
-}
-
-fn read_flags(scratch: &dyn Scratch, range: Range<u64>) -> Result<Vec<bool>, JoinError> {
-    let flag = |byte| STORED_FLAGS.contains(&byte).then_some(byte == STORED_FLAGS[1]);
-    let bytes = scratch.read_range(range).map_err(JoinError::Read)?;
-    bytes.into_iter().map(flag).collect::<Option<_>>().ok_or_else(damaged)
 }

@@ -137,7 +137,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
             let pairs = self.resolved.emits_pairs();
             // Build on the smaller side. Semi and anti joins need only the right side's keys, so
             // they always build on that, as does ASOF.
-            let is_nearest = self.resolved.matching().is_some_and(|it| it.nearest_first.is_some());
+            let is_nearest = self.resolved.matching().is_some_and(|it| it.is_nearest);
             let builds_left = pairs && !is_nearest && size(Side::Left) < size(Side::Right);
             let build = if builds_left { Side::Left } else { Side::Right };
             let matched = match self.resolved.matching() {

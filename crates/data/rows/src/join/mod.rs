@@ -12,6 +12,7 @@ mod build_keys;
 mod candidates;
 mod conditional;
 mod emit;
+mod flags;
 mod groups;
 mod joiner;
 mod reduced;

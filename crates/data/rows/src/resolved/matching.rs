@@ -10,9 +10,7 @@ use super::{AnalysisError, ResolvedJoin};
 use crate::column::Kind;
 use crate::grouping::{Collation, FirstRows, Order, Term};
 use crate::schema::{Field, Leaf};
-use crate::steps::{
-    RowCondition, RowExpression, RowScope, computed_field, ordering, resolve_firsts,
-};
+use crate::steps::{RowCondition, RowExpression, RowScope, computed_field, resolve_firsts};
 
 /// A sort serves one inequality, and a tree over the sorted rows another.
 const LIMITS_MAX: usize = 2;
@@ -30,9 +28,11 @@ pub(crate) struct Matching {
     pub limits: Vec<Limit>,
     /// These are tested pair by pair.
     pub rest: Vec<RowCondition>,
-    /// For `ASOF`, whose inequality is the first limit: the order of the right rows in which a left row's
-    /// first match is its nearest.
-    pub nearest_first: Option<FirstRows>,
+    /// Whether it is `ASOF`, whose inequality is the first limit.
+    pub is_nearest: bool,
+    /// How to sort each side by key, and then from weak to strong in the first limit. It goes by a column
+    /// that the limit reads, so it is exact for `ASOF`, and otherwise a guess on which only speed depends.
+    pub sorted: Sides<Option<FirstRows>>,
 }
 
 /// An inequality between a value of the left row and one of the right row.
@@ -83,7 +83,7 @@ impl Matching {
         Steps { condition, nearest, .. }: &Steps,
         how: JoinType,
         columns: &SideColumns,
-        kinds: &Sides<Vec<Kind>>,
+        (kinds, keys): (&Sides<Vec<Kind>>, usize),
     ) -> Result<Option<Matching>, AnalysisError> {
         if condition.is_none() && nearest.is_none() {
             return Ok(None);
@@ -101,15 +101,7 @@ impl Matching {
                 return Err(AnalysisError::Unsupported("a right or full ASOF JOIN"));
             }
             matching.limits.push(binder.nearest(nearest)?);
-            let (field, leaves) = binder.scope.column(&nearest.columns.right)?;
-            let term = Term::ascending(matching.leaves[leaves.start].1, ordering(field)?);
-            matching.nearest_first = how.emits_pairs().then(|| FirstRows {
-                kinds: kinds.right.clone(),
-                within: Order::from_iter([]),
-                order: Order::from_iter([Term { is_descending: nearest.is_below, ..term }]),
-                rows: u64::MAX,
-                number: None,
-            });
+            matching.is_nearest = true;
         }
         if let Some(text) = condition {
             for part in binder.scope.predicate(text)?.conjuncts() {
@@ -123,6 +115,25 @@ impl Matching {
                 }
             }
         }
+        let collations = Vec::from_iter(fields.iter().flat_map(Collation::of));
+        matching.sorted = Sides::from_fn(|side| {
+            let limit = matching.limits.first()?;
+            let leaf = limit.values[side].leaves().next()?;
+            let term = Term::ascending(matching.leaves[leaf].1, collations[leaf]);
+            let key = |(at, &kind)| {
+                Term::ascending(
+                    at,
+                    if kind == Kind::Bytes { Collation::Bytes } else { Collation::Signed },
+                )
+            };
+            Some(FirstRows {
+                kinds: kinds[side].clone(),
+                within: kinds[side][..keys].iter().enumerate().map(key).collect(),
+                order: Order::from_iter([Term { is_descending: side == limit.lesser, ..term }]),
+                rows: u64::MAX,
+                number: None,
+            })
+        });
         Ok(Some(matching))
     }
 }

@@ -262,7 +262,7 @@ impl ResolvedJoin {
             is_keyless: spec.on.is_empty(),
             null_safe: keys.iter().map(|key| key.is_null_safe).collect(),
             firsts: matching::side_firsts(&spec.steps, &row.sides, &kinds)?,
-            matching: Matching::resolve(&spec.steps, how, &row.sides, &kinds)?,
+            matching: Matching::resolve(&spec.steps, how, &row.sides, (&kinds, keys.len()))?,
             keeps_keys_whole: spec.steps.keeps_keys_whole,
             shipped,
             kinds,

@@ -15,8 +15,7 @@ impl ResolvedJoin {
     /// step that needs whole groups.
     pub(crate) fn spread_by(&self, side: Side) -> Option<Order> {
         // Each copy of the other side's row would see only some of its partners.
-        let is_searched =
-            side == Side::Right && self.matching().is_some_and(|it| it.nearest_first.is_some());
+        let is_searched = side == Side::Right && self.matching().is_some_and(|it| it.is_nearest);
         if !self.keeps_keys_whole() || self.how().emits_alone(side.other()) || is_searched {
             return None;
         }

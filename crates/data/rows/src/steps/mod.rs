@@ -30,7 +30,7 @@ pub(crate) use bridge::{RowCondition, RowExpression, RowScope};
 pub use bridge::{column_types, project_schema};
 use filter::Filter;
 use firsts::FirstsStep;
-pub(crate) use firsts::{ordering, resolve_firsts};
+pub(crate) use firsts::resolve_firsts;
 pub use lookup::{LookupRows, ResolvedLookup};
 pub(crate) use pipeline::{Pipeline, memory_bytes};
 use project::Project;

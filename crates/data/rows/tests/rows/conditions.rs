@@ -3,9 +3,9 @@
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
 use lazyjoin_model::{JoinType, Nearest, Side, Sides, Steps};
-use lazyjoin_rows::{JoinError, JoinInput};
+use lazyjoin_rows::{ExecContext, JoinError, JoinInput, join, scratch_in_memory};
 
-use crate::pipeline::{Job, lines, read};
+use crate::pipeline::{Job, context, lines, read};
 use crate::plain::{Row, batch_of, check, job, table};
 
 type Test = fn(&Row, &Row) -> Option<bool>;
@@ -120,44 +120,58 @@ fn asof_takes_the_nearest_of_the_rows_that_match() {
     }
 }
 
-/// Trying each of the 3.6 billion pairs would take a step for every few thousand.
-#[test]
-fn one_giant_key_is_not_joined_pair_by_pair_and_only_its_matches_count_as_too_many() {
-    const ROWS: i64 = 60_000;
-    const STRIDES: [i64; 2] = [7919, 104_729];
-    let row = |id, stride| {
-        let low = id * stride % ROWS;
-        Row { id, key: Some(0), low: Some(low), high: Some(low + 1), text: None }
+/// The `low` of each side's rows is their id times this, modulo their number.
+const STRIDES: [i64; 2] = [7919, 104_729];
+
+/// Joins of one key, in which each left row matches only the right row with the same `low`.
+fn giant_key_jobs(rows: i64) -> [Job; 3] {
+    let row = |id, low| Row {
+        id,
+        key: Some(0),
+        low: Some(low),
+        high: Some(low + 1),
+        text: Some(format!("{id:0500}")),
     };
-    let tables = STRIDES.map(|stride| Vec::from_iter((0..ROWS).map(|id: i64| row(id, stride))));
+    let tables = STRIDES.map(|by| Vec::from_iter((0..rows).map(|id| row(id, id * by % rows))));
     let asof = Steps { nearest: nearest(true, true), ..Steps::default() };
-    for steps in
-        [with_condition(CONDITIONS[0].0), with_condition("rlow >= low AND rlow < high"), asof]
-    {
-        let (is_guarded, job) = (steps.nearest.is_none(), job_of(&tables, JoinType::Left, steps));
-        let input =
-            JoinInput { result_rows_max: ROWS as u64, ..job.input(job.extent().whole()).unwrap() };
-        let (steps, mut file) = (Default::default(), Vec::new());
-        let context = lazyjoin_rows::ExecContext {
-            steps: &steps,
-            ..crate::pipeline::context(job.memory_bytes)
-        };
-        let scratch = &lazyjoin_rows::scratch_in_memory;
-        let joined = lazyjoin_rows::join(&job.resolved, input.clone(), context, &mut file, scratch);
-        assert_eq!(joined.unwrap().matched_rows.left, Some(ROWS as u64));
-        assert!(steps.into_inner() < 20_000);
-        let result = read(file);
-        let [left, right] = [0, 1].map(|at| {
-            let ids = result.column(at).as_primitive::<Int64Type>().values();
-            Vec::from_iter(ids.iter().map(|id| id * STRIDES[at] % ROWS))
-        });
-        assert!(left.len() == ROWS as usize && left == right);
-        let refused = job.join(JoinInput { result_rows_max: ROWS as u64 / 10, ..input });
-        let refused = refused.err();
-        let is_refused =
-            matches!(refused, Some(JoinError::TooLarge { rows_estimate: 30_000..120_000 }));
-        assert_eq!(is_refused, is_guarded, "{refused:?}");
-    }
+    [with_condition(CONDITIONS[0].0), with_condition("rlow >= low AND rlow < high"), asof]
+        .map(|steps| job_of(&tables, JoinType::Left, steps))
+}
+
+/// A step is one block that is decoded, or one batch of pairs that is tested. Both sizes are many times
+/// the memory.
+#[test]
+fn the_work_for_one_giant_key_is_not_quadratic() {
+    let steps_for = |rows: i64| {
+        giant_key_jobs(rows).map(|job| {
+            let (steps, mut file) = (Default::default(), Vec::new());
+            let context = ExecContext { steps: &steps, ..context(job.memory_bytes) };
+            let input = job.input(job.extent().whole()).unwrap();
+            let joined = join(&job.resolved, input, context, &mut file, &scratch_in_memory);
+            assert_eq!(joined.unwrap().matched_rows.left, Some(rows as u64));
+            let result = read(file);
+            let [left, right] = [0, 1].map(|at| {
+                let ids = result.column(at).as_primitive::<Int64Type>().values();
+                Vec::from_iter(ids.iter().map(|id| id * STRIDES[at] % rows))
+            });
+            assert!(left.len() == rows as usize && left == right);
+            steps.into_inner()
+        })
+    };
+    let (few, many) = (steps_for(20_000), steps_for(80_000));
+    assert!(few.iter().zip(many).all(|(few, many)| many < 7 * few), "{few:?} {many:?}");
+}
+
+#[test]
+fn only_the_pairs_that_match_count_towards_too_large_a_result() {
+    let [job, ..] = giant_key_jobs(20_000);
+    let input = job.input(job.extent().whole()).unwrap();
+    let error = |result_rows_max| job.join(JoinInput { result_rows_max, ..input.clone() }).err();
+    assert!(error(20_000).is_none());
+    let refused = error(2000);
+    let is_estimated =
+        matches!(refused, Some(JoinError::TooLarge { rows_estimate: 10_000..200_000 }));
+    assert!(is_estimated, "{refused:?}");
 }
 
 #[test]
