@@ -10,6 +10,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Rows travel as Parquet leaves, not as Arrow arrays](leaves-not-arrow.md)
 - [Predicates, selections and hive-style folders](predicates.md)
 - [SQL: the client compiles a statement into joins](queries.md)
+- [Aggregates and first rows](aggregates.md)
+- [Further conditions, and ASOF](conditions.md)
 - [Predicates: DuckDB's values, at a bounded cost](predicate-limits.md)
 - [One evaluator, and computed columns](expressions.md)
 - [Block encoding](block-encoding.md)

@@ -153,6 +153,19 @@ fn a_filter_keeps_a_table_format_from_listing_other_partitions() {
     }
 }
 
+#[test]
+fn a_hot_key_is_spread_when_its_rows_are_numbered_in_narrower_groups() {
+    let shell = Shell::empty();
+    let scans = "SELECT if(i % 2 = 0, 7, i % 999) AS k, i // 4 AS scan, i, md5(i::TEXT) AS t FROM range(400000) AS r(i)";
+    shell.write_query_table("a", scans);
+    shell.write_query_table("b", "SELECT i % 900 AS k, i AS j FROM range(1000) AS r(i)");
+    let query =
+        "SELECT t, j FROM (SELECT DISTINCT ON (k, scan) * FROM a ORDER BY i) JOIN b USING (k)";
+    shell.check_queries(&[(query, "--lookup-size 0")], &["a", "b"]);
+    let summary = shell.json(&format!("sql `{query}` --lookup-size 0 --into spread"));
+    assert_eq!(summary["matches"]["right"], Value::Null, "some rows of b were shipped twice");
+}
+
 /// The text of each stage of a dry run, without quotes around names.
 fn steps(shell: &Shell, query: &str, flags: &str) -> Vec<String> {
     let text = |it: &Value| it.as_str().unwrap().replace('"', "");
