@@ -111,7 +111,8 @@ impl Request<'_> {
         Some(with_hot_slice(self.worker, self.carve(free, self.bytes)?, join, self.view))
     }
 
-    /// Senders pass over the whole small table for each batch, so until the scan ends only full ones go out.
+    /// Senders pass over the whole small table for each batch, so until the scan ends only those go out
+    /// that are half full. The largest groups go first, since one of them would be a long last task.
     fn tiny_groups(&self) -> Vec<Offer> {
         let (join, is_scanned) = (self.join, self.join.senders.is_scanned());
         let is_ready = |size: &GroupSize| is_tiny(size, join) && (size.is_scanned() || is_scanned);
@@ -119,14 +120,18 @@ impl Request<'_> {
         // The batches that are left after the scan are all that the join still waits for.
         let bytes_max = tiny_bytes_max(join) * speed / if is_scanned { 2.0 } else { 1.0 };
         let (mut covers, mut bytes, mut is_due) = (Vec::<Cover>::new(), 0.0, is_scanned);
-        for free in free_in_pass(join).filter(|&it| join.sizes.group(it).is_some_and(is_ready)) {
-            let Some(cover) = self.carve(free, 2.0 * join.forecast.task_bytes) else { continue };
+        let size_of = |free| Some((join.sizes.group(free).filter(|it| is_ready(it))?.bytes, free));
+        let mut ready = Vec::from_iter(free_in_pass(join).filter_map(size_of));
+        ready.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (_, free) in ready {
+            let Some(cover) = self.carve(free, join.forecast.task_bytes) else { continue };
             bytes += join.sizes.side_bytes(cover, self.big);
             if !covers.is_empty() && (bytes > bytes_max || covers.len() == BATCH_TASKS_MAX) {
                 is_due = true;
                 break;
             }
             covers.push(cover);
+            is_due |= 2.0 * bytes >= bytes_max;
         }
         let offer = |cover| (cover, self.sifted(cover).filter(|_| !self.is_cheap(cover)));
         covers.into_iter().filter(|_| is_due).map(offer).collect()

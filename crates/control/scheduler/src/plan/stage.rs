@@ -1,6 +1,6 @@
 //! What differs in the plan of a refresh's stage.
 
-use lazyjoin_model::{Side, StageKind, StagePlan, TableFile};
+use lazyjoin_model::{Emits, Side, StageKind, StagePlan, TableFile};
 
 use super::{Draft, TASK_BYTES_MIN};
 
@@ -9,6 +9,8 @@ const TALLY_ROW_BYTES: u64 = 12;
 const SORTED_ROW_BYTES: u64 = 20;
 /// A deletion vector takes at most about a bit for each row of its file.
 const ROWS_PER_VECTOR_BYTE: u64 = 8;
+/// A guess, for the big table.
+const BYTES_PER_KEY_BYTE: u64 = 4;
 /// If even more rows are dirty than was guessed, some partitions are joined in several rounds.
 const DIRTY_MARGIN: f64 = 2.0;
 /// Each old group sends its few dirty rows in a block for each partition, so those should be few.
@@ -37,18 +39,25 @@ impl Draft<'_> {
 
     /// How many of a file's `bytes` its scans are expected to take.
     pub(super) fn taken(&self, side: Side, file: u32, bytes: u64) -> u64 {
+        let bytes = if self.ships_only_keys(side) { bytes / BYTES_PER_KEY_BYTE } else { bytes };
         let is_sieved = self.only_dirty[side].get(file as usize) == Some(&true);
         let Some(stage) = self.stage.as_ref().filter(|_| is_sieved) else { return bytes };
         let part = stage.dirty_part(side, self.estimates[stage.big.other()].stored_rows);
         (bytes as f64 * (part * DIRTY_MARGIN).min(1.0)) as u64
     }
 
-    /// `None` unless it takes only the dirty rows of some files.
+    fn ships_only_keys(&self, side: Side) -> bool {
+        self.stage
+            .as_ref()
+            .is_some_and(|it| (it.kind, it.big) == (StageKind::Join(Emits::OnlyLoneRows), side))
+    }
+
+    /// `None` unless it takes only the keys, or the dirty rows, of the big table.
     pub(super) fn nightly_tasks(&self, task_bytes: u64) -> Option<u64> {
         let big = self.stage.as_ref()?.big;
         let bytes = self.files_read(big).map(|(it, at)| self.taken(big, at, it.stats.bytes));
         let threads = self.capacities().map(|it| NIGHTLY_TASKS_PER_WORKER_MIN.max(it.scans.into()));
-        (self.only_dirty[big].contains(&true))
+        (self.only_dirty[big].contains(&true) || self.ships_only_keys(big))
             .then(|| (bytes.sum::<u64>() / task_bytes).max(threads.sum()))
     }
 

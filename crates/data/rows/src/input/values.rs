@@ -17,7 +17,7 @@ use super::hybrid::HybridDecoder;
 use super::source::PageSource;
 use super::{BATCH_ROWS_MAX, Result, check_size, corrupt};
 use crate::bits::{bits_at, unpack};
-use crate::column::{Values, place, short};
+use crate::column::{Values, place, reserve, short};
 use crate::schema::Physical;
 use crate::simd::{prefetch, vectorized};
 
@@ -139,6 +139,14 @@ impl ValueReader {
                 );
             }
             Decoder::Strings { prefixes, suffixes, previous } => {
+                if let (None, Lengths::Held(lengths)) = (&prefixes, &mut *suffixes)
+                    && self.physical == Physical::Bytes
+                    && let Some(wanted) = lengths.as_slice().get(..count)
+                    && read_adjacent(wanted, source, bytes_max, out)
+                {
+                    lengths.nth(count - 1);
+                    return Ok(count);
+                }
                 return until_full(count, bytes_max, out, |data| {
                     let bad = || corrupt("a page has bad string lengths");
                     let (start, suffix) = (data.len(), suffixes.next()?);
@@ -352,6 +360,28 @@ fn read_buffered(
     short::append_all(buffered, &mut out.words[first..], &mut out.data);
     source.skip_buffered(at);
     done
+}
+
+/// The fast path for `DELTA_LENGTH_BYTE_ARRAY`. It reads all the strings if they are short, already in
+/// memory and within `bytes_max`, and otherwise none. Returns which.
+fn read_adjacent(
+    lengths: &[u32],
+    source: &mut PageSource,
+    bytes_max: usize,
+    out: &mut Values,
+) -> bool {
+    let (lengths, mut end) = (lengths.iter().map(|&length| length as usize), out.data.len());
+    let bytes: usize = lengths.clone().sum();
+    let fits = end + bytes <= bytes_max && lengths.clone().fold(0, usize::max) <= LONG_BYTES;
+    let Some(strings) = source.buffered().get(..bytes).filter(|_| fits) else { return false };
+    reserve(&mut out.data, bytes);
+    out.data.extend_from_slice(strings);
+    out.words.extend(lengths.map(|length| {
+        end += length;
+        place(end - length, length)
+    }));
+    source.skip_buffered(bytes);
+    true
 }
 
 /// Lets `append` add the bytes of one string at a time, until there are `count` or they reach

@@ -114,22 +114,34 @@ pub(crate) fn classes_of(keys: &[Column], rows: usize, classes: Classes) -> Vec<
 }
 
 pub(super) fn classes_at(keys: &[Column], rows: impl Rows, classes: Classes) -> Vec<u64> {
-    let mut hashes = vec![classes.seed; rows.len()];
-    for Column { values, nulls } in keys {
-        let (data, words) = (&values.data[..], &values.words[..]);
-        let add = |hash: &mut u64, row: usize, word| {
-            *hash = mix(*hash ^ if nulls[row] { NULL } else { word })
-        };
-        let rows = hashes.iter_mut().zip(rows.clone());
-        match values.kind {
-            Kind::Bytes => {
-                rows.for_each(|(hash, row)| add(hash, row, short::hash(data, words[row])))
+    let mut all_hashes = vec![classes.seed; rows.len()];
+    let (hashes, shift) = (all_hashes.as_mut_slice(), unused_bits(classes));
+    vectorized(
+        #[inline(always)]
+        move || {
+            for Column { values, nulls } in keys {
+                let (data, words, nulls) = (&values.data[..], &values.words[..], &nulls[..]);
+                let (rows, is_text) =
+                    (hashes.iter_mut().zip(rows.clone()), values.kind == Kind::Bytes);
+                let entries =
+                    values.dictionary().filter(|_| is_text).map(|it| (it.coder(), it.hashes()));
+                for (hash, row) in rows {
+                    let known =
+                        entries.as_ref().and_then(|(code_of, all)| Some(all[code_of(words[row])?]));
+                    let own = match known {
+                        Some(known) => known,
+                        None if is_text => short::hash(data, words[row]),
+                        None => words[row],
+                    };
+                    *hash = mix(*hash ^ if nulls[row] { NULL } else { own });
+                }
             }
-            _ => rows.for_each(|(hash, row)| add(hash, row, words[row])),
-        }
-    }
-    hashes.iter_mut().for_each(|hash| *hash >>= unused_bits(classes));
-    hashes
+            for hash in hashes {
+                *hash >>= shift;
+            }
+        },
+    );
+    all_hashes
 }
 
 pub(crate) fn unused_bits(classes: Classes) -> u8 {

@@ -12,6 +12,7 @@
 mod classes;
 mod emitted;
 mod reader;
+mod repeats;
 mod sinks;
 mod strike;
 mod tally;

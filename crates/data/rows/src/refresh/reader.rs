@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 use lazyjoin_model::{
-    Part, PartitionValues, Side, SieveTotals, SplitId, SplitTotals, StageKind, StageTotals,
+    Emits, Part, PartitionValues, Side, SieveTotals, SplitId, SplitTotals, StageKind, StageTotals,
 };
 
+use super::repeats::Repeats;
 use super::strike::Strike;
 use super::tally::Tally;
 use super::{ClassSet, KeyTest};
@@ -34,6 +35,7 @@ pub(crate) struct StageReader<'a> {
 enum Summary<'a> {
     Tally(Tally<'a>),
     Strike(Strike<'a>),
+    Repeats(Repeats),
 }
 
 impl<'a> StageReader<'a> {
@@ -51,6 +53,8 @@ impl<'a> StageReader<'a> {
             if stage.kind == StageKind::Strike {
                 summary = Some(Summary::Strike(Strike::new(stage, split)?));
                 (split.deletes, split.test) = (&[], None);
+            } else if (stage.kind, stage.big) == (StageKind::Join(Emits::OnlyLoneRows), side) {
+                summary = Some(Summary::Repeats(Repeats::new()));
             }
         }
         let (condition, columns) = (resolved.condition(side), resolved.read(side));
@@ -58,7 +62,9 @@ impl<'a> StageReader<'a> {
         let memory = (page_bytes, batch_bytes);
         let reader = SplitReader::within(sieve, condition, split, columns, memory, cancelled)?;
         let reader = reader.testing(split.test, resolved.keys());
-        let output = Batch::new(resolved.kinds(side, Content::Rows).get(..2).unwrap_or_default());
+        let width = summary.as_ref().map_or(0, |_| resolved.kinds(side, Content::Rows).len());
+        let output =
+            Batch::new(resolved.kinds(side, Content::Rows).get(..width).unwrap_or_default());
         Ok(StageReader {
             reader,
             resolved,
@@ -94,6 +100,8 @@ impl<'a> StageReader<'a> {
             (Summary::Tally(tally), None) => tally.finish(out),
             (Summary::Strike(strike), Some((batch, rows))) => strike.add(batch, rows),
             (Summary::Strike(strike), None) => strike.finish(out)?,
+            (Summary::Repeats(repeats), Some((batch, rows))) => repeats.add(batch, rows, out),
+            (Summary::Repeats(_), None) => {}
         }
         self.output_rows += out.rows() as u64;
         Ok(Some((out, out.rows())))
@@ -108,6 +116,7 @@ impl<'a> StageReader<'a> {
             None => 0,
             Some(Summary::Tally(_)) => Tally::MEMORY_BYTES,
             Some(Summary::Strike(strike)) => strike.memory_bytes(),
+            Some(Summary::Repeats(_)) => Repeats::MEMORY_BYTES,
         };
         self.reader.memory_bytes() + self.output.memory_bytes() + summary_bytes
     }
@@ -129,6 +138,9 @@ impl<'a> StageReader<'a> {
         totals.sieve = self.resolved.sieve().map(|_| SieveTotals::Gave(self.class_sum));
         let (yielded_rows, found) = match self.summary {
             None => (count.passed, self.test.map(|_| StageTotals::default())),
+            Some(Summary::Repeats(_)) => {
+                (self.output_rows, self.test.map(|_| StageTotals::default()))
+            }
             Some(Summary::Tally(Tally { digest_sum, .. })) => {
                 (self.output_rows, Some(StageTotals { digest_sum, ..StageTotals::default() }))
             }

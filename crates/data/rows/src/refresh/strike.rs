@@ -36,7 +36,8 @@ impl<'a> Strike<'a> {
         let (start, end) = (self.position, self.position + rows as u64);
         let row =
             |position: u64| RowChecksum { rows: 1, hash_sum: classes[(position - start) as usize] };
-        self.totals.kept += (start..end).map(row).sum();
+        let hash_sum = classes.iter().copied().fold(0, u64::wrapping_add);
+        self.totals.kept += RowChecksum { rows: rows as u64, hash_sum };
         let mut dead = self.dead.iter();
         dead.advance_to(start);
         self.totals.kept += -dead.take_while(|&it| it < end).map(row).sum::<RowChecksum>();

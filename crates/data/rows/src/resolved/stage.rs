@@ -21,6 +21,7 @@ pub const CLASS_COLUMN: &str = "_lazyjoin_class";
 #[derive(Debug)]
 pub(crate) struct ResolvedStage {
     pub kind: StageKind,
+    pub big: Side,
     pub classes: Classes,
     /// For each key of the join that is refreshed.
     pub null_safe: Vec<bool>,
@@ -97,6 +98,7 @@ impl ResolvedJoin {
         parts.kinds = super::kinds_of(&parts.shipped);
         parts.stage = Some(ResolvedStage {
             kind: stage.kind,
+            big,
             classes: stage.classes,
             null_safe,
             keeps_small_null_keys: stage.how.keeps_unmatched(small),

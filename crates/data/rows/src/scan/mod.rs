@@ -24,6 +24,7 @@ use crate::column::Batch;
 use crate::input::{FileError, Origin, Prefetched};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
 use crate::refresh::{KeyTest, StageReader};
+use crate::resolved::ResolvedStage;
 use crate::run::{Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
 use combiner::Combiner;
@@ -131,7 +132,12 @@ pub fn scan(
     let batch_bytes = (memory_bytes / BATCH_DIVISOR)
         .min(2 << 20)
         .max(wide_bytes.min(2 * memory_bytes / BATCH_DIVISOR).min(8 << 20));
+    // Most scans of a refresh ship little, so their pages get a part of the run's share.
+    let is_sparse =
+        |it: &ResolvedStage| split.test.is_some() || it.digests(split.id.side).is_some();
     let page_bytes = memory_bytes / PAGES_DIVISOR;
+    let page_bytes =
+        page_bytes + if resolved.stage().is_some_and(is_sparse) { page_bytes / 3 } else { 0 };
     let mut reader =
         StageReader::open(resolved, split, page_bytes, batch_bytes, context.cancelled)?;
 

@@ -226,6 +226,51 @@ fn a_tally_adds_up_however_it_is_cut_and_beyond_its_memory() {
 }
 
 #[test]
+fn a_set_is_loaded_from_a_quarter_of_a_tally_and_has_its_sum() {
+    let rows = Vec::from_iter((0..20_000).map(|key| (Some(key), None)));
+    let tables = Sides::from_fn(|side| table(&side.to_string(), &DataType::Int64, &rows));
+    let it = Refresh::new(&tables, spec("key", JoinType::Inner), Side::Left, 28);
+    let job = it.job(StageKind::Tally, &[tables.right], &[]);
+    let (joined, file) = job.join(job.input(job.extent().whole()).unwrap()).unwrap();
+
+    let (bytes, mut fetched) = (file.len() as u64, vec![0; file.len()]);
+    let ranges = ClassSet::ranges_in_file(&file[file.len() - 1024..], bytes).unwrap();
+    assert!(ranges.iter().map(|it| it.end - it.start).sum::<u64>() < bytes / 4);
+    for range in ranges.into_iter().chain(std::iter::once(bytes - 1024..bytes)) {
+        let range = range.start as usize..range.end as usize;
+        fetched[range.clone()].copy_from_slice(&file[range]);
+    }
+    let (mut set, remote) =
+        (ClassSet::with_room(joined.stats.rows, it.stage.classes), Rc::new(fetched) as _);
+    let origin = (Origin::Remote(&remote), joined.stats.rows);
+    let sum = set.add_file(origin, &page_spiller_in_memory(), context(MEMORY_BYTES_MIN));
+    assert_eq!(sum.unwrap(), joined.classes.hash_sum);
+    assert_eq!(set.checksum(), it.set(&[&file]).set.checksum());
+}
+
+/// Its keys differ only in where their parts meet, in nulls against empty strings, or far from their start.
+#[test]
+fn lone_rows_are_decided_from_few_repeats_of_every_distinct_key() {
+    let long = ["1", "2"].map(|end| "a".repeat(60) + end);
+    let parts = [None, Some(""), Some("\0"), Some("a"), Some("aa"), Some(&long[0]), Some(&long[1])];
+    let file = |rows: &[usize]| {
+        let part = |at: fn(usize) -> usize| -> ArrayRef {
+            Arc::new(StringArray::from_iter(rows.iter().map(|&row| parts[at(row)])))
+        };
+        let columns = [("one", part(|it| it / 7), true), ("two", part(|it| it % 7), true)];
+        parquet(&RecordBatch::try_from_iter_with_nullable(columns).unwrap())
+    };
+    let (all, short) = (0..49, (0..35).filter(|it| it % 7 < 5));
+    let big = Vec::from_iter(short.cycle().take(10_000).chain(0..48));
+    let tables = Sides { left: file(&Vec::from_iter(all)), right: file(&big) };
+    let keys = ["one<=>one", "two<=>two"].map(|it| Sides::from_fn(|_| it.into()));
+    let it = Refresh::new(&tables, JoinSpec::new(keys.into(), JoinType::Anti), Side::Right, 32);
+    let job = it.job(StageKind::Join(Emits::OnlyLoneRows), &[tables.left], &[tables.right]);
+    assert!(job.shipped().unwrap().right.rows < 1000);
+    assert_eq!(visible(read(job.segment().unwrap())), lines(&read(file(&[48]))));
+}
+
+#[test]
 fn hits_are_decoded_alike_in_every_encoding_and_at_any_density() {
     const ROWS: usize = 20_000;
     let random = &mut StdRng::seed_from_u64(1);
