@@ -8,7 +8,7 @@ use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId, are_pulls_tin
 
 use crate::homes::Homes;
 use crate::ranges::{Offer, Request, with_hot_slice};
-use crate::resources::CRAWLING;
+use crate::resources::SLOW;
 use crate::state::JoinState;
 use crate::{Fleet, Step, View, racks};
 
@@ -98,9 +98,10 @@ impl Assigner {
             join.receivers[worker].assigned_bytes + cost.min(quota) / 4.0 <= quota
                 || stands_in(worker, view)
         } else {
-            // Anywhere else, the task of a tally would have to pull its part of the index too.
+            // Anywhere else, the task of a tally would have to pull its part of the index too. A slow
+            // worker is not exempt, or it would get back each task that is taken from it for being late.
             let is_home = |it: &Homes| it.partitions_of(worker).encloses(offers[0].0.partitions);
-            (speed >= CRAWLING && join.homes.as_ref().is_some_and(is_home))
+            (speed >= SLOW && join.homes.as_ref().is_some_and(is_home))
                 || forecast.is_in_time(worker, join.backlog(worker), speed, cost)
         };
         // Whatever the estimates say, somebody must do it.
@@ -134,7 +135,7 @@ impl Assigner {
             };
             let needs_help = |&home: &WorkerId| {
                 !join.takes_work(home, view)
-                    || join.shares.task_speed(view.fleet, home) < CRAWLING
+                    || join.shares.task_speed(view.fleet, home) < SLOW
                     || 2 * join.tasks.counted_len() < view.fleet.live().count()
             };
             let others = homes.workers().take_while(|_| join.senders.is_scanned());

@@ -2,7 +2,7 @@
 //!
 //! The worker that added up a range holds that part of the index. If it scans that part and adds up the
 //! range again, the index crosses no link. This is only a preference: others take over from a worker that
-//! is lost, crawls, or is among the last.
+//! is lost, slow, or among the last.
 
 use lazyjoin_model::{Plan, Roster, Span, StageKind, WorkerId};
 

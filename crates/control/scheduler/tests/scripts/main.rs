@@ -1,5 +1,6 @@
 //! A schedule against two workers that are played by hand.
 
+mod refresh;
 mod script;
 mod sieve;
 mod spread;

@@ -20,8 +20,9 @@ pub struct Script {
     schedule: Schedule,
     pub fleet: Fleet,
     roster: Roster,
-    tables: Sides<Table>,
+    pub tables: Sides<Table>,
     pub ledger: Ledger,
+    pub plan: Plan,
     pub pass: Span,
     /// What has been ordered, and has yet to be taken up by the script.
     pub scans: VecDeque<(WorkerId, SplitId)>,
@@ -93,6 +94,7 @@ impl Script {
             roster,
             tables,
             ledger,
+            plan,
             pass,
             scans,
             tasks,

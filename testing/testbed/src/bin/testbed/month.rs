@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -51,6 +52,9 @@ pub struct MonthOptions {
     /// On those nights, this share of the links has a tenth of the rate, both ways. Each night draws them anew.
     #[arg(long, default_value_t = 0.0)]
     slow_share: f64,
+    /// Leave the cluster idle for so many seconds before each night, so that it forgets the links' last rates.
+    #[arg(long, default_value_t = 0)]
+    pause_seconds: u64,
     /// One more argument for `lazyjoin join`. Repeat as needed.
     #[arg(long, allow_hyphen_values = true)]
     join_arg: Vec<String>,
@@ -106,6 +110,7 @@ pub fn run(options: &MonthOptions) -> Result<()> {
     for night in 0..=last {
         let data = folder.go_to(night)?;
         site.offer(&data, night)?;
+        thread::sleep(Duration::from_secs(options.pause_seconds * u64::from(night > 0)));
         let (rate, share) = match night {
             0 => (size.rate, 0.0),
             _ => (options.nightly_rate.unwrap_or(size.rate), options.slow_share.min(1.0)),

@@ -1,0 +1,85 @@
+//! Where the stages of a refresh are scanned and joined.
+
+use std::time::Duration;
+
+use lazyjoin_model::*;
+use lazyjoin_protocol::session::{Flow, Heartbeat, JobEvent};
+use lazyjoin_scheduler::Schedule;
+
+use crate::script::{JOB, Script, WORKERS};
+
+fn stage(kind: StageKind) -> StagePlan {
+    let (schemas, is_conformed, dirty, wanted) = Default::default();
+    let (how, big, classes) = (JoinType::Inner, Side::Left, Classes { seed: 0, bits: 32 });
+    let index_middles = Vec::from_iter((kind == StageKind::Tally).then_some(3 << 30));
+    let hints = StageHints { index_middles, ..StageHints::default() };
+    StagePlan { kind, how, schemas, big, classes, is_conformed, dirty, wanted, hints }
+}
+
+impl Script {
+    fn begin(&mut self, kind: StageKind) {
+        let plan = Plan { stage: Some(stage(kind)), ..self.plan.clone() };
+        self.drive(|it, view, _| {
+            *it = Schedule::new(JOB, &plan, JoinType::Full, Policy::Lazy, 0, view)
+        });
+    }
+
+    /// The first worker's inbound link carries so much in a heartbeat, and the second's 100,000 bytes.
+    fn measure_links(&mut self, first_bytes: u64) {
+        let ([first, second], interval) = (WORKERS, Duration::from_millis(100));
+        for _ in 0..40 {
+            self.fleet.set_now(self.fleet.now() + interval);
+            for (worker, from, bytes) in [(first, second, first_bytes), (second, first, 100_000)] {
+                let flows = vec![Flow { from, bytes, waited_micros: interval.as_micros() as u32 }];
+                self.fleet.hear(worker, &Heartbeat { interval, flows, ..Heartbeat::default() });
+            }
+            self.fleet.tick();
+        }
+    }
+
+    /// The partitions of all the tasks that the worker is given, if it keeps asking and ends none.
+    fn partitions_taken(&mut self, worker: WorkerId) -> Vec<u32> {
+        let ask = || {
+            self.tell(worker, JobEvent::ReadyForTask);
+            self.take_task(worker)
+        };
+        std::iter::from_fn(ask).flat_map(|task| task.cover.partitions.iter()).collect()
+    }
+}
+
+#[test]
+fn a_worker_adds_up_the_range_whose_index_it_scans() {
+    let mut script = Script::new(Partitioning::plain(0, 4));
+    script.begin(StageKind::Tally);
+    script.tick();
+    assert!(script.scans.contains(&(WORKERS[1], SplitId { side: Side::Right, index: 0 })));
+    script.scan_all();
+    assert_eq!(script.partitions_taken(WORKERS[1]), [2, 3]);
+    script.fleet.disconnect(WORKERS[0]);
+    assert_eq!(script.partitions_taken(WORKERS[1]).first(), Some(&0));
+}
+
+#[test]
+fn a_slow_worker_does_not_take_all_of_its_range() {
+    let mut script = Script::new(Partitioning::plain(0, 6));
+    script.measure_links(30_000);
+    script.begin(StageKind::Tally);
+    script.scan_all();
+    assert!(script.partitions_taken(WORKERS[0]).len() < 3);
+}
+
+#[test]
+fn a_split_is_scanned_by_the_worker_that_keeps_its_object_even_if_that_link_crawls() {
+    let (mut script, mut kept) = (Script::new(Partitioning::plain(0, 4)), Vec::new());
+    for file in &mut script.tables.left.files {
+        let url = Url::parse(&format!("s3://lake/{}", file.location)).unwrap();
+        *file = TableFile::immutable(url, file.stats);
+        let key = stage(StageKind::Strike).kept_key(&file.location, file.stats.bytes).unwrap();
+        kept.push((key, vec![Part { index: 0, count: 1 }]));
+    }
+    script.measure_links(5000);
+    script.fleet.hear(WORKERS[0], &Heartbeat { kept: kept.into(), ..Heartbeat::default() });
+    script.begin(StageKind::Strike);
+    script.scan_all();
+    script.drive(|it, _, _| assert_eq!(WORKERS.map(|w| it.scanned_bytes(w) / MIB), [20, 1]));
+}
