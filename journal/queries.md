@@ -54,3 +54,12 @@ That reads its log twice. Attaching once with no filter would put every file of 
 
 A plan has the time in it, follows the tables' sizes, and names temporary tables. So the catalog and a table's receipt compare the statement, and a repeat is submitted with no plan.
 The temporary tables have random names: with names made from the job's, one client's schema-only attach could replace the table that another client of the same job was about to join.
+
+## What the tests found
+
+DuckDB judges the names, types and rows of the nine nightly statements, of over 120 written ones, and of random ones. The random ones found nothing that the written ones had not.
+
+- Floats could not be keys at first, so they were rounded into a key and compared again by a condition. When joins learnt float and nested keys, lookups did not, and matched nothing on them.
+  A lookup now makes a float key with the scan's own code, and a join on a nested key is always an exchange.
+- An alias that is used twice in each of 50 items doubles the text each time, when subqueries hide its size from the evaluator. Every use of a name now counts against a limit.
+- `(SELECT ...) IN (SELECT ...)` crashed the client, because only the outer subquery became a join.

@@ -47,12 +47,7 @@ impl Computed {
         cancelled: &AtomicBool,
         out: &mut Column,
     ) -> Result<(), FileError> {
-        let sink = |values: ArrayRef| match values.data_type().is_floating()
-            && self.leaf.number.is_some()
-        {
-            true => append_array(&float_keys(&values), &self.leaf, out),
-            false => append_array(&values, &self.leaf, out),
-        };
+        let sink = |values: ArrayRef| self.append_values(&values, out);
         match self.expression.evaluate_where(operands, wanted, memory_bytes, cancelled, sink) {
             Ok(()) => Ok(()),
             Err(PredicateError::Cancelled) => Err(FileError::Cancelled),
@@ -60,6 +55,14 @@ impl Computed {
                 "{} fails on a row: {error}; use TRY_CAST, or filter such rows out",
                 self.title
             ))),
+        }
+    }
+
+    /// Appends values of the expression, in the form in which they are shipped.
+    pub fn append_values(&self, values: &ArrayRef, out: &mut Column) {
+        match values.data_type().is_floating() && self.leaf.number.is_some() {
+            true => append_array(&float_keys(values), &self.leaf, out),
+            false => append_array(values, &self.leaf, out),
         }
     }
 }

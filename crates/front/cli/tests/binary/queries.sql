@@ -38,6 +38,12 @@ SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k WHERE b.id IS NULL OR b.j = 3
 SELECT a.id, b.id FROM a LEFT JOIN b ON a.k = b.k WHERE b.j > 3 AND a.k < 50
 SELECT b.id, c.id FROM b JOIN c ON b.k IS NOT DISTINCT FROM c.k
 SELECT b.id, c.id FROM b LEFT JOIN c ON b.f = c.f
+SELECT b.f, x.f FROM b JOIN (SELECT -f AS f FROM b) x ON b.f = x.f
+SELECT x.mixed, y.mixed FROM odd x JOIN odd y USING (place, tags)
+SELECT x.mixed, y.mixed FROM a JOIN odd x ON a.id = x.mixed LEFT JOIN odd y ON x.place = y.place
+SELECT x.mixed, y.mixed FROM odd x JOIN (SELECT DISTINCT ON (place, mixed % 2) * FROM odd ORDER BY mixed) y USING (place)
+SELECT b.id, c.id FROM a JOIN b USING (id) LEFT JOIN c ON b.f * 0 = c.f * 0
+SELECT count(DISTINCT f * 0) AS zeros FROM b
 SELECT b.id, c.id FROM b JOIN c ON b.n = c.j
 SELECT b.j, c.k FROM b JOIN c ON b.j = c.k
 SELECT b.id, c.id FROM b JOIN c ON b.j = c.j AND b.j = c.id
@@ -127,3 +133,4 @@ SELECT id, (SELECT t FROM a WHERE a.k = b.k ORDER BY id DESC LIMIT 1) AS latest 
 SELECT j, count(*) / (SELECT count(*) FROM a) AS share FROM a GROUP BY j HAVING count(*) > (SELECT count(*) FROM c) AND j IN (SELECT j FROM c)
 SELECT sum(f - (SELECT min(f) FROM c)) AS x FROM b
 SELECT b.id, c.id FROM b JOIN c ON b.j = c.j AND b.k IN (SELECT id FROM c)
+SELECT id FROM c WHERE (SELECT max(f) FROM b) IN (SELECT f FROM a)

@@ -191,6 +191,7 @@ impl Writer<'_> {
             1 => format!("{} = {}", self.integer(&[right]), self.integer(left)),
             2 => format!("{j} = {right}.j AND {t} = {right}.t"),
             3 => format!("{j} = {right}.k"),
+            4 => format!("{} = {right}.f", self.column(left, &["@.f"])),
             _ => format!("{k} = {right}.k"),
         };
         match self.rng.random_range(0..9) {

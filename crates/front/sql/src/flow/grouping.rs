@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use arrow_schema::DataType;
 use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
 
-use super::joins::key_of;
+use super::joins::is_flat_key;
 use super::lower::Planner;
 use super::{
     Column, Exchange, Firsts, Flow, Input, Key, On, Operation, Scalar, Size, Start, Value,
@@ -110,7 +110,7 @@ impl Planner<'_> {
             flow.after.push(Operation::Firsts(firsts));
         } else {
             // A scan's rows go straight to the exchange, unless one task would then get them all.
-            let has_key = within.iter().any(|it| key_of(it.into(), &it.data_type).is_some());
+            let has_key = within.iter().any(|it| is_flat_key(&it.data_type));
             if !(flow.is_scan() && has_key) && firsts.rows < u64::MAX {
                 flow.after.push(Operation::Firsts(Firsts { number: None, ..firsts.clone() }));
             }
@@ -141,9 +141,9 @@ impl Planner<'_> {
 
 /// Sends all rows of a group to one task.
 fn gather(input: Input, groups: &[Column]) -> Flow {
-    let keys = groups.iter().filter_map(|it| key_of(it.into(), &it.data_type)).take(KEYS_MAX);
+    let keys = groups.iter().filter(|it| is_flat_key(&it.data_type)).take(KEYS_MAX);
     let keys = keys.map(|it| Key {
-        sides: Sides::from_fn(|_| it.clone()),
+        sides: Sides::from_fn(|_| it.into()),
         is_null_safe: true,
         is_alike: true,
     });

@@ -1,11 +1,14 @@
 //! Orders joins, and makes each a lookup or an exchange.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
 use arrow_schema::DataType;
 use lazyjoin_model::{JoinType, Side, Sides};
 
 use super::lower::Planner;
-use super::{Exchange, Flow, Input, Key, On, Operation, Scalar, Start};
-use crate::template::Template;
+use super::{Column, Exchange, Flow, Input, Key, On, Operation, Scalar, Start};
+use crate::template::{Equality, Template};
 
 impl Planner<'_> {
     /// An inner join of all the flows. It starts from the largest, and adds the largest that has a key to it.
@@ -35,6 +38,7 @@ impl Planner<'_> {
     pub(super) fn join(&self, flows: Sides<Flow>, mut on: On) -> Flow {
         let can_look_up = |side: Side| {
             on.nearest.is_none()
+                && !on.keys.iter().any(Key::is_nested)
                 && !on.how.emits_alone(side)
                 && (side == Side::Right || on.how.emits_pairs())
         };
@@ -56,8 +60,8 @@ impl Planner<'_> {
             });
         }
         let (Sides { left, right }, on) = match self.rotate(flows, on) {
-            std::ops::ControlFlow::Break(flow) => return flow,
-            std::ops::ControlFlow::Continue(unchanged) => unchanged,
+            ControlFlow::Break(flow) => return flow,
+            ControlFlow::Continue(unchanged) => unchanged,
         };
         let columns = &left.columns | &right.columns;
         let ((left, mut after), (right, others)) =
@@ -87,30 +91,30 @@ impl Flow {
         self
     }
 
-    /// The flow as a side of a join, and what is left of it to do afterwards. Its first rows are chosen in
-    /// the join's own exchange if the keys follow from their groups.
+    /// The flow as a side of a join, and what is left of it to do afterwards.
     fn into_input(self, side: Side, on: &On) -> (Input, Vec<Operation>) {
+        let shares_exchange = self.can_share_exchange(side, on);
         match self.start {
-            Start::Exchange(exchange)
-                if let (Input { scan, firsts: Some(firsts) }, None) =
-                    (&exchange.left, &exchange.right)
-                    && on
-                        .keys
-                        .iter()
-                        .flat_map(|it| it.sides[side].columns())
-                        .all(|it| firsts.within.contains(&it))
-                    && !firsts.within.is_empty()
-                    && (self.after.is_empty()
-                        || (self.after.iter().all(Operation::fits_a_scan)
-                            && !on.how.keeps_unmatched(side.other())
-                            && (side == Side::Left || on.how.emits_pairs())
-                            && on.nearest.is_none()
-                            && on.columns().is_disjoint(&(&self.columns - &scan.columns)))) =>
-            {
-                (exchange.left, self.after)
-            }
+            Start::Exchange(exchange) if shares_exchange => (exchange.left, self.after),
             _ => (Input { scan: self.into_scan(), firsts: None }, Vec::new()),
         }
+    }
+
+    /// Whether it only chooses the first rows of groups from which the join's keys follow.
+    fn can_share_exchange(&self, side: Side, on: &On) -> bool {
+        let Start::Exchange(exchange) = &self.start else { return false };
+        let Exchange { left: Input { scan, firsts: Some(firsts) }, right: None, .. } = &**exchange
+        else {
+            return false;
+        };
+        // Its filters and computed columns would come after the join, which must neither read nor pad them.
+        let can_wait = self.after.iter().all(Operation::fits_a_scan)
+            && !on.how.keeps_unmatched(side.other())
+            && (side == Side::Left || on.how.emits_pairs())
+            && on.nearest.is_none()
+            && on.columns().is_disjoint(&(&self.columns - &scan.columns));
+        let mut read_by_keys = on.keys.iter().flat_map(|it| it.sides[side].columns());
+        read_by_keys.all(|it| firsts.within.contains(&it)) && (self.after.is_empty() || can_wait)
     }
 }
 
@@ -118,67 +122,21 @@ impl On {
     pub(super) fn new(how: JoinType, conjuncts: Vec<Scalar>, flows: &Sides<Flow>) -> On {
         let mut on = On { how, keys: Vec::new(), conditions: Vec::new(), nearest: None };
         for conjunct in conjuncts.into_iter().filter(|it| *it != Scalar::truth(true)) {
-            let (key, is_exact) = Key::of(&conjunct, flows.map(|it| it)).unzip();
-            on.keys.extend(key);
-            on.conditions.extend(Some(conjunct).filter(|_| is_exact != Some(true)));
+            match Key::of(&conjunct, flows.map(|it| it)) {
+                Some(key) => on.keys.push(key),
+                None => on.conditions.push(conjunct),
+            }
         }
         on
     }
 
     /// What it reads of the rows, once their keys have matched.
-    pub(super) fn columns(&self) -> std::collections::BTreeSet<super::Column> {
+    pub(super) fn columns(&self) -> BTreeSet<Column> {
         let near =
             self.nearest.iter().flat_map(|it| Side::BOTH.map(|side| it.columns[side].clone()));
         self.conditions.iter().flat_map(Scalar::columns).chain(near).collect()
     }
-}
 
-impl Key {
-    /// The key that a conjunct implies, and whether that implies the conjunct too.
-    fn of(conjunct: &Scalar, flows: Sides<&Flow>) -> Option<(Key, bool)> {
-        let Scalar::Call(template, operands) = conjunct else { return None };
-        let equality = template.equality()?;
-        let side = |side: Side| {
-            let operand = operands.iter().find(|it| flows[side].has(it))?.clone();
-            // Two stored columns meet only if their types are of one family, and expressions as in `=`.
-            let as_expression = |it: Scalar| {
-                Scalar::call(Template::new("coalesce($0)", it.data_type().clone()), [it])
-            };
-            key_of(
-                if equality.is_alike { operand } else { as_expression(operand) },
-                &equality.compared_as,
-            )
-        };
-        let sides = Sides { left: side(Side::Left)?, right: side(Side::Right)? };
-        let is_exact = !equality.compared_as.is_floating();
-        let (is_null_safe, is_alike) = (equality.is_null_safe, equality.is_alike && is_exact);
-        Some((Key { sides, is_null_safe, is_alike }, is_exact))
-    }
-}
-
-/// A key that is the same for equal values, if there is one. Floats cannot be keys, so they are rounded.
-pub(super) fn key_of(value: Scalar, compared_as: &DataType) -> Option<Scalar> {
-    match compared_as {
-        DataType::Null | DataType::Struct(_) | DataType::Interval(_) | DataType::Duration(_) => {
-            None
-        }
-        DataType::Float32 | DataType::Float64 => {
-            let rounded = Template::new(
-                "CASE WHEN $0 IS NOT NULL THEN coalesce(TRY_CAST($0 AS DECIMAL(38, 12)), 0) END",
-                DataType::Decimal128(38, 12),
-            );
-            Some(Scalar::call(rounded, [Scalar::call(Template::cast(compared_as)?, [value])]))
-        }
-        _ => Some(value),
-    }
-}
-
-/// The same join, with that side on the right. It must not be the left of a semi or anti join.
-pub(super) fn with_on_right(side: Side, flows: Sides<Flow>, on: On) -> (Sides<Flow>, On) {
-    if side == Side::Right { (flows, on) } else { (swapped(flows), on.swapped()) }
-}
-
-impl On {
     pub(super) fn swapped(self) -> On {
         let how = match self.how {
             JoinType::Left => JoinType::Right,
@@ -188,6 +146,36 @@ impl On {
         let keys = self.keys.into_iter().map(|it| Key { sides: swapped(it.sides), ..it }).collect();
         On { how, keys, ..self }
     }
+}
+
+impl Key {
+    pub(super) fn is_nested(&self) -> bool {
+        matches!(self.sides.left.data_type(), DataType::Struct(_))
+    }
+
+    /// The conjunct as a key, if it equates the two flows.
+    fn of(conjunct: &Scalar, flows: Sides<&Flow>) -> Option<Key> {
+        let Scalar::Call(template, operands) = conjunct else { return None };
+        let &Equality { is_null_safe, is_alike, ref compared_as } = template.equality()?;
+        let is_nested = matches!(compared_as, DataType::Struct(_));
+        let side = |side: Side| {
+            let operand = operands.iter().find(|it| flows[side].has(it))?.clone();
+            // Two stored columns meet only if their types are of one family, and expressions as in `=`.
+            let expression = Template::new("coalesce($0)", operand.data_type().clone());
+            Some(if is_alike || is_nested { operand } else { Scalar::call(expression, [operand]) })
+        };
+        let sides = Sides { left: side(Side::Left)?, right: side(Side::Right)? };
+        (is_nested || is_flat_key(compared_as)).then_some(Key { sides, is_null_safe, is_alike })
+    }
+}
+
+pub(super) fn is_flat_key(data_type: &DataType) -> bool {
+    !matches!(data_type, DataType::Null | DataType::Struct(_) | DataType::Interval(_))
+}
+
+/// The same join, with that side on the right. It must not be the left of a semi or anti join.
+pub(super) fn with_on_right(side: Side, flows: Sides<Flow>, on: On) -> (Sides<Flow>, On) {
+    if side == Side::Right { (flows, on) } else { (swapped(flows), on.swapped()) }
 }
 
 fn swapped<T>(Sides { left, right }: Sides<T>) -> Sides<T> {

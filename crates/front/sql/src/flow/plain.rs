@@ -5,7 +5,7 @@ use lazyjoin_model::{JoinSpec, JoinType, Schema, Side, Sides, Steps};
 use lazyjoin_rows::ResolvedJoin;
 
 use super::emit::Wanted;
-use super::{Column, Flow, Operation, Scalar, Start};
+use super::{Column, Flow, Key, Operation, Scalar, Start};
 use crate::template::{Kind, is_word};
 
 /// `general` is the same join with steps, and `schema` that of its result.
@@ -18,7 +18,12 @@ pub(super) fn as_plain_join(
     let Start::Exchange(exchange) = &flow.start else { return None };
     let (how, Steps { columns, after, .. }) = (general.how, *general.steps.clone());
     let only_computes = flow.after.iter().all(|it| matches!(it, Operation::Compute(..)));
-    if !only_computes || *general.steps != (Steps { columns, after, ..Steps::default() }) {
+    // Equal floats may differ in the sign of zero, so neither side's can stand for the other's.
+    let may_differ = |key: &Key| key.sides.left.data_type().is_floating() || key.is_nested();
+    if !only_computes
+        || exchange.on.keys.iter().any(may_differ)
+        || *general.steps != (Steps { columns, after, ..Steps::default() })
+    {
         return None;
     }
     let table = |side| match &exchange.input(side).scan.start {

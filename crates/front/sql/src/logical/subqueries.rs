@@ -76,6 +76,9 @@ impl Rewriter {
     fn filter(&mut self, mut input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
         let mut rest = Vec::new();
         for conjunct in split_conjunction_owned(predicate) {
+            let conjunct = conjunct
+                .map_children(|it| self.values_in(it, &mut input).map(Transformed::yes))
+                .data()?;
             match Subquery::of(&conjunct).filter(|it| *it.kind != Use::Scalar) {
                 Some(test) => rest.extend(self.sift(&test, &mut input)?),
                 None => rest.push(self.values_in(conjunct, &mut input)?),

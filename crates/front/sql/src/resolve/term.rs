@@ -124,6 +124,10 @@ fn applied(template: &Template, operands: &[&Term]) -> String {
 }
 
 fn type_of(template: &Template, operands: &[&Term]) -> Result<DataType, PredicateError> {
+    // Only a join compares nested values. Anywhere else, the evaluator refuses them later.
+    if template.equality().is_some_and(|it| matches!(it.compared_as, DataType::Struct(_))) {
+        return Ok(DataType::Boolean);
+    }
     let text = applied(template, operands);
     let columns = BTreeMap::from_iter(operands.iter().flat_map(|it| &it.operands));
     let columns = Vec::from_iter(columns.into_iter().map(|(id, it)| (id.as_str(), it.clone())));
@@ -142,8 +146,13 @@ pub fn common_type(terms: &[&Term]) -> Option<DataType> {
 
 pub fn equality(left: &Term, right: &Term, is_null_safe: bool) -> Kind {
     let types = [left, right].map(Term::data_type);
-    let is_alike = types[0] == types[1] || types.iter().all(DataType::is_signed_integer);
-    let compared_as = common_type(&[left, right]).unwrap_or(DataType::Null);
+    let (compared_as, is_alike) = match &types {
+        [nested @ DataType::Struct(_), DataType::Struct(_)] => (nested.clone(), false),
+        [a, b] => (
+            common_type(&[left, right]).unwrap_or(DataType::Null),
+            a == b || types.iter().all(DataType::is_signed_integer),
+        ),
+    };
     Kind::Equal(Equality { is_null_safe, compared_as, is_alike })
 }
 

@@ -69,6 +69,9 @@ impl ResolvedLookup {
 
         let row = RowScope::new(input);
         let key = |(at, key): (usize, &Shipped)| {
+            if key.source.is_nested() {
+                return Err(AnalysisError::Unsupported("a struct, list or map as a lookup's key"));
+            }
             let Some(computed) = &key.computed else {
                 return Ok(RowKey::Leaf(row.column(key.source.name())?.1.start));
             };

@@ -9,7 +9,7 @@ use crate::input::Conversion;
 use crate::join::NO_MATCH;
 use crate::output::Selection;
 use crate::steps::repeats::Repeats;
-use crate::steps::{Next, Operator, Rows, append_array};
+use crate::steps::{Next, Operator, Rows};
 use crate::{Content, ExecContext, JoinError};
 
 /// For each row or pair: its group, its two numbers, and a new number in each list of [`Rows::taken`].
@@ -167,7 +167,8 @@ impl<'a> Probing<'a> {
             let shipped = &self.lookup.join.shipped(Side::Left)[at];
             match &self.lookup.keys[at] {
                 RowKey::Computed(expression) => {
-                    let append = |values| append_array(&values, &shipped.leaves[0], out);
+                    let key = shipped.computed.as_ref().expect("the key is computed");
+                    let append = |values| key.append_values(&values, out);
                     expression.evaluate(&expression.operands(rows), self.context, append)?
                 }
                 &RowKey::Leaf(leaf) => match (rows.leaves[leaf].map(gather), &self.conversions[at])
