@@ -33,7 +33,7 @@ class Progress:
     """From 0 to 1. It can fall, when work is lost."""
     seconds_left: float | None
     bottleneck: str | None
-    """What a join is waiting for: `links`, `rack_uplinks`, `disks` or `processors`."""
+    """What a join is waiting for: `links`, `rack_uplinks`, `disks`, `processors` or `store`."""
     slow_links: tuple[SlowLink, ...]
     warnings: tuple[str, ...]
     text: str

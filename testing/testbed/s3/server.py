@@ -87,7 +87,8 @@ class Server:
         step = step_of(request)
         if step == "notice":
             self.notices.update(NOTICE.findall(request["PATH_INFO"]))
-        self.wait_at(step)
+        is_hedge = "HTTP_AMZ_SDK_REQUEST" in request
+        self.wait_at(step, is_hedge)
         if self.mode == "down":
             return hang_up(request, respond)
         if self.mode == "overloaded" or self.mode == "throttling" and random.random() < 0.3:
@@ -117,7 +118,7 @@ class Server:
             if self.mode == "tokenless":
                 request["QUERY_STRING"] = request["QUERY_STRING"].replace("list-type", "unknown")
         body = self.pass_on(request, respond)
-        if request["PATH_INFO"].endswith(".parquet"):
+        if request["PATH_INFO"].endswith(".parquet") and not is_hedge:
             self.served_bytes += len(body[0])
             self.largest_read_bytes = max(self.largest_read_bytes, len(body[0]))
         if step == "hint":
@@ -151,14 +152,16 @@ class Server:
         with self.backend:
             return [b"".join(self.moto(request, respond))]
 
-    def wait_at(self, step):
-        """Holds requests at the gate. `inspection` holds only one, since the listing for deleting leftover segments looks the same."""
+    def wait_at(self, step, is_hedge=False):
+        """Holds requests at the gate. `inspection` holds only one and its hedge, since the listing for deleting leftover segments looks the same."""
         with self.changed:
             if step == "inspection" and self.has_segments and self.gate == "inspections":
                 step = self.gate
             if step in ("hint", "notice") and self.is_holding:
                 return
-            if step and step == self.gate and (step != "inspection" or self.has_segments and not self.is_holding):
+            if step == self.gate == "inspection" and is_hedge:
+                self.changed.wait_for(lambda: self.gate != step)
+            elif step and step == self.gate and (step != "inspection" or self.has_segments and not self.is_holding):
                 self.is_holding = True
                 self.changed.wait_for(lambda: self.gate != step)
             self.has_segments = step == "upload" or self.has_segments

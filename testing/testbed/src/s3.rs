@@ -95,7 +95,7 @@ pub enum Gate {
 pub struct Counts {
     /// Whether a request has reached the gate.
     pub is_holding: bool,
-    /// The bytes of Parquet objects that the engine has been sent.
+    /// The bytes of Parquet objects that the engine has been sent, apart from its hedges.
     pub served_bytes: u64,
     /// The most of those that one request was sent.
     pub largest_read_bytes: u64,

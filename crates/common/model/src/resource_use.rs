@@ -13,6 +13,8 @@ pub enum Bottleneck {
     RackUplinks,
     Disks,
     Processors,
+    /// Object storage, which answers more slowly than the links could carry.
+    Store,
 }
 
 /// Each figure is a mean over the join, as far as its last leader saw it.
@@ -24,6 +26,15 @@ pub struct ResourceUse {
     pub workers: Vec<WorkerUse>,
     /// One for each rack that some worker names.
     pub uplinks: Vec<UplinkUse>,
+    #[serde(default)]
+    pub store: StoreRates,
+}
+
+/// What one worker has lately moved to or from object storage, while it was waiting for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoreRates {
+    pub download_bytes_per_second: Option<u64>,
+    pub upload_bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,6 +63,7 @@ impl fmt::Display for Bottleneck {
             Bottleneck::RackUplinks => "rack uplinks",
             Bottleneck::Disks => "disks",
             Bottleneck::Processors => "processors",
+            Bottleneck::Store => "the store",
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Estimate, Refreshed, Schema, Sides};
+use lazyjoin_model::{Estimate, Refreshed, Schema, Sides, StoreRates};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Forecast {
     /// This and `time` are absent until some job has saturated the links.
     pub throughput: Option<ClusterThroughput>,
     pub time: Option<Duration>,
+    /// Present if an input or the result is in object storage.
+    pub store: Option<StoreForecast>,
     /// What a refresh would do. The other fields are those of a full join in any case.
     pub refresh: Option<Refreshed>,
 }
@@ -34,6 +36,16 @@ pub struct InputForecast {
     pub columns_read: Vec<String>,
     pub splits: u64,
     pub estimate: Estimate,
+}
+
+/// The forecast's `time` includes all of this.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoreForecast {
+    pub downloaded_bytes: u64,
+    pub uploaded_bytes: u64,
+    /// Where no job has measured one, the store is taken to be as fast as the links.
+    pub rates: StoreRates,
+    pub merging_time: Duration,
 }
 
 /// What all links carry together.

@@ -196,6 +196,8 @@ pub struct CompactionTask {
     /// The serials of the batch's segments.
     pub segments: Arc<[u64]>,
     pub part: Part,
+    /// Those of their indexes that the leader has. The others are read from the store.
+    pub indexes: std::collections::BTreeMap<u64, Vec<u8>>,
 }
 
 /// All that goes into one version of a table.

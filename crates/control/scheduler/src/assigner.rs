@@ -10,7 +10,7 @@ use crate::homes::Homes;
 use crate::ranges::{Offer, Request, with_hot_slice};
 use crate::resources::SLOW;
 use crate::state::JoinState;
-use crate::{Fleet, Step, View, racks};
+use crate::{Fleet, Step, View, racks, store};
 
 /// No task can finish before the scan does, so filling the links until then takes many open
 /// tasks. This part of a share is what a lost worker can waste.
@@ -277,10 +277,12 @@ fn task_bytes_min(join: &JoinState) -> f64 {
 
 /// Tasks shrink as the worker's share of what is left does, so that all workers end together.
 fn task_bytes_for(worker: WorkerId, share_bytes: f64, join: &JoinState, view: View) -> f64 {
+    let Some(capacity) = view.fleet.capacity(worker) else { return 0.0 };
     let ordinary = join.forecast.task_bytes;
-    let room = view.fleet.capacity(worker).map_or(0, |capacity| capacity.block_bytes_max);
     let least = (ordinary / 4.0).max(task_bytes_min(join));
-    (share_bytes / 2.0).max(least).min(ordinary).min(room as f64 / 6.0)
+    let uploaded = store::task_bytes(share_bytes, capacity, join, view);
+    let bytes = (share_bytes / 2.0).max(least).min(ordinary).max(uploaded);
+    bytes.min(capacity.block_bytes_max as f64 / 6.0)
 }
 
 /// Cuts the cover down to the worker's room for blocks, unless its other tasks have taken that.
@@ -311,8 +313,9 @@ fn has_room(worker: WorkerId, join: &JoinState, view: View) -> bool {
     }
     let speed = join.shares.speed(view.fleet, worker, Direction::Outbound);
     // A worker with many processors needs as many tasks to keep them busy.
-    let unsent_max =
-        join.forecast.task_bytes * UNSENT_TASKS_MAX.max(2.0 * f64::from(capacity.scans));
+    let threads = f64::from(capacity.scans);
+    let unsent_max = (join.forecast.task_bytes * UNSENT_TASKS_MAX.max(2.0 * threads))
+        .max(store::task_bytes(f64::MAX, capacity, join, view) * (threads + 1.0));
     let open_max = (join.forecast.share_bytes * OPEN_SHARE_MAX).max(unsent_max);
     count < OPEN_TASKS_MIN
         || (count < OPEN_TASKS_MAX

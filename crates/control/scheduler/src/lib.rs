@@ -33,6 +33,7 @@ mod senders;
 mod shares;
 mod sizes;
 mod state;
+mod store;
 mod stragglers;
 mod tasks;
 mod unassigned;

@@ -6,18 +6,19 @@ use std::time::Duration;
 use lazyjoin_model::{Cover, Direction, Span, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress, SlowLink};
 
-use crate::View;
 use crate::assigner::quota;
 use crate::resources::{CRAWLING, Resource};
 use crate::state::JoinState;
 use crate::tasks::OpenTask;
+use crate::{View, store};
 
 const NAMES_MAX: usize = 5;
 
 /// Before the schedule `is_started`, it knows only what the ledger says.
 pub(crate) fn progress(join: &JoinState, is_started: bool, view: View) -> Progress {
     let (resources, forecast) = (view.fleet.resources(), &join.forecast);
-    let (typical, mut seconds_left) = (resources.typical_link_rate(), forecast.seconds_left);
+    let typical = resources.typical_link_rate();
+    let mut seconds_left = forecast.seconds_left.max(store::seconds_left(join, view));
     let (mut slow_links, mut warnings) = (Vec::new(), Vec::new());
     for worker in view.fleet.live() {
         for direction in [Direction::Inbound, Direction::Outbound] {

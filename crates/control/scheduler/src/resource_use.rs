@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_model::{Bottleneck, ResourceUse, UplinkUse, WorkerId, WorkerUse};
+use lazyjoin_model::{Bottleneck, ResourceUse, StoreRates, UplinkUse, WorkerId, WorkerUse};
 
 use crate::report::some_of;
 use crate::resources::{Resource, SLOW};
@@ -22,6 +22,7 @@ pub(crate) struct ResourceLog {
     bottleneck_seconds: BTreeMap<Bottleneck, f64>,
     workers: ByWorker<WorkerLog>,
     uplinks: BTreeMap<String, UplinkLog>,
+    store: StoreRates,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,7 +50,7 @@ impl ResourceLog {
     pub fn note(&mut self, fleet: &Fleet) {
         let (now, resources) = (fleet.now(), fleet.resources());
         let seconds = (now - self.noted_at.replace(now).unwrap_or(now)).as_secs_f64();
-        self.seconds += seconds;
+        (self.seconds, self.store) = (self.seconds + seconds, resources.store_rates());
         *self.bottleneck_seconds.entry(resources.bottleneck()).or_default() += seconds;
         let named_after = SLOW_SECONDS_MIN.max(self.seconds * SLOW_PART_MIN);
         for worker in fleet.live() {
@@ -79,11 +80,15 @@ impl ResourceLog {
         }
     }
 
+    /// What was the bottleneck for longest.
+    pub fn bottleneck(&self) -> Option<Bottleneck> {
+        crate::cheapest(&self.bottleneck_seconds, |(_, seconds)| -**seconds).map(|(&it, _)| it)
+    }
+
     /// Means over the join so far.
     pub fn means(&self) -> ResourceUse {
         let mean = |amount: f64| amount / self.seconds.max(1e-3);
         let percent = |seconds| (100.0 * mean(seconds)).round() as u8;
-        let longest = crate::cheapest(&self.bottleneck_seconds, |(_, seconds)| -**seconds);
         let worker_use = |(_, log): (_, &WorkerLog)| WorkerUse {
             processors_busy_percent: percent(log.processors.busy_seconds),
             disk_busy_percent: percent(log.disk.busy_seconds),
@@ -97,7 +102,8 @@ impl ResourceLog {
             full_percent: percent(log.full_seconds),
         };
         ResourceUse {
-            bottleneck: longest.map(|(&bottleneck, _)| bottleneck),
+            bottleneck: self.bottleneck(),
+            store: self.store,
             workers: self.workers.iter().map(worker_use).collect(),
             uplinks: self.uplinks.iter().map(uplink_use).collect(),
         }

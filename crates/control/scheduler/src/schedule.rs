@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
-    Cover, Failure, JobId, JoinType, Location, Plan, Policy, Redundancy, ResourceUse, SegmentId,
-    Span, SplitId, WorkerId,
+    Bottleneck, Cover, Failure, JobId, JoinType, Location, Plan, Policy, Redundancy, ResourceUse,
+    SegmentId, Span, SplitId, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Progress;
@@ -527,6 +527,15 @@ impl Schedule {
 
     pub fn resource_use(&self) -> ResourceUse {
         self.resource_log.means()
+    }
+
+    pub fn bottleneck(&self) -> Option<Bottleneck> {
+        self.resource_log.bottleneck()
+    }
+
+    /// The size that the whole result is expected to have.
+    pub fn result_bytes(&self) -> u64 {
+        (self.join.forecast.input_bytes * self.join.result_ratio()) as u64
     }
 
     /// Why the job may be making no progress. It names files and machines.

@@ -187,6 +187,8 @@ impl JoinState {
         self.senders.relieve_full_disks(&mut new_id, view, out);
         self.senders.relieve_crawling_holders(&self.forecast, new_id, view, &self.shares, out);
         self.senders.seconds_left = self.forecast.seconds_left;
+        let result_bytes = self.forecast.input_bytes * self.result_ratio();
+        self.senders.part_left = (self.forecast.uncopied_bytes / result_bytes).min(1.0);
         self.senders.review(view, &self.shares, out);
     }
 

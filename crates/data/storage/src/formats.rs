@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{Failure, StoreKind, TableFormat, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::Roots;
@@ -21,6 +21,7 @@ use crate::{Bucket, Result, blocking_at};
 /// One page of a listing is enough, because nearly every name in a table's metadata folder
 /// identifies the format.
 const OBJECTS_SEEN_MAX: usize = 1000;
+const FOLDERS_AT_ONCE: usize = 3;
 
 /// A table, and the URL of its folder.
 type FoundTable = (TableFormat, String);
@@ -77,9 +78,13 @@ impl Bucket {
             folders =
                 blocking_at(&first.clone(), move || Ok(within_shared(folders, &shared))).await?;
         }
-        for folder in folders {
+        let check = |folder: Url| async move {
             let checks = TableFormat::METADATA_NAMES.map(|name| self.find_table(folder.join(name)));
-            for outcome in join_all(checks).await {
+            (join_all(checks).await, folder)
+        };
+        let mut checked = stream::iter(folders).map(check).buffered(FOLDERS_AT_ONCE);
+        while let Some((outcomes, folder)) = checked.next().await {
+            for outcome in outcomes {
                 match outcome {
                     // A worker reads nothing above a shared folder, just as above its `--input`.
                     Err(Fault::StorageRefused(why)) if why.ends_with(OUTSIDE) => {}

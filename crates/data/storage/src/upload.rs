@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::bucket::path;
 use crate::fault::fault;
 use crate::steps::step;
+use crate::stores::persistence::SMALL_WRITE_BYTES;
 use crate::{Bucket, Result, uploading};
 
 /// S3's limits, which are the strictest of any store.
@@ -37,6 +38,15 @@ const PARTS_AT_ONCE: u64 = 6;
 const PART_ATTEMPTS_MAX: usize = 3;
 const CHUNK_BYTES: usize = 1 << 20;
 const STILL_MIN: Duration = Duration::from_secs(5);
+/// So many small objects need no room, since a small join would wait for seconds behind a large one's parts.
+const SMALL_WRITES_AT_ONCE: usize = 4;
+/// A part that took no longer than these allow had a connection's whole rate, or nearly. So the link has
+/// room for more connections.
+const CONNECTION_BYTES_PER_SECOND: f64 = 45e6;
+const LATENCY_SECONDS: f64 = 0.15;
+const FLIGHTS_MAX: usize = 64;
+
+type Loan = Box<dyn Send + Sync>;
 
 /// Bounds the parts that all of a process's uploads have in memory, and so in flight.
 ///
@@ -50,6 +60,8 @@ pub struct UploadMemory {
     share_bytes: u64,
     part_bytes: u64,
     flights: watch::Sender<Flights>,
+    small_writes: Arc<Semaphore>,
+    lend: Box<dyn Fn(u64) -> Option<Loan> + Send + Sync>,
 }
 
 struct Flights {
@@ -57,6 +69,8 @@ struct Flights {
     jobs: Vec<String>,
     /// When room was last taken or given back.
     moved_at: Instant,
+    /// Parts may borrow until so many are in flight. Each large one that is quick adds one, and any other takes one off.
+    window: usize,
 }
 
 /// Lasts while a part is in flight.
@@ -64,6 +78,10 @@ struct Flight<'a> {
     memory: &'a UploadMemory,
     job: &'a str,
     room: Option<SemaphorePermit<'a>>,
+    /// What it has in place of room.
+    loan: Option<Loan>,
+    bytes: u64,
+    began_at: Instant,
 }
 
 impl UploadMemory {
@@ -75,8 +93,31 @@ impl UploadMemory {
         let share_bytes = (bytes / SHARES_MAX).max(SHARE_BYTES_MIN);
         let shares = (bytes / share_bytes).max(2);
         let part_bytes = (shares / PARTS_AT_ONCE).max(2) * share_bytes;
-        let flights = watch::Sender::new(Flights { jobs: Vec::new(), moved_at: Instant::now() });
-        UploadMemory { shares: Semaphore::new(shares as usize), share_bytes, part_bytes, flights }
+        let flights = Flights { jobs: Vec::new(), moved_at: Instant::now(), window: 0 };
+        UploadMemory {
+            shares: Semaphore::new(shares as usize),
+            share_bytes,
+            part_bytes,
+            flights: watch::Sender::new(flights),
+            small_writes: Semaphore::new(SMALL_WRITES_AT_ONCE).into(),
+            lend: Box::new(|_| None),
+        }
+    }
+
+    /// Lets more parts be in flight while connections are the limit, and not the link. `lend(n)` returns
+    /// a guard for `n` bytes of some other memory, if that has them to spare.
+    pub fn borrowing<Guard: Send + Sync + 'static>(
+        self,
+        lend: impl Fn(u64) -> Option<Guard> + Send + Sync + 'static,
+    ) -> UploadMemory {
+        UploadMemory { lend: Box::new(move |bytes| Some(Box::new(lend(bytes)?))), ..self }
+    }
+
+    fn borrow(&self, bytes: u64, flights: &Flights) -> Option<Loan> {
+        if bytes < SMALL_WRITE_BYTES {
+            return Some(Box::new(self.small_writes.clone().try_acquire_owned().ok()?));
+        }
+        (flights.jobs.len() < flights.window).then(|| (self.lend)(bytes))?
     }
 
     async fn reserve<'a>(&'a self, url: &'a Url, bytes: u64) -> Flight<'a> {
@@ -88,20 +129,21 @@ impl UploadMemory {
             let still_at = changes.borrow_and_update().moved_at + STILL_MIN;
             let is_waiting = |flights: &Flights| !flights.jobs.iter().any(|it| it == job);
             let may_pass = is_waiting(&changes.borrow());
-            let room = tokio::select! {
+            let (room, loan) = tokio::select! {
                 biased;
-                room = &mut room => Some(room.expect("the semaphore is never closed")),
+                room = &mut room => (Some(room.expect("the semaphore is never closed")), None),
+                Some(loan) = async { self.borrow(bytes, &self.flights.borrow()) } => (None, Some(loan)),
                 _ = changes.changed() => continue,
-                () = sleep_until(still_at), if may_pass => None,
+                () = sleep_until(still_at), if may_pass => (None, None),
             };
             let has_begun = self.flights.send_if_modified(|flights| {
-                let begins = room.is_some() || is_waiting(flights);
+                let begins = room.is_some() || loan.is_some() || is_waiting(flights);
                 flights.jobs.extend(begins.then(|| job.into()));
                 flights.moved_at = if room.is_some() { Instant::now() } else { flights.moved_at };
                 begins
             });
             if has_begun {
-                return Flight { memory: self, job, room };
+                return Flight { memory: self, job, room, loan, bytes, began_at: Instant::now() };
             }
         }
     }
@@ -109,7 +151,19 @@ impl UploadMemory {
 
 impl Drop for Flight<'_> {
     fn drop(&mut self) {
-        self.memory.flights.send_modify(|Flights { jobs, moved_at }| {
+        // Those that are woken may borrow it.
+        self.loan = None;
+        self.memory.flights.send_modify(|Flights { jobs, moved_at, window }| {
+            if self.bytes >= SHARE_BYTES_MIN {
+                let seconds_max = LATENCY_SECONDS + self.bytes as f64 / CONNECTION_BYTES_PER_SECOND;
+                let is_quick = self.began_at.elapsed().as_secs_f64() < seconds_max;
+                let count = if is_quick {
+                    (*window).max(jobs.len()) + 1
+                } else {
+                    (*window).min(jobs.len()).saturating_sub(1)
+                };
+                *window = count.min(FLIGHTS_MAX);
+            }
             jobs.swap_remove(jobs.iter().position(|it| it == self.job).expect("it is in flight"));
             *moved_at = if self.room.is_some() { Instant::now() } else { *moved_at };
         });
@@ -238,6 +292,7 @@ impl Drop for Unfinished {
 mod tests {
     use std::collections::BTreeMap;
     use std::sync::Mutex;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
     use lazyjoin_model::JobId;
     use object_store::ClientOptions;
@@ -316,6 +371,39 @@ mod tests {
         assert_eq!(sizes(), [0, 0]);
         upload().await;
         assert_eq!(sizes(), [1, 9], "they landed first");
+    }
+
+    /// Sends 600 parts through a link, with 75 ms and 75 MB a second for each. Returns the bytes a
+    /// second, and how many parts borrowed their memory.
+    async fn send_parts(link_bytes_per_second: f64) -> (f64, u64) {
+        let loans = Arc::new(AtomicU64::new(0));
+        let counted = loans.clone();
+        let memory =
+            UploadMemory::new(205 << 20).borrowing(move |_| Some(counted.fetch_add(1, Relaxed)));
+        let (url, start) = (Url::parse("s3://lake/out").unwrap(), Instant::now());
+        let send = async |_| {
+            let flight = memory.reserve(&url, memory.part_bytes).await;
+            tokio::time::sleep(Duration::from_millis(75)).await;
+            let rate =
+                (link_bytes_per_second / memory.flights.borrow().jobs.len() as f64).min(75e6);
+            tokio::time::sleep(Duration::from_secs_f64(flight.bytes as f64 / rate)).await;
+        };
+        futures::stream::iter(0..600).for_each_concurrent(40, send).await;
+        (600.0 * memory.part_bytes as f64 / start.elapsed().as_secs_f64(), loans.load(Relaxed))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn parts_borrow_memory_to_fill_a_fast_link_and_none_on_a_slow_one() {
+        let ((fast, _), (_, loans)) = (send_parts(1500e6).await, send_parts(117e6).await);
+        assert!(fast > 1250e6 && loans == 0, "{fast} {loans}");
+    }
+
+    #[tokio::test]
+    async fn a_small_object_does_not_wait_behind_large_parts() {
+        let (memory, url) = (UploadMemory::new(0), Url::parse("s3://lake/out").unwrap());
+        let _large = memory.reserve(&url, PART_BYTES_MIN).await;
+        assert!(memory.reserve(&url, 1000).now_or_never().is_some());
+        assert!(memory.reserve(&url, SMALL_WRITE_BYTES).now_or_never().is_none());
     }
 
     #[tokio::test]

@@ -76,6 +76,7 @@ pub struct Node {
 #[derive(Debug)]
 pub enum Notice {
     Uploaded(JobId),
+    Indexed(SegmentId, Vec<u8>),
     InputChanged,
     Lost(SegmentId),
     ManifestLost,
@@ -100,6 +101,7 @@ impl Node {
     ) -> std::io::Result<Node> {
         let processors = Processors::default();
         let runs = Arc::new(Runs::new(&budget, disk.clone()));
+        let spools = Arc::new(Spools::new(budget.blocks, runs.clone(), disk.clone()));
         Ok(Node {
             budget,
             compute: Pool::new("compute", budget.workspaces, COMPUTE_NICENESS)
@@ -119,7 +121,6 @@ impl Node {
             class_sets: ClassSets::default(),
             sieves: Sieves::default(),
             sums: SumsCache::new(budget.sums_bytes),
-            spools: Arc::new(Spools::new(budget.blocks, runs.clone(), disk.clone())),
             runs,
             held_pages: Quota::new(lazyjoin_rows::row_bytes_max() as u64),
             connections,
@@ -128,7 +129,8 @@ impl Node {
             metrics: Metrics::default(),
             coordinators: Coordinators::load(disk.clone())?,
             drain: CancellationToken::new(),
-            objects: Objects::new(&budget, runtime),
+            objects: Objects::new(&budget, spools.memory.clone(), runtime),
+            spools,
             disk,
             notices,
         })

@@ -1,7 +1,7 @@
 //! Formats the plan and the estimates of `--dry-run`, as text and as JSON.
 
 use lazyjoin_model::{JobRequest, JoinSpec, RefreshKind, Side, Work};
-use lazyjoin_protocol::forecast::{Forecast, InputForecast};
+use lazyjoin_protocol::forecast::{Forecast, InputForecast, StoreForecast};
 use serde_json::{Value, json};
 
 use crate::console::table;
@@ -52,6 +52,8 @@ pub fn report(request: &JobRequest, forecast: &Forecast) -> CliResult {
         "popular_keys": forecast.popular_keys,
         "expected_shuffled_bytes": forecast.shuffled_bytes,
         "expected_copied_bytes": forecast.copied_bytes,
+        "expected_downloaded_bytes": forecast.store.as_ref().map_or(0, |it| it.downloaded_bytes),
+        "expected_merging_seconds": forecast.time.and(forecast.store.as_ref()).map(|it| it.merging_time.as_secs_f64()),
         "expected_seconds": forecast.time.map(|time| time.as_secs_f64()),
         "links_bytes_per_second": forecast.throughput.as_ref().map(|throughput| throughput.bytes_per_second),
     });
@@ -94,15 +96,31 @@ fn plan_text(forecast: &Forecast) -> String {
         _ if forecast.workers == 1 => "not known: it depends on this machine, not on links".into(),
         _ => "not known: no join has measured the links yet".to_owned(),
     };
+    let store = forecast.store.as_ref().map(store_line).unwrap_or_default();
     format!(
         "plan:    {} on {}{popular_keys}\n\
          traffic: about {} shuffled, and {} copied if the result is as large as its input\n\
-         time:    {expected}\n",
+         {store}time:    {expected}\n",
         count(forecast.partitions.into(), "partition"),
         count(forecast.workers, "worker"),
         size(forecast.shuffled_bytes),
         size(forecast.copied_bytes),
     )
+}
+
+fn store_line(store: &StoreForecast) -> String {
+    let transfer = |bytes: u64, verb, each: Option<u64>| {
+        let measured = each.map(|it| format!(" at {} a worker", rate(it))).unwrap_or_default();
+        (bytes > 0).then(|| format!("{} {verb}{measured}", size(bytes)))
+    };
+    let parts = [
+        transfer(store.downloaded_bytes, "downloaded", store.rates.download_bytes_per_second),
+        transfer(store.uploaded_bytes, "uploaded", store.rates.upload_bytes_per_second),
+        (!store.merging_time.is_zero())
+            .then(|| format!("{} to merge small files", time(store.merging_time))),
+    ];
+    let parts = Vec::from_iter(parts.into_iter().flatten()).join(", ");
+    if parts.is_empty() { parts } else { format!("store:   about {parts}\n") }
 }
 
 fn input_json(predicate: &Option<String>, input: &InputForecast) -> Value {

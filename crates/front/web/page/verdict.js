@@ -104,6 +104,7 @@ const BOTTLENECKS = {
   rack_uplinks: ["racks' uplinks", "more capacity between racks, or --copies-across machines"],
   disks: ["workers' disks", "faster disks, or more --memory"],
   processors: ["workers' processors", "more cores, or more --threads"],
+  store: ["requests to the store", "a higher request rate there, or more --memory"],
 };
 
 // Says what most workers waited for, unless that was their own links.

@@ -47,4 +47,8 @@ pub enum Event {
     // Records of drops
     /// Asks for the records of drops that its disk lacks. The next is sent only after the answer.
     RecordsWanted(super::RecordsCursor),
+
+    // Object storage
+    /// A short index that has been written for a segment, so that nobody need read it back.
+    Indexed(SegmentId, Vec<u8>),
 }

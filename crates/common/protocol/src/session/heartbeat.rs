@@ -40,6 +40,9 @@ pub struct Heartbeat {
     /// Traffic with object storage, in bytes. It shares the worker's link with `flows`.
     pub downloads: Usage,
     pub uploads: Usage,
+    /// For how long some segment waited to be in object storage, and some transfer with that waited for `--bandwidth`.
+    pub uploading: Duration,
+    pub capped: Duration,
     /// A write or a sync has been under way for several seconds.
     pub disk_stalled: bool,
     /// The worker is about to stop, and wants no new work.

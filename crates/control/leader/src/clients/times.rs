@@ -38,7 +38,7 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
     progress
 }
 
-/// When a running job is expected to end. While it joins, that leaves out the merging of its files.
+/// When a running job is expected to end.
 pub fn expected_at(job: &Job, jobs: &Jobs, cluster: Observer) -> Option<Timestamp> {
     match jobs.get(job.id)? {
         _ if let Some(join) = jobs.shown(job.id) => {

@@ -16,6 +16,7 @@ mod answering;
 pub mod attach;
 mod earlier;
 mod heavy;
+mod kept_work;
 mod load;
 mod precedence;
 mod recopying;
@@ -34,14 +35,15 @@ use lazyjoin_scheduler::Fleet;
 use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
+use self::kept_work::KeptWork;
 use self::load::Load;
 use self::refresh::Step;
-use self::sharing::{Sharing, contender};
+use self::sharing::{AtTable, Sharing, contender};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
 use crate::objects::{
-    Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking, seal_refresh,
+    Finishing, Indexes, Listing, Preflight, PublishTurns, Publishing, Rechecking, seal_refresh,
 };
 use crate::progress::history::note_end;
 use crate::progress::recent::RecentProgress;
@@ -53,6 +55,9 @@ pub(crate) struct Jobs {
     runners: BTreeMap<JobId, Runner>,
     answering: Answering,
     contention: Contention,
+    kept: KeptWork,
+    /// Those of each join into object storage, until it is `Finishing`.
+    indexes: BTreeMap<JobId, Indexes>,
 }
 
 /// What running jobs know of each other. Each runner is lent only the part that concerns it.
@@ -249,8 +254,17 @@ impl Jobs {
         event: JobEvent,
         cluster: &mut Director,
     ) {
-        if let Some(Runner::Join(join)) = self.runners.get_mut(&job) {
-            join.handle(worker, event, &mut self.contention.progress, cluster);
+        match self.runners.get_mut(&job) {
+            Some(Runner::Join(join)) => {
+                join.handle(worker, event, &mut self.contention.progress, cluster)
+            }
+            _ => self.kept.note(worker, job, event),
+        }
+    }
+
+    pub fn note_index(&mut self, segment: SegmentId, index: Vec<u8>) {
+        if self.join(segment.job).is_some() {
+            self.indexes.entry(segment.job).or_default().add(segment.serial, index);
         }
     }
 
@@ -292,6 +306,7 @@ impl Jobs {
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
+        self.kept.forget(worker);
         for runner in self.runners.values_mut() {
             if let Runner::Adoption(adoption) = runner {
                 adoption.forget(worker);
@@ -312,6 +327,7 @@ impl Jobs {
         let name = runner.as_join().map(|join| join.history.name.as_str());
         tracing::info!(%job, name, "a job has ended");
         self.answering.retain(|job| self.runners.contains_key(&job));
+        self.indexes.remove(&job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
             matches!(topic, Topic::Job(of, Subject::Files | Subject::Footers(_) | Subject::Compaction { .. }) if *of == job)
@@ -360,8 +376,12 @@ impl Jobs {
                 Runner::Queued => {}
                 _ => continue,
             }
-            if let Some(runner) = self.start(job, cluster) {
+            if let Some(mut runner) = self.start(job, cluster) {
+                if let Some(join) = runner.as_join() {
+                    self.kept.hand_to(join, &mut self.contention.progress, cluster);
+                }
                 self.runners.insert(job, runner);
+                self.advance_storage_stages(&mut cluster.decider());
                 self.share(cluster.observer());
                 if !cluster.is_awaiting_workers() {
                     self.runners
@@ -371,6 +391,8 @@ impl Jobs {
                 has_started = true;
             }
         }
+        let is_waiting = |job| matches!(self.runners.get(&job), Some(Runner::Rechecking(_)));
+        self.kept.close_unless(is_waiting, cluster.outbox);
         has_started
     }
 
@@ -387,7 +409,9 @@ impl Jobs {
                 return Some(Runner::Publishing(publishing));
             }
             Some(writing) if writing.sealed.is_some() => {
-                return Some(Runner::Finishing(Finishing::new(job, cluster.observer()).into()));
+                let indexes = self.indexes.remove(&job).unwrap_or_default();
+                let finishing = Finishing::new(job, cluster.observer()).with_indexes(indexes);
+                return Some(Runner::Finishing(finishing.into()));
             }
             None if request.destination().is_some() => {
                 return Some(Runner::Preflight(Preflight::new(job, timer, cluster.catalog())));
@@ -463,9 +487,17 @@ impl Jobs {
     }
 
     fn share(&mut self, cluster: Observer) {
-        self.contention
-            .sharing
-            .review(self.runners.values_mut().filter_map(Runner::as_join), cluster);
+        let at_table = self.runners.iter().filter_map(|(&job, runner)| match runner {
+            Runner::Preflight(it) => Some(AtTable { job, timer: it.timer, merges_left: 0 }),
+            Runner::Finishing(it) => {
+                Some(AtTable { job, timer: it.timer, merges_left: it.merges_left() })
+            }
+            Runner::Publishing(it) => Some(AtTable { job, timer: it.timer, merges_left: 0 }),
+            _ => None,
+        });
+        let at_table = Vec::from_iter(at_table);
+        let joins = self.runners.values_mut().filter_map(Runner::as_join);
+        self.contention.sharing.review(joins, &at_table, cluster);
     }
 
     pub fn review(&mut self, cluster: &mut Director) {
@@ -493,9 +525,13 @@ impl Jobs {
     ) -> Vec<JobId> {
         let mut held = retained.jobs;
         for (&job, runner) in &mut self.runners {
-            if let Some(join) = runner.as_join() {
-                let retained = held.extract_if(.., |retained| retained.job == job).next();
-                join.adopt(worker, retained, &mut self.contention.progress, cluster);
+            let mut own = held.extract_if(.., |retained| retained.job == job);
+            match runner {
+                Runner::Join(join) => {
+                    join.adopt(worker, own.next(), &mut self.contention.progress, cluster)
+                }
+                Runner::Rechecking(_) => own.for_each(|retained| self.kept.keep(worker, retained)),
+                _ => {}
             }
         }
         let closed = Vec::from_iter(held.iter().map(|retained| retained.job));

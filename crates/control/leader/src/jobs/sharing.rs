@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use lazyjoin_model::JobId;
 
@@ -9,28 +10,50 @@ use super::heavy;
 use super::precedence::{Contender, SMALL_BYTES_PER_WORKER, Turns, Urgency};
 use crate::cluster::views::Observer;
 use crate::join::Join;
+use crate::progress::stall_timer::StallTimer;
+
+/// A job that is at its table with only a few workers holds the others for this long. That is enough for the
+/// round trips of a commit, which full links would make twice as slow.
+const NARROW_HOLD_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
-pub(super) struct Sharing(BTreeMap<JobId, Turns>);
+pub(super) struct Sharing {
+    turns: BTreeMap<JobId, Turns>,
+    /// Since when each job that is at its table has had work for less than half of the workers.
+    narrow_since: BTreeMap<JobId, Duration>,
+}
+
+/// A job that is checking its table in object storage, merging its files, or committing.
+pub(super) struct AtTable {
+    pub job: JobId,
+    pub timer: StallTimer,
+    pub merges_left: usize,
+}
 
 impl Sharing {
     /// Tells each join whether it is held, and whether another has the scratch. That goes to one join at
     /// a time when each needs all of it, since sharing it would multiply the passes of every one.
-    pub fn review<'a>(&mut self, joins: impl Iterator<Item = &'a mut Join>, cluster: Observer) {
+    pub fn review<'a>(
+        &mut self,
+        joins: impl Iterator<Item = &'a mut Join>,
+        at_table: &[AtTable],
+        cluster: Observer,
+    ) {
         let known = |join: &'a mut Join| {
             Some((contender(join.job, cluster)?, cluster.view(join.job)?, join))
         };
         let mut joins = Vec::from_iter(joins.filter_map(known));
         joins.sort_by_key(|(it, ..)| (Reverse(it.urgency), it.place));
-        self.0.retain(|&job, _| joins.iter().any(|(.., join)| join.job == job));
+        self.turns.retain(|&job, _| joins.iter().any(|(.., join)| join.job == job));
 
-        let (now, mut busy, mut is_scratch_taken) = (cluster.fleet.now(), Vec::new(), false);
+        let (now, mut busy, mut is_scratch_taken) =
+            (cluster.fleet.now(), self.holders(at_table, cluster), false);
         for (contender, view, Join { job, schedule, stalls, .. }) in joins {
             // A worker that is leaving has only a little time to hand its work over.
             let mut leaving = view.fleet.live().filter(|&it| view.fleet.is_leaving(it));
             let is_outranked = busy.iter().any(|it: &Contender| it.holds(contender))
                 && !leaving.any(|it| schedule.needs(it, view));
-            let turns = self.0.entry(*job).or_insert(Turns::new(now));
+            let turns = self.turns.entry(*job).or_insert(Turns::new(now));
             let (task_time, scanned) = (schedule.task_time(), schedule.scanned_fraction());
             schedule.set_outranked(turns.is_held(is_outranked, task_time, scanned, now));
             schedule.set_scratch_taken(is_scratch_taken);
@@ -39,6 +62,21 @@ impl Sharing {
                 busy.extend(schedule.wants_most_workers(view).then_some(contender));
             }
         }
+    }
+
+    fn holders(&mut self, at_table: &[AtTable], cluster: Observer) -> Vec<Contender> {
+        let (now, mut holders) = (cluster.fleet.now(), Vec::new());
+        self.narrow_since.retain(|&job, _| at_table.iter().any(|it| it.job == job));
+        for &AtTable { job, timer, merges_left } in at_table {
+            let since = self.narrow_since.entry(job).or_insert(now);
+            if 2 * merges_left >= cluster.fleet.live().count() {
+                *since = now;
+            }
+            if now < *since + NARROW_HOLD_MAX && !timer.is_stalling(now) {
+                holders.extend(contender(job, cluster).filter(|it| !it.is_small));
+            }
+        }
+        holders
     }
 }
 

@@ -12,6 +12,7 @@ use lazyjoin_scheduler::{Schedule, View};
 
 use super::metrics::Metrics;
 use crate::cluster::views::{Observer, Proposer};
+use crate::objects::merging_ahead;
 use crate::progress::history::log_history;
 
 /// A join counts as computing for this long after one of its scans or tasks got further. It is
@@ -81,7 +82,10 @@ impl History {
         let now = cluster.timestamp();
         let Some(view) = cluster.view(self.job) else { return };
         if self.recorder.is_snapshot_due(now) {
-            let progress = self.of_whole_job(schedule.progress(view), cluster.catalog());
+            let progress = self.of_whole_job(
+                self.with_merging(schedule, view, cluster.observer()),
+                cluster.catalog(),
+            );
             let snapshot = Snapshot {
                 fraction: progress.fraction.into(),
                 is_scanning: progress.phase == Phase::Scanning,
@@ -115,7 +119,8 @@ impl History {
 
     pub fn progress(&self, schedule: &Schedule, cluster: Observer) -> Progress {
         let Some(view) = cluster.view(self.job) else { return Progress::default() };
-        let mut progress = self.of_whole_job(schedule.progress(view), cluster.catalog());
+        let mut progress =
+            self.of_whole_job(self.with_merging(schedule, view, cluster), cluster.catalog());
         let now = cluster.timestamp();
         // A new schedule knows nothing of what is left until it has been reviewed.
         if !self.recorder.has_snapshot() {
@@ -123,6 +128,17 @@ impl History {
         }
         let left = self.recorder.job_history().expected_at().map(|at| at.since(now));
         progress.time_left = progress.time_left.max(left);
+        progress
+    }
+
+    fn with_merging(&self, schedule: &Schedule, view: View, cluster: Observer) -> Progress {
+        let mut progress = schedule.progress(view);
+        if let Some(left) = &mut progress.time_left {
+            let join_time = left.saturating_add(Duration::from_millis(self.millis(cluster)));
+            *left = left.saturating_add(
+                merging_ahead(self.job, schedule, join_time, cluster).unwrap_or_default(),
+            );
+        }
         progress
     }
 

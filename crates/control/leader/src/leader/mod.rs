@@ -322,6 +322,7 @@ impl Leader {
                 self.submissions.hear(worker, &heartbeat, cluster.observer());
             }
             Event::Job(job, event) => jobs.handle(worker, job, event, cluster),
+            Event::Indexed(segment, index) => jobs.note_index(segment, index),
             Event::Copied(segment, result) if jobs.is_storing(segment.job) => {
                 jobs.copied(worker, segment, result, cluster)
             }

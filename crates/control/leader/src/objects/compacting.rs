@@ -17,6 +17,7 @@ use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::Fleet;
 
 use super::file_sizes::Slice;
+use super::indexes::Indexes;
 use crate::cluster::outbox::{Outbox, Subject, Topic};
 use crate::cluster::views::{Asker, Director, Observer};
 
@@ -40,6 +41,7 @@ pub(super) struct Compacting {
     encodings: Encodings,
     compaction: Compaction,
     tasks: Vec<Task>,
+    pub indexes: Indexes,
     /// Positions in `tasks`.
     waiting: VecDeque<u32>,
     running: BTreeMap<u32, Running>,
@@ -87,6 +89,7 @@ impl Compacting {
             encodings,
             compaction,
             tasks,
+            indexes: Indexes::default(),
             waiting,
             running,
             longest,
@@ -99,11 +102,15 @@ impl Compacting {
     }
 
     pub fn is_done(&self) -> bool {
-        self.waiting.is_empty() && self.running.is_empty()
+        self.tasks_left() == 0
+    }
+
+    pub fn tasks_left(&self) -> usize {
+        self.waiting.len() + self.running.len()
     }
 
     pub fn fraction(&self) -> f32 {
-        1.0 - (self.waiting.len() + self.running.len()) as f32 / self.tasks.len().max(1) as f32
+        1.0 - self.tasks_left() as f32 / self.tasks.len().max(1) as f32
     }
 
     /// For the job's summary.
@@ -252,6 +259,8 @@ impl Compacting {
                         self.compaction.without_merging()
                     },
                     number: task,
+                    // Every slice of a batch needs them all, which would multiply the leader's traffic.
+                    indexes: self.indexes.of(if part.count == 1 { &segments } else { &[] }),
                     segments,
                     part,
                 }))

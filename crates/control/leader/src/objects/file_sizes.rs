@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_ledger::Segment;
-use lazyjoin_model::{Compaction, GIB, Groups, MIB, Part, StoreKind};
+use lazyjoin_model::{Compaction, FileStats, GIB, Groups, MIB, Part, StoreKind};
 use lazyjoin_rows::SMALL_FILE_BYTES;
 
 /// Spark's `maxPartitionBytes`, so that one of its tasks reads one file.
@@ -25,8 +25,10 @@ const TASK_BYTES_MIN: u64 = 4 * MIB;
 
 /// Merging files that could be published as they are may take this long, or this part of the time
 /// that the join took, whichever is more.
-const MERGE_TIME: Duration = Duration::from_secs(10);
+const MERGE_TIME: Duration = Duration::from_secs(5);
 const MERGE_TIME_PART: f64 = 0.1;
+/// The same for a result that is smaller than one good file, and so gains the most.
+const SMALL_RESULT_MERGE_TIME: Duration = Duration::from_secs(10);
 /// The time that fewer bytes take shows the latency of the store, and says nothing of the links.
 const MEASURABLE_BYTES_MIN: u64 = MIB;
 
@@ -36,36 +38,75 @@ const BATCH_PIECES_MAX: f64 = 262_144.0;
 /// Segments that are not rewritten are only listed. This many make a batch.
 const LISTED_SEGMENTS: f64 = 64.0;
 
-/// What is known of the cluster when its join has ended.
+/// What is known of the cluster that is to merge a result.
 pub struct Conditions {
     pub workers: u64,
     pub store: StoreKind,
-    /// What a worker's link carries, if the links were what the join waited for.
-    pub link_bytes_per_second: Option<u64>,
+    /// What a worker has been seen to exchange with the store, or to get through its link.
+    pub bytes_per_second: Option<u64>,
+    /// Whether that set the join's pace. If not, it is only a lower bound.
+    pub is_limit: bool,
     pub join_time: Duration,
 }
 
 impl Conditions {
-    /// The rate of the links over which a result of `total_bytes` is merged, if they are known to
-    /// set the pace. A lone worker that writes to a folder has measured only its disk's syncs.
-    fn limiting_rate(&self, total_bytes: u64) -> Option<u64> {
+    /// The rate at which a worker merges a result of `total_bytes`, if that was large enough to show it.
+    /// A lone worker that writes to a folder has measured only its disk's syncs.
+    fn rate(&self, total_bytes: u64) -> Option<u64> {
         let has_links = self.workers > 1 || self.store != StoreKind::SharedFolder;
-        self.link_bytes_per_second.filter(|_| has_links && total_bytes >= MEASURABLE_BYTES_MIN)
+        let least_bytes = if self.is_limit { MEASURABLE_BYTES_MIN } else { SMALL_FILE_BYTES };
+        self.bytes_per_second.filter(|_| has_links && total_bytes >= least_bytes)
     }
 
-    /// How long the links need to download and then upload what the compaction rewrites, if they set the pace.
-    pub fn merging_time(
-        &self,
-        segments: &[Segment],
-        compaction: &Compaction,
-        tasks: u32,
-    ) -> Option<Duration> {
-        let rewritten = segments.iter().filter(|it| is_rewritten(it, compaction));
-        let bytes = rewritten.map(|it| it.stats.bytes).sum();
-        let busy = self.workers.min(tasks.into());
-        let rate = self.limiting_rate(bytes)? * busy;
-        Duration::try_from_secs_f64(2.0 * bytes as f64 / rate as f64).ok()
+    /// How long it takes to download `bytes` of that result, and then to upload them as files of this size.
+    fn time_for(&self, bytes: u64, file_bytes: u64, total_bytes: u64) -> Duration {
+        let busiest_bytes = (bytes / self.workers.max(1)).max(bytes.min(file_bytes));
+        let seconds = |rate: u64| 2.0 * busiest_bytes as f64 / rate.max(1) as f64;
+        Duration::try_from_secs_f64(self.rate(total_bytes).map_or(0.0, seconds)).unwrap_or_default()
     }
+
+    /// The largest size of file that can be afforded, if `bytes_below(n)` is in files of less than `n`.
+    fn file_bytes(&self, total_bytes: u64, bytes_below: impl Fn(u64) -> u64) -> Option<u64> {
+        let least =
+            if total_bytes < SMALL_FILE_BYTES { SMALL_RESULT_MERGE_TIME } else { MERGE_TIME };
+        let allowed = least.max(self.join_time.mul_f64(MERGE_TIME_PART));
+        let sizes =
+            std::iter::successors(Some(largest_file_bytes(total_bytes)), |bytes| Some(bytes / 2));
+        sizes
+            .take_while(|&it| it >= FILE_BYTES_MIN)
+            .find(|&it| self.time_for(bytes_below(small_bytes(it)), it, total_bytes) <= allowed)
+    }
+
+    /// How long the compaction should take.
+    pub(super) fn merging_time(&self, segments: &[Segment], compaction: &Compaction) -> Duration {
+        let stats = || segments.iter().map(|it| it.stats);
+        let rewritten = stats().filter(|it| is_rewritten(it, compaction.small_bytes));
+        let (bytes, total_bytes) =
+            (rewritten.map(|it| it.bytes).sum(), stats().map(|it| it.bytes).sum());
+        self.time_for(bytes, compaction.file_bytes, total_bytes)
+    }
+
+    /// The same for a result that is yet to be written, in segments like this one.
+    pub fn merging_ahead(
+        &self,
+        total_bytes: u64,
+        segment: &FileStats,
+        asked_bytes: Option<u64>,
+    ) -> Duration {
+        let bytes_below = |small_bytes| total_bytes * u64::from(is_rewritten(segment, small_bytes));
+        let (file_bytes, small_bytes) = match asked_bytes {
+            Some(bytes) => (bytes, bytes / 2),
+            None => {
+                self.file_bytes(total_bytes, bytes_below).map_or((0, 0), |it| (it, small_bytes(it)))
+            }
+        };
+        self.time_for(bytes_below(small_bytes), file_bytes, total_bytes)
+    }
+}
+
+/// Pieces below this are merged into files of `file_bytes`.
+fn small_bytes(file_bytes: u64) -> u64 {
+    SMALL_FILE_BYTES.min(file_bytes / 2)
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -94,33 +135,28 @@ pub fn choose(
     if let Some(file_bytes) = asked_bytes {
         return (sized(file_bytes.max(1), file_bytes / 2), None);
     }
-    let small_bytes = |file_bytes: u64| SMALL_FILE_BYTES.min(file_bytes / 2);
     // The pieces of a segment that has several must be rewritten anyway.
-    let small_files = |file_bytes| {
+    let below = |small_bytes| {
         let whole = segments.iter().filter(|it| it.stats.parts_max == 1 && it.stats.rows > 0);
-        whole.map(|it| it.stats.bytes).filter(move |&bytes| bytes < small_bytes(file_bytes))
+        whole.map(|it| it.stats.bytes).filter(move |&bytes| bytes < small_bytes)
     };
-    // Each byte is downloaded, and then uploaded.
-    let seconds = |file_bytes: u64| {
-        let bytes: u64 = small_files(file_bytes).sum();
-        let busiest_bytes = (bytes / conditions.workers.max(1)).max(bytes.min(file_bytes));
-        conditions.limiting_rate(total_bytes).map_or(0, |rate| 2 * busiest_bytes / rate.max(1))
-    };
-    let seconds_max = MERGE_TIME.max(conditions.join_time.mul_f64(MERGE_TIME_PART)).as_secs();
-    let largest = (total_bytes / FILES_WANTED_MAX).clamp(FILE_BYTES, FILE_BYTES_MAX);
-    let sizes = std::iter::successors(Some(largest), |bytes| Some(bytes / 2));
-    match sizes.take_while(|&it| it >= FILE_BYTES_MIN).find(|&it| seconds(it) <= seconds_max) {
+    match conditions.file_bytes(total_bytes, |it| below(it).sum()) {
         Some(file_bytes) => (sized(file_bytes, small_bytes(file_bytes)), None),
         None => {
+            let left = below(small_bytes(FILE_BYTES_MIN));
             let warning = format!(
-                "{} small files were not merged, because that would take {} s or more on these \
-                 links; pass --target-file-size to merge them anyway",
-                small_files(FILE_BYTES_MIN).count(),
-                seconds(FILE_BYTES_MIN)
+                "{} small files were not merged, because that would take {} s or more; pass \
+                 --target-file-size to merge them anyway",
+                left.clone().count(),
+                conditions.time_for(left.sum(), FILE_BYTES_MIN, total_bytes).as_secs()
             );
-            (sized(largest, 0), Some(warning))
+            (sized(largest_file_bytes(total_bytes), 0), Some(warning))
         }
     }
+}
+
+fn largest_file_bytes(total_bytes: u64) -> u64 {
+    (total_bytes / FILES_WANTED_MAX).clamp(FILE_BYTES, FILE_BYTES_MAX)
 }
 
 /// The size of file for an incremental refresh, which may take less time than [`MERGE_TIME`] altogether.
@@ -145,10 +181,10 @@ pub fn slices(
 }
 
 fn slices_of(group: Option<u32>, segments: Vec<&Segment>, compaction: &Compaction) -> Vec<Slice> {
-    let is_rewritten = |it: &Segment| is_rewritten(it, compaction);
+    let is_rewritten = |it: &Segment| is_rewritten(&it.stats, compaction.small_bytes);
     // The part of a batch that a segment fills.
     let weight = |it: &Segment| match is_rewritten(it) {
-        true => (piece_bytes(it) as f64 / compaction.file_bytes as f64)
+        true => (piece_bytes(&it.stats) as f64 / compaction.file_bytes as f64)
             .max(f64::from(it.stats.parts_max) / BATCH_PIECES_MAX)
             .max(1.0 / BATCH_SEGMENTS_MAX),
         false => 1.0 / LISTED_SEGMENTS,
@@ -177,8 +213,8 @@ fn slices_of(group: Option<u32>, segments: Vec<&Segment>, compaction: &Compactio
     slices
 }
 
-fn piece_bytes(segment: &Segment) -> u64 {
-    segment.stats.bytes / u64::from(segment.stats.parts_max.max(1))
+fn piece_bytes(segment: &FileStats) -> u64 {
+    segment.bytes / u64::from(segment.parts_max.max(1))
 }
 
 /// Whether a result of so many `files` shows that nothing was merged, although something was to be.
@@ -189,7 +225,7 @@ pub fn was_left_unmerged(
     files: u64,
 ) -> bool {
     let written = || segments.iter().filter(|it| it.stats.rows > 0);
-    let small = written().filter(|it| is_rewritten(it, compaction));
+    let small = written().filter(|it| is_rewritten(&it.stats, compaction.small_bytes));
     let small = BTreeSet::from_iter(small.map(|it| it.id.serial));
     let merges = |it: &Slice| it.segments.iter().filter(|it| small.contains(it)).count() > 1;
     written().all(|it| it.stats.parts_max == 1)
@@ -197,10 +233,10 @@ pub fn was_left_unmerged(
         && slices.iter().any(merges)
 }
 
-fn is_rewritten(segment: &Segment, compaction: &Compaction) -> bool {
-    match segment.stats.parts_max {
-        1 => segment.stats.bytes < compaction.small_bytes,
-        _ => piece_bytes(segment) < compaction.small_bytes.max(SMALL_FILE_BYTES),
+fn is_rewritten(segment: &FileStats, small_bytes: u64) -> bool {
+    match segment.parts_max {
+        1 => segment.bytes < small_bytes,
+        _ => piece_bytes(segment) < small_bytes.max(SMALL_FILE_BYTES),
     }
 }
 
@@ -239,8 +275,8 @@ mod tests {
             classes: Default::default(),
         };
         let segments = Vec::from_iter((0..count).map(segment));
-        let conditions =
-            Conditions { workers, store, link_bytes_per_second, join_time: Duration::ZERO };
+        let (bytes_per_second, join_time) = (link_bytes_per_second, Duration::ZERO);
+        let conditions = Conditions { workers, store, bytes_per_second, is_limit: true, join_time };
         let (compaction, warning) = choose(&segments, asked_bytes, &conditions, 0);
         let slices = slices(&segments, None, &compaction);
         let firsts = slices.iter().filter(|slice| slice.part.index == 0);
@@ -276,10 +312,31 @@ mod tests {
 
     #[test]
     fn slow_links_get_smaller_files_and_then_none_merged() {
-        assert_eq!(plan((391, 970_000, 1), 20, Some(10_000_000)).0.file_bytes, 32 * MIB);
+        assert_eq!(plan((391, 970_000, 1), 20, Some(20_000_000)).0.file_bytes, 32 * MIB);
         let (compaction, _, warning) = plan((1280, 1_700_000, 1), 20, Some(2_500_000));
         assert_eq!(compaction.small_bytes, 0);
         assert!(warning.unwrap().starts_with("1280 small files"));
+    }
+
+    #[test]
+    fn a_large_merge_is_estimated_whatever_the_join_waited_for() {
+        let (bytes_per_second, join_time) = (Some(2_000_000), Duration::from_secs(28));
+        let conditions = Conditions {
+            workers: 20,
+            store: StoreKind::S3,
+            bytes_per_second,
+            is_limit: false,
+            join_time,
+        };
+        let file_bytes = |total_bytes| conditions.file_bytes(total_bytes, |_| total_bytes);
+        assert_eq!([380 * MIB, 20 * MIB].map(file_bytes), [None, Some(FILE_BYTES)]);
+
+        let ahead = |bytes, parts_max, asked_bytes| {
+            let segment = FileStats { bytes, parts_max, ..FileStats::default() };
+            conditions.merging_ahead(4_000_000_000, &segment, asked_bytes).as_secs()
+        };
+        assert_eq!([ahead(MIB, 1, None), ahead(GIB, 1, Some(GIB))], [0, 0]);
+        assert_eq!([ahead(MIB, 60, None), ahead(MIB, 1, Some(64 * MIB))], [200, 200]);
     }
 
     #[test]

@@ -19,12 +19,14 @@ use lazyjoin_protocol::objects::{
     ForgottenWrite, Publication, StorageRequest, StorageResponse, Successor, VectorsTask,
 };
 use lazyjoin_protocol::session::Answer;
+use lazyjoin_scheduler::Schedule;
 use rand::Rng;
 
 use super::cleanup::forgotten_write;
 use super::compacting::{Compacting, Task};
 use super::file_sizes::{self, Conditions, Slice};
 use super::hedged_request::HedgedRequest;
+use super::indexes::Indexes;
 use super::inspection::running_write;
 use super::refreshing::{end_hidden_stage, new_vectors, successor};
 use super::turns::PublishTurns;
@@ -38,6 +40,7 @@ const LOST_RACES_MAX: u32 = 20;
 /// Unless the user has asked for a size, no merge begins once merging has taken as long as the join did, and
 /// at least this long. That is far beyond what it was planned to take.
 const MERGING_TIME_MIN: Duration = Duration::from_secs(60);
+const SEGMENTS_SAMPLED: usize = 64;
 
 pub(crate) struct Finishing {
     job: JobId,
@@ -47,7 +50,7 @@ pub(crate) struct Finishing {
     lost_races: u32,
     /// Tasks wait until the seal is witnessed, so that no later leader begins another merge beside theirs.
     sealed_at: u64,
-    /// When the merging should end, if the links' rate tells.
+    /// When the merging should end, if that is known.
     merged_at: Option<Duration>,
     stall_timeout: Duration,
     pub timer: StallTimer,
@@ -84,16 +87,43 @@ pub(crate) fn seal(job: JobId, mut summary: Summary, cluster: &mut Decider) {
 }
 
 fn conditions(job: JobId, summary: &Summary, cluster: Observer) -> Conditions {
-    let waited_for_links =
-        matches!(summary.resources.bottleneck, Some(Bottleneck::Links | Bottleneck::RackUplinks));
-    // A result is cut so as to be written once. So whatever set the join's pace is taken to set the merge's.
-    let is_cut = cluster.catalog().jobs().join(job).is_some_and(|it| it.plan.groups.is_some());
+    let join_time = Duration::from_millis(summary.phases.commit_millis);
+    conditions_after(job, summary.resources.bottleneck, join_time, cluster)
+}
+
+fn conditions_after(
+    job: JobId,
+    bottleneck: Option<Bottleneck>,
+    join_time: Duration,
+    cluster: Observer,
+) -> Conditions {
+    let link_rate = cluster.fleet.typical_rate().filter(|_| bottleneck != Some(Bottleneck::Store));
     Conditions {
         workers: cluster.fleet.live().count() as u64,
         store: writing(job, cluster.catalog()).output.folder.store(),
-        link_bytes_per_second: cluster.fleet.typical_rate().filter(|_| waited_for_links || is_cut),
-        join_time: Duration::from_millis(summary.phases.commit_millis),
+        bytes_per_second: link_rate.max(cluster.fleet.store_rates().upload_bytes_per_second),
+        is_limit: matches!(
+            bottleneck,
+            Some(Bottleneck::Links | Bottleneck::RackUplinks | Bottleneck::Store)
+        ),
+        join_time,
     }
+}
+
+/// How long the result of a running join will take to merge, if the join takes `join_time` in all.
+pub(crate) fn merging_ahead(
+    job: JobId,
+    schedule: &Schedule,
+    join_time: Duration,
+    cluster: Observer,
+) -> Option<Duration> {
+    let (jobs, bottleneck) = (cluster.catalog().jobs(), schedule.bottleneck());
+    jobs.writing(job).filter(|it| !it.output.is_hidden)?;
+    let first = jobs.join(job)?.ledger.segments().take(SEGMENTS_SAMPLED).map(|it| it.segment.stats);
+    let (segment, asked_bytes) =
+        (first.max_by_key(|it| it.bytes)?, jobs.running(job)?.request.write.file_bytes);
+    let conditions = conditions_after(job, bottleneck, join_time, cluster);
+    Some(conditions.merging_ahead(schedule.result_bytes(), &segment, asked_bytes))
 }
 
 impl Finishing {
@@ -121,8 +151,7 @@ impl Finishing {
             _ => Vec::new(),
         };
         let conditions = conditions(job, &sealed(job, cluster.catalog()).summary, cluster);
-        let merging_time =
-            conditions.merging_time(&segments(job, cluster.catalog()), &compaction, lists.count);
+        let merging_time = conditions.merging_time(&segments(job, cluster.catalog()), &compaction);
         let merging_until = match request.write.file_bytes {
             Some(_) => Duration::MAX,
             None => now + conditions.join_time.max(MERGING_TIME_MIN),
@@ -136,7 +165,7 @@ impl Finishing {
             },
             lost_races: *lost_races,
             sealed_at: cluster.log.to_witness(),
-            merged_at: merging_time.map(|it| now + it),
+            merged_at: (!merging_time.is_zero()).then(|| now + merging_time),
             stall_timeout: request.stall_timeout,
             timer: StallTimer::new(job, request.stall_timeout, now),
             ahead: None,
@@ -151,6 +180,15 @@ impl Finishing {
             inspection: HedgedRequest::default(),
             loss: None,
         }
+    }
+
+    pub fn with_indexes(mut self, indexes: Indexes) -> Finishing {
+        self.compacting.indexes = indexes;
+        self
+    }
+
+    pub fn merges_left(&self) -> usize {
+        self.compacting.tasks_left()
     }
 
     pub fn review(&mut self, turns: &mut PublishTurns, cluster: &mut Decider) {

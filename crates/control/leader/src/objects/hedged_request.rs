@@ -1,7 +1,7 @@
 //! Has some worker make one request to object storage. If that worker fails or is slow, another is
 //! asked as well, and the first response counts. So every such request must be safe to repeat.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
@@ -29,6 +29,8 @@ pub(super) struct HedgedRequest {
     /// When the next worker is to be asked.
     next_at: Duration,
     refused_by: BTreeSet<WorkerId>,
+    /// A worker that has failed may next hang, which would cost seconds, so the others go first.
+    failures: BTreeMap<WorkerId, u64>,
     last_error: Option<String>,
 }
 
@@ -53,6 +55,7 @@ impl HedgedRequest {
             let is_slow = |direction| fleet.is_slow(*worker, direction);
             (
                 self.refused_by.contains(worker),
+                self.failures.get(worker).copied(),
                 is_slow(Direction::Inbound) || is_slow(Direction::Outbound),
             )
         };
@@ -82,6 +85,7 @@ impl HedgedRequest {
             Answer::Failed { file, fault } => (file, fault),
             _ => return Ok(None),
         };
+        *self.failures.entry(worker).or_default() += 1;
         let address = cluster.address(worker);
         tracing::warn!(%worker, %url, %fault, "a storage request failed");
         self.last_error = Some(format!("{address} cannot use `{url}`: {fault}"));

@@ -10,6 +10,7 @@ mod compacting;
 mod file_sizes;
 mod finishing;
 mod hedged_request;
+mod indexes;
 mod inspection;
 mod listing;
 mod preview;
@@ -20,7 +21,9 @@ mod searches;
 mod turns;
 
 pub(crate) use cleanup::OrphanCleanup;
-pub(crate) use finishing::{Finishing, seal};
+pub(crate) use file_sizes::Conditions;
+pub(crate) use finishing::{Finishing, merging_ahead, seal};
+pub(crate) use indexes::Indexes;
 pub(crate) use inspection::Preflight;
 pub(crate) use listing::Listing;
 pub(crate) use preview::Preview;

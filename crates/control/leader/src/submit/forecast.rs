@@ -1,16 +1,18 @@
 //! Says what a planned join would do, for a dry run.
 //!
-//! The time is that of the links alone, kept full, since they are what bounds a large join.
+//! The time is that of the links and of any store, kept full, since they are what bounds a large join.
 
 use std::time::Duration;
 
-use lazyjoin_model::{Direction, Outcome, Plan, Redundancy, Refreshed, Side, Sides};
+use lazyjoin_model::{Direction, JobRequest, Outcome, Plan, Redundancy, Refreshed, Side, Sides};
 use lazyjoin_protocol::forecast::{ClusterThroughput, Forecast, InputForecast};
 
 use super::planning::Planned;
+use super::store_forecast::count_store;
 use crate::cluster::views::Observer;
 
 pub(crate) fn forecast(
+    request: &JobRequest,
     planned: Planned,
     refresh: Option<Refreshed>,
     redundancy: Redundancy,
@@ -39,7 +41,7 @@ pub(crate) fn forecast(
             (shuffled_bytes + copied_bytes) as f64 / throughput.bytes_per_second as f64,
         )
     });
-    Forecast {
+    let mut forecast = Forecast {
         inputs,
         workers,
         partitions: plan.partitioning.partitions,
@@ -50,8 +52,11 @@ pub(crate) fn forecast(
         copied_bytes,
         throughput,
         time,
+        store: None,
         refresh,
-    }
+    };
+    count_store(&mut forecast, request, &draft, plan.groups.is_some(), cluster);
+    forecast
 }
 
 /// Estimates the bytes that cross the network. Rows with popular keys stay where they are, and if

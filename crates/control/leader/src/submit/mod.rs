@@ -8,6 +8,7 @@ mod forecast;
 mod planning;
 mod relisting;
 mod resubmission;
+mod store_forecast;
 
 use std::time::Duration;
 
@@ -293,7 +294,9 @@ impl Submission {
         };
         let verdict = || refresh::forecast(request, &planned.plan, base, cluster.observer());
         let refresh = request.is_refresh().then(verdict);
-        Ok(Response::Forecast(forecast(planned, refresh, redundancy, cluster.observer()).into()))
+        Ok(Response::Forecast(
+            forecast(request, planned, refresh, redundancy, cluster.observer()).into(),
+        ))
     }
 
     /// Checks the request's names, and returns its plan if it is a join.

@@ -8,6 +8,7 @@ mod objects;
 mod records;
 mod script;
 mod stalls;
+mod store;
 mod times;
 mod trimming;
 mod witnesses;

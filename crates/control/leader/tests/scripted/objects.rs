@@ -33,7 +33,7 @@ pub fn publishes(question: &Question) -> bool {
     matches!(question, Question::StorageRequest(StorageRequest::Publish(..)))
 }
 
-fn scanned(split: SplitId, pass: Span, totals: SplitTotals) -> Scanned {
+pub fn scanned(split: SplitId, pass: Span, totals: SplitTotals) -> Scanned {
     let (keys_only, run_bytes, local_hot_run_bytes, heavy) = Default::default();
     Scanned { split, pass, keys_only, totals, run_bytes, local_hot_run_bytes, heavy }
 }
@@ -71,6 +71,11 @@ impl Script {
     }
 
     pub fn work_up_to_merge(&mut self) {
+        self.find_table_ready();
+        self.work_until(compacts);
+    }
+
+    pub fn find_table_ready(&mut self) {
         self.work_until(prepares);
         let layout = Layout {
             schema: schema(),
@@ -83,7 +88,6 @@ impl Script {
             (Url::parse("s3://bucket/out").unwrap(), Default::default());
         let output = Output::new(folder, layout, base, warnings).into();
         self.answer_all(prepares, Answer::Storage(StorageResponse::Prepared(output)));
-        self.work_until(compacts);
     }
 
     pub fn attach_table(&mut self, stats: FileStats) {

@@ -36,6 +36,8 @@ pub struct Script {
     pub deleted: BTreeSet<JobId>,
     /// The joins that workers were ordered to open.
     pub opened: BTreeMap<JobId, Arc<JobDescriptor>>,
+    /// The workers that were ordered to close one.
+    pub closed: BTreeSet<WorkerId>,
     /// What the workers that connect from now on say of themselves.
     pub task_bytes_max: u64,
     /// The pages of earlier records that workers were sent.
@@ -52,15 +54,26 @@ struct Asked {
 
 impl Script {
     pub fn with_two_workers() -> Script {
-        Script::after(Vec::new(), Timestamp::default(), GIB)
+        Script::after(Vec::new(), Timestamp::default(), GIB, None)
     }
 
     /// Starts a new term from what was logged, and connects both workers to it.
     pub fn with_next_leader(self) -> Script {
-        Script::after(self.logged, self.began_at + self.now, self.task_bytes_max)
+        Script::after(self.logged, self.began_at + self.now, self.task_bytes_max, None)
     }
 
-    fn after(logged: Vec<Batch>, began_at: Timestamp, task_bytes_max: u64) -> Script {
+    /// The same after a restart of the whole quorum.
+    pub fn in_next_epoch(self) -> Script {
+        let epoch = Some(self.leader.catalog().epoch() + 1);
+        Script::after(self.logged, self.began_at + self.now, self.task_bytes_max, epoch)
+    }
+
+    fn after(
+        logged: Vec<Batch>,
+        began_at: Timestamp,
+        task_bytes_max: u64,
+        epoch: Option<u64>,
+    ) -> Script {
         let settings = Settings {
             address: Address("leader:1".into()),
             cluster: ClusterId(1),
@@ -87,8 +100,10 @@ impl Script {
             deleted,
             pages: Vec::new(),
             opened: BTreeMap::new(),
+            closed: BTreeSet::new(),
             task_bytes_max,
         };
+        epoch.inspect(|&it| script.leader.begin_in_epoch(it));
         script.feed([]);
         (0..2).for_each(|worker| script.connect(worker, RetainedWork::default()));
         script.now = Duration::from_millis(400);
@@ -145,6 +160,7 @@ impl Script {
                 Action::Order(_, Order::EarlierRecords(page)) => self.pages.push(page),
                 Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
                 Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job, join),
+                Action::Order(worker, Order::Close(_)) => _ = self.closed.insert(worker),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }

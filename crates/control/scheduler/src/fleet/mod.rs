@@ -9,7 +9,7 @@ mod kept;
 
 use std::time::Duration;
 
-use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, WorkerId, WorkerState};
+use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, StoreRates, WorkerId, WorkerState};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Capacity, Computation, DOWN_AFTER, Event, Heartbeat, JobEvent};
 
@@ -394,6 +394,10 @@ impl Fleet {
     /// What a healthy link carries, in bytes a second, once that is known.
     pub fn typical_rate(&self) -> Option<u64> {
         self.resources.measured_typical_link_rate()
+    }
+
+    pub fn store_rates(&self) -> StoreRates {
+        self.resources.store_rates()
     }
 
     pub(crate) fn resources(&self) -> &Resources {

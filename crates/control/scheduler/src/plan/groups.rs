@@ -6,6 +6,7 @@ use lazyjoin_model::{Groups, PartitionField, Side, Span, Split, TableFile, Worke
 
 use super::{Draft, task_bytes};
 use crate::senders::split_bytes;
+use crate::store::first_task_bytes;
 
 /// A cut that is optional must leave tasks, and so files, of at least this part of the ordinary size.
 pub(crate) const TASK_PART_MIN: f64 = 1.0 / 8.0;
@@ -60,6 +61,12 @@ impl Draft<'_> {
         {
             self.cut_by(side, group_of_file);
         }
+    }
+
+    /// About the size of a segment in object storage, if the result is as large as the input.
+    pub fn uploaded_segment_bytes(&self) -> u64 {
+        let threads = self.capacities().map(|it| it.scans).max().unwrap_or(1);
+        self.task_bytes().max(first_task_bytes(self.share_bytes() as f64, threads)) as u64
     }
 
     fn task_bytes(&self) -> f64 {

@@ -15,7 +15,7 @@ use super::queue_delay::QueueDelay;
 use super::{BACKLOG_FLOWS, CRAWLING, DECAY, FLOWS_PER_LINK, MARGIN, SLOW, rank};
 use crate::ByWorker;
 
-const QUEUED_SECONDS_MIN: f64 = 0.003;
+pub(super) const QUEUED_SECONDS_MIN: f64 = 0.003;
 /// A link with no backlog is judged only by a queue that is this much longer than the noise.
 const LONG_QUEUE_SECONDS: f64 = 0.02;
 /// Evidence counts for this much without a queue, as behind a switch that drops what it cannot carry.

@@ -22,6 +22,7 @@ mod links;
 mod local;
 mod overload;
 mod queue_delay;
+mod store;
 #[cfg(test)]
 mod tests;
 mod uplinks;
@@ -29,12 +30,13 @@ mod uplinks;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_model::{Bottleneck, Direction, WorkerId};
+use lazyjoin_model::{Bottleneck, Direction, StoreRates, WorkerId};
 use lazyjoin_protocol::session::{Flow, Heartbeat, Usage};
 
 use links::{Links, Path, Sample};
 use local::LocalResource;
 pub(crate) use queue_delay::{QueueDelay, QueueDelayMeter};
+use store::Store;
 pub(crate) use uplinks::Rack;
 use uplinks::Uplinks;
 
@@ -62,6 +64,7 @@ pub(crate) struct Resources {
     uplinks: Uplinks,
     processors: LocalResource,
     disks: LocalResource,
+    store: Store,
     /// For how much of the last moments each kind of resource was the one that most workers waited for.
     bottlenecks: BTreeMap<Bottleneck, Smoothed>,
     round_began_at: Duration,
@@ -81,11 +84,13 @@ impl Resources {
         self.links.forget(worker);
         self.processors.forget(worker);
         self.disks.forget(worker);
+        self.store.forget(worker);
         self.uplinks.set_rack(worker, rack);
     }
 
     pub fn forget_rates(&mut self) {
-        (self.links, self.processors, self.disks, self.bottlenecks) = Default::default();
+        (self.links, self.processors, self.disks, self.store, self.bottlenecks) =
+            Default::default();
         self.uplinks.forget_rates();
     }
 
@@ -99,6 +104,7 @@ impl Resources {
     ) {
         self.processors.observe(worker, heartbeat.processors, heartbeat.interval);
         self.disks.observe(worker, heartbeat.disk, heartbeat.interval);
+        self.store.observe(worker, heartbeat, flows, delay);
         self.links.observe_heartbeat(worker, heartbeat.interval.as_secs_f64(), delay);
         for &Flow { from, bytes, waited_micros } in flows {
             let flow = Sample::of(bytes as f64, f64::from(waited_micros) / 1e6);
@@ -135,7 +141,7 @@ impl Resources {
         // Processors that are merely busy explain nothing, since scans and joins give way to serving.
         let is_saturated = |it| self.disks.busy(it) > MARGIN || self.processors.speed(it) < 1.0;
         self.links.close_round(seconds, live.len(), is_saturated);
-        self.note_bottleneck(seconds);
+        self.note_bottleneck(seconds, live);
         for &worker in live {
             for resource in Resource::ALL {
                 let speed = self.speed_of(worker, resource);
@@ -178,11 +184,12 @@ impl Resources {
     /// Threads that wait for a disk can make the processors look taken, and not the other way round,
     /// so disks come before those. A round in which nothing was waited for counts for no kind, so the
     /// idle time before a short join does not hide what set its pace.
-    fn note_bottleneck(&mut self, seconds: f64) {
+    fn note_bottleneck(&mut self, seconds: f64, live: &[WorkerId]) {
         let kinds = [
             (Bottleneck::Disks, self.disks.are_saturated()),
             (Bottleneck::Processors, self.processors.are_saturated()),
             (Bottleneck::RackUplinks, self.uplinks.are_full()),
+            (Bottleneck::Store, self.store.is_waited_for(live)),
             (Bottleneck::Links, self.links.are_in_use()),
         ];
         let first = kinds.iter().position(|&(_, is_waited_for)| is_waited_for);
@@ -196,6 +203,10 @@ impl Resources {
     /// this falls to what they do carry, so it is also the pace of the cluster.
     pub fn typical_link_rate(&self) -> f64 {
         self.links.typical_or_guess()
+    }
+
+    pub fn store_rates(&self) -> StoreRates {
+        self.store.rates()
     }
 
     pub fn measured_typical_link_rate(&self) -> Option<u64> {

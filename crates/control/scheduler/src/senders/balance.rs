@@ -3,7 +3,7 @@
 //! The balance need not be fine. Blocks are only half of what a worker sends; the rest is copies
 //! of its segments, and a sender with more than its share simply gets fewer tasks.
 
-use lazyjoin_model::{Direction, WorkerId, WorkerState};
+use lazyjoin_model::{Direction, Location, WorkerId, WorkerState};
 use lazyjoin_protocol::session::Computation;
 
 use super::{Senders, SplitState};
@@ -73,18 +73,26 @@ impl Senders {
                 self.splits[at].is_raced = is_raced;
             }
         }
-        for _ in 0..SWEEPS_MAX {
-            let mut moved = false;
-            for at in 0..self.splits.len() {
-                let state = &self.splits[at];
-                let able = state.holders(view).filter(|&holder| is_able(self, state, holder));
-                if let Some(better) = self.better_holder(state, able, view, shares) {
-                    self.assign(at, Some(better));
-                    moved = true;
+        // The first worker to return is assigned every object. It must give up those that it has not begun
+        // before its load is judged, or each one that follows would download the same splits again.
+        for moves_begun in
+            [false, true].into_iter().skip(usize::from(self.undownloaded_bytes() == 0.0))
+        {
+            for _ in 0..SWEEPS_MAX {
+                let mut moved = false;
+                for at in 0..self.splits.len() {
+                    let state = &self.splits[at];
+                    let able = state.holders(view).filter(|&holder| is_able(self, state, holder));
+                    if (moves_begun || !state.is_begun())
+                        && let Some(better) = self.better_holder(state, able, view, shares)
+                    {
+                        self.assign(at, Some(better));
+                        moved = true;
+                    }
                 }
-            }
-            if !moved {
-                break;
+                if !moved {
+                    break;
+                }
             }
         }
     }
@@ -141,9 +149,14 @@ impl Senders {
     ) -> Option<WorkerId> {
         let assignee = state.assignee.filter(|&it| !state.stays_with(it, view))?;
         let relative_load = self.relative_load(assignee, 0.0);
-        // To scan it again is worth it only if its load makes the assignee a slow sender.
+        // To scan it again is worth it only if its load makes the assignee a slow sender. An object is downloaded
+        // whole, however little of it is left to send.
         let is_worth_a_scan = || {
-            1.0 / relative_load < SLOW
+            let is_downloaded =
+                state.is_begun() && matches!(state.file(view).location, Location::Object(_));
+            let crawls = shares.task_speed(view.fleet, assignee) < CRAWLING;
+            let part = if is_downloaded && !crawls { self.part_left } else { 1.0 };
+            1.0 / (1.0 + (relative_load - 1.0) * part) < SLOW
                 && !shares.are_fixed()
                 && !view.fleet.is_in_grace(assignee, self.workers[assignee].scanned_bytes)
         };

@@ -71,6 +71,7 @@ pub(crate) struct Senders {
     review_due_at: Duration,
     /// The forecast for the whole join.
     pub seconds_left: f64,
+    pub part_left: f64,
     /// Splits that were taken from a worker that had begun them.
     moves: u64,
     temporary_replicas: BTreeMap<FileId, TemporaryReplica>,
@@ -183,6 +184,7 @@ impl Senders {
             scan_time: None,
             review_due_at: Duration::ZERO,
             seconds_left: 0.0,
+            part_left: 1.0,
             moves: 0,
             temporary_replicas: BTreeMap::new(),
         }

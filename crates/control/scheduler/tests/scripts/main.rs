@@ -4,6 +4,7 @@ mod refresh;
 mod script;
 mod sieve;
 mod spread;
+mod store;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;

@@ -45,7 +45,30 @@ impl Script {
     }
 
     pub fn with_sieve(partitioning: Partitioning, sieve: Option<Sieve>) -> Script {
-        let tables = Sides { left: table(20), right: table(1) };
+        Script::of(
+            Sides { left: table(20), right: table(1) },
+            partitioning,
+            sieve,
+            Redundancy::OneCopy,
+        )
+    }
+
+    /// The files have 16 MiB each, and they and the result are in object storage.
+    pub fn in_store(partitioning: Partitioning) -> Script {
+        let mut tables = Sides { left: table(20), right: table(1) };
+        for file in tables.left.files.iter_mut().chain(&mut tables.right.files) {
+            let url = Url::parse(&format!("s3://lake/{}", file.location)).unwrap();
+            *file = TableFile::immutable(url, FileStats { bytes: 16 * MIB, ..file.stats });
+        }
+        Script::of(tables, partitioning, None, Redundancy::ObjectStore)
+    }
+
+    fn of(
+        tables: Sides<Table>,
+        partitioning: Partitioning,
+        sieve: Option<Sieve>,
+        redundancy: Redundancy,
+    ) -> Script {
         let split = |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false };
         let owners = vec![(WORKERS[0], Span::new(0, 10)), (WORKERS[1], Span::new(10, 20))];
         let plan = Plan {
@@ -77,7 +100,7 @@ impl Script {
             roster.enrol(WorkerRecord { address, site, incarnation: Incarnation(0) });
             fleet.connect(worker, capacity, None);
         }
-        let ledger = Ledger::new(plan.extent(), Redundancy::OneCopy);
+        let ledger = Ledger::new(plan.extent(), redundancy);
         let view = View {
             fleet: &fleet,
             roster: &roster,

@@ -80,7 +80,7 @@ pub use plain_pages::bounded_batches;
 use range_reader::RangeReader;
 pub(crate) use reader::{BATCH_ROWS_MAX, Reader};
 use remote::RemoteFile;
-pub use remote::{Prefetched, Remote};
+pub use remote::{PREFETCH_BYTES, Prefetched, RangeSink, Remote};
 pub(crate) use row_group::{Chunk, RowGroup};
 pub(crate) use statistics::Statistics;
 use unshred::ShreddedPlan;

@@ -1,7 +1,7 @@
 //! Reads a file in object storage, where each request costs as much as reading some megabytes.
 //!
 //! The column readers take turns at making small reads. So the wanted column chunks of the next row
-//! groups are prefetched in as few requests as possible, and cached on the scratch disk until they
+//! groups are prefetched in one round of requests, and cached on the scratch disk until they
 //! have been read. Other columns are not fetched, except in small gaps.
 
 use std::cell::RefCell;
@@ -18,9 +18,17 @@ use crate::ReadAt;
 /// The end of the file is fetched when it is opened. This much holds most footers.
 const TAIL_BYTES: u64 = 64 << 10;
 /// Two ranges with a gap up to this size are fetched in one request.
-const GAP_BYTES_MAX: u64 = 128 << 10;
-/// Small row groups are prefetched together, up to this size.
-const PREFETCH_BYTES: u64 = 16 << 20;
+const GAP_BYTES_MIN: u64 = 128 << 10;
+/// So are those with a gap up to this size, the nearest first, while there would be too many requests.
+const GAP_BYTES_MAX: u64 = 4 << 20;
+/// Stores limit requests, so those of one prefetch should have this much on average.
+const REQUEST_BYTES_MIN: u64 = 1 << 20;
+/// One connection is much slower than a link, so a large prefetch is cut into so many parts.
+const PARTS: u64 = 6;
+/// A request for this much spends most of its time receiving, and not waiting for its first byte.
+const PART_BYTES_MIN: u64 = 8 << 20;
+/// Small row groups are prefetched together, at first up to this size.
+pub const PREFETCH_BYTES: u64 = 16 << 20;
 /// Prefetched bytes are spilled in slabs of this size.
 const SLAB_BYTES: usize = 256 << 10;
 
@@ -39,9 +47,27 @@ pub trait Remote {
     /// or of `sink`.
     fn fetch(&self, range: Range<u64>, sink: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
 
+    /// The same for several ranges, whose bytes may come interleaved. `sink` is told the range's position.
+    fn fetch_each(&self, ranges: &[Range<u64>], sink: &mut RangeSink) -> Result<()> {
+        let mut ranges = ranges.iter().enumerate();
+        ranges.try_for_each(|(at, range)| self.fetch(range.clone(), &mut |bytes| sink(at, bytes)))
+    }
+
+    /// How many of those ranges it fetches at once.
+    fn connections(&self) -> usize {
+        1
+    }
+
+    /// How much may be spilled at a time, unless one row group has more.
+    fn prefetch_bytes_max(&self) -> u64 {
+        PREFETCH_BYTES
+    }
+
     /// Stores a slab outside memory until the returned handle is dropped.
     fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>>;
 }
+
+pub type RangeSink<'a> = dyn FnMut(usize, &[u8]) -> Result<()> + 'a;
 
 /// A file that has been fetched whole.
 impl Remote for Vec<u8> {
@@ -130,19 +156,19 @@ impl RemoteFile {
         if wanted.iter().all(|it| is_here(it) || self.remote.is_near(it.clone())) {
             return Ok(());
         }
-        let size = |ranges: &[Range<u64>]| ranges.iter().map(|it| it.end - it.start).sum::<u64>();
+        // A sample reads only the start.
+        let bytes_max =
+            if cached.is_empty() { PREFETCH_BYTES } else { self.remote.prefetch_bytes_max() };
         let mut wanted_bytes = size(&wanted);
         for later in groups {
             wanted_bytes += size(&later);
-            if wanted_bytes > PREFETCH_BYTES {
+            if wanted_bytes > bytes_max {
                 break;
             }
             wanted.extend(later);
         }
         cached.clear();
-        for range in coalesce(wanted, self.len()) {
-            cached.push(self.fetch_and_cache(range)?);
-        }
+        *cached = self.fetch_and_cache(coalesce(wanted, self.len(), self.remote.connections()))?;
         Ok(())
     }
 
@@ -165,36 +191,65 @@ impl RemoteFile {
         self.tail.get(start as usize..)?.get(..(range.end - range.start) as usize)
     }
 
-    /// Fetches a range into spilled slabs.
-    fn fetch_and_cache(&self, range: Range<u64>) -> Result<CachedRange> {
-        let mut cached = CachedRange { range: range.clone(), slabs: Vec::new(), sums: Vec::new() };
-        let (mut slab, mut unfetched) = (Vec::new(), range.end - range.start);
-        let mut sink = |mut bytes: &[u8]| {
-            while !bytes.is_empty() {
-                let (now, later) = bytes.split_at(bytes.len().min(SLAB_BYTES - slab.len()));
-                slab.extend_from_slice(now);
-                (bytes, unfetched) = (later, unfetched - now.len() as u64);
-                if slab.len() == SLAB_BYTES || unfetched == 0 {
-                    cached
-                        .sums
-                        .extend(slab.chunks(PIECE_BYTES as usize).map(|it| xxh3_64(it) as u32));
-                    cached.slabs.push(self.remote.spill(&slab)?);
-                    slab.clear();
-                }
-            }
-            Ok(())
+    /// Fetches ranges into spilled slabs. No two of them touch.
+    fn fetch_and_cache(&self, ranges: Vec<Range<u64>>) -> Result<Vec<CachedRange>> {
+        let part_bytes = size(&ranges).div_ceil(PARTS.min(self.remote.connections() as u64));
+        let part_bytes = part_bytes.max(PART_BYTES_MIN).next_multiple_of(SLAB_BYTES as u64);
+        let cut = |Range { start, end }| {
+            (start..end)
+                .step_by(part_bytes as usize)
+                .map(move |start: u64| start..end.min(start + part_bytes))
         };
+        let empty =
+            |range| (CachedRange { range, slabs: Vec::new(), sums: Vec::new() }, Vec::new());
+        let mut parts = Vec::from_iter(ranges.into_iter().flat_map(cut).map(empty));
         // The last row group usually reaches into the tail, which need not be fetched again.
-        let tail_start = (self.len() - self.tail.len() as u64).clamp(range.start, range.end);
-        if range.start < tail_start {
-            self.remote.fetch(range.start..tail_start, &mut sink)?;
+        let (tail_start, remote) = (self.len() - self.tail.len() as u64, &*self.remote);
+        let requests = parts.iter().map(|(it, _)| it.range.start..it.range.end.min(tail_start));
+        let requests = Vec::from_iter(requests.take_while(|it| !it.is_empty()));
+        remote.fetch_each(&requests, &mut |at, bytes| {
+            let (part, slab) = &mut parts[at];
+            part.append(slab, bytes, remote)
+        })?;
+        let mut whole = Vec::<CachedRange>::new();
+        for (mut part, mut slab) in parts {
+            let Range { start, end } = part.range;
+            let rest = self.in_tail(&(tail_start.clamp(start, end)..end));
+            part.append(&mut slab, rest.unwrap_or_default(), remote)?;
+            match whole.last_mut().filter(|last| last.range.end == start) {
+                Some(last) => {
+                    last.range.end = end;
+                    last.slabs.extend(part.slabs);
+                    last.sums.extend(part.sums);
+                }
+                None => whole.push(part),
+            }
         }
-        sink(self.in_tail(&(tail_start..range.end)).unwrap_or_default())?;
-        Ok(cached)
+        Ok(whole)
     }
 }
 
 impl CachedRange {
+    /// `slab` has the bytes that have arrived since the last was spilled.
+    fn append(&mut self, slab: &mut Vec<u8>, mut bytes: &[u8], remote: &dyn Remote) -> Result<()> {
+        while !bytes.is_empty() {
+            let now;
+            (now, bytes) = bytes.split_at(bytes.len().min(SLAB_BYTES - slab.len()));
+            slab.extend_from_slice(now);
+            let is_last = self.range.start + (self.slabs.len() * SLAB_BYTES + slab.len()) as u64
+                == self.range.end;
+            if slab.len() == SLAB_BYTES || is_last {
+                self.sums.extend(slab.chunks(PIECE_BYTES as usize).map(|it| xxh3_64(it) as u32));
+                self.slabs.push(remote.spill(slab)?);
+                slab.clear();
+            }
+            if is_last {
+                slab.shrink_to_fit();
+            }
+        }
+        Ok(())
+    }
+
     fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let within = |at: u64| (at.min(self.range.end) - self.range.start) as usize;
         let start = within(range.start - range.start % PIECE_BYTES);
@@ -236,18 +291,42 @@ fn find<'a>(cached: &'a [CachedRange], range: &Range<u64>) -> Option<&'a CachedR
 
 /// Merges ranges that are close together. Readers read whole pieces, so each range is first widened
 /// to piece boundaries.
-fn coalesce(mut ranges: Vec<Range<u64>>, file_bytes: u64) -> Vec<Range<u64>> {
+fn coalesce(mut ranges: Vec<Range<u64>>, file_bytes: u64, connections: usize) -> Vec<Range<u64>> {
+    ranges.retain(|range| !range.is_empty());
     ranges.sort_by_key(|range| range.start);
-    let mut joined: Vec<Range<u64>> = Vec::new();
-    for Range { start, end } in ranges.into_iter().filter(|range| !range.is_empty()) {
-        let (start, end) =
-            (start - start % PIECE_BYTES, end.next_multiple_of(PIECE_BYTES).min(file_bytes));
-        match joined.last_mut() {
-            Some(last) if start <= last.end + GAP_BYTES_MAX => last.end = last.end.max(end),
-            _ => joined.push(start..end),
-        }
+    for Range { start, end } in &mut ranges {
+        (*start, *end) =
+            (*start - *start % PIECE_BYTES, end.next_multiple_of(PIECE_BYTES).min(file_bytes));
     }
-    joined
+    ranges.dedup_by(|next, last| join_if(next.start <= last.end + GAP_BYTES_MIN, last, next));
+
+    let count_max = connections.min((size(&ranges) / REQUEST_BYTES_MIN).max(PARTS) as usize);
+    let mut gaps =
+        Vec::from_iter(ranges.windows(2).map(|it| (it[1].start - it[0].end, it[1].start)));
+    gaps.sort_unstable();
+    gaps.truncate(ranges.len().saturating_sub(count_max));
+    // On a slow link the bytes are what costs, so gaps may at most double them.
+    let mut spare_bytes = size(&ranges);
+    let is_cheap = |&(bytes, _): &(u64, u64)| {
+        bytes <= GAP_BYTES_MAX
+            && spare_bytes.checked_sub(bytes).map(|left| spare_bytes = left).is_some()
+    };
+    let widest = gaps.into_iter().take_while(is_cheap).last();
+    ranges.dedup_by(|next, last| {
+        join_if(Some((next.start - last.end, next.start)) <= widest, last, next)
+    });
+    ranges
+}
+
+fn join_if(is_near: bool, last: &mut Range<u64>, next: &Range<u64>) -> bool {
+    if is_near {
+        last.end = last.end.max(next.end);
+    }
+    is_near
+}
+
+fn size(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|it| it.end - it.start).sum()
 }
 
 #[cfg(test)]
@@ -272,6 +351,10 @@ mod tests {
         ) -> Result<()> {
             self.fetched.borrow_mut().push(range.clone());
             self.bytes[range.start as usize..range.end as usize].chunks(70_001).try_for_each(sink)
+        }
+
+        fn connections(&self) -> usize {
+            2
         }
 
         fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>> {
@@ -301,6 +384,18 @@ mod tests {
         for (start, end) in cuts.iter().flat_map(|&start| cuts.map(|end| (start, end.max(start)))) {
             assert!(file.read(start..end).unwrap() == fake.bytes[start as usize..end as usize]);
         }
+    }
+
+    #[test]
+    fn every_other_column_takes_one_round_of_requests_and_a_narrow_selection_stays_narrow() {
+        let requests = |column_bytes: u64, step, connections| {
+            let chunks = (0..40).step_by(step).map(|at| at * column_bytes..(at + 1) * column_bytes);
+            let ranges = coalesce(chunks.collect(), u64::MAX, connections);
+            (ranges.len(), size(&ranges) / column_bytes)
+        };
+        assert_eq!([32, 2].map(|it| requests(1 << 20, 2, it)), [(20, 20), (2, 38)]);
+        assert_eq!(requests(1 << 18, 2, 32), (6, 34));
+        assert_eq!(requests(1 << 18, 10, 2), (4, 4));
     }
 
     #[test]

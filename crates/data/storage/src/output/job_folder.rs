@@ -53,6 +53,8 @@ pub(super) const LISTS: &str = "_staging/lists/";
 pub(super) const OBJECT_BYTES_MAX: usize = 512 << 20;
 /// Indexes and lists are small, so reading them is a matter of round trips.
 pub(super) const READS_AT_ONCE: usize = 16;
+/// All of a job's lists are held in memory in any case.
+const LISTS_AT_ONCE: usize = 64;
 /// Each holds one piece of a file in memory.
 const READ_BACKS_AT_ONCE: usize = 4;
 const SHARDS: u64 = 16;
@@ -143,8 +145,10 @@ impl JobFolder {
         self.staged(&format!("pack-{serial:016x}"))
     }
 
-    pub async fn write_index(&self, serial: u64, index: &[IndexEntry]) -> Result<()> {
-        self.bucket.put_once(&self.index_url(serial), encode(&index)).await.map(drop)
+    /// Returns the bytes that it has written.
+    pub async fn write_index(&self, serial: u64, index: &[IndexEntry]) -> Result<Vec<u8>> {
+        let bytes = encode(&index);
+        self.bucket.put_once(&self.index_url(serial), bytes.clone()).await.map(|_| bytes)
     }
 
     pub(super) async fn read_index(&self, serial: u64) -> Result<Vec<IndexEntry>> {
@@ -247,7 +251,7 @@ impl JobFolder {
     }
 
     async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
-        // The commit waits for each listing, and one that hangs takes a minute.
+        // The commit waits for each listing.
         let elsewhere = files.iter().filter(|it| !it.path.starts_with(&self.own_path(None)));
         let (hidden, spread): (Vec<_>, Vec<_>) =
             elsewhere.partition(|it| it.path.starts_with(HIDDEN_FOLDER));
@@ -324,7 +328,7 @@ impl JobFolder {
 
     fn each_list(&self, lists: FileLists) -> impl Stream<Item = Result<Vec<DataFile>>> {
         let read = move |number| self.read_object(self.list_url(lists.run, number));
-        stream::iter(0..lists.count).map(read).buffered(READS_AT_ONCE)
+        stream::iter(0..lists.count).map(read).buffered(LISTS_AT_ONCE)
     }
 
     pub(super) fn staged(&self, name: &str) -> Url {

@@ -48,8 +48,12 @@ struct Batch {
 
 impl JobFolder {
     pub async fn plan(&self, task: &CompactionTask) -> Result<Vec<PlannedFile>> {
-        let read =
-            |serial| async move { self.read_index(serial).await.map(|index| (serial, index)) };
+        let read = |serial| async move {
+            match task.indexes.get(&serial).and_then(|it| postcard::from_bytes(it).ok()) {
+                Some(index) => Ok((serial, index)),
+                None => self.read_index(serial).await.map(|index| (serial, index)),
+            }
+        };
         let serials = stream::iter(task.segments.to_vec());
         let (mut indexes, mut batch) =
             (pin!(serials.map(read).buffered(READS_AT_ONCE)), Batch::default());

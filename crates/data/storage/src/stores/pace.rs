@@ -1,4 +1,4 @@
-//! The gap that one process keeps between the requests of all its uploads to a bucket, or of all its reads.
+//! The gap that one process keeps between its requests of one kind to a bucket.
 //!
 //! A store may refuse a part only once it has all its bytes, so each refusal wastes a part. There is no
 //! gap until the first. A refusal widens it, and accepted requests narrow it: slowly at first, so that
@@ -23,9 +23,9 @@ impl Pace {
     /// At the widest gap, a thousand workers make 500 writes a second, which every store allows.
     pub const UPLOADS: Pace =
         Pace { gap: Duration::ZERO, gap_max: Duration::from_secs(2), narrowing: 0.0002, streak: 0 };
-    /// A refused read wastes no bytes, so reads try for a higher rate much sooner.
-    pub const READS: Pace =
-        Pace { gap_max: Duration::from_millis(250), narrowing: 0.01, ..Pace::UPLOADS };
+    /// A refusal wastes no bytes of these, so they try for a higher rate much sooner.
+    pub const SMALL_WRITES: Pace = Pace { narrowing: 0.01, ..Pace::UPLOADS };
+    pub const READS: Pace = Pace { gap_max: Duration::from_millis(250), ..Pace::SMALL_WRITES };
 
     pub fn gap(&self) -> Duration {
         self.gap

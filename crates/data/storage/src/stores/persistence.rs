@@ -1,10 +1,10 @@
 //! Keeps transfers moving when a store throttles or loses requests.
 //!
-//! The requests of uploads keep [one pace](Pace), and ranged reads another. One that is throttled is sent
-//! again for minutes.
+//! The parts of uploads keep [one pace](Pace), their small requests another, and ranged reads a third. One
+//! that is throttled is sent again for minutes.
 //! The library's own retries last seconds, know nothing of each other, and cannot complete an upload twice.
 //!
-//! Those requests, and all other reads of objects, are hedged once they have gone silent: they are sent a
+//! Those requests, and all other reads and listings, are hedged once they have gone silent: they are sent a
 //! second time, and the first answer counts. Commits and flags are not, since they must not land twice.
 
 use std::pin::pin;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::Fuse;
-use http::{Method, StatusCode, header};
+use http::{HeaderValue, Method, StatusCode, header};
 use object_store::client::{
     HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
@@ -31,7 +31,14 @@ const THROTTLED_MAX: Duration = Duration::from_secs(300);
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// Bytes that leave again and again only to be refused are no progress, and must not hold off the stall timeout.
 const TRIES_WITH_STEPS: u32 = 3;
-const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// A store answers a read in about a tenth of this. It may take longer to keep a part.
+const READ_SILENCE_MAX: Duration = Duration::from_secs(1);
+const WRITE_SILENCE_MAX: Duration = Duration::from_secs(3);
+/// A write of less, such as an index or the beginning of an upload, takes its time for the round trip.
+pub(crate) const SMALL_WRITE_BYTES: u64 = 256 << 10;
+/// Amazon's own clients mark a repeat so, which tells it from a new request in a server's log.
+const REPEAT_HEADER: (&str, HeaderValue) =
+    ("amz-sdk-request", HeaderValue::from_static("attempt=2"));
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Each accepted request earns one credit. So a store that is only slow gets 3% more requests, and not twice as many.
 const HEDGE_CREDITS: u32 = 32;
@@ -50,6 +57,7 @@ pub fn uploading<F: Future>(work: F) -> impl Future<Output = F::Output> {
 pub(super) struct Persistent {
     client: HttpClient,
     uploads: Arc<Queue>,
+    small_writes: Arc<Queue>,
     reads: Arc<Queue>,
     credits: AtomicU32,
 }
@@ -70,10 +78,11 @@ type Outcome = Result<HttpResponse, HttpError>;
 impl HttpService for Persistent {
     async fn call(&self, request: HttpRequest) -> Outcome {
         if UPLOADING.try_with(|()| ()).is_ok() {
-            self.persist(&self.uploads, &request).await
+            let is_small = (request.body().content_length() as u64) < SMALL_WRITE_BYTES;
+            self.persist(if is_small { &self.small_writes } else { &self.uploads }, &request).await
         } else if request.method() == Method::GET && request.headers().contains_key(header::RANGE) {
             self.persist(&self.reads, &request).await
-        } else if request.method().is_safe() && request.uri().query().is_none() {
+        } else if request.method().is_safe() {
             self.hedged(&request, true).await
         } else {
             self.client.execute(request).await
@@ -83,8 +92,10 @@ impl HttpService for Persistent {
 
 impl Persistent {
     pub fn around(client: HttpClient) -> HttpClient {
-        let (uploads, reads) = (Queue::new(Pace::UPLOADS), Queue::new(Pace::READS));
-        HttpClient::new(Persistent { client, uploads, reads, credits: CREDITS_MAX.into() })
+        let [uploads, small_writes, reads] =
+            [Pace::UPLOADS, Pace::SMALL_WRITES, Pace::READS].map(Queue::new);
+        let credits = CREDITS_MAX.into();
+        HttpClient::new(Persistent { client, uploads, small_writes, reads, credits })
     }
 
     async fn persist(&self, queue: &Arc<Queue>, request: &HttpRequest) -> Outcome {
@@ -117,8 +128,10 @@ impl Persistent {
     /// With `takes_steps`, the caller sees a step whenever some of the body has left.
     async fn hedged(&self, request: &HttpRequest, takes_steps: bool) -> Outcome {
         let moves = Arc::new(AtomicU64::new(0));
-        let send = || counting_steps(&moves, self.client.execute(request.clone()));
-        let (mut first, mut second) = (pin!(send()), pin!(Fuse::terminated()));
+        let send = |request| counting_steps(&moves, self.client.execute(request));
+        let (mut first, mut second) = (pin!(send(request.clone())), pin!(Fuse::terminated()));
+        let silence_max =
+            if request.method().is_safe() { READ_SILENCE_MAX } else { WRITE_SILENCE_MAX };
         let (mut moved_at, mut is_hedged) = (Instant::now(), false);
         let response = loop {
             tokio::select! {
@@ -136,10 +149,12 @@ impl Persistent {
             }
             let spend = |credits: u32| credits.checked_sub(HEDGE_CREDITS);
             if !is_hedged
-                && moved_at.elapsed() >= SILENCE_MAX
+                && moved_at.elapsed() >= silence_max
                 && self.credits.fetch_update(Relaxed, Relaxed, spend).is_ok()
             {
-                second.set(send().fuse());
+                let mut repeat = request.clone();
+                repeat.headers_mut().insert(REPEAT_HEADER.0, REPEAT_HEADER.1);
+                second.set(send(repeat).fuse());
                 is_hedged = true;
             }
         };
@@ -224,7 +239,10 @@ mod tests {
     }
 
     async fn ask(client: &HttpClient, request: http::request::Builder) -> u16 {
-        client.execute(request.body(Vec::new().into()).unwrap()).await.unwrap().status().as_u16()
+        static PART: [u8; SMALL_WRITE_BYTES as usize] = [0; _];
+        let body = if request.uri_ref().unwrap() == "/part" { &PART[..] } else { &[] };
+        let request = request.body(bytes::Bytes::from_static(body).into()).unwrap();
+        client.execute(request).await.unwrap().status().as_u16()
     }
 
     async fn upload(client: &HttpClient, parts: usize) -> f64 {
@@ -288,6 +306,15 @@ mod tests {
         assert!(upload(&client, 6).await < 0.51);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn an_index_does_not_wait_for_the_gap_between_parts() {
+        let (client, _) = store(|nth, _| (0.5, if nth < 3 { 503 } else { 200 }));
+        upload(&client, 1).await;
+        let start = Instant::now();
+        uploading(ask(&client, http::Request::put("/index"))).await;
+        assert!(start.elapsed().as_secs_f64() < 0.51);
+    }
+
     /// As when a stream of reads is not polled until its last item has been dealt with.
     #[tokio::test(start_paused = true)]
     async fn a_request_that_is_not_polled_holds_up_no_other() {
@@ -326,6 +353,7 @@ mod tests {
             (true, Request::post("/o?uploadId=u"), false),
             (true, Request::put("/o?comp=blocklist"), false),
             (false, Request::head("/index"), true),
+            (false, Request::get("/?list-type=2"), true),
             (false, Request::put("/commit"), false),
         ];
         for (is_upload, request, is_hedged) in cases {

@@ -126,7 +126,11 @@ impl ScanWork {
 
     fn download(self, node: &Arc<Node>) -> impl Future<Output = Result<Downloaded, Fault>> + use<> {
         let shared = node.clone();
-        self.yielding(&node.objects.download_threads).run(move |cancelled| {
+        let threads = match self.descriptor.overtakes {
+            true => &node.objects.overtaking_threads,
+            false => &node.objects.download_threads,
+        };
+        self.yielding(threads).run(move |cancelled| {
             let _memory = shared.buffers.charge(DOWNLOAD_BYTES);
             let scan_file = ScanFile::of(&shared, &self.scan, cancelled, &self.steps)?;
             let scan_file = scan_file.kept(&shared, &self.descriptor, &self.scan, &self.steps);

@@ -369,6 +369,7 @@ impl Dispatcher {
         let Context { node, outbox, .. } = &mut self.context;
         match notice {
             Notice::Uploaded(job) => outbox.send(Event::Uploaded(job)),
+            Notice::Indexed(segment, index) => outbox.send(Event::Indexed(segment, index)),
             Notice::InputChanged => outbox.send(Event::Input(node.mount.state())),
             Notice::ManifestLost => outbox.send(Event::ManifestLost),
             Notice::Lost(segment) => {
@@ -466,6 +467,8 @@ impl Dispatcher {
             disk: node.disk.take_usage(now),
             downloads: node.objects.downloads.take_usage(now),
             uploads: node.objects.uploads.take_usage(now),
+            uploading: node.objects.segments.take_usage(now).busy,
+            capped: node.objects.payments.take_usage(now).busy,
             disk_stalled: node.disk.is_stalled(now),
             draining: node.drain.is_cancelled(),
             notice: node.notice,

@@ -20,8 +20,8 @@ use lazyjoin_rows::{
 };
 use lazyjoin_storage::{JobFolder, PlannedFile, SourcePiece};
 
-use super::bucket;
 use super::upload::{Stretch, upload};
+use super::{bucket, pay};
 use crate::compute::{Steps, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 use crate::disk::write_fault;
 use crate::node::Node;
@@ -50,9 +50,6 @@ pub async fn compact(
     let parent = &task.output.folder;
     let folder = JobFolder::new(bucket(node, parent).await?, parent, task.job);
     let is_done = || folder.has_list(task.compaction.run, task.number);
-    if is_done().await? {
-        return Ok(());
-    }
     match run(node, task, &folder, watch).await {
         // A rival has ended the task, and the job may have been cleaned up since.
         Err(Fault::FailsJob(_)) if is_done().await? => Ok(()),
@@ -73,7 +70,13 @@ async fn run(
             PlannedFile::Merged { partition, sources } => merges.push_back((partition, sources)),
         }
     }
-    folder.read_back(files.iter_mut().filter(|file| file.etag.is_none()).collect()).await?;
+    let unread = Vec::from_iter(files.iter_mut().filter(|file| file.etag.is_none()));
+    // If only the list is left to write, that takes no longer than to ask for it.
+    let has_work = !merges.is_empty() || !unread.is_empty();
+    if has_work && folder.has_list(task.compaction.run, task.number).await? {
+        return Ok(());
+    }
+    folder.read_back(unread).await?;
     let mut round_bytes = u64::MAX;
     while !merges.is_empty() {
         let round = take_round(&mut merges, round_bytes);
@@ -193,7 +196,7 @@ async fn fetch(
     let mut request = node.objects.downloads.begin();
     let mut pieces = pin!(folder.read_range(url, range).await?);
     while let Some(piece) = pieces.try_next().await? {
-        node.connections.pay(piece.len(), 0).await;
+        pay(node, piece.len(), 0).await;
         request.note_received(piece.len());
         buffer.extend_from_slice(&piece);
         let reached = offset + buffer.len() as u64;

@@ -1,10 +1,7 @@
 //! Lets a scan, which runs on a blocking thread, read an object. A task on the runtime does the
-//! download and hands over one piece at a time, so at most a piece or two is in memory.
-//!
-//! One connection to a cloud's store is much slower than a worker's link. So if memory is to spare,
-//! a large range is cut into parts, and the next few are downloaded while the scan takes the first.
+//! download, over several connections if it has several ranges, and hands over one piece at a time. So
+//! each connection has only a piece or two in memory.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
@@ -13,13 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use lazyjoin_model::{MIB, Object};
+use futures::{StreamExt, TryStreamExt, stream};
+use lazyjoin_model::{KIB, Object};
 use lazyjoin_protocol::Fault;
-use lazyjoin_rows::{FileError, ReadAt, Remote};
+use lazyjoin_rows::{FileError, PREFETCH_BYTES, RangeSink, ReadAt, Remote};
 use tokio::sync::mpsc;
 
-use super::bucket;
+use super::{bucket, pay};
 use crate::compute::Steps;
 use crate::node::Node;
 use crate::reader::cancellation;
@@ -30,11 +27,15 @@ const ANSWER_BYTES_MIN: usize = 4 << 10;
 /// A download takes a step for so many bytes, however they were cut into pieces.
 pub const STEP_BYTES: u64 = 16 << 10;
 
-/// A request for this much spends most of its time receiving, and not waiting for its first byte.
-const PART_BYTES: u64 = 8 * MIB;
-const PARTS_AT_ONCE: usize = 4;
+/// A connection's buffers, and the slab that it is filling.
+const CONNECTION_BYTES: u64 = 768 * KIB;
+const CONNECTIONS_MAX: u64 = 32;
+/// All scans' prefetches together may take one part in so many of the runs' scratch.
+const PREFETCH_SCRATCH_DIVISOR: u64 = 16;
 
-type Pieces = mpsc::Receiver<Result<Bytes, Fault>>;
+/// Each has the position of its range.
+type Piece = (usize, Bytes);
+type Pieces = mpsc::Receiver<Result<Piece, Fault>>;
 
 pub struct Download {
     node: Arc<Node>,
@@ -61,28 +62,30 @@ impl Download {
         })
     }
 
-    /// The request ends when the receiver is dropped. At most `pieces_max` wait to be taken.
-    fn request(&self, range: Range<u64>, pieces_max: usize) -> Pieces {
+    /// The requests end when the receiver is dropped.
+    fn request(&self, ranges: Vec<Range<u64>>) -> Pieces {
         let (object, size, (sender, receiver)) =
-            (self.object.clone(), self.bytes, mpsc::channel(pieces_max));
-        let node = self.node.clone();
+            (self.object.clone(), self.bytes, mpsc::channel(1));
+        let (node, connections) = (self.node.clone(), self.connections());
         self.node.objects.runtime.spawn(async move {
-            let relay = async {
-                let bucket = bucket(&node, &object.url).await?;
+            let (node, object, sender) = (&node, &object, &sender);
+            let relay = |(at, range)| async move {
+                let bucket = bucket(node, &object.url).await?;
                 let mut request = node.objects.downloads.begin();
-                let mut pieces = pin!(bucket.read(&object, size, range).await?);
+                let mut pieces = pin!(bucket.read(object, size, range).await?);
                 while let Some(piece) = pieces.try_next().await? {
-                    node.connections.pay(piece.len(), 0).await;
+                    pay(node, piece.len(), 0).await;
                     request.note_received(piece.len());
                     // While the scan is not taking pieces, the link is not what is waited for.
                     drop(request);
-                    sender.send(Ok(piece)).await.ok();
+                    sender.send(Ok((at, piece))).await.ok();
                     request = node.objects.downloads.begin();
                 }
                 Ok(())
             };
+            let relays = stream::iter(ranges).enumerate().map(relay).buffer_unordered(connections);
             let outcome = tokio::select! {
-                outcome = relay => outcome,
+                outcome = relays.try_collect::<()>() => outcome,
                 () = sender.closed() => Ok(()),
             };
             if let Err(fault) = outcome {
@@ -92,32 +95,9 @@ impl Download {
         receiver
     }
 
-    /// Passes the answer to one request, which must have `awaited` bytes, to `sink`.
-    fn receive(
-        &self,
-        mut pieces: Pieces,
-        mut awaited: u64,
-        sink: &mut dyn FnMut(&[u8]) -> Result<(), FileError>,
-    ) -> Result<(), FileError> {
-        let wrong_length =
-            || wrap_fault(Fault::StorageUnavailable("an answer had the wrong length".into()));
-        loop {
-            let arrived;
-            (arrived, pieces) = wait(next_pieces(pieces)).map_err(wrap_fault)?;
-            if self.cancelled.load(Ordering::Relaxed) {
-                return Err(wrap_fault(cancellation()));
-            }
-            if arrived.is_empty() {
-                break;
-            }
-            for piece in arrived {
-                let before = awaited;
-                awaited = awaited.checked_sub(piece.len() as u64).ok_or_else(wrong_length)?;
-                self.steps.fetch_add(before / STEP_BYTES - awaited / STEP_BYTES, Ordering::Relaxed);
-                sink(&piece)?;
-            }
-        }
-        if awaited == 0 { Ok(()) } else { Err(wrong_length()) }
+    /// One more than have threads can be downloading.
+    fn scans(&self) -> u64 {
+        self.node.budget.workspaces as u64 + 1
     }
 }
 
@@ -131,25 +111,46 @@ impl Remote for Download {
         range: Range<u64>,
         sink: &mut dyn FnMut(&[u8]) -> Result<(), FileError>,
     ) -> Result<(), FileError> {
-        let (bytes, buffers) = (range.end - range.start, &self.node.buffers);
-        let ahead_bytes = bytes.min(PARTS_AT_ONCE as u64 * PART_BYTES);
-        // The other half of the buffers is for serving pulls, and for uploads.
-        let has_room = buffers.free_bytes() >= ahead_bytes + buffers.bytes_max() / 2;
-        let memory = (bytes > PART_BYTES && has_room).then(|| buffers.charge(ahead_bytes));
-        let (part_bytes, pieces_max) = match memory {
-            Some(_) => (PART_BYTES, PART_BYTES as usize),
-            None => (bytes.max(1), 1),
-        };
-        let mut parts = range.clone().step_by(part_bytes as usize).map(|start| {
-            let end = range.end.min(start + part_bytes);
-            (end - start, self.request(start..end, pieces_max))
-        });
-        let mut under_way = VecDeque::from_iter(parts.by_ref().take(PARTS_AT_ONCE));
-        while let Some((bytes, pieces)) = under_way.pop_front() {
-            self.receive(pieces, bytes, sink)?;
-            under_way.extend(parts.next());
+        self.fetch_each(&[range], &mut |_, bytes| sink(bytes))
+    }
+
+    fn fetch_each(&self, ranges: &[Range<u64>], sink: &mut RangeSink) -> Result<(), FileError> {
+        let wrong_length =
+            || wrap_fault(Fault::StorageUnavailable("an answer had the wrong length".into()));
+        // The scan's own memory has room for the first connection.
+        let others = ranges.len().min(self.connections()).saturating_sub(1);
+        let _memory = self.node.buffers.charge(others as u64 * CONNECTION_BYTES);
+        let mut awaited = Vec::from_iter(ranges.iter().map(|it| it.end - it.start));
+        let mut pieces = self.request(ranges.to_vec());
+        loop {
+            let arrived;
+            (arrived, pieces) = wait(next_pieces(pieces)).map_err(wrap_fault)?;
+            if self.cancelled.load(Ordering::Relaxed) {
+                return Err(wrap_fault(cancellation()));
+            }
+            if arrived.is_empty() {
+                break;
+            }
+            for (at, piece) in arrived {
+                let before = awaited[at];
+                awaited[at] = before.checked_sub(piece.len() as u64).ok_or_else(wrong_length)?;
+                self.steps
+                    .fetch_add(before / STEP_BYTES - awaited[at] / STEP_BYTES, Ordering::Relaxed);
+                sink(at, &piece)?;
+            }
         }
-        Ok(())
+        if awaited.iter().all(|&it| it == 0) { Ok(()) } else { Err(wrong_length()) }
+    }
+
+    /// The other half of the buffers is for serving pulls, and for uploads.
+    fn connections(&self) -> usize {
+        (1 + self.node.budget.buffer_bytes / 2 / self.scans() / CONNECTION_BYTES)
+            .min(CONNECTIONS_MAX) as usize
+    }
+
+    fn prefetch_bytes_max(&self) -> u64 {
+        let bytes = self.node.budget.runs.scratch_bytes / PREFETCH_SCRATCH_DIVISOR / self.scans();
+        bytes.clamp(PREFETCH_BYTES, 4 * PREFETCH_BYTES)
     }
 
     fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>> {
@@ -159,12 +160,12 @@ impl Remote for Download {
 }
 
 /// Returns none at the end of the answer.
-async fn next_pieces(mut pieces: Pieces) -> Result<(Vec<Bytes>, Pieces), Fault> {
+async fn next_pieces(mut pieces: Pieces) -> Result<(Vec<Piece>, Pieces), Fault> {
     let (mut arrived, mut bytes) = (Vec::new(), 0);
     while bytes < ANSWER_BYTES_MIN
         && let Some(piece) = pieces.recv().await.transpose()?
     {
-        bytes += piece.len();
+        bytes += piece.1.len();
         arrived.push(piece);
     }
     Ok((arrived, pieces))

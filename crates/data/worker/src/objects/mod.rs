@@ -28,10 +28,10 @@ use crate::budget::Budget;
 use crate::compute::Steps;
 use crate::node::Node;
 use crate::pool::Pool;
+use crate::quota::Quota;
 use crate::usage::Requests;
 
-/// One connection to object storage carries about 50 MB a second, so this many fill any likely
-/// link.
+/// Each has a few connections of 75 MB a second, so this many fill any likely link.
 const DOWNLOAD_THREADS_MAX: usize = 12;
 /// The memory that describes one kept range of an object. All of them take as much as the cache of checksums.
 const KEPT_STRETCH_BYTES: u64 = 256;
@@ -42,6 +42,8 @@ pub struct Objects {
     pub runtime: Handle,
     /// For the downloads of scans that have no compute thread yet.
     pub download_threads: Pool,
+    /// The same for small joins, which would otherwise wait for a large one's downloads to end.
+    pub overtaking_threads: Pool,
     /// For making the client of a store, which may block for as long as that store is silent.
     connect_threads: Pool,
     upload_memory: UploadMemory,
@@ -50,29 +52,42 @@ pub struct Objects {
     pub kept: Kept,
     pub downloads: Requests,
     pub uploads: Requests,
+    /// Whole segments on their way, and the waits of transfers for `--bandwidth`.
+    pub segments: Requests,
+    pub payments: Requests,
 }
 
 impl Objects {
-    pub fn new(budget: &Budget, runtime: Handle) -> Objects {
+    /// Uploads may borrow what is free of the first half of `block_memory`.
+    pub fn new(budget: &Budget, block_memory: Quota, runtime: Handle) -> Objects {
         // A join into object storage makes no copies, so its parts can use the buffers that copies
         // would. From a `--memory` of 50 MiB it gets two parts, with up to 5 MiB from the allowance
         // beyond that limit: one part at a time left the outbound link a tenth idle.
         let least_bytes = UploadMemory::BYTES_FOR_TWO_PARTS.min(2 * budget.buffer_bytes);
         let upload_memory = UploadMemory::new(least_bytes.max(budget.buffer_bytes / 2));
-        let download_threads =
-            Pool::new("download", budget.workspaces.min(DOWNLOAD_THREADS_MAX), 0);
-        let (buckets, (upload_steps, downloads, uploads)) = (Buckets::new(&[]), Default::default());
+        let upload_memory = upload_memory.borrowing(move |bytes| {
+            block_memory
+                .reserve(bytes)
+                .filter(|_| block_memory.used_bytes() <= block_memory.free_bytes())
+        });
+        let [download_threads, overtaking_threads] =
+            [(); 2].map(|()| Pool::new("download", budget.workspaces.min(DOWNLOAD_THREADS_MAX), 0));
+        let (buckets, (upload_steps, downloads, uploads, segments, payments)) =
+            (Buckets::new(&[]), Default::default());
         let connect_threads = Pool::new("connect", 64, 0);
         Objects {
             buckets,
             runtime,
             download_threads,
+            overtaking_threads,
             connect_threads,
             upload_memory,
             upload_steps,
             kept: Shelves::new((budget.sums_bytes / KEPT_STRETCH_BYTES) as usize).into(),
             downloads,
             uploads,
+            segments,
+            payments,
         }
     }
 }
@@ -80,4 +95,10 @@ impl Objects {
 async fn bucket(node: &Arc<Node>, url: &Url) -> Result<Bucket, Fault> {
     let (shared, url) = (node.clone(), url.clone());
     node.objects.connect_threads.run(move || shared.objects.buckets.of(&url)).await
+}
+
+/// Waits until `--bandwidth` allows so many bytes.
+async fn pay(node: &Node, inbound_bytes: usize, outbound_bytes: usize) {
+    let _waiting = node.objects.payments.begin();
+    node.connections.pay(inbound_bytes, outbound_bytes).await;
 }

@@ -12,11 +12,13 @@ use lazyjoin_storage::{IndexEntry, JobFolder, Place, uploading};
 use super::bucket;
 use super::upload::{Stretch, upload};
 use crate::compute::Steps;
-use crate::node::Node;
+use crate::node::{Node, Notice};
 use crate::store::Draft;
 
 /// Each keeps a multipart upload open. The memory for their parts has a bound of its own.
 const OBJECTS_AT_ONCE: usize = 4;
+/// It has room for one file of about a hundred columns.
+const REPORTED_INDEX_BYTES_MAX: usize = 4 << 10;
 
 /// Where a job's files go, and how they are written.
 #[derive(Clone)]
@@ -56,6 +58,7 @@ pub async fn upload_pieces(
     if stats.rows == 0 {
         return Ok(());
     }
+    let _waiting = node.objects.segments.begin();
     let Some(layout) = &destination.layout else {
         let whole = [Stretch { range: 0..stats.bytes, checksum: stats.checksum }];
         let url = destination.folder.hidden_file(segment);
@@ -99,5 +102,9 @@ pub async fn upload_pieces(
             *etag = etags.remove(&folder.data_url(path)).flatten();
         }
     }
-    uploading(folder.write_index(segment.serial, &index)).await
+    let index = uploading(folder.write_index(segment.serial, &index)).await?;
+    if index.len() <= REPORTED_INDEX_BYTES_MAX {
+        node.notices.send(Notice::Indexed(segment, index)).ok();
+    }
+    Ok(())
 }

@@ -16,7 +16,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_rows::Checksummer;
 use lazyjoin_storage::counting_steps;
 
-use super::bucket;
+use super::{bucket, pay};
 use crate::compute::Steps;
 use crate::node::Node;
 use crate::pool::lock;
@@ -89,7 +89,7 @@ async fn attempt(
             let request = node.objects.uploads.begin().sending(part.len());
             let mut paid_at = Instant::now();
             for piece in part.chunks(PAID_BYTES_MAX) {
-                node.connections.pay(0, piece.len()).await;
+                pay(node, 0, piece.len()).await;
                 // Only a wait for `--bandwidth` counts, and not each try at a store that is down.
                 if paid_at.elapsed() >= STEP_INTERVAL {
                     node.objects.upload_steps.fetch_add(1, Ordering::Relaxed);

@@ -340,12 +340,14 @@ fn a_large_row_group_is_downloaded_in_parts_if_memory_allows() {
     s3.put(&shell.path("scans"), "big").unwrap();
 
     let largest_read = |memory: &str| {
-        shell.ok(&format!("join s3://lake/big parcels --on id --into {memory} --memory {memory}"));
+        shell.ok(&format!(
+            "join s3://lake/big parcels --on id --into {memory} --memory {memory} --threads 2"
+        ));
         shell.check_folder(memory, "inner");
         s3.counts().unwrap().largest_read_bytes
     };
     assert_eq!(largest_read("2GiB"), 8 << 20);
-    assert!(largest_read("64MiB") > 39 << 20);
+    assert!(largest_read("64MiB") > 19 << 20);
 }
 
 #[test]
