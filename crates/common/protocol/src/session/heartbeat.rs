@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// The leader declares a worker down once it has been silent for about this long.
 pub const DOWN_AFTER: Duration = Duration::from_secs(10);
+/// For how long heartbeats name a peer as unreachable after a transfer from it has failed.
+pub const FAILURES_REPORTED_FOR: Duration = Duration::from_secs(5);
 
 /// What happened since the last heartbeat. It never waits for the disk or for a busy thread.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

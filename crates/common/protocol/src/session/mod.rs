@@ -25,7 +25,9 @@ mod stored;
 mod tasks;
 
 pub use events::Event;
-pub use heartbeat::{Arrival, Computation, DOWN_AFTER, Flow, Heartbeat, HeartbeatTimes, Usage};
+pub use heartbeat::{
+    Arrival, Computation, DOWN_AFTER, FAILURES_REPORTED_FOR, Flow, Heartbeat, HeartbeatTimes, Usage,
+};
 pub use hello::{Capacity, Hello, HelloReply};
 pub use inputs::{Described, DescribedFile};
 pub use jobs::{

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, StoreRates, WorkerId, WorkerState};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Capacity, Computation, DOWN_AFTER, Event, Heartbeat, JobEvent};
+use lazyjoin_protocol::session::{
+    Capacity, Computation, DOWN_AFTER, Event, FAILURES_REPORTED_FOR, Heartbeat, JobEvent,
+};
 
 use self::cuts::Cuts;
 use self::hung_work::Threads;
@@ -54,6 +56,8 @@ struct Worker {
     /// Present during a session.
     capacity: Option<Capacity>,
     heard_at: Duration,
+    /// When its session began, if peers were failing to reach it then.
+    returned_at: Option<Duration>,
     silent: bool,
     /// Since when any of its resources has been short of typical.
     slow_since: Option<Duration>,
@@ -125,8 +129,15 @@ impl Fleet {
 
     pub fn connect(&mut self, worker: WorkerId, capacity: Capacity, rack: Option<&str>) {
         let (heard_at, received_at) = (self.now, self.now);
-        self.workers[worker] =
-            Worker { capacity: Some(capacity), heard_at, received_at, ..Worker::default() };
+        let was_missed = self.live().any(|it| self.unreachable_from(it).contains(&worker));
+        let returned_at = was_missed.then_some(self.now);
+        self.workers[worker] = Worker {
+            capacity: Some(capacity),
+            heard_at,
+            returned_at,
+            received_at,
+            ..Worker::default()
+        };
         self.kept.forget(worker);
         self.resources.connect(worker, rack);
         self.cuts.forget_senders(self.now, DOWN_AFTER, |it| it == worker);
@@ -407,6 +418,13 @@ impl Fleet {
     /// The peers from which `worker` lately failed to get bytes.
     pub(crate) fn unreachable_from(&self, worker: WorkerId) -> &[WorkerId] {
         &self.workers[worker].unreachable
+    }
+
+    /// Whether the failures that peers report of it may all be from before its session.
+    pub(crate) fn has_just_returned(&self, worker: WorkerId) -> bool {
+        self.workers[worker]
+            .returned_at
+            .is_some_and(|at| self.now <= at + FAILURES_REPORTED_FOR + self.round())
     }
 
     /// Whether it is waiting for a peer from which nothing has come for a while. In a large cluster

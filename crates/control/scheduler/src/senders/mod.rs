@@ -232,7 +232,9 @@ impl Senders {
             sender.is_unreachable_for_some = false;
         }
         for &peer in view.fleet.live().flat_map(|worker| view.fleet.unreachable_from(worker)) {
-            self.workers[peer].is_unreachable_for_some = true;
+            // Every reader would download all the objects of a worker that was merely restarting.
+            self.workers[peer].is_unreachable_for_some =
+                self.object_bytes == 0.0 || !view.fleet.has_just_returned(peer);
         }
         for (at, state) in self.splits.iter().enumerate() {
             let is_due = self.scope.has(state.id) && self.waiting != Some(state.id.side);

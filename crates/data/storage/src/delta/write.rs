@@ -85,7 +85,6 @@ pub(crate) async fn prepare(
     let (Target { layout, warning, .. }, identity, standing, heavy) = target.await?;
     opened.close().await?;
     let unchecked = bucket.check_outside_tables(table, table).await?;
-    bucket.probe(&table.join(&format!("{DELTA_LOG_FOLDER}/_{}", write.job))).await?;
     if let Some(version) = latest.filter(|_| heavy.is_some() && !write.is_dry_run) {
         // The job's later requests then replay nothing, on whichever worker they are made.
         checkpoint::write(bucket, table, version, heavy).await;

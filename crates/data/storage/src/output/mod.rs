@@ -23,7 +23,10 @@ mod vectors;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use lazyjoin_model::{Commit, DataFile, Failure, Intent, JobId, Output, OutputFormat, Url};
+use futures::future::join_all;
+use lazyjoin_model::{
+    Commit, DELTA_LOG_FOLDER, DataFile, Failure, Intent, JobId, Output, OutputFormat, Url,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Publication, Refreshable, StorageResponse, TableWrite};
 use lazyjoin_rows::{LayoutError, ResolvedLayout};
@@ -89,7 +92,14 @@ impl Buckets {
             StorageResponse::Prepared(output.into())
         };
         // This makes the folder of the flags, for which a file system that fills up might have no room later.
-        folder.bucket.probe(&folder.flag_url("probe")).await?;
+        let mut places = vec![folder.flag_url("probe")];
+        if write.format == OutputFormat::Delta {
+            places.insert(0, write.table.join(&format!("{DELTA_LOG_FOLDER}/_{}", write.job)));
+        }
+        join_all(places.iter().map(|it| folder.bucket.probe(it)))
+            .await
+            .into_iter()
+            .collect::<Result<()>>()?;
         Ok(response)
     }
 

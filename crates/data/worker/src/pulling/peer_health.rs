@@ -8,14 +8,13 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use lazyjoin_model::WorkerId;
+use lazyjoin_protocol::session::FAILURES_REPORTED_FOR;
 
 /// Doubles with each failure in a row.
 const BACKOFF_MIN: Duration = Duration::from_millis(50);
 const BACKOFF_MAX: Duration = Duration::from_secs(4);
 /// How long a peer is avoided by all other pulls while one finds out whether it is back.
 const TRIAL: Duration = Duration::from_secs(4);
-/// For how long after a failure heartbeats report it, and for how long it is remembered at all.
-const REPORTED_FOR: Duration = Duration::from_secs(5);
 const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// A refusal usually means that the leader's update of the sources is still on its way. This many in a
 /// row mean something else, and are reported.
@@ -111,7 +110,8 @@ impl PeerHealth {
         awaited: impl Fn(WorkerId) -> bool,
     ) -> impl Iterator<Item = WorkerId> {
         self.failing.iter().filter_map(move |(&peer, record)| {
-            let is_fresh = now - record.at < REPORTED_FOR || self.avoids(peer) || awaited(peer);
+            let is_fresh =
+                now - record.at < FAILURES_REPORTED_FOR || self.avoids(peer) || awaited(peer);
             (record.is_reported && is_fresh).then_some(peer)
         })
     }
