@@ -156,13 +156,10 @@ impl Drop for Flight<'_> {
         self.memory.flights.send_modify(|Flights { jobs, moved_at, window }| {
             if self.bytes >= SHARE_BYTES_MIN {
                 let seconds_max = LATENCY_SECONDS + self.bytes as f64 / CONNECTION_BYTES_PER_SECOND;
-                let is_quick = self.began_at.elapsed().as_secs_f64() < seconds_max;
-                let count = if is_quick {
-                    (*window).max(jobs.len()) + 1
-                } else {
-                    (*window).min(jobs.len()).saturating_sub(1)
+                *window = match self.began_at.elapsed().as_secs_f64() < seconds_max {
+                    true => (jobs.len().max(*window) + 1).min(FLIGHTS_MAX),
+                    false => window.saturating_sub(1),
                 };
-                *window = count.min(FLIGHTS_MAX);
             }
             jobs.swap_remove(jobs.iter().position(|it| it == self.job).expect("it is in flight"));
             *moved_at = if self.room.is_some() { Instant::now() } else { *moved_at };

@@ -10,6 +10,7 @@ fn script() -> Script {
         partitions: 256,
         local_hot_partitions: 0,
         popular: [].into(),
+        spread: Default::default(),
     })
 }
 
