@@ -370,7 +370,7 @@ mod tests {
         assert_eq!(sizes(), [1, 9], "they landed first");
     }
 
-    /// Sends 600 parts through a link, with 75 ms and 75 MB a second for each. Returns the bytes a
+    /// Sends 6,000 parts through a link, with 75 ms and 75 MB a second for each. Returns the bytes a
     /// second, and how many parts borrowed their memory.
     async fn send_parts(link_bytes_per_second: f64) -> (f64, u64) {
         let loans = Arc::new(AtomicU64::new(0));
@@ -385,8 +385,8 @@ mod tests {
                 (link_bytes_per_second / memory.flights.borrow().jobs.len() as f64).min(75e6);
             tokio::time::sleep(Duration::from_secs_f64(flight.bytes as f64 / rate)).await;
         };
-        futures::stream::iter(0..600).for_each_concurrent(40, send).await;
-        (600.0 * memory.part_bytes as f64 / start.elapsed().as_secs_f64(), loans.load(Relaxed))
+        futures::stream::iter(0..6000).for_each_concurrent(40, send).await;
+        (6000.0 * memory.part_bytes as f64 / start.elapsed().as_secs_f64(), loans.load(Relaxed))
     }
 
     #[tokio::test(start_paused = true)]

@@ -207,14 +207,14 @@ impl Finishing {
                 }
             };
         }
-        // The job ahead advances with each step of a try at a version, and has only so many tries.
+        // The job ahead advances with each step of a try at a version, of which it has only so many, and by ending.
         let ahead = turns.holder(table).filter(|&other| other != job && !is_stage);
         let step = |other| {
             let Writing { lost_races, intent, .. } = cluster.catalog().jobs().writing(other)?;
             Some((other, *lost_races, intent.is_some()))
         };
         let ahead = ahead.and_then(step).filter(|_| self.compacting.is_done());
-        if ahead.is_some() && std::mem::replace(&mut self.ahead, ahead) != ahead {
+        if std::mem::replace(&mut self.ahead, ahead) != ahead {
             self.timer.advance(cluster.fleet.now());
         }
         if self.timer.has_expired(cluster.fleet.now()) {

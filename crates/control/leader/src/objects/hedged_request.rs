@@ -56,6 +56,7 @@ impl HedgedRequest {
             (
                 self.refused_by.contains(worker),
                 self.failures.get(worker).copied(),
+                fleet.is_disk_stalled(*worker),
                 is_slow(Direction::Inbound) || is_slow(Direction::Outbound),
             )
         };
