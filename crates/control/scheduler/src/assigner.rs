@@ -185,8 +185,7 @@ fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool 
     let (receiver, resources) = (&join.receivers[worker], view.fleet.resources());
     let is_overloaded = resources.is_overloaded(worker) && !join.shares.are_fixed();
     // Pulls would only take the inbound link from its downloads, and make the scan end unevenly.
-    let is_downloading =
-        join.senders.undownloaded_bytes() > 0.0 && !join.senders.has_scanned_all(worker);
+    let is_downloading = join.senders.has_downloads(worker);
     receiver.is_ready
         && !is_downloading
         && !receiver.is_cut_off

@@ -14,6 +14,12 @@ use crate::View;
 const READERS: usize = 3;
 
 impl Senders {
+    /// Whether the worker has objects left to download, or has just arrived and may yet be given some.
+    pub fn has_downloads(&self, worker: WorkerId) -> bool {
+        self.undownloaded_bytes() > 0.0
+            && !(self.has_scanned_all(worker) && self.workers[worker].was_drawn)
+    }
+
     pub(super) fn choose_readers(&mut self, view: View) {
         let willing: Vec<_> = view.fleet.willing().collect();
         let mut has_newcomer = false;

@@ -1,6 +1,7 @@
 //! Joins whose tables are in object storage.
 
 use lazyjoin_model::{MIB, Partitioning};
+use lazyjoin_protocol::session::JobEvent;
 
 use crate::script::{Script, WORKERS};
 
@@ -38,4 +39,14 @@ fn a_worker_that_returns_late_downloads_nothing_that_the_first_has_begun() {
     script.drive(|schedule, view, out| schedule.adopt(late, None, view, out));
     script.tick_until(|script| !script.scans.is_empty());
     assert!(!begun.is_empty() && script.scans.iter().all(|(_, split)| !begun.contains(split)));
+}
+
+#[test]
+fn a_worker_that_returns_takes_no_task_before_its_downloads() {
+    let (mut script, worker) = (script(), WORKERS[1]);
+    script.scan_all();
+    script.drive(|schedule, view, out| schedule.adopt(worker, None, view, out));
+    script.tell(worker, JobEvent::ReadyForTask);
+    script.tick_until(|script| !script.scans.is_empty());
+    assert!(script.tasks.is_empty());
 }
