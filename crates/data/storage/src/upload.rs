@@ -44,7 +44,9 @@ const SMALL_WRITES_AT_ONCE: usize = 4;
 /// room for more connections.
 const CONNECTION_BYTES_PER_SECOND: f64 = 45e6;
 const LATENCY_SECONDS: f64 = 0.15;
-const FLIGHTS_MAX: usize = 64;
+const FLIGHTS_MAX: f64 = 64.0;
+/// Parts in flight together are slow together, so with a whole step for each the window would close at once.
+const WINDOW_STEP: f64 = 0.25;
 
 type Loan = Box<dyn Send + Sync>;
 
@@ -69,8 +71,8 @@ struct Flights {
     jobs: Vec<String>,
     /// When room was last taken or given back.
     moved_at: Instant,
-    /// Parts may borrow until so many are in flight. Each large one that is quick adds one, and any other takes one off.
-    window: usize,
+    /// Parts may borrow until so many are in flight. Each large one that is quick widens it, and any other narrows it.
+    window: f64,
 }
 
 /// Lasts while a part is in flight.
@@ -93,7 +95,7 @@ impl UploadMemory {
         let share_bytes = (bytes / SHARES_MAX).max(SHARE_BYTES_MIN);
         let shares = (bytes / share_bytes).max(2);
         let part_bytes = (shares / PARTS_AT_ONCE).max(2) * share_bytes;
-        let flights = Flights { jobs: Vec::new(), moved_at: Instant::now(), window: 0 };
+        let flights = Flights { jobs: Vec::new(), moved_at: Instant::now(), window: 0.0 };
         UploadMemory {
             shares: Semaphore::new(shares as usize),
             share_bytes,
@@ -117,7 +119,7 @@ impl UploadMemory {
         if bytes < SMALL_WRITE_BYTES {
             return Some(Box::new(self.small_writes.clone().try_acquire_owned().ok()?));
         }
-        (flights.jobs.len() < flights.window).then(|| (self.lend)(bytes))?
+        (flights.window > flights.jobs.len() as f64).then(|| (self.lend)(bytes))?
     }
 
     async fn reserve<'a>(&'a self, url: &'a Url, bytes: u64) -> Flight<'a> {
@@ -157,8 +159,8 @@ impl Drop for Flight<'_> {
             if self.bytes >= SHARE_BYTES_MIN {
                 let seconds_max = LATENCY_SECONDS + self.bytes as f64 / CONNECTION_BYTES_PER_SECOND;
                 *window = match self.began_at.elapsed().as_secs_f64() < seconds_max {
-                    true => (jobs.len().max(*window) + 1).min(FLIGHTS_MAX),
-                    false => window.saturating_sub(1),
+                    true => (window.max(jobs.len() as f64) + 2.0 * WINDOW_STEP).min(FLIGHTS_MAX),
+                    false => (*window - WINDOW_STEP).max(0.0),
                 };
             }
             jobs.swap_remove(jobs.iter().position(|it| it == self.job).expect("it is in flight"));

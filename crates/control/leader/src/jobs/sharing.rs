@@ -12,14 +12,14 @@ use crate::cluster::views::Observer;
 use crate::join::Join;
 use crate::progress::stall_timer::StallTimer;
 
-/// A job that is at its table with only a few workers holds the others for this long. That is enough for the
-/// round trips of a commit, which full links would make twice as slow.
+/// A large job that has work for only a few workers still holds the others for this long. That is enough for its
+/// last tasks and the round trips of a commit, which full links would make twice as slow.
 const NARROW_HOLD_MAX: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub(super) struct Sharing {
     turns: BTreeMap<JobId, Turns>,
-    /// Since when each job that is at its table has had work for less than half of the workers.
+    /// Since when each job has had work for less than half of the workers.
     narrow_since: BTreeMap<JobId, Duration>,
 }
 
@@ -45,6 +45,7 @@ impl Sharing {
         let mut joins = Vec::from_iter(joins.filter_map(known));
         joins.sort_by_key(|(it, ..)| (Reverse(it.urgency), it.place));
         self.turns.retain(|&job, _| joins.iter().any(|(.., join)| join.job == job));
+        self.narrow_since.retain(|&job, _| cluster.catalog().jobs().running(job).is_some());
 
         let (now, mut busy, mut is_scratch_taken) =
             (cluster.fleet.now(), self.holders(at_table, cluster), false);
@@ -59,24 +60,28 @@ impl Sharing {
             schedule.set_scratch_taken(is_scratch_taken);
             if stalls.is_moving(now) {
                 is_scratch_taken |= schedule.is_worth_waiting_for(now);
-                busy.extend(schedule.wants_most_workers(view).then_some(contender));
+                let is_wide = schedule.wants_most_workers(view);
+                let was_wide = self.was_lately_wide(*job, is_wide, now) && !contender.is_small;
+                busy.extend((is_wide || was_wide).then_some(contender));
             }
         }
     }
 
     fn holders(&mut self, at_table: &[AtTable], cluster: Observer) -> Vec<Contender> {
         let (now, mut holders) = (cluster.fleet.now(), Vec::new());
-        self.narrow_since.retain(|&job, _| at_table.iter().any(|it| it.job == job));
         for &AtTable { job, timer, merges_left } in at_table {
-            let since = self.narrow_since.entry(job).or_insert(now);
-            if 2 * merges_left >= cluster.fleet.live().count() {
-                *since = now;
-            }
-            if now < *since + NARROW_HOLD_MAX && !timer.is_stalling(now) {
+            let is_wide = 2 * merges_left >= cluster.fleet.live().count();
+            if self.was_lately_wide(job, is_wide, now) && !timer.is_stalling(now) {
                 holders.extend(contender(job, cluster).filter(|it| !it.is_small));
             }
         }
         holders
+    }
+
+    fn was_lately_wide(&mut self, job: JobId, is_wide: bool, now: Duration) -> bool {
+        let since = self.narrow_since.entry(job).or_insert(now);
+        *since = if is_wide { now } else { *since };
+        now < *since + NARROW_HOLD_MAX
     }
 }
 
