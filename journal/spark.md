@@ -71,3 +71,11 @@ than any number. The test now compares with the query.
 ## Spark 3.5
 
 It needs Scala 2.12, and so a second jar, and it lacks the hooks used here for `EXPLAIN` and for Parquet writes. It was not tried.
+
+## Further conditions, lookups and the latest row
+
+These go to `lazyjoin sql` as one statement, with the same lists of files and the same allow-list of expressions. Only shapes that compile to one stage are handed over,
+because a lost segment is made again from the first run's plan, and an earlier stage would be cut differently the second time. So a window must be partitioned by the join's keys,
+and lookups are limited to 2 MiB of files. A larger lookup is still broadcast by Spark above our join.
+
+A plain join keeps using `lazyjoin join`. Sending it as SQL too would leave one emitter, but it relies on merged keys, which halve the key's cost in a full join. That was not tried.

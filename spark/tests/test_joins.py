@@ -84,6 +84,37 @@ def test_sparks_runtime_filters_do_not_keep_a_join_in_spark(spark, other, added)
         assert compare(spark, query) == Joins(completed=1)
 
 
+@pytest.mark.parametrize("kind", KINDS)
+def test_further_conditions_are_handed_over(spark, kind):
+    on = "s.parcel_id = p.parcel_id AND (s.scan % 5 < p.price OR p.note IS NULL)"
+    query = f"SELECT * FROM scans s {kind} JOIN parcels p ON {on}"
+    assert compare(spark, query) == Joins(completed=1)
+
+
+LATEST = """(SELECT *, row_number() OVER (PARTITION BY parcel_id ORDER BY details.grams, scan DESC) rn
+             FROM scans)"""
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"""SELECT scan, p.city, q.note, r.price FROM {ON} LEFT JOIN parcels q ON q.parcel_id = scan
+            LEFT JOIN parcels r ON r.parcel_id = q.parcel_id + 1 AND r.price > p.price""",
+        f"SELECT scan FROM {ON} LEFT ANTI JOIN parcels q ON q.parcel_id = scan + p.parcel_id",
+        f"SELECT city, scan FROM parcels p LEFT JOIN {LATEST} s ON s.parcel_id = p.parcel_id AND rn = 1",
+        f"SELECT city, scan FROM {LATEST} s JOIN parcels USING (parcel_id) WHERE rn <= 2 AND scan > 9",
+    ],
+)
+def test_lookups_and_latest_rows_are_handed_over_with_their_join(spark, query, tmp_path):
+    plan = explain(spark, query)
+    assert not re.search("Window|HashJoin|SortMergeJoin", plan), plan
+    assert compare(spark, query) == Joins(completed=1)
+    with counting(spark) as joins:
+        spark.sql(query).write.parquet(str(tmp_path / "out"))
+    assert joins == Joins(completed=1, wrote_files=1)
+    assert rows(spark.read.parquet(str(tmp_path / "out"))) == rows(spark.sql(query))
+
+
 def test_a_join_may_be_cached_or_be_in_a_subquery(spark):
     count = f"(SELECT count(*) FROM {ON} WHERE scan > {{}})"
     query = f"SELECT id + {count.format(100)}, id + {count.format(300)} FROM range(2)"
@@ -128,7 +159,7 @@ def test_a_result_is_read_again_without_a_second_join(spark):
             "lacks its members",
             {"spark.sql.legacy.parquet.returnNullStructIfAllFieldsMissing": True},
         ),
-        (f"SELECT * FROM {ON} AND scan < price", "not an equality", {}),
+        (f"SELECT * FROM {ON} AND hash(scan) < price", "may not mean exactly", {}),
         (f"SELECT * FROM {ON} WHERE upper(city) = 'ZÜRICH 1'", "may not mean exactly", {}),
         (f"SELECT * FROM {ON} WHERE hour(seen) = 0", "may not mean exactly", {}),
         (f"SELECT s._metadata.file_name FROM {ON}", "metadata column", {}),

@@ -12,7 +12,7 @@ import io.lazyjoin.spark.tables.Credentials
 import org.apache.commons.io.FileUtils
 
 /**
- * The `lazyjoin join` for a request, which can be run more than once. It keeps no part of Spark's plan,
+ * The command for a request, which can be run more than once. It keeps no part of Spark's plan,
  * which must stay free to be garbage-collected.
  */
 final class JoinCommand(
@@ -21,8 +21,8 @@ final class JoinCommand(
     credentials: Credentials,
     stallTimeout: Option[String],
     scratch: Path) {
-  private val (left, right) = (request.leftFiles, request.rightFiles)
-  private val options = request.options ++ stallTimeout.map("--stall-timeout=" + _)
+  private val tables = request.tables
+  private val (options, prefixes) = (request.arguments, request.tablePrefixes)
   private val CheckMillis = 100L
 
   /** Returns the job's summary. The job is cancelled if `check` throws. */
@@ -35,9 +35,12 @@ final class JoinCommand(
     val folder = Files.createTempDirectory(scratch, job)
     def file(name: String, json: Any): Path = Files.write(folder.resolve(name), Json.bytes(json))
     try {
+      val lists = tables.zipWithIndex.map { case (table, at) =>
+        s"${prefixes(at)}list:${file(s"table-$at.json", table)}"
+      }
       val arguments =
-        Seq("join", s"list:${file("left.json", left)}", s"list:${file("right.json", right)}") ++
-          options ++ into ++ layout.map(it => s"--layout=${file("layout.json", it)}") ++
+        options ++ lists ++ stallTimeout.map("--stall-timeout=" + _) ++ into ++
+          layout.map(it => s"--layout=${file("layout.json", it)}") ++
           Seq(s"--job-id=$job", "--generated-job-id")
       // The JVM would garble any letter of an argument that the machine's locale lacks.
       val line = Seq(s"@${file("arguments.json", arguments)}")

@@ -59,8 +59,7 @@ final class JoinRun(session: SparkSession, credentials: Credentials, metrics: Jo
     }
 
   private def run(request: JoinRequest, destination: Destination): Joined = {
-    val (left, right) = (request.leftFiles, request.rightFiles)
-    val sizes = (left.files ++ right.files).map(_.bytes)
+    val sizes = request.tables.flatMap(_.files).map(_.bytes)
     metrics.set("numFiles", sizes.size)
     metrics.set("filesSize", sizes.sum)
 

@@ -76,7 +76,7 @@ object LazyJoinExec {
     val read =
       if (columns.isEmpty) Seq(join.left.keys.head.references.head)
       else distinct.map(it => values(identities.indexOf(it)))
-    val request = new JoinRequest(join, read, carriesTextAsBytes = true)
+    val request = JoinRequest(join, read, carriesTextAsBytes = true)
     val shape = BatchShape(read.map(_.dataType), identities.map(distinct.indexOf(_)))
     val handedOver = new HandedOver(request, join.credentials, shape, join.toString)
     LazyJoinExec(columns.map(_.toAttribute), join.logicalPlan(columns))(handedOver)

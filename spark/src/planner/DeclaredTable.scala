@@ -64,7 +64,7 @@ private final class DeclaredTable(prefix: String, side: JoinSide, carriesTextAsB
   private def partitionValues(file: DataFile): Map[String, String] =
     declared.flatMap(column => column.partitionValue(file).map(column.field.name -> _)).toMap
 
-  private def operand(source: Attribute): String =
+  def operand(source: Attribute): String =
     declared.find(_.shared.exists(_.exprId == source.exprId))
       .fold(declare(source, source.dataType))(_.field.name)
 

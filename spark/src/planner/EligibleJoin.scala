@@ -9,34 +9,57 @@ import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project}
 
 /**
- * A large equi-join between two scans, for which Spark would shuffle. Its expressions refer only to
- * the columns of the two tables, since the projections under the join have been substituted.
+ * How one more table is joined to those before it.
  *
  * @param how the kind of join, as `lazyjoin join --how` names it
+ * @param condition what must hold besides the equality of the keys
+ */
+final case class Link(
+    how: String,
+    leftKeys: Seq[Expression],
+    right: JoinSide,
+    condition: Option[Expression]) {
+
+  def plan(original: Join, left: LogicalPlan, other: JoinSide): Join = {
+    val equalities = leftKeys.zip(right.keys).map[Expression] { case (l, r) => EqualTo(l, r) }
+    val on = (equalities ++ condition).reduceOption(And)
+    original.copy(left = left, right = right.plan(other), condition = on)
+  }
+}
+
+/**
+ * A large equi-join between two scans, for which Spark would shuffle, and any lookups in small
+ * tables after it. Its expressions refer only to the columns of the tables, since the projections
+ * under the join have been substituted.
+ *
+ * @param links the large join, and then the lookups
  * @param plan the same join as a logical plan, for Spark to run if lazyjoin cannot
  */
-final class EligibleJoin private (
-    val how: String,
-    val left: JoinSide,
-    val right: JoinSide,
-    val plan: Join) {
+final class EligibleJoin private (val left: JoinSide, val links: Seq[Link], val plan: Join) {
+  val sides: Seq[JoinSide] = left +: links.map(_.right)
+
+  def how: String = links.head.how
+  def right: JoinSide = links.head.right
+
+  /** Whether `lazyjoin join` can express it. */
+  def isPlain: Boolean = links.map(_.condition) == Seq(None) && sides.forall(_.firstRows.isEmpty)
 
   /** The bytes of the files that the join reads. This lists them, and so comes last in planning. */
-  def bytes: Long = (left.files ++ right.files).map(_.bytes).sum
+  def bytes: Long = sides.flatMap(_.files).map(_.bytes).sum
 
-  def credentials: Credentials = left.table.credentials ++ right.table.credentials
+  def credentials: Credentials = sides.map(_.table.credentials).reduce(_ ++ _)
 
-  /** Rewrites a column above the original join into one above `plan`. */
-  def inTermsOfTables(column: NamedExpression): NamedExpression = {
+  private def lift(column: Expression): Expression = {
     val padded = AttributeMap(plan.output.map(it => it -> it))
-    val rewritten = right.lift(left.lift(column)).transformUp {
+    sides.foldLeft(column)((it, side) => side.lift(it)).transformUp {
       case it: Attribute if padded.contains(it) => it.withNullability(padded(it).nullable)
     }
-    rewritten match {
-      case named: NamedExpression if named.exprId == column.exprId => named
-      case other =>
-        Alias(other, column.name)(column.exprId, column.qualifier, Some(column.metadata))
-    }
+  }
+
+  /** Rewrites a column above the original join into one above `plan`. */
+  def inTermsOfTables(column: NamedExpression): NamedExpression = lift(column) match {
+    case named: NamedExpression if named.exprId == column.exprId => named
+    case other => Alias(other, column.name)(column.exprId, column.qualifier, Some(column.metadata))
   }
 
   /** Whether lazyjoin's result can have this column, with no help from Spark. */
@@ -56,40 +79,75 @@ final class EligibleJoin private (
         (unpadded :+ Coalesce(Seq(l, r)) :+ Coalesce(Seq(r, l))).exists(_.semanticEquals(column))
       case _ => false
     }
-    Option.when(position >= 0)(position)
+    Option.when(position >= 0 && isPlain)(position)
   }
 
   def logicalPlan(columns: Seq[NamedExpression]): LogicalPlan = {
-    val read = AttributeSet((columns ++ plan.condition).flatMap(_.references))
-    val sides = plan.children.map(side => Project(side.output.filter(read.contains), side))
-    Project(columns, plan.withNewChildren(sides))
+    def narrowed(join: Join, wanted: AttributeSet): LogicalPlan = {
+      val read = wanted ++ join.references
+      join.mapChildren { side =>
+        val rows = side match {
+          case inner: Join => narrowed(inner, read)
+          case _ => side
+        }
+        Project(rows.output.filter(read.contains), rows)
+      }
+    }
+    Project(columns, narrowed(plan, AttributeSet(columns.flatMap(_.references))))
   }
 
-  override def toString: String = s"$how, left: $left, right: $right"
+  override def toString: String =
+    s"$how, left: $left, right: $right" + links.flatMap(_.condition).map(", if " + _).mkString +
+      links.tail.map(it => s", ${it.how} lookup: ${it.right}").mkString
 }
 
 object EligibleJoin {
 
+  /** Every worker has room for tables of this size, even if they are well compressed. */
+  private val LookupBytesMax = 2 << 20
+
   /** Throws [[StaysInSpark]] unless the join is eligible. The cheapest checks come first. */
   def apply(join: Join, session: SparkSession): EligibleJoin = {
-    val (conf, kind) = (session.sessionState.conf, join.joinType)
-    val how = nameOf(kind)
-    val (leftKeys, rightKeys) = keysOf(join)
-    StaysInSpark.when(join.isStreaming, "it is part of a stream")
-    val left = JoinSide(join.left, leftKeys, Seq(RightOuter, FullOuter).contains(kind), session)
-    val right = JoinSide(join.right, rightKeys, Seq(LeftOuter, FullOuter).contains(kind), session)
-
-    Shuffles.checkNeeded(join, left, right, conf)
-    checkSize(left.relation.stats.sizeInBytes + right.relation.stats.sizeInBytes, session)
-
-    val condition = left.keys.lazyZip(right.keys).map[Expression, Seq[Expression]](EqualTo(_, _))
-    val plan =
-      Join(left.plan(right), right.plan(left), kind, Some(condition.reduce(And)), join.hint)
-    val eligible = new EligibleJoin(how, left, right, plan)
+    val eligible = linked(join, session)
     // This translates the keys and filters, or says why it cannot.
-    new JoinRequest(eligible, Nil, carriesTextAsBytes = false)
+    JoinRequest(eligible, Nil, carriesTextAsBytes = false)
     checkSize(eligible.bytes, session)
     eligible
+  }
+
+  private def linked(join: Join, session: SparkSession): EligibleJoin = {
+    val (kind, how) = (join.joinType, nameOf(join.joinType))
+    val (leftKeys, rightKeys, rest) = keysOf(join)
+    StaysInSpark.when(join.isStreaming, "it is part of a stream")
+    val right = JoinSide(join.right, rightKeys, Seq(LeftOuter, FullOuter).contains(kind), session)
+    val padsLeft = Seq(RightOuter, FullOuter).contains(kind)
+    def isSmall(sides: Seq[JoinSide]) =
+      sides.map(_.relation.stats.sizeInBytes).sum <= LookupBytesMax
+
+    joinIn(join.left).filter(_ =>
+      !padsLeft && right.firstRows.isEmpty && isSmall(Seq(right))) match {
+      case Some(inner) =>
+        val before = linked(inner, session)
+        StaysInSpark.when(!isSmall(before.sides.drop(2) :+ right), "its lookups are too large")
+        val condition = rest.map(it => before.lift(right.inline(it)))
+        val link = Link(how, leftKeys.map(before.lift), right, condition)
+        new EligibleJoin(
+          before.left,
+          before.links :+ link,
+          link.plan(join, before.plan, before.left))
+      case None =>
+        val left = JoinSide(join.left, leftKeys, padsLeft, session)
+        Shuffles.checkNeeded(join, left, right, session.sessionState.conf)
+        checkSize(left.relation.stats.sizeInBytes + right.relation.stats.sizeInBytes, session)
+        val link = Link(how, left.keys, right, rest.map(it => left.inline(right.inline(it))))
+        new EligibleJoin(left, Seq(link), link.plan(join, left.plan(right), left))
+    }
+  }
+
+  private def joinIn(plan: LogicalPlan): Option[Join] = plan match {
+    case join: Join => Some(join)
+    case Project(columns, child) if columns.forall(_.isInstanceOf[Attribute]) => joinIn(child)
+    case _ => None
   }
 
   def checkSize(bytes: BigInt, session: SparkSession): Unit = {
@@ -115,10 +173,9 @@ object EligibleJoin {
   }
 
   /** Spark rewrites `a <=> b` into two ordinary keys here. `NOT IN` has no keys at all. */
-  private def keysOf(join: Join): (Seq[Expression], Seq[Expression]) = join match {
+  private def keysOf(join: Join) = join match {
     case ExtractEquiJoinKeys(_, leftKeys, rightKeys, rest, _, _, _, _) =>
-      rest.foreach(it => StaysInSpark.because(s"its condition has $it, which is not an equality"))
-      (leftKeys, rightKeys)
+      (leftKeys, rightKeys, rest)
     case _ => StaysInSpark.because("it is not an equi-join")
   }
 }

@@ -5,20 +5,26 @@ import scala.collection.mutable
 import io.lazyjoin.spark.tables.FileList
 import org.apache.spark.sql.catalyst.expressions._
 
-/**
- * A join in the terms of the `lazyjoin join` command. Constructing one throws [[StaysInSpark]] if
- * any of its keys, filters or columns cannot be expressed.
- *
- * @param columns those of the result. Each is a constant, or one that the join can yield.
- * @param carriesTextAsBytes spares strings the check for UTF-8, which Spark does not make either
- */
-final class JoinRequest(join: EligibleJoin, columns: Seq[Expression], carriesTextAsBytes: Boolean) {
+/** An eligible join in the terms of one of lazyjoin's commands. */
+trait JoinRequest {
+  def tables: Seq[FileList]
+
+  /** The command and its options. */
+  def arguments: Seq[String]
+
+  /** What precedes the location of each table, in an argument of its own. */
+  def tablePrefixes: Seq[String]
+}
+
+/** A join of two tables on nothing but keys, for `lazyjoin join`. */
+private final class PlainRequest(
+    join: EligibleJoin,
+    columns: Seq[Expression],
+    carriesTextAsBytes: Boolean)
+    extends JoinRequest {
   private val left = new DeclaredTable("l", join.left, carriesTextAsBytes)
   private val right = new DeclaredTable("r", join.right, carriesTextAsBytes)
   private val keys = join.left.keys.zip(join.right.keys)
-
-  for (key <- join.left.keys if !Types.isKey(key.dataType))
-    StaysInSpark.because(s"lazyjoin cannot join on a ${key.dataType.sql}")
 
   /** By its position, each pair of keys that are both plain columns. */
   private val storedKeys = keys.zipWithIndex.collect {
@@ -43,14 +49,15 @@ final class JoinRequest(join: EligibleJoin, columns: Seq[Expression], carriesTex
       "--left-where=" + _) ++
       right.filter(keepsUnmatched = join.left.isPadded).map("--right-where=" + _)
 
-  def leftFiles: FileList = left.fileList
-  def rightFiles: FileList = right.fileList
+  override def tables: Seq[FileList] = Seq(left.fileList, right.fileList)
 
-  def options: Seq[String] = {
+  override def tablePrefixes: Seq[String] = Seq("", "")
+
+  override def arguments: Seq[String] = {
     val select = selected.zipWithIndex.map { case (column, position) =>
       s"--select=$column AS ${JoinRequest.nameAt(position)}"
     }
-    Seq(s"--how=${join.how}") ++ on ++ select ++ filters
+    Seq("join", s"--how=${join.how}") ++ on ++ select ++ filters
   }
 
   private def declare(column: Expression): String = column match {
@@ -63,6 +70,22 @@ final class JoinRequest(join: EligibleJoin, columns: Seq[Expression], carriesTex
 }
 
 object JoinRequest {
+
+  /**
+   * Throws [[StaysInSpark]] if any of the join's keys, filters or columns cannot be expressed.
+   *
+   * @param columns those of the result. Each is a constant, or one that the join can yield.
+   * @param carriesTextAsBytes spares strings the check for UTF-8, which Spark does not make either
+   */
+  def apply(
+      join: EligibleJoin,
+      columns: Seq[Expression],
+      carriesTextAsBytes: Boolean): JoinRequest = {
+    for (key <- join.links.flatMap(_.leftKeys) if !Types.isKey(key.dataType))
+      StaysInSpark.because(s"lazyjoin cannot join on a ${key.dataType.sql}")
+    if (join.isPlain) new PlainRequest(join, columns, carriesTextAsBytes)
+    else new QueryRequest(join, columns, carriesTextAsBytes)
+  }
 
   /** The name of a column of the result. Spark's own names may repeat, or not fit in `--select`. */
   def nameAt(position: Int): String = s"c$position"

@@ -4,12 +4,14 @@ import io.lazyjoin.spark.tables.{DataFile, Table}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Window, WindowGroupLimit}
 
 /**
  * One side of a join: a table, under any number of filters and projections.
  *
  * @param keys the side's join keys, over the table's columns
  * @param isPadded whether the join fills this side with nulls beside unmatched rows of the other
+ * @param firstRows which rows are kept of those that pass the filters
  * @param conjuncts what the filters ask, over the table's columns
  * @param aliases the definition of each column that a projection computes or renames
  */
@@ -18,6 +20,7 @@ final class JoinSide private (
     val table: Table,
     val keys: Seq[Expression],
     val isPadded: Boolean,
+    val firstRows: Option[FirstRows],
     conjuncts: Seq[Expression],
     aliases: Map[ExprId, Expression]) {
 
@@ -45,7 +48,8 @@ final class JoinSide private (
     filters.foreach { filter =>
       StaysInSpark.when(SubqueryExpression.hasSubquery(filter), "a filter under it has a subquery")
     }
-    filters.reduceOption(And).fold[LogicalPlan](relation)(Filter(_, relation))
+    val rows = filters.reduceOption(And).fold[LogicalPlan](relation)(Filter(_, relation))
+    firstRows.fold(rows)(_.plan(rows))
   }
 
   /** Rewrites `column` so that this side's projections are computed after the join, not before. */
@@ -63,7 +67,8 @@ final class JoinSide private (
     s"${files.size} files of ${table.location} on ${keys.mkString("[", ", ", "]")}$where"
   }
 
-  private def inline(expression: Expression) = JoinSide.inline(expression, aliases)
+  /** The same for an expression that sees only rows of this side, and never its padding. */
+  def inline(expression: Expression): Expression = JoinSide.inline(expression, aliases)
 }
 
 object JoinSide extends PredicateHelper {
@@ -73,15 +78,20 @@ object JoinSide extends PredicateHelper {
       keys: Seq[Expression],
       isPadded: Boolean,
       session: SparkSession): JoinSide = {
-    val Scan(relation, conjuncts, aliases) = scanOf(plan)
-    val table = Table.of(relation, session)
-    new JoinSide(relation, table, keys.map(inline(_, aliases)), isPadded, conjuncts, aliases)
+    val Scan(relation, conjuncts, aliases, firstRows) = scanOf(plan)
+    val (table, ownKeys) = (Table.of(relation, session), keys.map(inline(_, aliases)))
+    firstRows.foreach(_.checkFits(ownKeys))
+    StaysInSpark.when(
+      !plan.output.forall(inline(_, aliases).references.subsetOf(relation.outputSet)),
+      "it yields the row numbers of a window")
+    new JoinSide(relation, table, ownKeys, isPadded, firstRows, conjuncts, aliases)
   }
 
   private case class Scan(
       relation: LeafNode,
       conjuncts: Seq[Expression],
-      aliases: Map[ExprId, Expression])
+      aliases: Map[ExprId, Expression],
+      firstRows: Option[FirstRows] = None)
 
   private def scanOf(plan: LogicalPlan): Scan = plan match {
     case _: Project | _: Filter if !plan.expressions.forall(_.deterministic) =>
@@ -95,7 +105,21 @@ object JoinSide extends PredicateHelper {
     case filter: Filter =>
       val scan = scanOf(filter.child)
       val added = splitConjunctivePredicates(filter.condition).map(inline(_, scan.aliases))
-      scan.copy(conjuncts = scan.conjuncts ++ added)
+      scan.firstRows.fold(scan.copy(conjuncts = scan.conjuncts ++ added)) { it =>
+        scan.copy(firstRows = Some(it.copy(filters = it.filters ++ added)))
+      }
+    case window: Window =>
+      val scan = scanOf(window.child match {
+        // It only does early a part of what the filter above the window does.
+        case limit: WindowGroupLimit => limit.child
+        case other => other
+      })
+      window.windowExpressions.map(inline(_, scan.aliases)) match {
+        case Seq(number @ Alias(WindowExpression(_: RowNumber, over), _))
+            if scan.firstRows.isEmpty =>
+          scan.copy(firstRows = Some(FirstRows(number, over, Nil)))
+        case _ => StaysInSpark.because("one of its sides has a window other than one row_number()")
+      }
     case leaf: LeafNode => Scan(leaf, Nil, Map.empty)
     case other => StaysInSpark.because(s"one of its sides is a ${other.nodeName}, and not a scan")
   }

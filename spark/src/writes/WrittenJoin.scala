@@ -27,7 +27,7 @@ final class WrittenJoin private (
   def credentialsWith(target: Credentials): Credentials = join.credentials ++ target
 
   def reads(location: String): Boolean =
-    Seq(join.left, join.right).exists(_.table.location == location)
+    join.sides.exists(_.table.location == location)
 
   /**
    * Has lazyjoin write the rows as new files under `folder`, which nothing has committed yet.
@@ -76,7 +76,7 @@ object WrittenJoin {
     values.filterNot(it => it.isInstanceOf[Literal] || eligible.canYield(it)).foreach { value =>
       StaysInSpark.because(s"Spark computes its column $value")
     }
-    val request = new JoinRequest(eligible, values, carriesTextAsBytes = false)
+    val request = JoinRequest(eligible, values, carriesTextAsBytes = false)
     new WrittenJoin(eligible, request, query.output, session)
   }
 
@@ -84,7 +84,7 @@ object WrittenJoin {
   def checkBeforeOptimizing(query: LogicalPlan, session: SparkSession): Unit = {
     val leaves = query.collectLeaves()
     StaysInSpark.when(
-      leaves.size != 2 || query.exists(_.isInstanceOf[Aggregate]),
+      leaves.size < 2 || query.exists(_.isInstanceOf[Aggregate]),
       "its rows do not come straight from a join of two tables")
     val bytes = leaves.collect { case it: LogicalRelation => it.relation.sizeInBytes }
     if (bytes.size == leaves.size) EligibleJoin.checkSize(bytes.map(BigInt(_)).sum, session)
