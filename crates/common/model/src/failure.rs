@@ -147,6 +147,8 @@ pub enum Failure {
          that they belong to, or pass --plain-parquet if they have exactly the rows that you mean"
     )]
     Marked { file: String, mark: String },
+    #[error("a check has failed, and nothing was published: {0}")]
+    CheckFailed(String),
 }
 
 /// All that is known of how a job ended long ago.
@@ -171,6 +173,7 @@ impl Failure {
         use Failure::*;
         let texts = match &mut self {
             BadJoin(text) | BadRequest(text) | IncompleteInput(text) | Mismatch(text) => vec![text],
+            CheckFailed(text) => vec![text],
             PathEscapes(path) | NotParquet(path) | ObjectChanged(path) => vec![path],
             InTable { folder: path, .. } | FileChanged { file: path, .. } => vec![path],
             CopiesDiffer { file: text, .. } | JobOutdated { change: text, .. } => vec![text],
@@ -195,6 +198,7 @@ impl Failure {
                 | Failure::ObjectLost(_)
                 | Failure::ObjectDamaged(_)
                 | Failure::IncompleteInput(_)
+                | Failure::CheckFailed(_)
                 | Cancelled
                 | TooManyJobs(_)
                 | Stuck { .. }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority, Query,
-    Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
+    Address, Checks, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority,
+    Query, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,6 +69,10 @@ impl JobRequest {
 
     pub fn is_refresh(&self) -> bool {
         self.refresh && matches!(self.work, Work::Join(_))
+    }
+
+    pub fn checks(&self) -> Checks {
+        if let Work::Join(join) = &self.work { join.query.checks } else { Checks::default() }
     }
 
     pub fn mode(&self) -> WriteMode {

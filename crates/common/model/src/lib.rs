@@ -8,6 +8,7 @@
 
 mod block_level;
 mod build;
+mod checks;
 mod cover;
 mod cuts;
 mod deletes;
@@ -56,6 +57,7 @@ mod workers;
 
 pub use block_level::BlockLevel;
 pub use build::Build;
+pub use checks::{Checks, UniqueKeys};
 pub use cover::{Cover, Extent};
 pub use cuts::{Cuts, EarlierCuts};
 pub use deletes::{DeleteFile, DeleteFiles, Deletes, DeletionVector};

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides};
+use crate::{Checks, JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides, UniqueKeys};
 
-/// What a job reads and does before its own join. It is empty for `lazyjoin join`.
+/// What a job reads and does before its own join. For `lazyjoin join` it has only checks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Query {
     /// The user's statement.
@@ -27,6 +27,8 @@ pub struct Query {
     pub lookups: Vec<String>,
     /// Each reads only tables, and the results of stages before it.
     pub earlier: Vec<QueryStage>,
+    #[serde(default)]
+    pub checks: Checks,
 }
 
 /// A join whose result only later stages read.
@@ -58,6 +60,8 @@ pub struct Steps {
     pub nearest: Option<Nearest>,
     /// Each works on what the one before it yields, within one task.
     pub after: Vec<Step>,
+    #[serde(default)]
+    pub unique: Option<UniqueKeys>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -212,7 +216,17 @@ impl JoinRequest {
 
     /// Whether a refresh may join only the keys and files that have changed.
     pub fn is_refreshable_in_part(&self) -> bool {
-        self.query.earlier.is_empty() && *self.spec.steps == Steps::default()
+        // What is not named here must be absent, so that a new kind of step is safe by default.
+        let Steps { columns, after, condition, .. } = &*self.spec.steps;
+        let is_by_row =
+            |it: &&Step| matches!(it, Step::Filter(_) | Step::Project(_) | Step::Lookup(_));
+        let understood = Steps {
+            columns: columns.clone(),
+            after: after.iter().filter(is_by_row).cloned().collect(),
+            condition: condition.clone().filter(|_| self.spec.how == JoinType::Inner),
+            ..Steps::default()
+        };
+        self.query.earlier.is_empty() && *self.spec.steps == understood
     }
 }
 
@@ -242,6 +256,18 @@ impl JoinSpec {
 }
 
 impl Steps {
+    /// Whether the join has any use for this side's files.
+    pub fn reads(&self, side: Side) -> bool {
+        (side == Side::Left || !self.has_one_table) && self.unique.is_none_or(|it| it.sides[side])
+    }
+
+    /// Whether the steps after the join make at least one row of each joined row.
+    pub fn keeps_every_row(&self) -> bool {
+        self.after.iter().all(|step| {
+            matches!(step, Step::Project(_) | Step::Lookup(Lookup { how: JoinType::Left, .. }))
+        })
+    }
+
     pub fn lookups(&self) -> impl Iterator<Item = &Lookup> {
         self.after.iter().filter_map(|it| if let Step::Lookup(it) = it { Some(it) } else { None })
     }

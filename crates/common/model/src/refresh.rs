@@ -27,6 +27,9 @@ pub struct Record {
     pub groups: Vec<Group>,
     /// The rows that the small side emits alone.
     pub lone: Files,
+    /// A hash of the [`FileIdentity`]s of each table that rows were looked up in.
+    #[serde(default)]
+    pub lookups: Vec<Checksum>,
 }
 
 /// Some files of the big table, and the result's files that hold their rows and no others.
@@ -104,12 +107,16 @@ pub enum Reason {
     MostKeys,
     #[error("the table has too many small parts")]
     Fragmented,
-    #[error("the big table has lost rows, and a semi or anti join does not keep their keys")]
+    #[error(
+        "the big table has lost rows, and a semi or anti join, or a filter after the join, does not keep their keys"
+    )]
     KeysLost,
     #[error("the table's rows or index do not add up to its record")]
     Mismatch,
     #[error("only one join with filters, computed columns and lookups can be refreshed in part")]
     Query,
+    #[error("a table that rows are looked up in has changed, or cannot be proved unchanged")]
+    LookupChanged,
 }
 
 /// What a refresh did, or is expected to do.

@@ -4,13 +4,13 @@
 //! submitted with a plan over those views, which gives its result's columns and is never run. It gets
 //! its real plan once nothing that it reads is missing.
 //!
-//! A stage is *wanted* if the last join reads it, or a wanted stage that has no result. That one rule says
-//! what to run, what to delete, and what to run again after a loss.
+//! A stage is *wanted* if it is a check, or if the last join or a wanted stage that has no result reads it.
+//! That one rule says what to run, what to delete, and what to run again after a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lazyjoin_model::{JobId, JoinRequest, QueryStage, StageSummary, Summary, Table};
+use lazyjoin_model::{Checks, JobId, JoinRequest, QueryStage, StageSummary, Summary, Table};
 use serde::{Deserialize, Serialize};
 
 /// What a query's names refer to for as long as it runs.
@@ -41,7 +41,10 @@ pub struct Earlier {
 impl Earlier {
     /// It is `None` for a join that need wait for nothing.
     pub(crate) fn of(join: &JoinRequest, tables: BTreeMap<String, JobId>) -> Option<Earlier> {
-        let mut stages = Some(join.query.earlier.clone()).filter(|it| !it.is_empty())?;
+        let mut stages = join.stages_before().expect("it has been analyzed");
+        if stages.is_empty() {
+            return None;
+        }
         stages.push(join.last_stage());
         let (results, (is_over, losses, summary)) = (vec![None; stages.len()], Default::default());
         Some(Earlier { stages: stages.into(), tables, results, is_over, losses, summary })
@@ -68,9 +71,10 @@ impl Earlier {
         ((self.stages.len() - self.missing().len()) as u32, self.stages.len() as u32)
     }
 
-    /// Each result that is kept, with its stage's position.
+    /// Each result that a later stage is to read, with its stage's position.
     pub fn results(&self) -> impl Iterator<Item = (u32, JobId)> {
-        (0..).zip(&self.results).filter_map(|(at, result)| Some((at, (*result)?)))
+        let kept = (0..).zip(&self.results).filter_map(|(at, result)| Some((at, (*result)?)));
+        kept.filter(|&(at, _)| !Checks::is_stage(&self.stages[at as usize].name))
     }
 
     /// Adds the stages to the summary of the job's own join.
@@ -108,7 +112,9 @@ impl Earlier {
     fn wanted(&self) -> Vec<bool> {
         let (mut wanted, mut read) = (vec![false; self.stages.len()], BTreeSet::new());
         for (at, stage) in self.stages.iter().enumerate().rev() {
-            wanted[at] = at as u32 == self.last() || read.contains(&stage.name);
+            wanted[at] = at as u32 == self.last()
+                || Checks::is_stage(&stage.name)
+                || read.contains(&stage.name);
             if wanted[at] && self.results[at].is_none() {
                 read.extend(stage.reads());
             }

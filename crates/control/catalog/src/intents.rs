@@ -67,6 +67,10 @@ pub(crate) fn seal(job: &mut Job, sealed: Sealed, roster: &Roster) -> Result<(),
     if job.refresh.is_none() {
         join.ledger.manifest(&Confirmations::new(), roster)?;
     }
+    if job.stage.is_none() {
+        let rows = if job.refresh.is_some() { sealed.summary.rows } else { join.ledger.rows() };
+        job.request.checks().check_rows(rows)?;
+    }
     writing.sealed = Some(sealed);
     Ok(())
 }

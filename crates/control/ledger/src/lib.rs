@@ -286,6 +286,11 @@ impl Ledger {
         self.segments.values()
     }
 
+    /// Those of all its segments.
+    pub fn rows(&self) -> u64 {
+        self.segments().map(|it| it.segment.stats.rows).sum()
+    }
+
     pub fn segment(&self, id: SegmentId) -> Option<&Accepted> {
         self.segments.get(&id)
     }

@@ -58,7 +58,7 @@ impl Ledger {
         wrong.map_or(Ok(()), |index| Err(Mismatch::Sieve(SplitId { side, index: index as u32 })))
     }
 
-    fn shipped(&self, side: Side) -> Result<RowChecksum, Rejection> {
+    pub fn shipped(&self, side: Side) -> Result<RowChecksum, Rejection> {
         let splits = (0..self.extent.splits[side]).map(|index| SplitId { side, index });
         splits.map(|id| Ok(self.totals(id).ok_or(Rejection::Unscanned(id))?.shipped)).sum()
     }

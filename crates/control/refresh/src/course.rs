@@ -86,6 +86,7 @@ impl Course {
             index_sum: 0,
             groups,
             lone: Files::default(),
+            lookups: inputs.lookup_digests().unwrap_or_default(),
         };
         Course {
             full: Some(reason),
@@ -133,7 +134,7 @@ impl Course {
         };
         if old.spec.how.emits_alone(small) && !lost.is_empty() {
             // A row may have lost its last partner. Only the result still has the keys of those.
-            if !old.spec.how.emits_pairs() {
+            if !old.spec.how.emits_pairs() || !old.spec.steps.keeps_every_row() {
                 return Err(Reason::KeysLost);
             }
             course.dropped =
@@ -256,6 +257,8 @@ fn check_basis(base: &Base, inputs: &Inputs) -> Result<(), Reason> {
         Err(Reason::QueryChanged)
     } else if let Some(side) = Side::BOTH.into_iter().find(|&it| schemas[it] != old.schemas[it]) {
         Err(Reason::SchemaChanged(side))
+    } else if inputs.lookup_digests().as_ref() != Some(&old.lookups) {
+        Err(Reason::LookupChanged)
     } else if inputs.bytes(small) > 2 * inputs.bytes(big)
         || inputs.classes(small).bits > old.classes.bits + GROWTH_BITS_MAX
     {

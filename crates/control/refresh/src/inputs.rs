@@ -18,6 +18,7 @@ pub struct Inputs<'a> {
     pub tables: Sides<&'a Table>,
     /// The positions of the files that may have rows for the join, in order.
     pub files: Sides<Vec<u32>>,
+    pub lookups: Vec<&'a Table>,
     /// A full refresh hashes keys with this from then on.
     pub seed: u64,
     /// See [`JoinRequest::is_refreshable_in_part`](lazyjoin_model::JoinRequest::is_refreshable_in_part).
@@ -55,24 +56,22 @@ impl Inputs<'_> {
         self.tables.map(|table| Checksum(hash(&table.schema)))
     }
 
-    /// A file on the workers' disks is known by the checksum that its scans verify, whatever its name. An
-    /// object is known by its name and the ETag on which its reads are conditional.
     pub(crate) fn identity(&self, side: Side, position: u32) -> FileIdentity {
-        let file = self.file(side, position);
-        let object = if let Location::Object(it) = &file.location { Some(it) } else { None };
-        let deletes = self.tables[side].deletes_of(file);
-        let bytes = (file.stats.bytes, file.stats.checksum, object);
-        FileIdentity(hash(&(bytes, &file.partition_values, deletes)))
+        identity(self.tables[side], self.file(side, position))
     }
 
-    /// Whether equal identities mean equal rows. In a file system an ETag is only a time and a size, so
-    /// there it takes a table format that never writes a name twice.
     pub(crate) fn is_proved(&self, side: Side) -> bool {
-        let is_weak = |file: &TableFile| {
-            matches!(&file.location, Location::Object(it) if !it.is_immutable()
-                && matches!(it.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs))
+        are_proved(self.tables[side], self.all(side))
+    }
+
+    /// See [`Record::lookups`](lazyjoin_model::Record::lookups). It is `None` unless all are proved.
+    pub(crate) fn lookup_digests(&self) -> Option<Vec<Checksum>> {
+        let digest = |&table: &&Table| {
+            let mut files = Vec::from_iter(table.files.iter().map(|file| identity(table, file)));
+            files.sort_unstable();
+            are_proved(table, table.files.iter()).then(|| Checksum(hash(&(files, &table.schema))))
         };
-        self.tables[side].origin.is_some() || !self.all(side).any(is_weak)
+        self.lookups.iter().map(digest).collect()
     }
 
     /// Equal only if the same rows of the side take part in the join, provided that it [is proved](Self::is_proved).
@@ -81,6 +80,24 @@ impl Inputs<'_> {
         files.sort_unstable();
         Checksum(hash(&(files, &self.spec.predicates[side])))
     }
+}
+
+/// A file on the workers' disks is known by the checksum that its scans verify, whatever its name. An
+/// object is known by its name and the ETag on which its reads are conditional.
+fn identity(table: &Table, file: &TableFile) -> FileIdentity {
+    let object = if let Location::Object(it) = &file.location { Some(it) } else { None };
+    let bytes = (file.stats.bytes, file.stats.checksum, object);
+    FileIdentity(hash(&(bytes, &file.partition_values, table.deletes_of(file))))
+}
+
+/// Whether equal identities mean equal rows. In a file system an ETag is only a time and a size, so
+/// there it takes a table format that never writes a name twice.
+fn are_proved<'a>(table: &Table, mut files: impl Iterator<Item = &'a TableFile>) -> bool {
+    let is_weak = |file: &TableFile| {
+        matches!(&file.location, Location::Object(it) if !it.is_immutable()
+            && matches!(it.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs))
+    };
+    table.origin.is_some() || !files.any(is_weak)
 }
 
 fn hash(value: &impl Hash) -> u64 {

@@ -79,7 +79,14 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
         (JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner), table(1, 10_000));
     let inputs = |right| {
         let (tables, files) = (Sides { left: &big, right }, Sides::from_fn(|_| vec![0]));
-        Inputs { spec: &spec, tables, files, seed: 0, is_refreshable_in_part: true }
+        Inputs {
+            spec: &spec,
+            tables,
+            files,
+            seed: 0,
+            lookups: Vec::new(),
+            is_refreshable_in_part: true,
+        }
     };
     let (small_before, small_now) = (table(2, 100), table(3, 101));
     let result = Table { hidden: vec![file(5, 100)], ..table(4, 10_000) };

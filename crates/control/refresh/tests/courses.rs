@@ -38,7 +38,14 @@ fn second(before: &Table, after: &Table) -> Result<String, Reason> {
     let inputs = |left| {
         let tables: Sides<&Table> = Sides { left, right: &small };
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
-        Inputs { spec: &spec, tables, files, seed: 1, is_refreshable_in_part: true }
+        Inputs {
+            spec: &spec,
+            tables,
+            files,
+            seed: 1,
+            lookups: Vec::new(),
+            is_refreshable_in_part: true,
+        }
     };
     let record = &Course::new(&Err(Reason::NoTable), &inputs(before)).record;
     let table = &table("", 0);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, JobId, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, StageSummary,
-    Summary, Traffic, Work, WorkerShare,
+    Bottleneck, Checks, JobId, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side,
+    StageSummary, Summary, Traffic, Work, WorkerShare,
 };
 use serde_json::{Value, json};
 
@@ -156,7 +156,10 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
     }
     for StageSummary { name, rows, bytes, end_millis } in &summary.stages {
         let (rows, bytes, end) = (count(*rows, "row"), size(*bytes), millis(*end_millis));
-        text += &format!("stage:   {name} made {rows}, {bytes}, by {end}\n");
+        text += &match Checks::is_stage(name) {
+            true => format!("stage:   {name} passed by {end}\n"),
+            false => format!("stage:   {name} made {rows}, {bytes}, by {end}\n"),
+        };
     }
     for side in Side::BOTH {
         if let Some(counts) = summary.matches[side] {

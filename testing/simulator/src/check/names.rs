@@ -455,7 +455,7 @@ fn spec() -> JoinSpec {
 
 /// The catalog does not look into the record, so it is empty.
 fn adoption(table: Table, incarnations: impl IntoIterator<Item = (usize, u8)>) -> JobCommand {
-    let (release, schemas, small, index, index_sum, groups, lone) = Default::default();
+    let (release, schemas, small, index, index_sum, groups, lone, lookups) = Default::default();
     let (spec, big, classes) = (spec(), Side::Left, Classes { seed: 0, bits: 1 });
     let record = Record {
         release,
@@ -469,6 +469,7 @@ fn adoption(table: Table, incarnations: impl IntoIterator<Item = (usize, u8)>) -
         index_sum,
         groups,
         lone,
+        lookups,
     };
     let confirm =
         |(worker, incarnation): (_, u8)| (worker_id(worker), Incarnation(incarnation.into()));

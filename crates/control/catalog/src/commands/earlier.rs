@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use lazyjoin_model::{JobId, JobRequest, JoinSpec, Plan, Table, Work};
+use lazyjoin_ledger::Ledger;
+use lazyjoin_model::{Checks, Failure, JobId, JobRequest, JoinSpec, Plan, Side, Table, Work};
 use lazyjoin_refresh::Purpose;
 
-use crate::{Catalog, Denial, Earlier, Job, Join, Past};
+use crate::{Catalog, Denial, Earlier, Job, Join, Past, StageOf};
 
 impl Job {
     /// The request by which one of its stages runs. That of an earlier stage has only its own join.
@@ -45,6 +46,20 @@ impl Catalog {
                 join.other_inputs().map(|name| table(earlier.tables[name])).collect()
             }
             _ => plan.lookups.iter().copied().map(table).collect(),
+        }
+    }
+
+    /// Judges the complete ledger of a stage, if that has found the rows for `--max-unmatched`.
+    pub(super) fn check_unmatched(&self, of: StageOf, ledger: &Ledger) -> Result<(), Failure> {
+        let parent = self.jobs.running(of.parent).expect("it outlasts its stages");
+        match (of.purpose, &parent.earlier) {
+            (Purpose::Earlier(at), Some(it))
+                if it.stages[at as usize].name == Checks::UNMATCHED =>
+            {
+                let left = ledger.shipped(Side::Left).expect("it has been reconciled");
+                parent.request.checks().check_unmatched(ledger.rows(), left.rows)
+            }
+            _ => Ok(()),
         }
     }
 

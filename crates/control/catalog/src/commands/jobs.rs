@@ -197,6 +197,7 @@ impl Catalog {
         let job = self.jobs.running(id).ok_or(Denial::NotRunning)?;
         job.request.destination().map_or(Ok(()), |_| Err(Denial::WrongDestination))?;
         self.check_target(&job.request)?;
+        job.request.checks().check_rows(table.rows())?;
         let name = job.request.into.clone();
         let read = job.join.iter().flat_map(|it| it.plan.reads());
         let read = read.chain(job.earlier.iter().flat_map(|it| it.tables.values().copied()));

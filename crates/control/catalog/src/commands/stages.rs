@@ -104,6 +104,7 @@ impl Catalog {
         let stage = self.jobs.running(job).ok_or(Denial::NotRunning)?;
         let (of, join) = stage.stage.zip(stage.join.as_ref()).ok_or(Denial::WrongStage)?;
         let manifest = join.ledger.manifest(confirmations, &self.roster)?;
+        self.check_unmatched(of, &join.ledger)?;
         let mut files = match stage.redundancy {
             Redundancy::ObjectStore => objects,
             _ => join.ledger.segments().map(|it| it.segment.id).zip(manifest).collect(),
@@ -149,12 +150,14 @@ impl Catalog {
     }
 
     fn leave_unchanged(&mut self, job: JobId, summary: Summary) -> Result<(), Denial> {
-        let redundancy = self.jobs.revocable(job)?.redundancy;
+        let running = self.jobs.revocable(job)?;
+        let (redundancy, checks) = (running.redundancy, running.request.checks());
         let Some(Ok((base, true))) = self.base_of(job) else { return Err(Denial::WrongStage) };
         let mut summary =
             with_totals(summary, &base.table.files, base.redundancy.or(Some(redundancy)));
         // Only a scan can count what Iceberg's delete files remove.
         summary.rows = base.record.iter().flat_map(|it| it.parts()).map(|it| it.live.rows).sum();
+        checks.check_rows(summary.rows)?;
         summary.table_version = base.table.origin.map(|origin| origin.version);
         self.end(job, Outcome::Committed(summary));
         self.note_end(job);

@@ -210,6 +210,7 @@ fn inputs<'a>(request: &'a JobRequest, plan: &Plan, cluster: Observer<'a>) -> In
         spec: &join.spec,
         tables: plan.inputs.map(table),
         files,
+        lookups: plan.lookups.iter().map(table).collect(),
         seed: !plan.partitioning.seed,
         is_refreshable_in_part: join.is_refreshable_in_part(),
     }

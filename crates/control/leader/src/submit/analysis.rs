@@ -106,7 +106,7 @@ impl Analysis {
 
     /// So a query is refused at once, whichever of its stages is at fault.
     fn resolve_earlier(&self) -> Result<BTreeMap<String, Table>, Failure> {
-        let (mut views, stages) = (BTreeMap::<String, Table>::new(), &self.join.query.earlier);
+        let (mut views, stages) = (BTreeMap::<String, Table>::new(), self.join.stages_before()?);
         for (at, stage) in stages.iter().enumerate() {
             let is_later = |&name: &&String| stages[at..].iter().any(|it| it.name == *name);
             if let Some(name) = stage.reads().find(is_later) {

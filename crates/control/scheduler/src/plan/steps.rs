@@ -26,8 +26,8 @@ impl Draft<'_> {
         let is_one_task = spec.steps.keeps_keys_whole && spec.on.is_empty();
         self.needs =
             StepNeeds { lookups, uncut: spec.uncut_sides(), is_one_task, ..StepNeeds::default() };
-        if spec.steps.has_one_table {
-            self.rule_out(Side::Right, &vec![true; self.tables.right.files.len()]);
+        for side in Side::BOTH.into_iter().filter(|&side| !spec.steps.reads(side)) {
+            self.rule_out(side, &vec![true; self.tables[side].files.len()]);
         }
     }
 

@@ -17,6 +17,7 @@ mod groups;
 mod joiner;
 mod reduced;
 mod reproducible;
+mod unique;
 mod writer;
 
 use std::io::{self, Write};
@@ -35,6 +36,7 @@ pub(crate) use blocks::Blocks;
 pub(crate) use build_keys::{BuildKeys, NO_MATCH};
 pub(crate) use groups::Groups;
 use joiner::Joiner;
+pub(crate) use unique::UniqueCheck;
 pub(crate) use writer::ResultWriter;
 
 /// The part of the budget that is set aside for zstd's contexts, and for the one block by which
@@ -146,6 +148,8 @@ pub enum JoinError {
     Unfit(String),
     #[error("the segment would have about {rows_estimate} rows, which is too many")]
     TooLarge { rows_estimate: u64 },
+    #[error("the {side} table has the key ({key}) more than once, which --validate forbids")]
+    RepeatedKey { side: Side, key: String },
     #[error("the join was cancelled")]
     Cancelled,
 }
@@ -177,6 +181,12 @@ pub fn join<H: BlockHandle>(
         let (bytes, mut classes) = (shares(context.memory_bytes).1, RowChecksum::default());
         let write = |it: &mut Blocks| write_tally(kind, it, owns, bytes, writer, &mut classes);
         return sum_up(resolved, input, context, write).map(|it| Joined { classes, ..it });
+    }
+    if let Some(check) = resolved.unique() {
+        return sum_up(resolved, input, context, |blocks| {
+            check.run(blocks, shares(context.memory_bytes).1)?;
+            writer.finish_file().map(|(file, _)| (file.stats, file.sums))
+        });
     }
     writer.set_keys(resolved.result_keys());
     let writer = ResultWriter::Segment(writer.into());

@@ -145,6 +145,18 @@ impl Key {
         self.columns.as_ref().is_some_and(|it| it[side].name() == column.name())
     }
 
+    /// A column that stores the key's values as they are shipped, by which they can be shown.
+    pub fn as_field(&self) -> Option<Field> {
+        let Some(computed) = &self.shipped.left.computed else {
+            return self.result.clone().filter(|it| !it.is_nested());
+        };
+        let shipped_type = match computed.expression.data_type() {
+            DataType::Float32 => DataType::Float64,
+            other => lazyjoin_predicate::widened(other),
+        };
+        schema::computed_field("key", &shipped_type).ok()
+    }
+
     fn hidden(shipped: Sides<Shipped>, is_null_safe: bool) -> Key {
         Key { shipped, columns: None, result: None, shown: None, is_null_safe }
     }

@@ -25,6 +25,7 @@ use crate::block::Content;
 use crate::column::{Batch, Column, Kind, Values};
 use crate::grouping::FirstRows;
 use crate::input::{Conversion, FileError};
+use crate::join::UniqueCheck;
 use crate::output::{EncodingCache, FileFormat};
 use crate::partition_values;
 use crate::run::Habits;
@@ -65,6 +66,7 @@ struct Parts {
     null_safe: Vec<bool>,
     /// Whether its only key is a constant.
     is_keyless: bool,
+    unique: Option<UniqueCheck>,
     /// The columns that each side ships: the keys first, and then the payload that the result
     /// needs.
     shipped: Sides<Vec<Shipped>>,
@@ -225,7 +227,7 @@ impl ResolvedJoin {
     ) -> Result<Self, AnalysisError> {
         let how = spec.how;
         let scopes = tables.map(|fields| Scope::new(fields));
-        let keys = keys::resolve(&spec.on, &scopes, how)?;
+        let keys = keys::resolve(&spec.on, &scopes, spec.steps.unique.map_or(how, |it| it.how))?;
         let (row, selecting) = match &spec.steps.columns {
             Some(_) if !spec.select.is_empty() => {
                 return Err(AnalysisError::Unsupported("--select in a query"));
@@ -260,6 +262,10 @@ impl ResolvedJoin {
             how,
             encodings: spec.encodings,
             is_keyless: spec.on.is_empty(),
+            unique: spec.steps.unique.map(|it| UniqueCheck {
+                sides: it.sides,
+                fields: keys.iter().map(keys::Key::as_field).collect(),
+            }),
             null_safe: keys.iter().map(|key| key.is_null_safe).collect(),
             firsts: matching::side_firsts(&spec.steps, &row.sides, &kinds)?,
             matching: Matching::resolve(&spec.steps, how, &row.sides, (&kinds, keys.len()))?,
@@ -355,6 +361,10 @@ impl ResolvedJoin {
     /// How many of the leading columns of either side are keys.
     pub(crate) fn keys(&self) -> usize {
         self.0.null_safe.len()
+    }
+
+    pub(crate) fn unique(&self) -> Option<&UniqueCheck> {
+        self.0.unique.as_ref()
     }
 
     pub(crate) fn is_keyless(&self) -> bool {

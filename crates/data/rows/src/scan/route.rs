@@ -56,7 +56,8 @@ impl Router {
             local_hot: or_all(partitioning.local_hot()),
             popular: PopularKeys::of(&partitioning.popular),
             spreader: Spreader::new(resolved, partitioning, split.side),
-            keeps_null_keys: resolved.how().keeps_unmatched(split.side),
+            keeps_null_keys: resolved.how().keeps_unmatched(split.side)
+                && resolved.unique().is_none(),
             split_seed: xxh3_64_with_seed(&name.to_le_bytes(), partitioning.seed),
             position: 0,
             totals: SplitTotals::default(),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
-use lazyjoin_model::{RowChecksum, SegmentId, Side, Sides, Span};
+use lazyjoin_model::{Failure, RowChecksum, SegmentId, Side, Sides, Span};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Written;
 use lazyjoin_rows::{
@@ -143,6 +143,7 @@ pub fn join_fault(error: JoinError) -> Fault {
         JoinError::TooLarge { rows_estimate } => Fault::TooLarge { rows: rows_estimate },
         JoinError::Unwritable(_) | JoinError::Unfit(_) => Fault::Unreadable(error.to_string()),
         JoinError::Read(_) | JoinError::Corrupt { .. } => Fault::Disk(error.to_string()),
+        JoinError::RepeatedKey { .. } => Failure::CheckFailed(error.to_string()).into(),
         JoinError::WrongFilter => Fault::Transfer(error.to_string()),
         JoinError::Cancelled => cancellation(),
     }
