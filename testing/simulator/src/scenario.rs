@@ -3,7 +3,7 @@
 //! Most clusters are small, since that is where one fault matters most. Sizes and rates are scaled
 //! so that a join without faults takes a few seconds, which is comparable to the leader's timeouts.
 //!
-//! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`], [`GROUP_SEEDS`],
+//! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`], [`GROUP_SEEDS`], [`QUERY_SEEDS`],
 //! [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`], [`TURNOVER_SEEDS`] or, from
 //! [`SLOW_CPU_SEEDS_FROM`], slow processors. Any change to the order of the draws changes what every
 //! seed does, so regressions are kept as scripts.
@@ -27,8 +27,8 @@ use crate::env::{Milestone, Trigger};
 use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
 use crate::{
-    DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, PRIORITY_SEEDS, RACK_SEEDS,
-    TABLE_SEEDS, TURNOVER_SEEDS,
+    DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS,
+    RACK_SEEDS, TABLE_SEEDS, TURNOVER_SEEDS,
 };
 
 /// The product's default stall timeout, which is longer than any fault that heals.
@@ -87,6 +87,9 @@ impl Scenario {
     pub fn draw(seed: u64) -> Scenario {
         if GROUP_SEEDS.contains(&seed) {
             return Scenario::draw_with_groups(seed);
+        }
+        if QUERY_SEEDS.contains(&seed) {
+            return Scenario::draw_with_stages(seed);
         }
         let scenario = Scenario::draw_ordinary(seed);
         match seed {

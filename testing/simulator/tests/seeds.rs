@@ -2,8 +2,8 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS,
-    PRIORITY_SEEDS, RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, run,
-    sweep,
+    PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS,
+    TURNOVER_SEEDS, run, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -87,6 +87,18 @@ fn every_promise_holds_for_joins_that_are_cut_by_groups() {
 fn every_promise_holds_while_ephemeral_workers_come_and_go() {
     let paths = ["a surplus copy was trimmed", "Join committed"];
     keeps_every_promise(TURNOVER_SEEDS.start, 400, &paths);
+}
+
+#[test]
+fn every_promise_holds_for_each_stage_of_a_query() {
+    let paths = ["a stage was run again", "failed: Cancelled", "Join committed"];
+    keeps_every_promise(QUERY_SEEDS.start, 200, &paths);
+}
+
+/// Most of the table has one key, and lies with two of four workers whose links are slow.
+#[test]
+fn the_task_of_a_whole_hot_key_is_not_starved_by_its_own_rivals() {
+    assert_eq!(run(90_001_690, false).violation, None);
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub(crate) const OVERDUE_MIN: Duration = Duration::from_secs(1);
 /// Each timeout makes the next this much longer, so that work which is just long does get done.
 const TIMEOUT_GROWTH: f64 = 1.3;
 const TIMEOUTS_COUNTED_MAX: i32 = 30;
+/// A task that is as large as so many ordinary ones gets only one rival.
+const OVERSIZED_TASKS: f64 = 4.0;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Stragglers {
@@ -322,6 +324,14 @@ impl Stragglers {
 
     /// A copy that will be done before a new task could be is left alone.
     fn is_worth_racing(&self, open: &OpenTask, join: &JoinState, view: View) -> bool {
+        // A key that must stay whole may be most of the input, and each further task would pull all of it
+        // from the same senders.
+        if join.sizes.has_uncut_side()
+            && open.cost > OVERSIZED_TASKS * join.forecast.task_bytes
+            && !join.tasks.rivals(open.task.id).is_empty()
+        {
+            return false;
+        }
         let Stage::Copying(written) = open.stage else { return true };
         let Some(attempt) = join.copies.attempt(open.task.id) else { return false };
         // If a second copy is as late as the first, a third would only share the same slow link.

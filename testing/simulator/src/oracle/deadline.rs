@@ -51,8 +51,8 @@ pub(super) fn record_redone(world: &mut World, job: &Job) {
 
 fn record_work(world: &mut World, job: &Job) {
     let inputs = job.join.as_ref().map(|join| {
-        let version = |&input| world.quorum.catalog.tables().version(input);
-        let files = join.plan.inputs.map(|it| version(it).map_or(&[][..], |it| &it.table.files));
+        let table = |&input| world.quorum.catalog.tables().table(input);
+        let files = join.plan.inputs.map(|it| table(it).map_or(&[][..], |it| &it.files));
         let bytes = files.map(|files| files.iter().map(|it| it.stats.bytes as f64).sum::<f64>());
         let weight = |file| content(world, file).map_or(0.0, |it| it.skew.weight);
         (bytes.left + bytes.right, files.map(|files| files.iter().map(weight).sum::<f64>()))

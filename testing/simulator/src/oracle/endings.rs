@@ -13,6 +13,8 @@ use crate::world::World;
 pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
     let (history, name) = (&world.env.history, &job.request.name);
     let is_true = match (failure, &job.request.work) {
+        // The stage's own failure has been checked.
+        _ if job.stages.failure.as_ref().is_some_and(|(_, its)| **its == *failure) => true,
         (Failure::Cancelled, _) => {
             history.requests.iter().any(|sent| sent.value == Request::Cancel(name.clone()))
         }
@@ -138,6 +140,6 @@ pub(super) fn can_supply(world: &World, host: &Host, file: &TableFile) -> bool {
 
 pub(super) fn input_files<'a>(world: &'a World, job: &Job) -> impl Iterator<Item = &'a TableFile> {
     let inputs = job.join.iter().flat_map(|it| [it.plan.inputs.left, it.plan.inputs.right]);
-    let versions = inputs.filter_map(|input| world.quorum.catalog.tables().version(input));
-    versions.flat_map(|version| &version.table.files).filter(|file| file.stats.rows > 0)
+    let tables = inputs.filter_map(|input| world.quorum.catalog.tables().table(input));
+    tables.flat_map(|table| &table.files).filter(|file| file.stats.rows > 0)
 }

@@ -64,6 +64,7 @@ pub struct History {
     /// When a fault last began or healed.
     pub healed_at: Duration,
     pub(super) workload: deadline::Workload,
+    pub(super) stage_inputs: super::stages::StageInputs,
     pub leader_acted_at: Duration,
     /// When a repair that cannot meet the usual limit was last within its own time.
     pub slow_repair_at: Duration,

@@ -128,19 +128,24 @@ fn has_lost_most_witnesses(world: &World) -> bool {
 }
 
 /// Whether work may rightly go on for longer than the stall timeout without changing a ledger.
-/// One scan, join or transfer may be that slow, and a job that cannot finish may first do all
-/// that it still can.
+/// One scan, join or transfer may be that slow, one task may have to take all rows of a hot key, and a
+/// job that cannot finish may first do all that it still can.
 fn may_work_unlogged(world: &World) -> bool {
+    let is_uncut = |job: &Job| job.join.iter().any(|it| it.plan.uncut != Default::default());
     let is_slowed = |host: &Host| host.hardware.condition.is_slowed();
     let mut jobs = world.quorum.catalog.jobs().all_running().iter();
     world.env.history.has_slow_cpu
         || world.hosts.iter().any(is_slowed)
-        || jobs.any(|job| !endings::survives_enough(world, job))
+        || jobs.any(|job| is_uncut(job) || !endings::survives_enough(world, job))
+}
+
+fn is_joining(job: &Job) -> bool {
+    job.join.is_some() && !job.awaits_earlier()
 }
 
 /// Counts a join as active while it waits behind other jobs.
 fn record_waiting(world: &mut World) {
-    let joins = world.quorum.catalog.jobs().all_running().iter().filter(|it| it.join.is_some());
+    let joins = world.quorum.catalog.jobs().all_running().iter().filter(|it| is_joining(it));
     for (place, job) in joins.enumerate() {
         let is_kept_waiting = |Host { hardware, process }: &Host| {
             process.as_ref().is_some_and(|process| process.keeps_waiting(job.id, hardware))
@@ -173,7 +178,7 @@ fn record_giving_way(world: &mut World) {
 /// Finds a join that has been inactive for too long, even though other jobs make progress.
 fn stuck_join(world: &World) -> Option<Violation> {
     let (history, jobs) = (&world.env.history, world.quorum.catalog.jobs().all_running());
-    let stuck = jobs.iter().filter(|job| job.join.is_some()).find(|job| {
+    let stuck = jobs.iter().filter(|job| is_joining(job)).find(|job| {
         let job_active_at = history.job_active_at.get(&job.id).copied().unwrap_or_default();
         let idle = world.env.now - job_active_at.max(history.disturbed_at);
         idle > job.request.stall_timeout + UNLOGGED_PROGRESS_MAX

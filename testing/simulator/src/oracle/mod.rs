@@ -14,9 +14,11 @@ pub mod replies;
 mod results;
 pub mod retirements;
 pub mod shortages;
+mod stages;
 
 use lazyjoin_catalog::{
-    Catalog, Command, JobCommand, ObjectCommand, QuorumCommand, TableCommand, WorkerCommand,
+    Catalog, Command, JobCommand, ObjectCommand, QuorumCommand, StageCommand, TableCommand,
+    WorkerCommand,
 };
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{DataLoss, JobId, Outcome, ResourceUse, SegmentId, Work, WorkerId};
@@ -64,6 +66,7 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     trace!(world.env, "LOG {}", summarize(&command));
     let ending = match command {
         Command::Job(JobCommand::Fail(job, _))
+        | Command::Stage(StageCommand::EndStage { job, .. })
         | Command::Object(ObjectCommand::Settle { job, .. }) => Some(job),
         _ => command.publishes(),
     };
@@ -91,9 +94,15 @@ pub fn apply_and_check(world: &mut World, command: Command) {
         && let Some(job) = world.quorum.catalog.jobs().running(job).cloned()
     {
         match command {
-            Command::Job(JobCommand::Submit { .. }) => deadline::record_submitted(world, &job),
+            Command::Job(JobCommand::Submit { .. }) => {
+                stages::record_tables(world, &job);
+                deadline::record_submitted(world, &job)
+            }
             _ => deadline::record_redone(world, &job),
         }
+    }
+    if let Command::Stage(command) = &command {
+        stages::follow(world, command, ending.as_ref());
     }
     let (catalog, env) = (&world.quorum.catalog, &mut world.env);
     match &command {
@@ -147,7 +156,7 @@ pub fn apply_and_check(world: &mut World, command: Command) {
         }
         _ => {}
     }
-    let Some(job) = ending else { return };
+    let Some(job) = ending.filter(|it| it.stage.is_none()) else { return };
     if job.request.destination().is_none() {
         record_version(&job.request.into, catalog, env);
     }
@@ -187,7 +196,10 @@ pub fn check_deletion(
         (None, _) => catalog.tables().tombstones().any(|deleted| deleted == job),
     };
     let plans = catalog.jobs().all_running().iter().flat_map(|job| &job.join).map(|it| &it.plan);
-    let is_read = plans.flat_map(|plan| [plan.inputs.left, plan.inputs.right]).any(|it| it == job);
+    let is_read = plans.flat_map(|plan| plan.reads()).any(|read| {
+        let mut files = catalog.tables().table(read).into_iter().flat_map(|it| &it.files);
+        read == job || files.any(|file| file.location.segment().is_some_and(|it| it.job == job))
+    });
     let history = &env.history;
     let is_shown = history.versions.keys().any(|it| history.confirmed_version(it) == Some(job));
     let is_read = is_read || is_shown;

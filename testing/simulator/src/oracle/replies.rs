@@ -98,7 +98,9 @@ fn is_true_of_job(world: &World, status: &JobStatus, sent_at: Duration) -> bool 
     let name = &status.request.name;
     let Some((job, logged)) = world.quorum.catalog.jobs().named(name) else { return false };
     let ended = world.env.history.ended.get(name);
-    job.id == status.id
+    // A query gets a new id when it runs a stage again.
+    let has_stages = matches!(&job.request.work, Work::Join(it) if !it.query.earlier.is_empty());
+    (job.id == status.id || has_stages && matches!(status.state, JobState::Running(_)))
         && match &status.state {
             JobState::Running(_) => ended.is_none_or(|end| end.at >= sent_at),
             JobState::Ended(told) => {

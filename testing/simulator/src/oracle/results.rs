@@ -77,7 +77,7 @@ fn check_attached(
     Ok(())
 }
 
-fn check_stored(world: &World, table: &Table, job: &Job) -> Verdict {
+pub(super) fn check_stored(world: &World, table: &Table, job: &Job) -> Verdict {
     let history = &world.env.history;
     let written = |file: &TableFile| match file
         .location
@@ -95,6 +95,11 @@ fn check_stored(world: &World, table: &Table, job: &Job) -> Verdict {
     }
     let Some(inputs) = history.inputs.get(&job.id) else { return Ok(()) };
     let origins = Vec::from_iter(written.iter().flat_map(|it| &it.value.origin));
+    let is_whole = matches!(&job.request.work, Work::Join(it) if it.spec.steps.keeps_keys_whole);
+    let partitions: u32 = origins.iter().map(|it| it.partitions.len()).sum();
+    if is_whole && origins.iter().any(|it| it.partitions_total != partitions) {
+        return Err((Promise::Exact, "the rows of one key are in several segments".into()));
+    }
     check_exact(job.id, &origins, inputs).map_err(|detail| (Promise::Exact, detail))
 }
 

@@ -32,7 +32,8 @@ pub fn answer(
             let unreached = peers.into_iter().map(|(peer, _)| peer).collect();
             Ok(Answer::Probed { disk_fault: hardware.try_write(env).err(), unreached })
         }
-        Question::SizeEstimate(_) => unreachable!("every join takes all rows and columns"),
+        // Every join takes all rows and columns, as this says.
+        Question::SizeEstimate(_) => Ok(Answer::SizeEstimated(Default::default())),
         Question::Sample(wanted) => hardware.try_read(env).map(|()| {
             // Half of all joins find a popular key, with up to all of the rows.
             let count = (wanted.seed % 2000).saturating_sub(1000) as u32;

@@ -162,6 +162,10 @@ impl Sizes {
         }
     }
 
+    pub fn has_uncut_side(&self) -> bool {
+        self.uncut.left || self.uncut.right
+    }
+
     pub fn groups(&self) -> Option<&GroupSizes> {
         self.groups.as_ref()
     }

@@ -1,0 +1,78 @@
+//! Follows a query through its stages. Each must read exactly the user's tables as they were at the
+//! submission, or what the stages of that name have last made.
+
+use std::collections::BTreeMap;
+
+use lazyjoin_catalog::{Job, StageCommand};
+use lazyjoin_model::{FileStats, JobId, Sides, Table, Work};
+use lazyjoin_refresh::Purpose;
+
+use super::{Promise, deadline, results};
+use crate::world::World;
+
+/// By the name of their job.
+#[derive(Default)]
+pub struct StageInputs {
+    tables: BTreeMap<(String, String), Vec<FileStats>>,
+    results: BTreeMap<(String, u32), Vec<FileStats>>,
+}
+
+pub(super) fn record_tables(world: &mut World, job: &Job) {
+    let Work::Join(join) = &job.request.work else { return };
+    for name in join.inputs() {
+        let table = &world.quorum.catalog.tables().named(name).expect("it is an input").table;
+        let key = (job.request.name.clone(), name.clone());
+        world.env.history.stage_inputs.tables.insert(key, files(table));
+    }
+}
+
+/// `ended` is the stage that the command has ended, if any.
+pub(super) fn follow(world: &mut World, command: &StageCommand, ended: Option<&Job>) {
+    world.env.history.record_disturbance(world.env.now);
+    match (command, ended) {
+        (&StageCommand::StartStage { job, .. } | &StageCommand::PlanLast { job, .. }, _) => {
+            record_start(world, job)
+        }
+        (StageCommand::EndStage { .. }, Some(job)) => {
+            let table = world.quorum.catalog.tables().table(job.id).expect("it has been made");
+            if let Some(Purpose::Earlier(at)) = job.stage.map(|of| of.purpose) {
+                let key = (job.request.name.clone(), at);
+                world.env.history.stage_inputs.results.insert(key, files(table));
+            }
+            if let Err((promise, detail)) = results::check_stored(world, table, job) {
+                world.env.violate(promise, detail);
+            }
+        }
+        (StageCommand::LoseResult { .. }, _) => {
+            world.env.count("path: a stage was run again".into())
+        }
+        _ => {}
+    }
+}
+
+fn record_start(world: &mut World, id: JobId) {
+    let (jobs, known) = (world.quorum.catalog.jobs(), &world.env.history.stage_inputs);
+    let job = jobs.running(id).expect("it has started").clone();
+    let parent = &jobs.running(job.owner()).expect("it outlasts its stages").request;
+    let (Work::Join(own), Work::Join(query)) = (&job.request.work, &parent.work) else { return };
+    let inputs = Sides::try_from_fn(|side| {
+        let name = &own.tables[side];
+        let mut all =
+            known.tables.get(&(parent.name.clone(), name.clone())).cloned().unwrap_or_default();
+        for (at, _) in (0..).zip(&query.query.earlier).filter(|(_, it)| it.name == *name) {
+            all.extend(known.results.get(&(parent.name.clone(), at)).ok_or(name)?);
+        }
+        Ok::<_, &String>(if own.spec.steps.reads(side) { all } else { Vec::new() })
+    });
+    match inputs {
+        Ok(inputs) => _ = world.env.history.inputs.insert(id, inputs),
+        Err(name) => {
+            world.env.violate(Promise::Exact, format!("`{name}` is read before it is made"))
+        }
+    }
+    deadline::record_submitted(world, &job);
+}
+
+fn files(table: &Table) -> Vec<FileStats> {
+    table.files.iter().map(|file| file.stats).collect()
+}
