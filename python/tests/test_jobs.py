@@ -148,6 +148,13 @@ def test_an_interrupt_leaves_the_job_and_no_process(cluster: Cluster, client: Cl
         assert (client.job("j").state, children()) == ("running", others)
 
 
+def test_a_failed_check_has_its_kind(client: Client) -> None:
+    checks = JoinOptions(how="left", validate="m:1", max_unmatched=0.999, min_rows=SCANS + 1)
+    with pytest.raises(FailedError, match="--min-rows") as raised:
+        client.join("scans", "parcels", on="id", into="out", **checks)
+    assert raised.value.kind == "check_failed"
+
+
 def test_a_refresh_says_what_it_did(client: Client) -> None:
     def refresh(where: str) -> str | None:
         options = JoinOptions(how="left", right_where=where, refresh=True)

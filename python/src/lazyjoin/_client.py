@@ -50,6 +50,12 @@ class QueryOptions(JobOptions, total=False):
     """The earlier deadline goes first, and a miss only warns. A string may be `06:00`."""
     refresh: bool
     """Give the table the rows that `replace` would, joining only what has changed."""
+    validate: Literal["1:1", "m:1", "1:m"]
+    """Publish nothing if a table that is marked 1 has some key twice."""
+    min_rows: int
+    """Publish nothing if the result has fewer rows."""
+    max_unmatched: float
+    """Publish nothing if a larger share of the left rows has no partner. From 0 to 1."""
     append: bool
     """Add the rows to a table of files, or create it."""
     replace_partitions: bool
@@ -326,7 +332,7 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags.append(flag)
             case str() | os.PathLike():
                 flags.append(f"{flag}={os.fspath(value)}")
-            case int():
+            case int() | float():
                 flags.append(f"{flag}={value}")
             case timedelta():
                 flags.append(f"{flag}={value // timedelta(milliseconds=1)}ms")

@@ -13,6 +13,7 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::client::LISTED_JOBS_MAX;
 
+use crate::check_args::CheckArgs;
 use crate::cluster::{Cluster, parse_address};
 use crate::deadline::parse_deadline;
 use crate::hosted::{self, HostedCommand};
@@ -524,6 +525,8 @@ pub struct RunArgs {
     /// For a host: make each segment of this version again, in one or more pieces
     #[arg(long, hide = true, value_name = "VERSION", conflicts_with_all = ["refresh", "keep_cuts"], value_parser = |it: &str| u64::from_str_radix(it, 16).map(JobId))]
     pub cut_like: Option<JobId>,
+    #[command(flatten, next_help_heading = "Checks before publishing")]
+    pub checks: CheckArgs,
     #[command(flatten, next_help_heading = "With no cluster")]
     pub resources: Resources,
 }
@@ -552,7 +555,10 @@ impl JoinArgs {
 
 impl RunArgs {
     pub fn request(&self, tables: Sides<String>, spec: JoinSpec) -> JoinRequest {
-        JoinRequest::new(tables, JoinSpec { encodings: self.encodings, ..spec }, self.placement)
+        let spec = JoinSpec { encodings: self.encodings, ..spec };
+        let mut join = JoinRequest::new(tables, spec, self.placement);
+        join.query.checks = self.checks.checks();
+        join
     }
 }
 

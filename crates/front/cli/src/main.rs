@@ -13,6 +13,7 @@ mod args;
 mod arrow_stream;
 mod build;
 mod catalog;
+mod check_args;
 mod children;
 mod cluster;
 mod console;

@@ -95,6 +95,8 @@ impl<'a> Compilation<'a> {
     ) -> CliResult<JoinRequest> {
         let Work::Join(written) = &self.job.work else { unreachable!("a query is a join") };
         let lookup_bytes_max = match self.lookup_bytes_max {
+            // The check is derived from the join of two tables.
+            _ if written.query.checks.need_stages() => 0,
             Some(bytes) => bytes,
             None => self.client.status().await.map_err(&explain)?.lookup_bytes_max,
         };

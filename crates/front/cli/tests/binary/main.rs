@@ -13,6 +13,7 @@ mod bad_input;
 mod bandwidth;
 mod browser;
 mod busy;
+mod checks;
 mod columns;
 mod commands;
 mod compatibility;

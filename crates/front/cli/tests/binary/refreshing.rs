@@ -12,7 +12,7 @@ use crate::harness::{JOIN, Shell, cluster_with_tables, parquet_files, spec, wait
 struct Nights {
     cluster: Cluster,
     shell: Shell,
-    /// The join's tables, kind and flags, and the same as SQL.
+    /// The join's tables, kind and flags, and the same as SQL. With no `join`, the SQL is run.
     join: String,
     sql: String,
 }
@@ -27,6 +27,19 @@ impl Nights {
         nights.add_scans(&[(0, 0), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
         nights.set_parcels(0);
         nights
+    }
+
+    /// With `days` as a third table.
+    fn of_statement(sql: &str) -> Nights {
+        let nights = Nights::start("scans", "inner", "parcels");
+        nights.set_days(8);
+        Nights { join: String::new(), sql: sql.into(), ..nights }
+    }
+
+    fn set_days(&self, count: u32) {
+        let rows = format!("SELECT i AS day, 'day ' || i AS label FROM range(1, {count}) t(i)");
+        self.shell.sql(&format!("COPY ({rows}) TO 'days.parquet'"));
+        self.shell.ok("load days.parquet days.parquet --replace");
     }
 
     /// Adds a file for each day and night of its arrival.
@@ -63,7 +76,10 @@ impl Nights {
     }
 
     fn command(&self) -> String {
-        format!("join {} --into out --refresh", self.join)
+        match self.join.is_empty() {
+            true => format!("sql `{}` --into out --refresh", self.sql),
+            false => format!("join {} --into out --refresh", self.join),
+        }
     }
 
     #[track_caller]
@@ -160,6 +176,62 @@ fn computed_columns_follow_every_change_with_or_without_the_key() {
         nights.sql = format!("SELECT {select} {}", nights.sql);
         nights.run("incremental");
     }
+}
+
+#[test]
+fn filters_computed_columns_and_lookups_follow_every_change() {
+    let nights = Nights::of_statement(
+        "SELECT upper(city) || label AS title, scan FROM scans s JOIN parcels p ON s.id = p.id
+         AND left(scan, 1) <> substr(city, 6, 1)
+         JOIN 'days.parquet' d ON s.day = d.day WHERE right(label, 1) <> substr(city, 6, 1)",
+    );
+    nights.run("incremental");
+    nights.set_days(8);
+    nights.refresh("unchanged");
+    nights.set_days(5);
+    assert!(nights.refresh("full")["refresh_reason"].to_string().contains("looked up"));
+}
+
+#[test]
+fn a_filtered_outer_join_is_full_only_when_the_big_table_loses_rows() {
+    let sql = "SELECT scan, city FROM scans s FULL JOIN parcels p ON s.id = p.id
+               WHERE day IS DISTINCT FROM 0 OR city = 'city 1'";
+    Nights::of_statement(sql).run("full");
+}
+
+#[test]
+fn any_other_query_runs_in_full_and_no_join_builds_on_its_result() {
+    let mut nights = Nights::of_statement("");
+    for sql in [
+        "SELECT city, count(*) AS n FROM scans JOIN parcels USING (id) GROUP BY city",
+        "FROM scans JOIN parcels USING (id) QUALIFY row_number() OVER (PARTITION BY id ORDER BY scan) = 1",
+    ] {
+        nights.sql = sql.into();
+        for version in [1, 2] {
+            nights.set_parcels(version);
+            assert!(nights.refresh("full")["refresh_reason"].to_string().contains("in part"));
+        }
+    }
+    nights.sql = "FROM scans JOIN parcels USING (id)".into();
+    nights.refresh("full");
+}
+
+#[test]
+fn checks_see_whole_tables_though_a_refresh_joins_little_or_nothing() {
+    let nights = Nights::start("scans", "inner", "parcels");
+    let rows = nights.refresh("full")["rows"].as_u64().unwrap();
+    let (shell, command) = (&nights.shell, nights.command());
+    let version = shell.json("describe out")["version"].clone();
+    shell.fails(&format!("{command} --min-rows {}", rows + 1), 1, &[&format!("has {rows} rows")]);
+    nights.add_scans(&[(6, 6)]);
+    shell.fails(&format!("{command} --min-rows {}", 2 * rows), 1, &["--min-rows"]);
+    shell.fails(&format!("{command} --validate m:1"), 1, &["60) more than once"]);
+    shell.fails(&format!("{command} --max-unmatched 0"), 1, &["table's 14000 rows"]);
+    assert_eq!(shell.json("describe out")["version"], version);
+    let passing = format!("{command} --min-rows {} --max-unmatched 0.1", rows + 1);
+    assert_eq!(shell.json(&passing)["refresh"], "incremental");
+    nights.check();
+    nights.drop_all();
 }
 
 #[test]
