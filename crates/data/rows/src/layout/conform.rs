@@ -10,7 +10,7 @@ use crate::input::{Conversion, FileError, read_number, unshred};
 use crate::output::Selection;
 use crate::schema::{
     Cast, EntryFormat, Field, LayoutError, Leaf, LeafMapping, Physical, Shredding, ValueSource,
-    map_result,
+    Widening, map_result,
 };
 use crate::steps::Rows;
 
@@ -187,6 +187,21 @@ impl LeafPlan {
             .map(ConformedLeaf::Converted),
             _ => Ok(ConformedLeaf::Unchanged(selection)),
         }
+    }
+}
+
+/// Gives one leaf of a nested key, which is in memory, the entries that a scan would ship for it.
+pub struct NestedKey(Source);
+
+impl NestedKey {
+    pub fn new(own: Leaf, shipped: &Leaf, conversion: Option<Conversion>) -> NestedKey {
+        let mapping = LeafMapping { leaf: 0, source: ValueSource::Stored(Widening::None) };
+        NestedKey(Source { conversion, ..Source::new(&[own], mapping, shipped, None) })
+    }
+
+    /// It is `None` if a value does not fit.
+    pub fn apply(&self, selection: Selection, shipped: &Leaf) -> Option<Column> {
+        self.0.convert_nested(selection, shipped).ok()
     }
 }
 

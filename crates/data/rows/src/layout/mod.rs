@@ -30,6 +30,7 @@ use parquet::schema::types::SchemaDescriptor;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use self::conform::Conformer;
+pub(crate) use self::conform::NestedKey;
 pub use self::merge::{MergeSource, Merged, encodings_of, is_mergeable, merge_files};
 use self::partitioner::PartitionColumn;
 pub(crate) use self::pieces::damaged;

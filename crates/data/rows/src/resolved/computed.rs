@@ -15,8 +15,9 @@ use crate::schema::{Field, Leaf, Operand, append_array};
 
 #[derive(Debug)]
 pub struct Computed {
-    /// What it is for people, with its text as the user wrote it.
-    title: String,
+    /// What it is for people, and its text as the user wrote it.
+    role: String,
+    pub text: String,
     pub expression: Expression,
     pub operands: Vec<Operand>,
     leaf: Leaf,
@@ -30,9 +31,10 @@ impl Scope<'_> {
         expression: Expression,
         field: &Field,
     ) -> Shipped {
-        let title = format!("the {role} `{}`", excerpt(text));
+        let (role, text) = (role.to_owned(), excerpt(text));
         let operands = self.operands(expression.operand_paths());
-        let computed = Computed { title, expression, operands, leaf: field.leaves().remove(0) };
+        let computed =
+            Computed { role, text, expression, operands, leaf: field.leaves().remove(0) };
         Shipped { computed: Some(computed.into()), ..Shipped::whole(field) }
     }
 }
@@ -47,19 +49,19 @@ impl Computed {
         cancelled: &AtomicBool,
         out: &mut Column,
     ) -> Result<(), FileError> {
-        let sink = |values: ArrayRef| self.append_values(&values, out);
+        let sink = |values| self.store(&values, out);
         match self.expression.evaluate_where(operands, wanted, memory_bytes, cancelled, sink) {
             Ok(()) => Ok(()),
             Err(PredicateError::Cancelled) => Err(FileError::Cancelled),
             Err(error) => Err(FileError::Unfit(format!(
-                "{} fails on a row: {error}; use TRY_CAST, or filter such rows out",
-                self.title
+                "the {} `{}` fails on a row: {error}; use TRY_CAST, or filter such rows out",
+                self.role, self.text
             ))),
         }
     }
 
-    /// Appends values of the expression, in the form in which they are shipped.
-    pub fn append_values(&self, values: &ArrayRef, out: &mut Column) {
+    /// Appends values of the expression as they are shipped.
+    pub fn store(&self, values: &ArrayRef, out: &mut Column) {
         match values.data_type().is_floating() && self.leaf.number.is_some() {
             true => append_array(&float_keys(values), &self.leaf, out),
             false => append_array(values, &self.leaf, out),

@@ -79,7 +79,7 @@ impl Lookups {
                 if !added.map_err(|fault| of_the_task(fault, &scan.location))? {
                     return Err(Fault::Unreadable(format!(
                         "the small tables that every worker must hold, such as that of `{}`, take more \
-                         than the {} MiB that one has for them; filter them, or give more --memory",
+                         than the {} MiB that one has for them; filter them, lower --lookup-size, or give more --memory",
                         scan.location,
                         bytes_max / MIB
                     )));

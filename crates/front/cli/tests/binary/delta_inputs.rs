@@ -133,6 +133,10 @@ fn every_table_has_the_rows_that_its_writer_reads() {
         }
     }
     for place in ["t", "s3://lake/t"] {
+        // With no key, this is a lookup.
+        let join = format!("'nothing.parquet' n LEFT JOIN '{place}/deleted' d ON n.id < d.id");
+        shell.ok(&format!("sql `SELECT d.* FROM {join}` --into out --replace"));
+        shell.check_sql("out", &expected("deleted"));
         shell.ok(&format!(
             "join {place}/empty nothing.parquet --on id --how right --into out --replace"
         ));

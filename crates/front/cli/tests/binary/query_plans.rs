@@ -29,9 +29,10 @@ impl Setting {
         let part = |part| {
             format!(
                 "COPY (SELECT i AS id, CASE i % 7 WHEN 0 THEN NULL WHEN 1 THEN 5 ELSE i % 90 END::DECIMAL(9, 1) AS k,
-                       'k' || i % 90 AS code FROM range({part}, 6000, 3) t(i)) TO 'lake/facts/{part}.parquet';
+                       'k' || i % 90 AS code, {{'b': 'x', 'a': [(i % 90)::INT, NULL]}} AS pair, -(i % 9)::FLOAT AS real
+                       FROM range({part}, 6000, 3) t(i)) TO 'lake/facts/{part}.parquet';
                  COPY (SELECT nullif(if(i > 70, 5, i - 3), 9)::INT AS key, 'K' || i AS name, i AS n, i % 2 || 'x' AS kind,
-                       if(i % 5 > 0, {{'a': [i, NULL]}}, NULL) AS nested
+                       if(i % 5 > 0, {{'a': [i, NULL], 'b': 'x'}}, NULL) AS nested
                        FROM range({part}, 80, 3) t(i)) TO 'lake/small/{part}.parquet';"
             )
         };
@@ -128,12 +129,14 @@ fn every_kind_of_lookup_gives_the_rows_of_the_join() {
         (Some(["k <=> key"; 2]), None, "k IS NOT DISTINCT FROM key"),
         (Some(["upper(code)", "name"]), None, "upper(code) = name"),
         (Some(["k", "key"]), Some("id % 200 < twice"), "k = key AND id % 200 < twice"),
+        (Some(["pair", "nested"]), None, "pair = nested"),
+        (Some(["real", "key"]), None, "real = key"),
         (None, Some("k BETWEEN twice AND twice + 2"), "k BETWEEN twice AND twice + 2"),
     ];
     for how in [JoinType::Inner, JoinType::Left, JoinType::Semi, JoinType::Anti] {
         let (mut stages, mut queries) = (Vec::new(), Vec::new());
         for (at, (on, condition, sql)) in cases.into_iter().enumerate() {
-            let list = format!("{at}::BIGINT AS part, id, k, code");
+            let list = format!("{at}::BIGINT AS part, id, k, code, pair, real");
             stages.push(looking_up(
                 scan("#1", "facts", &list),
                 "small",
@@ -142,7 +145,9 @@ fn every_kind_of_lookup_gives_the_rows_of_the_join() {
             queries.push(expected(how, &format!("(SELECT {list} FROM {FACTS})"), sql));
         }
         let added = if how.emits_pairs() { ", key, name, twice, kind, nested" } else { "" };
-        setting.run(scan("", "#1", &format!("part, id, k, code{added}")), stages, "out").unwrap();
+        setting
+            .run(scan("", "#1", &format!("part, id, k, code, pair, real{added}")), stages, "out")
+            .unwrap();
         setting.check(&queries.join(" UNION ALL "));
     }
 }

@@ -3,6 +3,7 @@
 //! It is resolved as an inner join of the step's input with that table. So its keys mean exactly what a
 //! join's do, and it makes no difference to a query which of the two it gets.
 
+mod keys;
 mod probe;
 mod table;
 
@@ -10,12 +11,11 @@ use std::sync::OnceLock;
 
 use lazyjoin_model::{JoinSpec, JoinType, Lookup, Named, PartitionValues, Side, Sides};
 
-use super::bridge::RowExpression;
 use super::{Operator, ResolvedStep, RowCondition, RowScope, StepContext};
-use crate::input::Conversion;
-use crate::resolved::{ResultLeaf, Shipped};
-use crate::schema::{self, Field, Widening};
+use crate::resolved::ResultLeaf;
+use crate::schema::{self, Field};
 use crate::{AnalysisError, JoinError, ResolvedJoin};
+use keys::RowKey;
 use probe::Probing;
 pub use table::LookupRows;
 use table::LookupTable;
@@ -33,13 +33,6 @@ pub struct ResolvedLookup {
     input_leaves: usize,
     fields: Vec<Field>,
     table: OnceLock<LookupTable>,
-}
-
-/// How one key is made from a row, as a scan would make it from a file.
-#[derive(Debug)]
-enum RowKey {
-    Leaf(usize),
-    Computed(Box<RowExpression>),
 }
 
 impl ResolvedLookup {
@@ -68,17 +61,7 @@ impl ResolvedLookup {
         });
 
         let row = RowScope::new(input);
-        let key = |(at, key): (usize, &Shipped)| {
-            if key.source.is_nested() {
-                return Err(AnalysisError::Unsupported("a struct, list or map as a lookup's key"));
-            }
-            let Some(computed) = &key.computed else {
-                return Ok(RowKey::Leaf(row.column(key.source.name())?.1.start));
-            };
-            let text = lookup.on.get(at).map_or("", |pair| &pair.left);
-            Ok(RowKey::Computed(row.expression(text, computed.expression.clone()).into()))
-        };
-        let keys = join.shipped(Side::Left).iter().enumerate().map(key);
+        let keys = join.shipped(Side::Left).iter().map(|key| RowKey::new(key, &row));
         if !lookup.how.emits_pairs() {
             fields.truncate(input.len());
         }
@@ -107,15 +90,6 @@ impl ResolvedLookup {
     /// See [`ResolvedJoin::rules_out`].
     pub fn rules_out(&self) -> impl FnMut(&PartitionValues) -> bool {
         self.join.rules_out(Side::Right)
-    }
-
-    /// What each key that is a column of the row needs, to have the type of the table's.
-    fn conversions(&self) -> Vec<Option<Conversion>> {
-        let conversion = |Shipped { source, leaves, cast, .. }: &Shipped| {
-            let own = &source.leaves()[0];
-            Conversion::between(own, own, &leaves[0], None, Widening::None, *cast)
-        };
-        self.join.shipped(Side::Left).iter().map(conversion).collect()
     }
 }
 

@@ -2,15 +2,14 @@
 
 use lazyjoin_model::{JoinType, Side};
 
+use super::ResolvedLookup;
 use super::table::LookupTable;
-use super::{ResolvedLookup, RowKey};
-use crate::column::{Batch, Column, Kind, short};
-use crate::input::Conversion;
+use crate::column::Batch;
 use crate::join::NO_MATCH;
 use crate::output::Selection;
 use crate::steps::repeats::Repeats;
 use crate::steps::{Next, Operator, Rows};
-use crate::{Content, ExecContext, JoinError};
+use crate::{ExecContext, JoinError};
 
 /// For each row or pair: its group, its two numbers, and a new number in each list of [`Rows::taken`].
 const ROW_BYTES: usize = 48;
@@ -20,7 +19,6 @@ const KEYS_AT_ONCE: usize = 4096;
 pub struct Probing<'a> {
     lookup: &'a ResolvedLookup,
     table: &'a LookupTable,
-    conversions: Vec<Option<Conversion>>,
     /// Half of the step's memory, for keys and the condition. The other half holds row numbers.
     context: ExecContext<'a>,
     /// The pairs that have yet to be passed on: positions among the input's rows, and rows of the table.
@@ -62,7 +60,7 @@ impl<'a> Probing<'a> {
     ) -> Probing<'a> {
         let context = ExecContext { memory_bytes: context.memory_bytes / 2, ..context };
         let (positions, partners) = Default::default();
-        Probing { lookup, table, conversions: lookup.conversions(), context, positions, partners }
+        Probing { lookup, table, context, positions, partners }
     }
 
     /// Collects each row with every row of its group, or with `padding` if it has none. `drain` must leave no pair.
@@ -137,16 +135,9 @@ impl<'a> Probing<'a> {
 
     /// A key that the join has repeated is looked up only once.
     fn groups_of(&self, rows: &Rows<'_>) -> Result<Vec<u32>, JoinError> {
-        let leaves = self.lookup.keys.iter().flat_map(|key| match key {
-            &RowKey::Leaf(at) => vec![rows.leaves[at]],
-            RowKey::Computed(expression) => expression.operands(rows).leaves,
-        });
+        let leaves = self.lookup.keys.iter().flat_map(|key| key.operands(rows).leaves);
         let operands = Rows { count: rows.count, leaves: leaves.collect() };
-        let value_bytes = self.lookup.keys.iter().map(|key| match key {
-            RowKey::Leaf(_) => 0,
-            RowKey::Computed(it) => it.value_bytes_max(&it.operands(rows)),
-        });
-        let key_bytes = 2 * operands.row_bytes_max() + value_bytes.sum::<usize>();
+        let key_bytes: usize = self.lookup.keys.iter().map(|key| key.bytes_max(rows)).sum();
         let mut groups = Vec::with_capacity(rows.count);
         let repeats = Repeats::find(&operands);
         let distinct = repeats.as_ref().map(|it| rows.taken(&it.firsts));
@@ -162,28 +153,9 @@ impl<'a> Probing<'a> {
     }
 
     fn keys_of(&self, rows: &Rows<'_>) -> Result<Batch, JoinError> {
-        let mut keys = Batch::new(self.lookup.join.kinds(Side::Left, Content::Keys));
-        for (at, out) in keys.columns.iter_mut().enumerate() {
-            let shipped = &self.lookup.join.shipped(Side::Left)[at];
-            match &self.lookup.keys[at] {
-                RowKey::Computed(expression) => {
-                    let key = shipped.computed.as_ref().expect("the key is computed");
-                    let append = |values| key.append_values(&values, out);
-                    expression.evaluate(&expression.operands(rows), self.context, append)?
-                }
-                &RowKey::Leaf(leaf) => match (rows.leaves[leaf].map(gather), &self.conversions[at])
-                {
-                    (None, _) => (0..rows.count).for_each(|_| out.push_null()),
-                    (Some(own), None) => *out = own,
-                    (Some(own), Some(conversion)) => {
-                        convert(own, conversion, out).map_err(|why| {
-                            JoinError::Unfit(format!("column `{}` {why}", shipped.source.name()))
-                        })?
-                    }
-                },
-            }
-        }
-        Ok(keys)
+        let keys = self.lookup.keys.iter().zip(self.lookup.join.shipped(Side::Left));
+        let columns = keys.map(|(key, shipped)| key.column(shipped, rows, self.context));
+        Ok(Batch { columns: columns.collect::<Result<_, _>>()? })
     }
 
     fn pairs_max(&self) -> usize {
@@ -193,27 +165,4 @@ impl<'a> Probing<'a> {
     fn null_row(&self) -> u32 {
         self.table.rows.rows() as u32 - 1
     }
-}
-
-fn gather(Selection { column, rows, .. }: Selection<'_>) -> Column {
-    let mut out = Column::new(column.values.kind);
-    out.nulls.extend(rows.iter().map(|&row| column.nulls[row as usize]));
-    out.values.words.extend(rows.iter().map(|&row| column.values.words[row as usize]));
-    if column.values.kind == Kind::Bytes {
-        short::append_all(&column.values.data, &mut out.values.words, &mut out.values.data);
-    }
-    out
-}
-
-/// A value that the common type cannot hold becomes null, and so matches nothing.
-fn convert(mut own: Column, conversion: &Conversion, out: &mut Column) -> Result<(), String> {
-    own.values.words = own.present_among(own.len());
-    let dropped = conversion.apply(&own.values, &mut out.values).map_err(|why| why.to_string())?;
-    let present = Vec::from_iter((0..own.len()).filter(|&row| !own.nulls[row]));
-    out.nulls = own.nulls;
-    out.spread(0);
-    for row in dropped.into_iter().map(|at| present[at]) {
-        (out.nulls[row], out.values.words[row]) = (true, 0);
-    }
-    Ok(())
 }
