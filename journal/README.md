@@ -12,6 +12,9 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [SQL: the client compiles a statement into joins](queries.md)
 - [Aggregates and first rows](aggregates.md)
 - [Further conditions, and ASOF](conditions.md)
+- [A query's stages, and keys that stay whole](query-stages.md)
+- [Lookups: every worker reads the small table itself](lookups.md)
+- [Checks before publishing are stages that ship only keys](checks-before-publishing.md)
 - [Predicates: DuckDB's values, at a bounded cost](predicate-limits.md)
 - [One evaluator, and computed columns](expressions.md)
 - [Block encoding](block-encoding.md)
