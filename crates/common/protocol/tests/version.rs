@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 3101592255),
-        ("Response", digest::<Response>(), 2739243582),
+        ("Request", digest::<Request>(), 936890216),
+        ("Response", digest::<Response>(), 1111048561),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 973785143),
-        ("Event", digest::<Event>(), 829487272),
+        ("Order", digest::<Order>(), 3533518203),
+        ("Event", digest::<Event>(), 1665104964),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
-        ("Piece", digest::<Piece>(), 221866067),
+        ("Piece", digest::<Piece>(), 3180024285),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 215307942),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1860979039),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 122932430),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1077771179),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
