@@ -48,6 +48,7 @@ pub(crate) struct Senders {
     total_bytes: f64,
     /// The part of those that must be downloaded from object storage.
     object_bytes: f64,
+    downloaded_bytes: f64,
     /// How many scans wait at a worker, beyond those that it can run.
     scans_ahead: u32,
     /// How many more scans that test keys are to end before the first task.
@@ -82,6 +83,8 @@ struct SplitState {
     id: SplitId,
     split: Split,
     bytes: f64,
+    /// It is zero unless its file is an object that no worker keeps.
+    download_bytes: f64,
     /// Whether its scan needs a sieve or a dirty set.
     tests_keys: bool,
     /// The worker that is to join its rows, or that keeps its object. Moving it costs traffic.
@@ -136,6 +139,10 @@ impl Senders {
                 id: SplitId { side, index },
                 split,
                 bytes: split_bytes(tables[side], split) as f64,
+                download_bytes: match tables[side].files[split.file as usize].location {
+                    Location::Object(_) => split_bytes(tables[side], split) as f64,
+                    _ => 0.0,
+                },
                 tests_keys: split.only_dirty
                     || is_strike
                     || plan.sieve.is_some_and(|it| it.side == side),
@@ -157,16 +164,11 @@ impl Senders {
                 });
             }
         }
-        let is_object = |state: &&SplitState| {
-            matches!(
-                tables[state.id.side].files[state.split.file as usize].location,
-                Location::Object(_)
-            )
-        };
         Senders {
             job,
-            object_bytes: splits.iter().filter(is_object).map(|state| state.bytes).sum(),
+            object_bytes: splits.iter().map(|state| state.download_bytes).sum(),
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
+            downloaded_bytes: 0.0,
             scans_ahead: 1,
             key_tests_awaited: 0,
             scope: Scope::all(plan.extent()),
@@ -261,7 +263,7 @@ impl Senders {
         let rank = |&at: &usize| {
             let state = &self.splits[at];
             (state.split.only_dirty && !state.is_begun())
-                .then(|| (self.first[state.id.side], Reverse(at)))
+                .then(|| (self.first[state.id.side], state.keeper.is_some(), Reverse(at)))
         };
         self.workers.values_mut().for_each(|it| it.queue.make_contiguous().sort_by_key(rank));
     }
@@ -326,6 +328,7 @@ impl Senders {
                 self.key_tests_awaited =
                     self.key_tests_awaited.saturating_sub(state.tests_keys.into());
                 self.scanned_bytes += state.bytes;
+                self.downloaded_bytes += state.download_bytes;
             }
             state.scanned_by.push(worker);
             self.workers[worker].has_begun = true;
@@ -384,7 +387,7 @@ impl Senders {
             state.sources.clear();
         }
         self.workers.values_mut().for_each(|sender| sender.scans = 0);
-        (self.scanned_splits, self.scanned_bytes) = (0, 0.0);
+        (self.scanned_splits, self.scanned_bytes, self.downloaded_bytes) = (0, 0.0, 0.0);
         self.changed.clear();
     }
 
@@ -394,6 +397,7 @@ impl Senders {
         if state.scanned_by[..] == [worker] {
             self.scanned_splits -= 1;
             self.scanned_bytes -= state.bytes;
+            self.downloaded_bytes -= state.download_bytes;
         }
         state.scanned_by.retain(|holder| *holder != worker);
     }
@@ -415,7 +419,7 @@ impl Senders {
 
     /// What scans have yet to fetch from object storage, over the workers' inbound links.
     pub fn undownloaded_bytes(&self) -> f64 {
-        self.object_bytes * (1.0 - self.scanned_fraction())
+        if self.is_scanned() { 0.0 } else { self.object_bytes - self.downloaded_bytes }
     }
 
     pub fn scanned_bytes(&self, worker: WorkerId) -> u64 {

@@ -1,6 +1,6 @@
 //! Who scans the splits of a refresh's stage, and when its tasks may begin.
 
-use lazyjoin_model::{Location, Plan, Side, StageKind, StagePlan, WorkerId};
+use lazyjoin_model::{Plan, Side, StageKind, StagePlan, WorkerId};
 
 use super::{Senders, SplitState};
 use crate::homes::Homes;
@@ -14,7 +14,7 @@ impl Senders {
     pub fn of_stage(mut self, plan: &Plan, homes: Option<&Homes>, view: View) -> Senders {
         let Some(stage) = &plan.stage else { return self };
         self.find_keepers(stage, view);
-        self.discount_clean_rows(stage, plan, view);
+        self.discount_clean_rows(stage, plan);
         // Each part of an index is scanned by the worker that is to add it up.
         for state in self.splits.iter_mut().filter(|state| state.id.side == Side::Right) {
             let middle = stage.hints.index_middles.get(state.split.file as usize);
@@ -39,20 +39,18 @@ impl Senders {
             if let Some(keeper) = cheapest(keepers, |&it| loads[it]) {
                 loads[keeper] += state.bytes;
                 (state.owner, state.keeper) = (Some(keeper), Some(keeper));
-                self.object_bytes -= state.bytes;
+                self.object_bytes -= std::mem::take(&mut state.download_bytes);
             }
         }
     }
 
     /// Counts a split by what it sends. The new files are then spread evenly over their few holders,
     /// whose links are what a night waits for.
-    fn discount_clean_rows(&mut self, stage: &StagePlan, plan: &Plan, view: View) {
+    fn discount_clean_rows(&mut self, stage: &StagePlan, plan: &Plan) {
         let small_rows = plan.estimates[stage.big.other()].stored_rows;
-        for state in self.splits.iter_mut().filter(|it| it.split.only_dirty) {
-            let is_object = matches!(state.file(view).location, Location::Object(_));
-            if !is_object || state.keeper.is_some() {
-                state.bytes = (state.bytes * stage.dirty_part(state.id.side, small_rows)).ceil();
-            }
+        let is_cheap = |it: &&mut SplitState| it.split.only_dirty && it.download_bytes == 0.0;
+        for state in self.splits.iter_mut().filter(is_cheap) {
+            state.bytes = (state.bytes * stage.dirty_part(state.id.side, small_rows)).ceil();
         }
         self.total_bytes = self.splits.iter().map(|state| state.bytes).sum();
     }
