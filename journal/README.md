@@ -117,6 +117,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
 - [A review of refresh: faults, odd tables and lost files](refresh-review.md)
+- [Where a night's time goes](a-faster-night.md)
+- [Scattered rows in a store: kept objects, or the result's pages](kept-objects.md)
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)

@@ -80,12 +80,8 @@ The last two changes were not measured apart, and came with a quicker hash of cl
 
 **So a night misses its bars here.** It has 0.08 to 0.09 of a full join's bytes, against 0.08, and about 0.2 of its CPU and at best 0.18 of its time, against 0.10. Fixed costs weigh four times as much at this size as at the standard one.
 In one night of 7 s, the tally took 1.6 s, and then the strike 4.2 s beside the join's 5.2 s. Its CPU has no single cause: half is on the compute threads, where decompressing leads with 9% of the whole, and a third on the network's.
-The next suspect is the result's 1,800 files. Each is a scan of its own, which fetches its old vector in a round trip of its own.
+The next suspect is the result's 1,800 files. Each is a scan of its own, which fetches its old vector in a round trip of its own. [A timeline](a-faster-night.md) later showed other causes.
 
 ## Not built
 
-- A tally's task does not go where its part of the index lies. The estimate for that is a third of the tally's bytes.
-- Every worker fetches the dirty set's files whole, though 7.5 of each class's 10.5 bytes are its digest.
-- Scattered rows are taken only from the input, and never from the result, so the two have not been compared.
-- Workers keep no copies of the big table's objects, which the bars for S3 need.
 - A compacted partition of the big table is joined again, though sums of row hashes could show it unchanged.

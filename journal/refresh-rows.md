@@ -39,6 +39,4 @@ The last two columns also have the columnar runs. A tally takes 213 to 311 ns fo
 
 ## Not done
 
-- A dictionary-coded key is hashed for each row, and not once for each entry. The month's keys are plain, so nothing here would have measured it.
-- A worker fetches a set's files whole, at 10.5 bytes a class where the class alone takes about 3. Only whole files have a checksum that it can check in one request. The strike and the join share one copy.
 - Nested columns are decoded for every row of a row group up to its last hit, since their pages do not say how many rows they have.

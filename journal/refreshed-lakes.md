@@ -45,5 +45,5 @@ Iceberg's `remove_orphan_files` was not tried. If it took the hidden files, that
 | The first refresh | 872 | 70 | 55 |
 | An ordinary night | 423 | 21 | 24 |
 
-**So a night in S3 misses its bar of 0.20, at 0.73**, as [the design](refresh.md#against-the-bars) expected it to. It shuffles only 19 MB, and nearly all the rest is downloads, since every page of the big table has a dirty row.
+**So a night in S3 misses its bar of 0.20, at 0.73**, as [the design](refresh.md#against-the-bars) expected it to. It shuffles only 19 MB, and nearly all the rest is downloads, since every page of the big table has a dirty row. Workers have since come to [keep those](kept-objects.md).
 The first refresh spent 25 s after its join, in which it merged each group into one file. The merge's time limit applies only if the join waited for its links, and this one waited for processors.
