@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use lazyjoin_model::{KIB, Side, StageKind};
 use lazyjoin_protocol::session::{JobDescriptor, Scan};
-use lazyjoin_rows::{FileError, ReadAt, Remote};
+use lazyjoin_rows::{FileError, RangeSink, ReadAt, Remote};
 
 use super::shelves::{Role, Use};
 use super::stretch::{Stretch, StretchWriter};
@@ -66,19 +66,22 @@ impl KeptObject {
     }
 
     /// A disk that fails or is full only keeps nothing.
-    fn download(&self, range: Range<u64>, sink: Sink) -> Result<(), FileError> {
+    fn download(&self, ranges: &[Range<u64>], sink: &mut RangeSink) -> Result<(), FileError> {
         let Node { disk, objects, .. } = &*self.node;
-        let has_room = lock(&objects.kept).has_room(range.end - range.start);
-        let create = || StretchWriter::create(disk, self.used.key, range.clone()).ok();
-        let mut writer = has_room.then(create).flatten();
-        self.download.fetch(range.clone(), &mut |bytes| {
+        let mut writers = Vec::from_iter(ranges.iter().map(|range| (range.start, None)));
+        self.download.fetch_each(ranges, &mut |at, bytes| {
+            let (range, (position, writer)) = (ranges[at].clone(), &mut writers[at]);
+            if *position == range.start && lock(&objects.kept).has_room(range.end - range.start) {
+                *writer = StretchWriter::create(disk, self.used.key, range.clone()).ok();
+            }
+            *position += bytes.len() as u64;
             writer.take_if(|it| it.append(bytes).is_err());
-            sink(bytes)
-        })?;
-        if let Some(Ok(stretch)) = writer.map(StretchWriter::finish) {
-            lock(&objects.kept).insert(self.used, range, stretch.into());
-        }
-        Ok(())
+            let whole = writer.take_if(|_| *position == range.end);
+            if let Some(Ok(stretch)) = whole.map(StretchWriter::finish) {
+                lock(&objects.kept).insert(self.used, range, stretch.into());
+            }
+            sink(at, bytes)
+        })
     }
 }
 
@@ -105,7 +108,8 @@ impl Remote for KeptObject {
             let stretch = stretch.cloned();
             drop(shelves);
             let Some(stretch) = stretch else {
-                self.download(std::mem::replace(&mut range.start, end)..end, sink)?;
+                let missing = std::mem::replace(&mut range.start, end)..end;
+                self.download(&[missing], &mut |_, bytes| sink(bytes))?;
                 continue;
             };
             let end = end.min(range.start + READ_BYTES);
@@ -121,6 +125,26 @@ impl Remote for KeptObject {
             range.start = end;
         }
         Ok(())
+    }
+
+    fn fetch_each(&self, ranges: &[Range<u64>], sink: &mut RangeSink) -> Result<(), FileError> {
+        let is_missing = |(_, range): &(usize, Range<u64>)| {
+            let kept = lock(&self.node.objects.kept);
+            matches!(kept.find(self.used.key, range.clone()), (None, end) if end == range.end)
+        };
+        let (missing, others): (Vec<_>, Vec<_>) =
+            ranges.iter().cloned().enumerate().partition(is_missing);
+        let (positions, missing): (Vec<_>, Vec<_>) = missing.into_iter().unzip();
+        self.download(&missing, &mut |at, bytes| sink(positions[at], bytes))?;
+        others.into_iter().try_for_each(|(at, range)| self.fetch(range, &mut |it| sink(at, it)))
+    }
+
+    fn connections(&self) -> usize {
+        self.download.connections()
+    }
+
+    fn prefetch_bytes_max(&self) -> u64 {
+        self.download.prefetch_bytes_max()
     }
 
     fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>> {
