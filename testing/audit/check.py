@@ -15,6 +15,7 @@ ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
 OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
 HOLD_WRITES = ("store: late writes", "store: silent")
 LANDING_SECONDS = 5  # How long after a fault a write that it held up may land.
+STARVING_SECONDS = 60
 SHOWN_AT_MOST = 4
 INSTANT = 1e-5  # Less than any two times in a record differ by.
 
@@ -181,6 +182,8 @@ def copies(history, judged):
         if not current or any(version.request.command == "attach" for version in current) or any(fault.mended > read.begin for fault in losses) or not any(read.copies):
             continue
         judged["counts of copies"] += 1
+        if any("--refresh" in version.request.words for version in current):
+            read.copies = list(filter(None, read.copies))  # An export writes most files of such a table anew.
         if any(len(history.places("machines", holders)) < 2 for holders in read.copies) and current[-1] not in reported:
             reported.add(current[-1])
             losses = losses or [fault for fault in history.faults_during(current[-1].begin, read.counted) if fault.kind == "retirement"]
@@ -253,6 +256,8 @@ def has_a_reason(history, request):
         return True
     if request.error_kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)
+    if request.watches and request.error_kind == "withdrawn":
+        return any(night.errand == request.errand and night.began < request.end and night.time > request.begin for night in history.events["night"])
     if request.command in READS:
         return history.changed_during(request.table, request.begin, request.end) and request.error_kind == "withdrawn"
     if request.command in SUBMITS:
@@ -359,6 +364,43 @@ def errands(history, judged):
             yield Violation(claim.promise, f"This is not as it should be: {claim.what}.", [claim])
 
 
+def refreshes(history, judged):
+    """A reader gets the rows of one night that did not fail, and of none before the last that was confirmed, or seen, when it began."""
+    nights, seen = defaultdict(list), defaultdict(list)
+    for night in history.events["night"]:
+        judged[f"nights that were {night.refresh or 'not committed'}"] += 1
+        nights[night.errand] += [night] * (night.code not in (1, 2))
+    for glance in history.events["glance"]:
+        judged["reads of refreshed tables against DuckDB"] += 1
+        own = [night for night in nights[glance.errand] if night.began < glance.time]
+        oldest = max([night.began for night in own if night.code == 0 and night.time <= glance.began] + [began for time, began in seen[glance.errand] if time <= glance.began], default=0)
+        current = [night for night in own if night.began >= oldest]
+        if fitting := [night for night in current if night.truth == glance.found]:
+            seen[glance.errand].append((glance.time, fitting[0].began))
+        elif len(current) == 1 and glance.found:
+            yield Violation("P178", "A refreshed table does not have the rows of a full join.", [*current, glance])
+        else:
+            yield Violation("P179", "A reader of a refreshed table got no night's rows.", [*current, glance])
+
+
+def priorities(history, judged):
+    """No join has a deadline, so nothing may hold one of high priority. A held join advances within two of its turns."""
+    held, may_be_held = {}, {request.words[request.words.index("--job-id") + 1] for request in history.events["ask"] if "--job-id" in request.words and "high" not in request.words}
+    for request in [request for request in history.requests if request.words[0] == "job" and request.reply.get("state") == "running"]:
+        name, progress = request.job or request.words[1], request.reply
+        if not any("held back" in warning for warning in progress.get("warnings", [])):
+            held.pop(name, None)
+            continue
+        judged["sightings of held joins"] += 1
+        if name not in may_be_held:
+            may_be_held.add(name)
+            yield Violation("P183", "A join of high priority was held.", [request])
+        if name not in held or held[name].reply["fraction"] != progress["fraction"]:
+            held[name] = request
+        elif request.begin - held[name].end > STARVING_SECONDS:
+            yield Violation("P184", "A held join got no turn.", [held.pop(name), request])
+
+
 def summaries(history, judged):
     """What the summary of a stored result says of its copies, and that of a join of its matched rows."""
     for table in list(filter(None, history.on_table)):
@@ -366,7 +408,7 @@ def summaries(history, judged):
             request = next(request for request in version.job.submissions if request.code == 0 and request.words == version.request.words)
             if table not in LAKE_TABLES and request.reply.get("redundancy") != f"two_{request.across or 'racks'}":
                 yield Violation("P90", f"A summary gives the rule for copies as {request.reply.get('redundancy')}.", [request])
-            if request.command == "join" and UNKNOWN not in version.contents:
+            if request.words[0] == "join" and request.reply.get("refresh", "full") == "full" and UNKNOWN not in version.contents:
                 judged["counts of matches against DuckDB"] += 1
                 told, truths = request.reply.get("matches") or {}, list(map(history.oracle.matches, version.contents))
                 owed = {"inner": [], "right": ["right"], "full": ["left", "right"]}.get(request.how, ["left"])
@@ -525,7 +567,7 @@ def nodes(history, judged):
     for exit in history.events["exit"]:
         judged["lives of nodes"] += 1
         own_disk = any(exit.node in fault.nodes and may_stop_a_node(fault) for fault in history.faults_during(exit.time - 2, exit.time))
-        if exit.node in settings["racks"] and exit.peak_kib > (settings["memory_mib"] + 64) * 1024:
+        if exit.node in [*settings["racks"], *settings.get("ephemeral", [])] and exit.peak_kib > (settings["memory_mib"] + 64) * 1024:
             yield Violation("P44", f"A worker with --memory {settings['memory_mib']}MiB reached {exit.peak_kib // 1024} MiB.", [exit])
         if exit.sent == "SIGTERM" and exit.age > 5 and (exit.code != 0 or exit.seconds > 35):
             yield Violation("P46", "A node did not exit with 0 in time after SIGTERM.", [exit])
@@ -548,7 +590,7 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
 
 
 def check(history):

@@ -22,6 +22,12 @@ from lake import Lake
 HOWS = ["inner", "left", "right", "full", "semi", "anti"]
 TABLES_OF_A_KIND = {"scans": 3, "parcels": 3, "depots": 2, "joined": 4, "rejoined": 3}
 TABLES = [f"{kind}{number}" for kind, count in TABLES_OF_A_KIND.items() for number in range(count)]
+REFRESHED = "joined3"  # Its joins are refreshes, all of one kind.
+
+
+def command_of(words):
+    """The clients' statements are joins in other words, and are judged as joins."""
+    return "join" if words[0] == "sql" else words[0]
 
 
 def last_object(text):
@@ -67,7 +73,7 @@ class Client:
         `through` names the coordinators to ask, and `keys` the folder to ask with. `expected` is a promise and the exit codes that keep it.
         The request of an `errand` gets a command of another name, since the history does not follow those tables.
         """
-        command, is_stream = "dry run" if "--dry-run" in words else words[0] + " in an errand" * ("errand" in meaning), words[0] == "cat"
+        command, is_stream = "dry run" if "--dry-run" in words else f"{words[0]} in an errand" if "errand" in meaning else command_of(words), words[0] == "cat"
         coordinators = list(meaning.get("through") or self.cluster.coordinators)
         line = self.record.add("ask", client=self.name, command=command, words=words, **meaning)
         if command in ("load", "attach", "join"):
@@ -102,20 +108,31 @@ class Client:
         in_store = [table for table in STORE_TABLES if table[:-1] == kind and self.cluster.store]
         return self.rng.choice(in_store) if in_store and self.rng.random() < 0.5 else self.table(kind)
 
+    def phrase(self, left, right, how, where=None, placement="lazy"):
+        """A join's words. One in four is a statement, which may take a stage to keep one row for each id, and so every row."""
+        keys, priority = ",".join(self.load.settings["keys"]), ["--priority", self.rng.choice(["low", "normal", "normal", "high"])]
+        if self.rng.random() < 0.75:
+            return ["join", left, right, "--on", keys, "--how", how, "--placement", placement, *["--left-where", where] * bool(where), *priority]
+        once = lambda table: f"QUALIFY row_number() OVER (PARTITION BY {table[:-1]}_id ORDER BY {keys}) = 1" * (table[:-1] in ROWS_AT_MOST and self.rng.random() < 0.5)
+        statement = f"FROM (FROM {left} WHERE {where or 'true'} {once(left)}) l {how} JOIN (FROM {right} {once(right)}) r USING ({keys})"
+        return ["sql", statement, *self.rng.choice([[], ["--lookup-size", "0"]]), *priority]
+
     def plan(self, command, table, holders=None, inputs=None):
         """A job's own words, and what they mean. Unless `holders` says otherwise, an attached file lies in two racks."""
         kind, rng = table.rstrip("0123456789"), self.rng
         if table in LAKE_TABLES:
             left, right, how = self.source("scans"), self.source("parcels"), rng.choice(HOWS[:4])  # These kinds give the same columns.
-            words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", self.load.lake.url(table), "--format", kind, "--how", how]
+            words = [*self.phrase(left, right, how), "--into", self.load.lake.url(table), "--format", kind]
             words += ["--sole-writer"] * (kind == "iceberg" and not self.load.settings.get("s3"))
-            return ["join", *words], {"table": table, "left": left, "right": right, "how": how}
+            return words, {"table": table, "left": left, "right": right, "how": how}
+        if table == REFRESHED and not inputs:
+            left, right, how = "scans1", "parcels0", HOWS[self.load.settings["seed"] % len(HOWS)]
+            return ["join", left, right, "--on", ",".join(self.load.settings["keys"]), "--how", how, "--into", table, "--refresh"], {"table": table, "left": left, "right": right, "how": how}
         if command == "join":
             left, right = inputs or rng.sample([self.source(side) for side in (("scans", "parcels") if kind == "joined" else ("joined", "depots"))], 2)
             how, placement = rng.choice(HOWS), rng.choice(["lazy"] * 4 + ["weighted", "even"])
             where = f"{left[:-1]}_id % 3 <> 0" if left[:-1] in ROWS_AT_MOST and rng.random() < 0.2 else None
-            words = [left, right, "--on", ",".join(self.load.settings["keys"]), "--into", table, "--how", how, "--placement", placement]
-            return ["join", *words, *(["--left-where", where] if where else [])], {"table": table, "left": left, "right": right, "how": how, "left_where": where}
+            return [*self.phrase(left, right, how, where, placement), "--into", table], {"table": table, "left": left, "right": right, "how": how, "left_where": where}
         if table in STORE_TABLES:
             url, numbers = self.cluster.store.source(table, rng.randrange(3))
             return ["attach", table, url], {"table": table, "kind": kind, "numbers": numbers, "holders": [[STORE]] * len(numbers)}
@@ -136,6 +153,7 @@ class Client:
 
     def write(self, command, table, replace=True, job=None, read=0.7, across=None, flags=(), expected=None, **options):
         words, meaning = self.plan(command, table, **options)
+        replace = replace or "--refresh" in words  # It would replace an earlier refresh either way.
         if table in LAKE_TABLES:
             flags, read = ["--append"] * (not replace), 0
         elif command != "attach" and (across := across or self.rng.choice([None, None, "racks"])):
@@ -210,7 +228,7 @@ class Client:
             (9, lambda: self.write("join", self.table("joined", "joined", "rejoined", to_change=True), replace)),
             (1.5, lambda: self.write("join", self.rng.choice(LAKE_TABLES), self.rng.random() < 0.35)),
             (2, lambda: self.ask(words, **meaning)),
-            (0.5, lambda: self.write(words[0], meaning["table"], meaning["replace"], meaning["job"])),
+            (0.5, lambda: self.write(command_of(words), meaning["table"], meaning["replace"], meaning["job"])),
             (3, lambda: self.read(self.table())),
             (0.7, self.join_in_vain),
         ]

@@ -64,13 +64,14 @@ class Cluster:
 
     The spare is an address for a coordinator. It runs nothing until it takes a seat, and the one that it replaced is then the spare.
     The standby is a machine with no address. While it has a node's, the node's name means the process, the link and the disk of the standby.
+    The ephemeral workers run only in the rounds that start them, and are not among `nodes`.
     """
 
     def __init__(self, binary, settings, record, logs):
         self.binary, self.settings, self.record, self.logs = binary, settings, record, logs
         self.coordinators, self.workers, self.clients = list(settings["coordinators"]), list(settings["racks"]), settings["clients"]
-        self.nodes, self.spare = self.coordinators + self.workers, settings["spare"]
-        self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", self.spare], 1)}
+        self.nodes, self.spare, self.ephemeral = self.coordinators + self.workers, settings["spare"], settings["ephemeral"]
+        self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", self.spare, *self.ephemeral], 1)}
         self.peers = {}  # For a node whose command line does not have the present coordinators, those that it has.
         self.stood_in_for, self.blocks, self.store = None, {}, None
         self.leaving = set()  # Workers that are meant to exit, and so are not restarted.
@@ -86,7 +87,7 @@ class Cluster:
             shell("ip", "link", "add", "name", f"to-{name}", "up", "master", "switch", "type", "veth", "peer", "name", "eth0", "netns", Path(name, "net").resolve())
         for name in self.hosts:
             self.connect(name)
-        for name in [*self.nodes, self.spare, "standby"]:
+        for name in [*self.nodes, *self.ephemeral, self.spare, "standby"]:
             Path(name, "clock").write_bytes(bytes(8))
             Path(name, "disk").mkdir()
             shell("mount", "-t", "tmpfs", "-o", f"size={DISK}", name, f"{name}/disk")
@@ -172,14 +173,15 @@ class Cluster:
         for name in random.sample(names, len(names)):
             flags = self.flags(self.peers.get(name))
             words = ["coordinator", "--peers", flags[-1]]
-            if name in self.workers:
-                words = ["worker", "--input", f"{name}/input", "--rack", self.settings["racks"][name], "--machine", self.settings["machines"][name], "--threads", "2"]
+            if is_worker := name in self.workers + self.ephemeral:
+                words = ["worker", "--threads", "2"]
+                words += ["--ephemeral", "--drain-time", "5s", "--machine", name] if name in self.ephemeral else ["--input", f"{name}/input", "--rack", self.settings["racks"][name], "--machine", self.settings["machines"][name]]
                 words += ["--memory", f"{self.settings['memory_mib']}MiB", "--scratch", f"{self.settings['scratch_mib']}MiB", "--shared", Path("lake").resolve()]
             words += ["--listen", self.address(name), "--data", self.data(name), *flags]
             clock = ["env", f"LD_PRELOAD={Path('clock.so').resolve()}", f"AUDIT_CLOCK={self.machine(name)}/clock"]
             with self.lock, open(self.logs / f"{name}.log", "a") as log:
                 print(f"--- started at {self.record.now()} on {self.machine(name)}", file=log, flush=True)
-                env = self.store.credentials if self.store and name in self.workers else None
+                env = self.store.credentials if self.store and is_worker else None
                 self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *clock, self.binary, *words], env=env, stdout=log, stderr=log, start_new_session=True)
                 self.started[name], self.peaks[name] = time.monotonic(), PeakMemory(self.processes[name].pid)
 
@@ -230,7 +232,7 @@ class Cluster:
                     self.top_up(name)
 
     def shape(self, name, inbound=1.0, outbound=1.0):
-        mbit = self.settings["worker_mbit"] if name in self.workers else 100
+        mbit = self.settings["worker_mbit"] if name in self.workers + self.ephemeral else 100
         for prefix, device, share in ([], f"to-{self.machine(name)}", inbound), (self.inside(name), "eth0", outbound):
             shell(*prefix, "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate", f"{mbit * share}mbit", "burst", "32kb", "latency", "100ms")
 

@@ -63,6 +63,8 @@ class Errand:
                 pass
         for folder in self.folder, self.lake, *(Path(worker, "files", self.name) for worker in self.cluster.workers):
             shutil.rmtree(folder, ignore_errors=True)
+        if self.cluster.store:
+            self.cluster.store.delete(f"{self.name}/")
 
     def rows(self, kind, count, day=True):
         draw = lambda high: self.numbers.integers(0, high, count)
@@ -87,9 +89,9 @@ class Errand:
     def ask(self, promise, *words, refused=False, look=None):
         """A request must succeed, or be refused with exit code 2, for the promise to hold. One whose outcome is unknown is made again."""
         words = list(map(str, words))
-        if words[0] in ("load", "attach", "join") and "--job-id" not in words:
+        if words[0] in ("load", "attach", "join", "sql") and "--job-id" not in words:
             words += ["--job-id", f"{self.name}-{next(self.load.numbers)}"]
-        words += self.client.patience * (words[0] in ("load", "attach", "join", "export", "cat"))
+        words += self.client.patience * (words[0] in ("load", "attach", "join", "sql", "export", "cat"))
         for _ in range(3):
             code, reply = self.client.ask(words, look, errand=self.name, promise=promise, refused=refused)
             if code != 3:
@@ -124,10 +126,10 @@ class Errand:
         self.claim(promise, f"the stream of {what}", self.cat(promise, table), truth)
         return table
 
-    def spread(self):
-        """Puts each of the errand's files under the input of two workers in different racks."""
+    def spread(self, paths=None):
+        """Puts each of these files, or of the errand's, under the input of two workers in different racks."""
         racks = self.load.settings["racks"]
-        for path in [path for path in self.folder.rglob("*") if path.is_file()]:
+        for path in paths or [path for path in self.folder.rglob("*") if path.is_file()]:
             first = self.rng.choice(list(racks))
             for worker in first, self.rng.choice([other for other in racks if racks[other] != racks[first]]):
                 copy = Path(worker, "files", self.name, path.relative_to(self.folder))

@@ -30,6 +30,7 @@ def draw_settings(seed, small, s3):
         "s3": s3,
         "coordinators": [f"c{number}" for number in range(3 if seed % 3 else 5)],
         "spare": "c9",
+        "ephemeral": ["e0", "e1", "e2"],
         "racks": {f"w{number}": f"rack{number % 4}" for number in workers},
         "machines": {f"w{number}": f"machine{number % 8}" for number in workers},
         "clients": [f"client{number}" for number in range(3 if small else 6)],
@@ -128,6 +129,9 @@ def record(binary, seed, minutes, out, rounds, small, s3):
         nemesis.read_everything()
         for table in TABLES:
             operator.ask(["drop", table], table=table)
+        for table in operator.ask(["tables"])[1]["tables"]:
+            if "." in table["name"]:  # `recover` restored an older version under this name, and its operator was struck before it could drop that.
+                operator.ask(["drop", table["name"]])
         wait_until(lambda: not any(map(cluster.stored, cluster.workers)), 120)
     for table in LAKE_TABLES:
         workload.lake.look(table, last=True)

@@ -12,7 +12,7 @@ import resource
 import shutil
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -20,11 +20,14 @@ from clients import TABLES, Client
 from cluster import PORT, fingerprint, shell
 from data import LAKE_TABLES, ROWS_AT_MOST, STORE
 from errands import ERRANDS, Errand, every_copy_away
+from nights import nights
+from queries import statements
+from sharing import a_backfill_among_urgent_joins, appends_that_outlive_their_nodes, ephemeral_workers
 from store_errands import STORE_ERRANDS
 
 ROUNDS = {}
 NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder"]
-NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands"]
+NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands", "throttled_store"]
 OUTAGES, FLAWS = ["down", "throttling", "silent", "lost replies"], ["down", "throttling", "lost replies", "late writes", "slow answers", "short bodies", "conflicts"]
 DAMAGES = ["delete", "truncate", "flip bits"]
 
@@ -91,8 +94,8 @@ class Nemesis:
                 self.cluster.unblock(f"fault{line}", target)
 
     @contextmanager
-    def slowed(self, nodes):
-        shares = self.rng.choice([(0.1, 1), (1, 0.1), (0.1, 0.1)])
+    def slowed(self, nodes, shares=None):
+        shares = shares or self.rng.choice([(0.1, 1), (1, 0.1), (0.1, 0.1)])
         with self.fault("slow link", [], slow=nodes, shares=shares):
             for node in nodes:
                 self.cluster.shape(node, *shares)
@@ -869,11 +872,11 @@ class Nemesis:
 
     @a_round(1)
     def lost_input(self):
-        """Both holders of an attached file are down, so a join of it must fail and say what to bring back."""
+        """Both holders of an attached file are down, so a join of it must fail and say what to bring back. It reads no table that a client may drop."""
         holders = self.rng.sample(self.workers, 2)
         if self.operator.write("attach", "depots10", holders=[holders]) == 0:
             with self.killed(holders):
-                words = ["join", "depots10", "scans0", "--on", ",".join(self.settings["keys"]), "--into", "joined10", *self.operator.patience]
+                words = ["join", "depots10", "depots10", "--how", "semi", "--on", ",".join(self.settings["keys"]), "--into", "joined10", *self.operator.patience]
                 error = self.operator.ask(words, errand="lost input", expected=("P39", [1]))[1].get("error", "")
             names = [*map(self.cluster.address, holders), self.load.attached["depots10"][-1]]
             self.record.add("claim", promise="P40", what=f"whether this names a file or a holder: {error}", found=any(name in error for name in names), truth=True)
@@ -1191,3 +1194,45 @@ class Nemesis:
     def store_errands(self):
         with self.flawed_store():
             self.errands(STORE_ERRANDS * 2)
+
+    def run_errands(self, stories, meanwhile=lambda: None):
+        with ThreadPoolExecutor(3) as pool:
+            runs = [pool.submit(Errand(self.load, self.workers).run, story) for story in stories]
+            while wait(runs, self.rng.uniform(3, 18)).not_done:
+                meanwhile()
+        for run in runs:
+            run.result()
+
+    def restart_coordinators(self):
+        with self.killed(self.rng.choice([self.coordinators, self.coordinators, [self.find_leader() or self.coordinators[0]]])):
+            time.sleep(self.rng.uniform(0, 2))
+
+    def under_any_faults(self, stories):
+        with ephemeral_workers(self) if self.rng.random() < 0.5 else ExitStack():
+            self.errands(stories) if self.rng.random() < 0.6 else self.run_errands(stories, self.restart_coordinators)
+
+    @a_round(2)
+    def queries(self):
+        self.under_any_faults([statements] * 3)
+
+    @a_round(2)
+    def refreshes(self):
+        self.under_any_faults([nights] * 3)
+
+    @a_round(2)
+    def spot_machines(self):
+        """Ephemeral workers come and go, and all coordinators restart, during long joins."""
+        with ephemeral_workers(self):
+            self.run_errands([appends_that_outlive_their_nodes] * 2, self.restart_coordinators)
+
+    @a_round(1)
+    def priorities(self):
+        """Every link has 3 Mbit/s, so that the joins are long."""
+        with self.slowed(self.workers, [3 / self.settings["worker_mbit"]] * 2), ephemeral_workers(self) if self.rng.random() < 0.3 else ExitStack():
+            self.rng.choice([self.errands, self.run_errands])([a_backfill_among_urgent_joins])
+
+    @a_round(1)
+    def throttled_store(self):
+        """The store refuses whatever exceeds its rate. That excuses nothing."""
+        with self.in_store("rate limit"):
+            self.run_errands([appends_that_outlive_their_nodes, self.rng.choice([statements, nights])])

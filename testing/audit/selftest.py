@@ -108,6 +108,19 @@ class Story:
     def join_of_nothing(self):
         return self.ask("drop", {"state": "dropped"}, table="scans0").fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN)
 
+    def night(self, rows, code=0):
+        return self.wait(2).add("night", errand="e", began=self.time - 1, code=code, truth={"rows": rows})
+
+    def glance(self, rows, ago=0):
+        return self.wait(1).add("glance", errand="e", began=self.time - ago, found=rows and {"rows": rows})
+
+    def held(self, priority, *fractions):
+        """A join says every 40 s that it is held."""
+        self.add("ask", command="join in an errand", words=["join", "--priority", priority, "--job-id", "h"])
+        for fraction in fractions:
+            self.wait(40).ask("job in an errand", {"state": "running", "fraction": fraction, "warnings": ["the join is held back"]}, words=["job", "h"])
+        return self
+
     def kill_the_client(self):
         return self.add("fault", kind="kill a client", nodes=[], destroys=[], ask=len(self.lines) - 1)
 
@@ -304,6 +317,26 @@ STORIES = {
     "an errand's bad request is refused": lambda s: s.ask("join in an errand", None, code=2, error="usage", promise="P9", refused=True),
     "P80 an errand's table is gone": lambda s: s.ask("cat in an errand", None, code=2, error="no_such_table", promise="P80"),
     "P37 an errand's request fails": lambda s: s.ask("join in an errand", None, code=1, error="stuck", promise="P80"),
+    "P176 a statement gives other rows": lambda s: s.add("claim", promise="P176", what="a result", found={"rows": 1}, truth={"rows": 2}),
+    "P177 a statement commits though a stage failed": lambda s: s.ask("sql in an errand", {"state": "committed"}, promise="P177", refused=True),
+    "P1 a client's statement counts other rows": lambda s: s.join("k", RESULT, rows=1, words=["sql"]),
+    "a reader gets either night during a refresh": lambda s: s.night(1).night(2).glance(1, ago=2).glance(2, ago=3),
+    "P178 a refresh leaves other rows": lambda s: s.night(1).night(2).glance(3),
+    "P178 a refresh leaves the last night's rows": lambda s: s.night(1).night(2).glance(1),
+    "P178 a refresh that failed is seen": lambda s: s.night(1).night(2, code=1).glance(2),
+    "P179 a reader gets a mix of two nights": lambda s: s.night(1).night(2).glance(3, ago=2),
+    "P179 a refreshed table cannot be read": lambda s: s.night(1).glance(None),
+    "P178 a reader goes back a night": lambda s: s.night(1).night(2, code=3).glance(2).glance(1),
+    "a refresh ends a stream": lambda s: s.night(1).ask("cat in an errand", None, code=1, error="withdrawn", ago=1, errand="e", watches=True),
+    "P37 a stream ends with no refresh": lambda s: s.night(1).ask("cat in an errand", None, code=1, error="withdrawn", errand="e", watches=True),
+    "P180 a quiet night joins in full": lambda s: s.add("claim", promise="P180", what="a night", found=False, truth=True),
+    "P181 a join fails for a lost ephemeral worker": lambda s: s.fault("e0").ask("join in an errand", None, expected=["P181", [0]], **STUCK),
+    "P37 a client's join fails for lost ephemeral workers": lambda s: s.fault("e0", "e1", "e2").join("k", RESULT, **STUCK),
+    "P182 an ephemeral worker stays listed": lambda s: s.add("claim", promise="P182", what="the workers", found=["e0"], truth=[]),
+    "a held join advances": lambda s: s.held("low", 0.1, 0.1, 0.2),
+    "P183 an urgent join is held": lambda s: s.held("high", 0.1),
+    "P184 a held join starves": lambda s: s.held("low", 0.1, 0.1, 0.1),
+    "P37 a join fails under the store's rate limit": lambda s: s.in_s3().fault(kind="store: rate limit").join("d", RESULT, **DELTA, **STUCK),
     "P142 a revoked key is accepted": lambda s: s.ask("jobs", {"jobs": []}, expected=["P142", [2]]),
     "a revoked key is refused": lambda s: s.ask("jobs", None, code=2, error="revoked", expected=["P142", [2]]),
 }

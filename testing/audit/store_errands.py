@@ -27,7 +27,6 @@ def in_the_store(story):
             for part in range(3):
                 store.put(f"{it.name}/{name}/{part}.parquet", rows[part * len(rows) // 3 : (part + 1) * len(rows) // 3], compression="none", use_dictionary=False)
         story(it, store, [url(f"{it.name}/{name}/") for name in ("scans", "parcels")])
-        store.delete(f"{it.name}/")
 
     STORE_ERRANDS.append(errand)
     return errand

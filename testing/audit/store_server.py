@@ -13,6 +13,7 @@ import socket
 import sys
 import threading
 import time
+from collections import deque
 from contextlib import suppress
 from io import BytesIO
 
@@ -23,16 +24,21 @@ PORT, BEGAN, MACHINES = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3:]
 COMMIT = re.compile(r"/(delta0/_delta_log/\d{20}\.json|iceberg0/metadata/v\d+\.metadata\.json)$")
 MOTO, ATOMIC = create_backend_app("s3"), threading.Lock()  # moto checks a condition and writes in two steps.
 FAULTS, WRITTEN = {}, {}
+READS_A_SECOND, WRITES_A_SECOND = 40, 10  # Under a rate limit.
 
 
 class Fault:
     def __init__(self, mode, machines, share):
         self.mode, self.machines, self.share, self.over, self.struck, self.caller = mode, machines, share, threading.Event(), 0, None
+        self.accepted = {True: deque([0] * READS_A_SECOND, READS_A_SECOND), False: deque([0] * WRITES_A_SECOND, WRITES_A_SECOND)}
 
     def strikes(self, machine, request):
         method = request["REQUEST_METHOD"]
         if self.mode.endswith("commit"):
             return method == "PUT" and COMMIT.search(request["PATH_INFO"]) and not self.struck
+        if self.mode == "rate limit":
+            accepted = self.accepted[method in ("GET", "HEAD")]
+            return time.monotonic() < accepted[0] + 1 or accepted.append(time.monotonic())
         suits = {"late writes": method not in ("GET", "HEAD"), "short bodies": method == "GET", "conflicts": "HTTP_IF_NONE_MATCH" in request}.get(self.mode, True)
         return suits and (not self.machines or machine in self.machines) and random.random() < self.share
 
@@ -78,7 +84,7 @@ def answer(machine, request):
     match fault.mode:
         case "down":
             return no_answer(request)
-        case "throttling":
+        case "throttling" | "rate limit":
             return refusal("503 Slow Down", "SlowDown")
         case "conflicts":
             return refusal("409 Conflict", "ConditionalRequestConflict")
