@@ -40,6 +40,8 @@ const LOST_RACES_MAX: u32 = 20;
 /// Unless the user has asked for a size, no merge begins once merging has taken as long as the join did, and
 /// at least this long. That is far beyond what it was planned to take.
 const MERGING_TIME_MIN: Duration = Duration::from_secs(60);
+/// A shorter join may have waited only for the round trips of small objects, which a merge makes many at a time.
+const LATENCY_BOUND_MAX: Duration = Duration::from_secs(10);
 const SEGMENTS_SAMPLED: usize = 64;
 
 pub(crate) struct Finishing {
@@ -97,7 +99,8 @@ fn conditions_after(
     join_time: Duration,
     cluster: Observer,
 ) -> Conditions {
-    let link_rate = cluster.fleet.typical_rate().filter(|_| bottleneck != Some(Bottleneck::Store));
+    let is_store_slow = bottleneck == Some(Bottleneck::Store) && join_time > LATENCY_BOUND_MAX;
+    let link_rate = cluster.fleet.typical_rate().filter(|_| !is_store_slow);
     Conditions {
         workers: cluster.fleet.live().count() as u64,
         store: writing(job, cluster.catalog()).output.folder.store(),

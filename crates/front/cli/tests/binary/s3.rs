@@ -103,6 +103,16 @@ fn tables_in_s3_mix_with_the_clusters_own() {
 }
 
 #[test]
+fn a_dry_run_counts_the_store() {
+    let Lake { shell, s3: _s3 } = &Lake::alone();
+    let plan = shell.json(&format!("{JOIN} --dry-run"));
+    let bytes = |side: &str| plan["inputs"][side]["bytes"].as_u64().unwrap();
+    assert_eq!(plan["expected_downloaded_bytes"], bytes("left") + bytes("right"));
+    let local = shell.json("join scans parcels --on id --into out --dry-run");
+    assert_eq!(local["expected_downloaded_bytes"], 0);
+}
+
+#[test]
 fn a_dry_run_refuses_the_outputs_that_its_join_would() {
     let (lake, _cluster) = Lake::on_cluster();
     let Lake { shell, s3 } = &lake;
