@@ -91,6 +91,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [One kind of location for every store](stores.md)
 - [Priorities: hold work in the leader, and let only small joins pass in the workers](priorities.md)
 - [Uploads under throttling, and a store that behaves like S3](uploads-under-throttling.md)
+- [Requests and round trips to a store, fast links, and naming a slow store](round-trips-to-a-store.md)
+- [Keeping a join's work through restarts](work-through-restarts.md)
 - [Long Delta logs](long-delta-logs.md)
 - [How fast a join from S3 to S3 can be](s3-speed.md)
 - [Overlapping the download with the upload: tried, and not kept](s3-waves.md)

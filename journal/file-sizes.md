@@ -5,7 +5,7 @@ partitions it would have been 140,000. At full size a task writes 2 GB, which is
 
 ## What was weighed
 
-Only the last of these was built, so the others have no figures.
+Only the last of these was built at first. [Larger tasks](#larger-tasks-after-all) followed.
 
 - **Larger tasks for such results.** Three tasks for 379 MB would leave a slow link with a third of the join. It also does nothing about partitions.
 - **A worker keeps one file open for many tasks.** A task would not be done until that file closed, so a lost worker would lose all of them, and the
@@ -30,7 +30,7 @@ up to the ledger's.
 ## Merging has a price in time
 
 Merged bytes cross the links twice more. A benchmark with links of a few Mbit/s and a small result would pay that for every byte, on the few workers that write
-128 MiB each. So where links were the bottleneck, optional merging gets 10 s or a tenth of the join's time, and files are smaller or left alone if that is too little.
+128 MiB each. So where links were the bottleneck, optional merging got 10 s or a tenth of the join's time, and files are smaller or left alone if that is too little.
 The small pieces of a partitioned task are always merged, so such a join does pay.
 
 In `s3-calm` with six workers at 16 Mbit/s, a join of 27 s wrote 128 MB as 436 files. Merging them was estimated at 19 s, so they were left, with a warning.
@@ -58,4 +58,25 @@ rewritten once, in 153 batches, into about 56,000 files of 1 GiB.
 A test once found unmerged files and no warning, at a load of over 200. Its logs were not kept. By reading, only the leader that gave up merging knew of it, so a change of leader lost the warning.
 The next leader now sees it from the number of files. That covers a result of which nothing was merged, and not one that was merged in part.
 
-The time of a merge is estimated only where links were the join's bottleneck. With starved processors and slow links, a join of 28 s was therefore merged for 118 s on 3 of 20 workers. That is not fixed.
+The time of a merge was estimated only where links were the join's bottleneck. With starved processors and slow links, a join of 28 s was therefore merged for 118 s on 3 of 20 workers.
+Now every result of 32 MiB or more is estimated, from the better of two rates: what links carried, and what uploads moved while they were waited for. The second does not fall when processors are the limit, so a fast
+cluster still merges. The allowance fell from 10 s to 5, since a join of 14 s would otherwise have merged for 9. Smaller results keep the old rule, because their rates show mostly latency.
+
+## Larger tasks after all
+
+S3 allows each of 400 workers 8.75 writes a second, and a task makes at least two. With 64 tasks for each worker that is 15 s, however small the join. So a task whose segment is uploaded now has a 16th of the worker's share,
+or a third of a thread's if that is less, up to 64 MiB. At that size its file needs no merge. Partitions stay as fine as they were, so the last tasks still shrink.
+
+Coarser tasks cost something at the end. This is the projection, whose store has no limits, for 20 workers with 250 MB and 100 Mbit/s each. Figures are times over the limit, as medians of three seeds.
+
+| Tasks in a share | A task's part of what is left, at most | Zipf keys | Segments | Uniform keys | Segments |
+|--:|--:|--:|--:|--:|--:|
+| 64, as before | 1/2 | 1.13 | 1,600 | 1.50 | 1,309 |
+| 32 | 1/2 | 1.14 | 899 | 1.50 | 697 |
+| 16 | 1/2 | 1.17 | 562 | 1.52 | 405 |
+| **16** | **1/4** | 1.15 | 678 | 1.51 | 461 |
+| 16 | 1/6 | 1.15 | 793 | 1.50 | 517 |
+| 12 | 1/4 | 1.16 | 612 | 1.54 | 400 |
+
+`s3-late` was 1.05 times calm with both the first and the third row. More open tasks, or smaller last ones, changed 0.02 at most. So an unlimited store loses about 2%, and [a real one gains far more](round-trips-to-a-store.md).
+Files at the standard size have 6 MB on average, which is still small. Files of 32 MiB would leave each worker six tasks.

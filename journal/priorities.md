@@ -37,7 +37,7 @@ One run of each, with a debug build on a busy machine: 10 workers at 40 Mbit/s w
 | Four small files, behind four joins of 91 s | 2.6 s | 4.0 s |
 
 The urgent join's scan was hardly slower: 5.5 s against 4.8. Its links then stood nearly idle, alone as well, since its 465 tasks of 250 kB made two uploads each at a limit of 8.75 a second for each worker,
-and were then merged. Holding work cannot mend that. Tasks that write to a store need to be larger, and merging needs to take part in holding. Neither is built.
+and were then merged. Holding work cannot mend that.
 The tiny join spent 1.4 s of its 2.6 after its last task, in requests to the store that follow one another.
 
 ## At the standard size
@@ -51,3 +51,6 @@ One run of `urgent` with 0235cd2c, optimized, on a quiet machine. All three resu
 | the commit | 33.2 | 55.5 | **1.67**, against a bar of 1.15 |
 
 Holding does its part, and merging undoes it. Alone, the join left 1,526 files. Beside the backfill it merged them into 16, and a join that merges holds nobody.
+
+Now a job holds others while its merging has work for half of the workers, and for 6 s after it last had. [With larger tasks](round-trips-to-a-store.md) the join takes 15.8 s alone and 19.0 s beside the backfill, which is **1.20**.
+In that run the 6 s began only after the last task, and the links show the backfill starting again while the last tasks ran. Those are now covered too, which has not been timed.

@@ -63,7 +63,7 @@ Each is one run, with a load of over 100 on 32 cores, so trust the bytes more th
 | Until the commit, s | 60.2 | 121.0 | 2.01 |
 | Disk reads over the input | 3.7 | 18.5 | 5.0 |
 
-The run showed two faults, whose fixes have not been timed.
+The run showed two faults, and with those fixed the ratio is [1.15 at the standard size](round-trips-to-a-store.md#at-the-standard-size).
 
 - **The files were merged anyway.** The busy processors counted as the bottleneck, so merging was assumed to be free, and took 62 s. A cut result now takes the join's pace for the merge's, whatever set it.
 - **Reads.** By arithmetic about 6 of the 18.5 are slices that did not fit in memory. I put most of the rest down to runs that mixed groups, and added item 8.

@@ -61,7 +61,7 @@ Debug builds, on a machine with a load of 50 to 220, so the times are rough. One
 
 Both scenarios miss their bars by far at that size, whose 480 objects and indexes are tiny: the calm limit is 3 s. The pace has a cost there. The join before the merge
 ended at 13 to 23 s, and at 10 to 12 s without it, since small requests are spaced as if a refusal wasted a part. The long runs of d6c88c6 fit a hung request's 60 s.
-A hung listing, commit or completion still takes that long, unless the leader asks another worker.
+A hung commit or completion still takes that long, unless the leader asks another worker.
 
 ## The 64 TB job
 
@@ -78,7 +78,7 @@ parts of 200 MiB, and reads of 18 MiB. There the job runs at the store's limit u
 
 ## Not done: streaming parts from the draft
 
-Parts of 200 MiB, large parts on small workers, and the 20 connections of a 10 Gbit/s link all need bodies that are not in memory. `object_store` 0.14
+Parts of 200 MiB, and large parts on small workers, need bodies that are not in memory. A fast link gets its connections by [borrowing](round-trips-to-a-store.md#fast-links) instead. `object_store` 0.14
 takes only `Bytes`, and hashes them to sign the request. These ways round it were weighed, and none was built:
 
 - Mapping the draft. Its pages would be faulted in on the runtime's threads, and a failing disk would kill the worker with SIGBUS.
