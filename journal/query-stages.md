@@ -34,6 +34,7 @@ In a store, stages lie under the job's `_staging`, which every clean-up deletes.
 
 A stage with one table is a left join whose right side has no splits. The planner of tasks then sees a tiny small side, and keeps every row where it was scanned, with no new code.
 With no key, rows get a constant one, since batches count their rows by their columns, and are routed in stretches of 2,048 by position. A global aggregate is one partition, which the ledger has one task cover even if there are no files.
+A join with a condition, ASOF, firsts or an aggregate gets no twin tasks. Its bytes depend on the order in which blocks arrive, so twins would differ, and send their rows for nothing.
 
 The first design had one flag for whole keys. But a further condition needs only the side that decides about the other's lone rows, and `ASOF` only the right side. So the plan has a flag for each side, and a left join with a range keeps its local hot partitions.
 The scheduler divided splits in four places: halving, racks, groups and local hot sets. The ledger refuses the cover if a fifth appears.

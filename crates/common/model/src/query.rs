@@ -218,11 +218,9 @@ impl JoinRequest {
     pub fn is_refreshable_in_part(&self) -> bool {
         // What is not named here must be absent, so that a new kind of step is safe by default.
         let Steps { columns, after, condition, .. } = &*self.spec.steps;
-        let is_by_row =
-            |it: &&Step| matches!(it, Step::Filter(_) | Step::Project(_) | Step::Lookup(_));
         let understood = Steps {
             columns: columns.clone(),
-            after: after.iter().filter(is_by_row).cloned().collect(),
+            after: after.iter().filter(|step| step.is_by_row()).cloned().collect(),
             condition: condition.clone().filter(|_| self.spec.how == JoinType::Inner),
             ..Steps::default()
         };
@@ -255,7 +253,21 @@ impl JoinSpec {
     }
 }
 
+impl Step {
+    fn is_by_row(&self) -> bool {
+        matches!(self, Step::Filter(_) | Step::Project(_) | Step::Lookup(_))
+    }
+}
+
 impl Steps {
+    /// Whether a task can be made to write the same bytes in whatever order its blocks arrive.
+    pub fn are_reproducible(&self) -> bool {
+        self.condition.is_none()
+            && self.nearest.is_none()
+            && self.firsts == Sides::default()
+            && self.after.iter().all(Step::is_by_row)
+    }
+
     /// Whether the join has any use for this side's files.
     pub fn reads(&self, side: Side) -> bool {
         (side == Side::Left || !self.has_one_table) && self.unique.is_none_or(|it| it.sides[side])

@@ -80,6 +80,12 @@ impl Schedule {
         }
     }
 
+    /// For a join whose twins would seldom write the same bytes.
+    pub fn without_twins(mut self) -> Schedule {
+        self.join.racks.may_have_twins = false;
+        self
+    }
+
     /// Looks at everything afresh.
     pub fn review(&mut self, view: View, out: &mut Vec<Step>) {
         let (now, splits) = (view.fleet.now(), view.ledger.extent().splits);

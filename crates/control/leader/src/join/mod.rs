@@ -22,8 +22,8 @@ use lazyjoin_catalog::{Catalog, Denial, Job, JobCommand, Past, StageCommand};
 use lazyjoin_history::Kind;
 use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
 use lazyjoin_model::{
-    Extent, Failure, JobId, JoinSpec, JoinType, Part, Plan, Policy, Roster, SegmentId, Side, Sides,
-    Sieve, Split, SplitId, StagePlan, Summary, Table, Work, WorkerId,
+    Extent, Failure, JobId, JoinSpec, Part, Plan, Policy, Roster, SegmentId, Side, Sides, Sieve,
+    Split, SplitId, StagePlan, Summary, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
@@ -116,7 +116,7 @@ impl Join {
             metrics: Metrics::new(history.millis(cluster.observer())),
             history,
             policy,
-            schedule: new_schedule(job, descriptor.spec.how, policy, &mut cluster.asker()),
+            schedule: new_schedule(job, &descriptor.spec, policy, &mut cluster.asker()),
             descriptor,
             committer: Committer::new(job),
             stalls: StallDetector::new(job, timer),
@@ -395,19 +395,21 @@ impl Join {
         cluster.log.must_apply(JobCommand::Enter(self.job, redo));
         cluster.outbox.broadcast(Order::Close(self.job));
         self.schedule =
-            new_schedule(self.job, self.descriptor.spec.how, self.policy, &mut cluster.asker());
+            new_schedule(self.job, &self.descriptor.spec, self.policy, &mut cluster.asker());
         self.committer = Committer::new(self.job);
         self.stalls.note_redo();
         self.open_everywhere(progress, cluster);
     }
 }
 
-fn new_schedule(job: JobId, how: JoinType, policy: Policy, cluster: &mut Asker) -> Schedule {
+fn new_schedule(job: JobId, spec: &JoinSpec, policy: Policy, cluster: &mut Asker) -> Schedule {
     let block = cluster.random.random_range(0..REDO_SERIAL_MIN / SERIALS_PER_SCHEDULE - 1);
     let join = cluster.catalog().jobs().join(job).expect("the join is running");
     let floor = if join.ledger.was_redone() { REDO_SERIAL_MIN } else { 0 };
     let view = cluster.view(job).expect("the join is running");
-    Schedule::new(job, &join.plan, how, policy, floor + block * SERIALS_PER_SCHEDULE, view)
+    let first_serial = floor + block * SERIALS_PER_SCHEDULE;
+    let schedule = Schedule::new(job, &join.plan, spec.how, policy, first_serial, view);
+    if spec.steps.are_reproducible() { schedule } else { schedule.without_twins() }
 }
 
 /// The splits that the busiest worker has to scan even if they are shared out evenly. A worker that

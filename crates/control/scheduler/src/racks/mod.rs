@@ -34,6 +34,7 @@ pub(crate) struct RackPlacement {
     full_since: Option<Duration>,
     /// It stays set, since the measures themselves may leave the uplinks with room to spare.
     are_uplinks_scarce: bool,
+    pub may_have_twins: bool,
     results: twins::Results,
 }
 
@@ -45,6 +46,7 @@ impl RackPlacement {
             can_cut_big_side: !how.emits_alone(big_side.other()) && !plan.uncut[big_side],
             full_since: None,
             are_uplinks_scarce: false,
+            may_have_twins: true,
             results: twins::Results::default(),
         }
     }
@@ -80,6 +82,7 @@ fn can_join_twice(join: &JoinState, view: View) -> bool {
         && view.ledger.redundancy().is_across_racks()
         && (resources.are_uplinks_full()
             || !matches!(resources.bottleneck(), Bottleneck::Processors | Bottleneck::Disks))
+        && join.racks.may_have_twins
         && join.racks.results.are_twins_alike()
 }
 

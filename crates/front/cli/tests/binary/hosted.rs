@@ -124,6 +124,33 @@ fn nothing_is_left_however_a_node_is_stopped() {
 }
 
 #[test]
+fn a_query_of_several_stages_outlasts_its_coordinator_and_all_its_workers() {
+    let mut shell = Shell::empty();
+    let data = Nightly { bytes: 6_000_000, files: 24, keys: Keys::Zipf, seed: 1 };
+    data.generate(&shell.path("data")).unwrap();
+    let mut lake = Lake::alone();
+    lake.s3.put(&shell.path("data/scans"), "big").unwrap();
+    shell.env = std::mem::take(&mut lake.shell.env);
+    let coordinator = Hosted::coordinator(&mut shell, "");
+    let first = [(); 3].map(|()| Hosted::start(&shell, &format!("{WORKER} --bandwidth 1Mbit")));
+    let query = "SELECT n, count(*) AS parcels, min(p) AS p FROM (SELECT parcel_id, count(*) AS n, \
+                 max(note) AS p FROM (SELECT DISTINCT * FROM scans) GROUP BY 1) GROUP BY 1";
+    let line = format!("sql `{query}` --table scans=s3://lake/big/ --into out");
+    let mut job = shell.spawn_job(&line, "out");
+    job.until(|_| shell.json("job out")["fraction"].as_f64() > Some(0.02));
+
+    first.iter().for_each(|worker| signal(worker.node_id(), libc::SIGSTOP));
+    assert_eq!(shell.json("job out")["state"], "running");
+    signal(coordinator.node_id(), libc::SIGKILL);
+    let _second = [(); 2].map(|()| Hosted::start(&shell, WORKER));
+    first.iter().for_each(|worker| signal(worker.supervisor_id(), libc::SIGKILL));
+    job.exits(0);
+    shell.ok("export out out");
+    shell.check_sql("out", &query.replace("scans", "'data/scans/**/*.parquet'"));
+    assert_eq!(shell.tables(), ["out"]);
+}
+
+#[test]
 fn a_join_outlasts_workers_that_come_and_go_and_nodes_that_crash() {
     let mut shell = Shell::empty();
     let data = Nightly { bytes: 6_000_000, files: 24, keys: Keys::Zipf, seed: 1 };

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Shell, cluster, in_parallel};
+use crate::harness::{Shell, cluster, in_parallel, parquet_files};
 use crate::s3::Lake;
 
 const NIGHTLY_TABLES: [&str; 5] = ["scans", "parcels", "parcel_hist", "depots", "routes"];
@@ -20,6 +20,21 @@ fn the_nightly_statements_agree_with_duckdb_on_a_cluster() {
     shell.check_queries(&cases.concat(), &NIGHTLY_TABLES);
     let stages = statements.iter().map(|it| steps(&shell, it, "").len());
     assert_eq!(Vec::from_iter(stages)[..5], [1; 5]);
+}
+
+#[test]
+fn a_lookup_of_many_chunks_reaches_the_workers_that_hold_none_of_it() {
+    let (cluster, shell) = (cluster(4).0, Shell::empty());
+    shell.write_query_table("a", "SELECT i AS k FROM range(90000) AS r(i)");
+    let wide = "SELECT i AS k, i % 7 AS j, sha256(i::TEXT) AS t FROM range(50000) AS r(i)";
+    shell.write_query_table("b", wide);
+    assert!(fs::metadata(&parquet_files(&shell.path("b"))[0]).unwrap().len() > 1 << 20);
+    let shell = shell.on(&cluster);
+    ["a", "b"].iter().for_each(|it| drop(shell.ok(&format!("load {it} {it}"))));
+    let query = "SELECT x.k, t FROM a x FULL JOIN a y ON x.k = y.k \
+                 LEFT JOIN b ON x.k + y.k = b.k AND b.k % 100 = 0";
+    assert!(steps(&shell, query, "--lookup-size 64MiB")[0].contains("lookup left"));
+    shell.check_queries(&[(query, "--lookup-size 64MiB")], &["a", "b"]);
 }
 
 #[test]
