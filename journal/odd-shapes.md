@@ -4,12 +4,13 @@ These are single joins with no cluster, on 32 cores with a load of 45 to 130. So
 
 | Shape | DuckDB | Before | After |
 |---|--:|--:|--:|
-| 10,000 rows of 5,000 columns | 2.3 (2.7) | 83 (65) | 9.2 (27) |
-| One row group of 20 million rows, all kept | 10.7 (8.7) | 20 (6.5) | 2.2 (9.4) |
-| The same, against 1,000 neighbouring keys | 0.24 (0.08) | 2.6 (0.9) | 1.2 (2.6) |
-| A semi join to 200 million rows of ten keys | 0.4 (3.2) | 2.0 (9.0) | 2.2 (6.6) |
-| 13,000 files of 20 rows | 3.1 (6.7) | 4.9 (10.2) | not timed |
-| 30 million rows with unique keys, left join | 2.4 (10.8) | 5.2 (9.2) | 3.2 (9.3) |
+| 10,000 rows of 5,000 columns | 2.5 (2.6) | 83 (65) | 8.6 (14.6) |
+| One row group of 20 million rows, all kept | 5.6 (6.1) | 20 (6.5) | 4.2 (6.6) |
+| The same, against 1,000 neighbouring keys | 0.12 (0.08) | 2.6 (0.9) | 1.8 (2.1) |
+| A semi join to 200 million rows of ten keys | 0.5 (2.2) | 2.0 (9.0) | 3.4 (5.6) |
+| 13,000 files of 20 rows | 2.1 (4.7) | 4.9 (10.2) | 3.3 (6.0) |
+| Ten rows | 0.11 (0.09) | | 0.19 (0.06) |
+| 30 million rows with unique keys, left join | 2.4 (11.1) | 5.2 (9.2) | 4.3 (8.3) |
 
 ## 5,000 columns
 
@@ -20,7 +21,7 @@ The first columns' data pages took the whole reserve, so most dictionaries were 
 - If a row group of over 512 leaves cannot fit, its data pages are spilled first. They are read back in order.
 - A small spilled dictionary is read back whole, once for each batch.
 
-A third of what was left was threads waiting for glibc's ten arenas, so a worker now has one for each 64MiB, up to two for each thread. The table's figure is from before that.
+A third of what was left was threads waiting for glibc's ten arenas, so a worker now has one for each 64MiB, up to two for each thread. That alone took 27 CPU seconds to 14.6.
 
 ## One huge row group
 
