@@ -1,20 +1,21 @@
 // Preloaded into workers. Makes one Parquet file fatal to whichever process parses its footer, as a
 // bug or the OOM killer would. The file's `created_by` is 12,345 bytes that begin with POISON, and
-// the process dies as it frees that string. The files in $POISON say how:
+// the process dies as it copies that string. The files in $POISON say how:
 //   overflow   by overflowing its stack
 //   oom        by SIGKILL, which leaves no trace
 //   worker-N   by SIGKILL if it is a worker, once for each such file
 //   child-N    by SIGKILL if it is a worker's child, once for each such file
 #define _GNU_SOURCE
+#undef _FORTIFY_SOURCE
 #include <fcntl.h>
-#include <malloc.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-extern void __libc_free(void *);
+// Volatile, or the compiler could turn the call back into one of memcpy.
+static void *(*volatile copy)(void *, const void *, size_t) = memmove;
 
 static const char *flag(const char *name, int number) {
     static __thread char path[4096];
@@ -35,13 +36,12 @@ static int descend(int depth) {
     return depth < 0 ? 0 : descend(depth + 1) + frame[0];
 }
 
-void free(void *block) {
-    size_t bytes = malloc_usable_size(block);
-    if (bytes >= 12345 && bytes < 12345 + 64 && memcmp(block, "POISON", 6) == 0) {
+void *memcpy(void *to, const void *from, size_t bytes) {
+    if (bytes == 12345 && memcmp(from, "POISON", 6) == 0) {
         if (access(flag("overflow", -1), F_OK) == 0) descend(0);
         if (access(flag("oom", -1), F_OK) == 0) raise(SIGKILL);
         for (int number = 0; number < 10; number++)
             if (unlink(flag(is_worker() ? "worker" : "child", number)) == 0) raise(SIGKILL);
     }
-    __libc_free(block);
+    return copy(to, from, bytes);
 }
