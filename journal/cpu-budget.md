@@ -56,6 +56,26 @@ Each thread now keeps its last 32 (`cli/allocator/recent.rs`). Sizes must match 
 The read-ahead cache copied every byte twice, in pages of 512 bytes. It exists for pulls that want a few kB of each of many runs. With 3 MiB of its memory for each run, a read of 32 KiB or more now goes straight to the file,
 and the kernel is asked for the whole MiB around it. System calls rose from 5.3 to 8.4 reads for each MB. A cold hard disk was not timed. In the same case the last runs stay in memory, which took TPC-H's spills from 1,431 to 1,191 MB.
 
+## The outcome
+
+**Every bar on CPU is still missed.** Commit 9f8abe23 alternated with d6c88c6 on a quiet machine. Each cell lists every run.
+
+| Size and data | Seconds | d6c88c6 | CPU seconds | d6c88c6 | DuckDB's CPU | Result's size, over d6c88c6's | Disk bytes for each of the input |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| fast, Zipf | 7.5, 7.2, 7.7 | 13.0, 13.4, 13.0 | 191, 181, 197 | 333, 351, 337 | 978 | 0.97 | 6.4, 6.7, 6.3 |
+| fast, TPC-H | 16.2, 15.7, 15.2 | 24.4, 24.2 | 407, 399, 388 | 663, 653 | 1,192 | 1.01 | 12.1 |
+| fast, uniform | 7.7 | 12.4 | 198 | 333 | 570 | 0.97 | 6.2 |
+| fast, few matches | 3.1 | 5.9 | 61 | 145 | 51 | 0.94 | 1.4 |
+| standard, Zipf | 27.7 | 28.4 | 344 | 431 | 449 | 0.97 | 8.2 |
+
+d6c88c6's first run of TPC-H was lost, because the process that makes DuckDB's reference was killed, probably for lack of memory. DuckDB's figure is from making that reference, once.
+
+Beside the first table, which is from another such machine, all the changes together gained 12% on Zipf, 8% on uniform keys and 3% on TPC-H. I had expected 19%, and the busy machine showed about 14%.
+At this size a row costs about 1,270 ns, against 700 to 900 in the small cluster and an estimated floor of 290. So the small cluster is a poor model. Probably 24 threads wait for the same memory, and share cores in pairs.
+**The next step is a profile by function at the full size.** The one above lost our symbols, because the testbed runs a copy of the binary and deletes it before `perf` reads them.
+
+On Zipf the scan takes 3.5 s against d6c88c6's 4.1, the joins after it 3.8 against 8.6, and the commit 0.36. So the scan is now nearly half of the time, and has gained least.
+
 ## What failed
 
 - **Thin LTO**, on the quiet machine: 213 and 220 CPU seconds on Zipf, 216 and 207 on uniform keys, and 431 and 441 on TPC-H. `rows` is already one codegen unit.
