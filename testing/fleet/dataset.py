@@ -37,7 +37,8 @@ def prepare_share(machine, recipe, name):
         folder.mkdir()
     generate = [machine.options.bin / "testbed", "generate-copies", machine.input, f"--worker={index}", f"--workers={len(workers)}"]
     generate += [f"--input-per-worker={recipe.input_per_worker}", f"--keys={recipe.keys}", f"--seed={recipe.seed}"]
-    generate += [f"--racks={machine.options.racks}"] if machine.options.racks else []
+    if domains := machine.options.racks or machine.options.groups:
+        generate += [f"--racks={domains}"]
     first_copies = [machine.input / path for path in subprocess.check_output(generate, text=True).split()]
     tables = [[path for path in first_copies if path.parent.name == table] for table in TABLES]
 

@@ -67,6 +67,7 @@ def describe(f):
     print("  GB:", ", ".join(f"{name.replace('bytes', 'result')} {value / 1e9:.2f}" for name, value in sizes.items()))
     print(f"  CPU s: workers {f['node_cpu_seconds']:.0f}, their machines {f['machine_cpu_seconds']:.0f}, stolen {f['stolen_seconds']:.0f}, "
           f"leader {f['coordinator_cpu_seconds']:.1f}; peak memory {f['peak_memory_bytes'] >> 20} MiB")
+    print(f"  links {f['in_bytes'] / (f['links'] * f['mbit'] * 1e6 / 8 * f['seconds']):.1%} full")
     megabytes = f["input_bytes"] / 1e6
     print(f"  devices, for each input MB: {f['device_reads'] / megabytes:.1f} reads of {f['device_read_bytes'] / f['input_bytes']:.2f} MB in all, "
           f"{f['device_writes'] / megabytes:.1f} writes of {f['device_written_bytes'] / f['input_bytes']:.2f} MB; "

@@ -28,6 +28,7 @@ def read_options():
     add("--mbit", type=float, default=100, help="a healthy worker's link rate")
     add("--memory", default="128MiB", help="a worker's --memory")
     add("--racks", type=int, help="the workers fill this many racks in their order, and name them [none]")
+    add("--groups", type=int, help="no input file has both copies in one of so many groups of workers, and all victims are in the last [none]")
     commands = parser.add_subparsers(dest="command", required=True)
 
     prepare = commands.add_parser("prepare", help="generate the input, and work out the digest of its join")

@@ -31,13 +31,15 @@ SETTLE_SECONDS = 5.0
 UP_SECONDS_MAX = 120
 
 # The faults that a machine can inflict on itself.
-SUPPORTED_FAULTS = {"slow", "slow-cpu", "crash", "pause"}
+SUPPORTED_FAULTS = {"slow", "slow-cpu", "crash", "pause", "kill-leader"}
 SUPPORTED_SETUP = ("disk", "racks", "copies_across_machines")
 
 
 def draw_plan(machine, scenario, run, duration=1):
     """Asks the testbed for the scenario's plan. Every machine draws the same one, since the run's name is the seed."""
     command = [machine.options.bin / "testbed", "plan", scenario, f"--workers={len(machine.workers)}"]
+    if groups := machine.options.groups:
+        command += [f"--spared={len(machine.workers) - len(machine.workers) // groups}"]
     return json.loads(subprocess.check_output([*command, f"--seed={zlib.crc32(run.encode())}", f"--duration={duration}"]))
 
 
@@ -93,8 +95,9 @@ def run_as_client(machine, scenario, run, placement):
     if not calm_seconds and any(step["at"] for step in plan["steps"]):
         raise SystemExit(f"{scenario} is timed by {plan['baseline']}, so run that first")
     board.gather(machine.options.hosts[1:], f"{run}/ready")
+    leader = machine.run_client_or_exit("status")["leader"]
     start = time.time() + NOTICE_SECONDS
-    board.post(f"{run}/timing", {"start": start, "calm_seconds": calm_seconds or 0})
+    board.post(f"{run}/timing", {"start": start, "calm_seconds": calm_seconds or 0, "leader": leader})
     time.sleep(max(0, start - time.time()))
     options = ["--placement", placement] + (["--copies-across", "machines"] if plan["setup"]["copies_across_machines"] else [])
     summary = machine.run_client("join", *dataset.TABLES, "--on", dataset.KEY, "--into", "result", *options, log=run)
@@ -114,7 +117,7 @@ def run_as_client(machine, scenario, run, placement):
 def run_as_node(machine, scenario, run):
     """Follows the plan and samples this machine's counters until the join ends. Returns its report for the client."""
     board = machine.board
-    steps = draw_plan(machine, scenario, run)["steps"] if machine.is_worker else []
+    plan = draw_plan(machine, scenario, run)
     time_of = lambda step: timing["start"] + step["at"] * timing["calm_seconds"]
     samples = []
     is_cold = machine.options.cold and machine.is_worker
@@ -122,11 +125,12 @@ def run_as_node(machine, scenario, run):
     with cold([machine.work, machine.data.parent], machine.options.memory) if is_cold else nullcontext(), ThreadPoolExecutor(1) as pool:
         board.post(f"{run}/ready", True)
         timing = board.read(machine.client, f"{run}/timing")
+        steps = own_steps(machine, plan, timing["leader"])
         end = pool.submit(board.read, machine.client, f"{run}/end")
         while not end.done():
             due = timing["start"] + len(samples) * SAMPLE_SECONDS
             while steps and time_of(steps[0]) <= due and not wait([end], max(0, time_of(steps[0]) - time.time())).done:
-                machine.set_health(**steps.pop(0)["health"][machine.workers.index(machine.host)])
+                machine.set_health(**steps.pop(0)["health"])
             wait([end], max(0, due - time.time()))
             samples.append(machine.counters())
     machine.set_health()
@@ -136,6 +140,14 @@ def run_as_node(machine, scenario, run):
         time.sleep(SETTLE_SECONDS)
         report |= check_store(machine, version, run)
     return report
+
+
+def own_steps(machine, plan, leader):
+    """The moments at which this machine's health changes, each with the new health."""
+    if machine.is_worker:
+        return [{"at": step["at"], "health": step["health"][machine.workers.index(machine.host)]} for step in plan["steps"]]
+    kills = [fault for fault in plan["faults"] if fault["harm"] == "kill-leader" and leader == f"{machine.host}:{machine.options.port}"]
+    return [{"at": kill["from_seconds"], "health": {"is_lost": True}} for kill in kills]
 
 
 def check_store(machine, version, run):

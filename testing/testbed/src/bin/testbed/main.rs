@@ -117,6 +117,9 @@ enum Command {
         /// How long the join ran. The links' capacity is averaged over this time.
         #[arg(long, default_value_t = 1.0)]
         duration: f64,
+        /// So many of the first workers are never victims.
+        #[arg(long)]
+        spared: Option<usize>,
     },
     /// Limit a process to this many cores' worth of CPU time, until standard input closes.
     LimitCpu { process: u32, cores: f64 },
@@ -176,8 +179,10 @@ fn main() -> anyhow::Result<ExitCode> {
             let binary = std::env::current_exe()?.with_file_name("lazyjoin");
             return Ok(ExitCode::from(u8::from(!run_trial(&name, &binary, &arguments)?)));
         }
-        Command::Plan { scenario, workers: count, seed, duration } => {
-            let plan = Plan::draw(&scenario, Workers { count, ..Workers::default() }, 1.0, seed);
+        Command::Plan { scenario, workers: count, seed, duration, spared } => {
+            let mut drawn = scenario.clone();
+            drawn.setup.stable_workers = spared.max(scenario.setup.stable_workers);
+            let plan = Plan::draw(&drawn, Workers { count, ..Workers::default() }, 1.0, seed);
             let step = |at| json!({ "at": at, "health": plan.health(at) });
             let steps = Vec::from_iter(plan.moments().into_iter().map(step));
             let baseline = scenario.baseline()?.map(|baseline| baseline.name);
