@@ -148,3 +148,19 @@ fn two_losses_among_400_workers_seldom_break_a_result() {
     println!("{files} files lie on {fatal:.4} of the pairs");
     assert!(files > 5000 && fatal <= 0.05, "{files} files lie on {fatal} of the pairs");
 }
+
+/// Their processors differ, their hosts steal time, and their first packets take seconds.
+#[test]
+fn uneven_machines_keep_their_links_full_and_are_reported_truly() {
+    let size = "--workers 100 --gigabytes 30 --file-megabytes 20 --mbit 64 --memory-mib 256";
+    let machines =
+        "--cores 1 --cpu-seconds 45 --unevenness 2 --stolen 0.11 --first-packet-millis 2000";
+    let setting = Setting::parse(&format!("{size} {machines}")).unwrap();
+    let calm = project(setting, &Scenario::load("calm").unwrap(), 0.0, Duration::ZERO);
+    let Outcome::Committed(summary) = &calm.outcome else { panic!("{calm}") };
+    assert!(calm.links_full > 0.8 && summary.moves * 100 < summary.files, "{calm}");
+    assert!(calm.shown.warnings.is_empty() && calm.forecast_error() < 0.2, "{calm}");
+
+    let late = project(setting, &Scenario::load("late").unwrap(), 0.4, calm.time);
+    assert!(late.time < calm.time.mul_f64(1.5) && late.forecast_error() < 0.5, "{late}");
+}

@@ -171,6 +171,11 @@ fn files_are_merged_by_workers_that_seem_to_serve_nobody() {
     assert_eq!(run(451_001_359, false).violation, None);
 }
 
+#[test]
+fn a_retiring_workers_file_goes_to_another_target_if_its_copy_crawls() {
+    assert_eq!(run(537_001_765, false).violation, None);
+}
+
 #[track_caller]
 fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
     lazyjoin_testbed::known_issue(number, reason, || assert_eq!(run(seed, false).violation, None));
@@ -178,7 +183,9 @@ fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
 
 #[test]
 fn a_retirement_is_not_held_up_by_joins_and_repairs_on_slow_disks_or_uplinks() {
-    is_known_to_fail("Late retirements", "never retires", 816_002_814);
+    for seed in [816_002_814, 837_001_144] {
+        is_known_to_fail("Late retirements", "never retires", seed);
+    }
 }
 
 /// Only one worker is in a rack that can take the copies, and a join uses its slow disk too.

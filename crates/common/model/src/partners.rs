@@ -15,7 +15,7 @@
 //! This is only a preference. A worker whose partners cannot take a copy turns to its next best
 //! pairs, and [`Redundancy`] alone says what is allowed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,6 +39,7 @@ pub struct Partners {
 #[derive(Clone, Debug)]
 struct Worker {
     address_hash: u64,
+    rack_hash: Option<u64>,
     site: Site,
     partners: BTreeSet<WorkerId>,
 }
@@ -51,17 +52,34 @@ impl Partners {
         workers: impl IntoIterator<Item = (WorkerId, &'a Address, &'a Site)>,
     ) -> Partners {
         let worker = |(id, address, site): (_, _, &Site)| {
-            (id, Worker { address_hash: hash(address), site: site.clone(), partners: [].into() })
+            let rack_hash = site.rack.as_ref().map(|rack| xxh3_64(rack.as_bytes()));
+            (
+                id,
+                Worker {
+                    address_hash: hash(address),
+                    rack_hash,
+                    site: site.clone(),
+                    partners: [].into(),
+                },
+            )
         };
         let mut workers =
             BTreeMap::from_iter(workers.into_iter().filter(|it| it.2.keeps_tables()).map(worker));
         let (picks, mut pairs) = ((workers.len() / 2).clamp(PICKS_MIN, PICKS_MAX), Vec::new());
-        for (&id, one) in &workers {
-            let allowed = workers.iter().filter(|&(&other_id, other)| {
-                other_id != id && redundancy.are_apart(&one.site, &other.site)
-            });
-            let ranked = allowed.map(|(&other_id, other)| (rank(one, other), other_id));
-            pairs.extend(best(ranked.collect(), picks).map(|other| (id, other)));
+        let listed = Vec::from_iter(&workers);
+        for &(&id, one) in &listed {
+            let mut picked = BinaryHeap::new();
+            for &(&other_id, other) in &listed {
+                let pick = (rank(one, other), other_id);
+                let is_better = picked.len() < picks || Some(&pick) < picked.peek();
+                if is_better && other_id != id && redundancy.are_apart(&one.site, &other.site) {
+                    if picked.len() == picks {
+                        picked.pop();
+                    }
+                    picked.push(pick);
+                }
+            }
+            pairs.extend(picked.into_iter().map(|(_, other)| (id, other)));
         }
         for (one, other) in pairs.into_iter().flat_map(|(a, b)| [(a, b), (b, a)]) {
             workers.get_mut(&one).expect("it was ranked").partners.insert(other);
@@ -86,6 +104,17 @@ impl Partners {
 
     pub fn of(&self, worker: WorkerId) -> impl Iterator<Item = WorkerId> {
         self.workers.get(&worker).into_iter().flat_map(|it| it.partners.iter().copied())
+    }
+
+    /// What [`Partners::narrow`] would choose, if enough partners of the `holders` are able. It
+    /// spares a look at every worker.
+    pub fn enough_of(
+        &self,
+        holders: &[WorkerId],
+        is_able: impl Fn(&WorkerId) -> bool,
+    ) -> Option<Vec<WorkerId>> {
+        let able = BTreeSet::from_iter(holders.iter().flat_map(|&it| self.of(it)).filter(is_able));
+        (able.len() >= CHOICES_MIN).then(|| Vec::from_iter(able))
     }
 
     /// Chooses among the workers that are `able` to take another copy of a file that is on
@@ -119,7 +148,7 @@ fn hash(address: &Address) -> u64 {
 /// between them cross no uplink.
 fn rank(one: &Worker, other: &Worker) -> u64 {
     let hash = xxh3_64(&one.address_hash.wrapping_add(other.address_hash).to_le_bytes());
-    u64::from(one.site.rack != other.site.rack) << 63 | hash >> 1
+    u64::from(one.rack_hash != other.rack_hash) << 63 | hash >> 1
 }
 
 fn best(mut ranked: Vec<(u64, WorkerId)>, count: usize) -> impl Iterator<Item = WorkerId> {
@@ -198,6 +227,8 @@ mod tests {
         let own = Vec::from_iter(partners.of(holder));
         let all = Vec::from_iter((1..400).map(WorkerId));
         assert_eq!(partners.narrow(&[holder], all.clone()), own);
+        assert_eq!(partners.enough_of(&[holder], |_| true), Some(own.clone()));
+        assert_eq!(partners.enough_of(&[holder], |it| *it < own[CHOICES_MIN - 1]), None);
 
         let left = Vec::from_iter(all.into_iter().filter(|it| !own.contains(it)));
         let chosen = BTreeSet::from_iter(partners.narrow(&[holder], left.clone()));

@@ -166,7 +166,7 @@ impl Roster {
     }
 
     /// The address for each id in turn, or `None` if the id is free.
-    pub fn addresses(&self) -> impl Iterator<Item = Option<&Address>> {
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = Option<&Address>> {
         (0..self.records.len() as u32).map(|id| Some(&self.get(WorkerId(id))?.address))
     }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lazyjoin_model::{RackId, Racks, Side, SplitId, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use crate::packed::{compress, decompress};
 use crate::session::Task;
 
 /// A size is rounded to one of so many steps for each doubling, so that it fits a byte.
@@ -86,9 +87,8 @@ impl FromIterator<Sources> for SourceList {
         }
         let plain = postcard::to_stdvec(&columns).expect("numbers can be encoded");
         let is_compressed = plain.len() >= ZSTD_BYTES_MIN;
-        let compress = || zstd::bulk::compress(&plain, 1).expect("any bytes can be compressed");
-        let columns = if is_compressed { compress() } else { plain };
-        SourceList { is_compressed, columns: columns.into() }
+        let columns = if is_compressed { compress(&plain) } else { plain.into() };
+        SourceList { is_compressed, columns }
     }
 }
 
@@ -112,9 +112,7 @@ impl SourceList {
         if !self.is_compressed {
             return postcard::from_bytes(&self.columns).ok();
         }
-        let bytes = zstd::zstd_safe::get_frame_content_size(&self.columns).ok()??;
-        let plain = zstd::bulk::decompress(&self.columns, bytes.min(UNPACKED_BYTES_MAX) as usize);
-        postcard::from_bytes(&plain.ok()?).ok()
+        postcard::from_bytes(&decompress(&self.columns, UNPACKED_BYTES_MAX)?).ok()
     }
 }
 

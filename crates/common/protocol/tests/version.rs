@@ -17,7 +17,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 3533518203),
+        ("Order", digest::<Order>(), 2463537693),
         ("Event", digest::<Event>(), 1665104964),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 3180024285),

@@ -4,7 +4,7 @@
 //! speeds without any estimate. Estimates only hold a worker back: from more than it could join and
 //! send on, and from a task that it would finish after everyone else.
 
-use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId, are_pulls_tiny};
+use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId};
 
 use crate::homes::Homes;
 use crate::ranges::{Offer, Request, with_hot_slice};
@@ -188,6 +188,7 @@ fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool 
     let is_downloading = join.senders.has_downloads(worker);
     receiver.is_ready
         && !is_downloading
+        && !join.senders.lags(worker)
         && !receiver.is_cut_off
         && !is_overloaded
         && view.fleet.now() >= receiver.rests_until
@@ -199,11 +200,10 @@ fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool 
 
 /// Tasks that are opened during the scan use the links while those would be idle.
 fn has_shuffle_begun(join: &JoinState, view: View) -> bool {
-    let workers = view.roster.staying().count();
     let scanned_min = if view.fleet.resources().bottleneck() == Bottleneck::Disks {
         // Their rows wait on the receiver's disk, which would only make the scan longer.
         0.9
-    } else if are_pulls_tiny(join.forecast.task_bytes as u64, workers) {
+    } else if join.forecast.are_pulls_tiny {
         // Hundreds of workers would all pull from the first few senders to finish a split.
         0.9
     } else {

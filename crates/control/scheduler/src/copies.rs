@@ -155,8 +155,16 @@ impl Copies {
     }
 
     /// Has a copy that crawls start again from this other holder, if that one is idle. A retiring
-    /// worker is, and would otherwise wait for a slow one to send what it has too.
-    pub fn turn_to(&mut self, id: SegmentId, idle: WorkerId, fleet: &Fleet, out: &mut Vec<Step>) {
+    /// worker is, and would otherwise wait for a slow one to send what it has too. The target may be
+    /// what is slow, so the copy goes to another partner if there is one.
+    pub fn turn_to(
+        &mut self,
+        id: SegmentId,
+        idle: WorkerId,
+        fleet: &Fleet,
+        roster: &Roster,
+        out: &mut Vec<Step>,
+    ) {
         let Some(want) = self.wants.get_mut(&id).filter(|want| !want.has_turned) else { return };
         let rate = fleet.measured_rate(idle, Direction::Outbound).or(fleet.typical_rate());
         let Some((attempt, rate)) = want.attempt.zip(rate) else { return };
@@ -165,8 +173,21 @@ impl Copies {
         let crawls = age > SUSPECTED_AFTER && seconds_left * SLOW > bytes / rate as f64;
         if crawls && self.sending[idle] == 0 && fleet.delivers(idle) {
             want.has_turned = true;
+            let partners = partners_under(&mut self.partners, want.redundancy, roster);
+            let speed = |to| fleet.resources().speed(to, Direction::Inbound);
+            let mut others = partners.narrow(&want.holders, want.targets(fleet, roster));
+            others.retain(|&to| {
+                to != attempt.to
+                    && !want.has_tried(to)
+                    && speed(to) >= speed(attempt.to)
+                    && !fleet.may_be_cut(idle, to)
+            });
+            let to = cheapest(others, |&to| self.targets[to].flows()).unwrap_or(attempt.to);
             self.take_attempt(id);
-            self.start(id, idle, attempt.to, fleet.now(), out);
+            out.extend(
+                (to != attempt.to).then_some(Step::Order(attempt.to, Order::AbandonCopy(id))),
+            );
+            self.start(id, idle, to, fleet.now(), out);
         }
     }
 
@@ -282,12 +303,19 @@ impl Copies {
                 || fleet.may_be_cut(from, to)
                 || ((speed_in(to) < CRAWLING || is_disk_slow(to)) && !shares.are_fixed())
         };
-        let (last_resorts, sound): (Vec<_>, Vec<_>) =
-            want.targets(fleet, roster).into_iter().partition(is_last_resort);
         let partners = partners_under(&mut self.partners, want.redundancy, roster);
-        // Any of the last resorts may be the only one that works, so none is ruled out.
-        let mut candidates =
-            if sound.is_empty() { last_resorts } else { partners.narrow(&want.holders, sound) };
+        let is_sound = |to: &WorkerId| {
+            fleet.takes_work(*to)
+                && want.is_free(to)
+                && want.is_apart(*to, &want.holders, roster)
+                && !is_last_resort(to)
+        };
+        let mut candidates = partners.enough_of(&want.holders, is_sound).unwrap_or_else(|| {
+            let (last_resorts, sound): (Vec<_>, Vec<_>) =
+                want.targets(fleet, roster).into_iter().partition(is_last_resort);
+            // Any of the last resorts may be the only one that works, so none is ruled out.
+            if sound.is_empty() { last_resorts } else { partners.narrow(&want.holders, sound) }
+        });
         let is_near = |&to: &WorkerId| !fleet.resources().crosses_scarce_uplink(from, to);
         if candidates.iter().any(is_near) {
             candidates.retain(is_near);
@@ -445,20 +473,26 @@ impl WantedCopy {
         workers: impl Iterator<Item = WorkerId>,
         roster: &Roster,
     ) -> Vec<WorkerId> {
-        let is_free = |to: &WorkerId| !self.holders.contains(to) && !self.avoided.contains(to);
-        let free = Vec::from_iter(workers.filter(is_free));
+        let free = Vec::from_iter(workers.filter(|to| self.is_free(to)));
         let apart_from_any = |others: &[WorkerId]| {
-            let is_apart = |to: WorkerId, other: WorkerId| {
-                to != other && self.redundancy.are_apart(&roster[to].site, &roster[other].site)
-            };
-            let targets = free.iter().copied();
-            Vec::from_iter(targets.filter(|&to| others.iter().any(|&other| is_apart(to, other))))
+            Vec::from_iter(free.iter().copied().filter(|&to| self.is_apart(to, others, roster)))
         };
         let targets = apart_from_any(&self.holders);
         match targets.is_empty() && roster.spreads(self.redundancy, free.iter().copied()) {
             true => apart_from_any(&free),
             false => targets,
         }
+    }
+
+    fn is_free(&self, to: &WorkerId) -> bool {
+        !self.holders.contains(to) && !self.avoided.contains(to)
+    }
+
+    /// Whether a copy there and one on some of the `others` would meet the rule.
+    fn is_apart(&self, to: WorkerId, others: &[WorkerId], roster: &Roster) -> bool {
+        others
+            .iter()
+            .any(|&it| to != it && self.redundancy.are_apart(&roster[to].site, &roster[it].site))
     }
 
     fn has_tried(&self, target: WorkerId) -> bool {

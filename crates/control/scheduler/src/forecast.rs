@@ -9,7 +9,7 @@
 
 use std::ops::Add;
 
-use lazyjoin_model::{Direction, Redundancy, WorkerId};
+use lazyjoin_model::{Direction, Redundancy, WorkerId, are_pulls_tiny};
 
 use crate::plan::{PULL_OVERHEAD_BYTES, task_bytes};
 use crate::resources::trusted;
@@ -26,6 +26,7 @@ pub(crate) struct Forecast {
     /// The size of an ordinary task, and of an ordinary worker's share.
     pub task_bytes: f64,
     pub share_bytes: f64,
+    pub are_pulls_tiny: bool,
     /// What any task costs, since it needs a pull from every sender.
     pub overhead_bytes: f64,
     /// Without the local hot sets that their owners keep.
@@ -105,14 +106,16 @@ impl Forecast {
 
         let (input_bytes, live) =
             (join.forecast.input_bytes, view.fleet.live().count().max(1) as f64);
+        // This goes by the roster. While most workers are silent, or have yet to find a new
+        // leader, the rest must not get huge tasks.
+        let workers = view.roster.staying().count();
+        let task_bytes = task_bytes(input_bytes as u64, workers, view.fleet);
         Forecast {
             seconds_left: seconds(inbound_bytes, Direction::Inbound)
                 .max(seconds(unfetched_bytes + copied_out, Direction::Outbound)),
             input_bytes,
-            // This goes by the roster. While most workers are silent, or have yet to find a new
-            // leader, the rest must not get huge tasks.
-            task_bytes: task_bytes(input_bytes as u64, view.roster.staying().count(), view.fleet)
-                as f64,
+            task_bytes: task_bytes as f64,
+            are_pulls_tiny: are_pulls_tiny(task_bytes, workers),
             share_bytes: input_bytes / live,
             overhead_bytes: PULL_OVERHEAD_BYTES * live,
             unassigned_bytes,

@@ -29,7 +29,7 @@ pub(crate) struct ResourceLog {
 struct WorkerLog {
     processors: LocalLog,
     disk: LocalLog,
-    shares_unnamed_uplink: bool,
+    unnamed_uplink: LocalLog,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,8 +54,7 @@ impl ResourceLog {
         *self.bottleneck_seconds.entry(resources.bottleneck()).or_default() += seconds;
         let named_after = SLOW_SECONDS_MIN.max(self.seconds * SLOW_PART_MIN);
         for worker in fleet.live() {
-            let WorkerLog { processors, disk, shares_unnamed_uplink } = &mut self.workers[worker];
-            *shares_unnamed_uplink |= resources.shares_unnamed_uplink(worker);
+            let WorkerLog { processors, disk, unnamed_uplink } = &mut self.workers[worker];
             let is_slow = |resource| resources.speed_of(worker, resource) < SLOW;
             // Threads that wait for a slow disk get little done with the processors either.
             let is_disk_slow = is_slow(Resource::Disk);
@@ -66,6 +65,7 @@ impl ResourceLog {
                     is_slow(Resource::Processors) && !is_disk_slow,
                 ),
                 (disk, resources.disk_busy(worker), is_disk_slow),
+                (unnamed_uplink, 0.0, resources.shares_unnamed_uplink(worker)),
             ] {
                 log.busy_seconds += busy * seconds;
                 log.slow_seconds += f64::from(is_slow) * seconds;
@@ -117,7 +117,7 @@ impl ResourceLog {
                 self.workers.iter().filter(|it| is_named(it.1)).filter_map(|it| address(it.0)),
             )
         };
-        let sharing = Some(named(|it| it.shares_unnamed_uplink)).filter(|names| names.len() > 1);
+        let sharing = Some(named(|it| it.unnamed_uplink.is_named)).filter(|names| names.len() > 1);
         let sharing = some_of(sharing.into_iter().flatten()).map(|names| {
             format!("{names} are slow to all but each other, so they seem to share an uplink")
         });

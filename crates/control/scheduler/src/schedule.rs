@@ -26,6 +26,8 @@ use crate::{Step, View, report};
 
 /// A join with many splits and a long way to go gains nothing from a review at every tick.
 const REVIEW_GAP_PART: f64 = 1.0 / 400.0;
+/// A review takes a tenth of this for each open task. No more than a round is put between two for that.
+const REVIEW_GAP_PER_TASK: Duration = Duration::from_micros(50);
 /// A task that has outgrown both its estimate and an ordinary task by this much is cut anew.
 const OUTGROWN: f64 = 3.0;
 const WARNINGS_MAX: usize = 20;
@@ -95,7 +97,10 @@ impl Schedule {
         let gap_seconds = (2 * REVIEW_GAP_PER_SPLIT * (splits.left + splits.right))
             .as_secs_f64()
             .min(self.join.forecast.seconds_left.max(0.0) * REVIEW_GAP_PART);
-        (self.review_due_at, self.is_started) = (now + Duration::from_secs_f64(gap_seconds), true);
+        let gap =
+            (REVIEW_GAP_PER_TASK * self.join.tasks.counted_len() as u32).min(view.fleet.round());
+        let gap = gap.max(Duration::from_secs_f64(gap_seconds));
+        (self.review_due_at, self.is_started) = (now + gap, true);
         self.resource_log.note(view.fleet);
         // Every decision below rests on the speeds that this settles.
         self.join.shares.review(view.fleet);

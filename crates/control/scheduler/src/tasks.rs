@@ -6,7 +6,7 @@
 //! Every cell that the ledger does not cover is unassigned, or in exactly one task that is not
 //! speculative. Those are the *counted* tasks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use lazyjoin_model::{Cover, SegmentId, WorkerId};
@@ -20,7 +20,8 @@ pub(crate) struct Tasks {
     unassigned: Unassigned,
     /// In the order of their ids. Most decisions go through all the tasks of one worker.
     open: ByWorker<Vec<OpenTask>>,
-    workers: BTreeMap<SegmentId, WorkerId>,
+    /// Never iterated, so its order decides nothing.
+    workers: HashMap<SegmentId, WorkerId>,
     speculative_tasks: BTreeSet<SegmentId>,
 }
 
@@ -51,7 +52,7 @@ impl Tasks {
         Tasks {
             unassigned,
             open: ByWorker::default(),
-            workers: BTreeMap::new(),
+            workers: HashMap::new(),
             speculative_tasks: BTreeSet::new(),
         }
     }
@@ -98,9 +99,18 @@ impl Tasks {
     /// The other open tasks that share cells with this one.
     pub fn rivals(&self, id: SegmentId) -> Vec<SegmentId> {
         let cover = self.cover(id);
-        let all = self.has_speculative_tasks().then(|| self.all()).into_iter().flatten();
-        let sharing = all.filter(|open| open.task.cover.overlaps(cover));
-        sharing.map(|open| open.task.id).filter(|&other| other != id).collect()
+        let is_rival = |open: &&OpenTask| open.task.id != id && open.task.cover.overlaps(cover);
+        let mut rivals: Vec<_> = match self.is_speculative(id) {
+            true => self.all().filter(is_rival).collect(),
+            false => self
+                .speculative_tasks
+                .iter()
+                .filter_map(|&it| self.get(it))
+                .filter(is_rival)
+                .collect(),
+        };
+        rivals.sort_by_key(|open| open.worker);
+        rivals.into_iter().map(|open| open.task.id).collect()
     }
 
     pub fn unassigned(&self) -> &Unassigned {

@@ -10,10 +10,13 @@ const DROPPED_PART_MIN: f64 = 0.3;
 const GAIN_MIN: f64 = 2.0;
 /// This many rows tell the share that is dropped to within a few hundredths.
 const SAMPLE_ROWS_MIN: u64 = 200;
+/// Senders may have different rows, so a trial goes on for so many pulls whatever the first ones show.
+const TRIAL_PULLS: u64 = 20;
 
 /// What this worker has seen of the filters of one job.
 #[derive(Debug, Default)]
 pub struct FilterStats {
+    pulls: u64,
     dropped_rows: u64,
     kept_rows: u64,
     /// The size of the latest filter, over the size of its task.
@@ -33,8 +36,15 @@ impl FilterStats {
     }
 
     pub fn note_pull(&mut self, dropped_rows: u64, kept_rows: u64) {
+        self.pulls += 1;
         self.dropped_rows += dropped_rows;
         self.kept_rows += kept_rows;
+    }
+
+    /// Whether a filter that has been built should go with one more pull. To send it to hundreds of
+    /// senders can take more bytes than its whole task has.
+    pub fn is_worth_sending(&self, senders: usize) -> bool {
+        self.pulls < TRIAL_PULLS || self.verdict(senders) != Verdict::DoesNotPay
     }
 
     /// For tasks that pull from so many other workers.
@@ -60,6 +70,18 @@ mod tests {
         stats.note_filter(2_000, 1_000_000);
         stats.note_pull(dropped_rows, kept_rows);
         stats
+    }
+
+    #[test]
+    fn a_filter_that_does_not_pay_goes_to_only_a_few_of_many_senders() {
+        let pulls_with_filter = |dropped_rows, kept_rows| {
+            let mut stats = after(dropped_rows, kept_rows);
+            while stats.pulls < 200 && stats.is_worth_sending(200) {
+                stats.note_pull(dropped_rows, kept_rows);
+            }
+            stats.pulls
+        };
+        assert_eq!([pulls_with_filter(20, 980), pulls_with_filter(970, 30)], [TRIAL_PULLS, 200]);
     }
 
     #[test]

@@ -42,7 +42,7 @@ impl Crew {
         let stand_ins = inputs.into_iter().enumerate().map(|(me, input)| {
             let mut order = Vec::from_iter(0..setting.workers);
             order.shuffle(&mut random);
-            StandIn::new(setting, input, Transfers::new(me, order))
+            StandIn::new(setting, input, Transfers::new(me, order, &setting))
         });
         Crew {
             setting,
@@ -61,7 +61,7 @@ impl Crew {
         let mut order = Vec::from_iter(0..self.setting.workers);
         order.shuffle(&mut self.random);
         self.stand_ins[worker] =
-            StandIn::new(self.setting, Vec::new(), Transfers::new(worker, order));
+            StandIn::new(self.setting, Vec::new(), Transfers::new(worker, order, &self.setting));
         self.is_gone[worker] = false;
     }
 
@@ -105,7 +105,11 @@ impl Crew {
     /// scans and joins use the rest.
     pub fn advance(&mut self, step: Duration, now: Duration) {
         let seconds = step.as_secs_f64();
-        let mut resources = Resources::new(self.setting, &self.speeds, seconds);
+        let speeds = self.speeds.iter().zip(&self.stand_ins).map(|(speeds, it)| Speeds {
+            processors: speeds.processors * (1.0 - it.transfers.machine.stolen_part),
+            ..*speeds
+        });
+        let mut resources = Resources::new(self.setting, &Vec::from_iter(speeds), seconds);
         let awake = Vec::from_iter((0..self.stand_ins.len()).filter(|&at| !self.is_frozen(at)));
         let (stand_ins, is_gone) = (&mut self.stand_ins, &self.is_gone[..]);
         let mut demands = Vec::new();

@@ -39,6 +39,8 @@ pub struct Fetching {
     pub is_early: bool,
     /// The senders with a pull that is worth making, and what that was judged by.
     due: VecDeque<usize>,
+    /// Those of them that had single splits, in order.
+    single_senders: Vec<usize>,
     planned_revision: Option<u64>,
     planned_part: f64,
 }
@@ -87,6 +89,7 @@ impl Fetching {
             local_bytes: 0.0,
             is_early: false,
             due: VecDeque::new(),
+            single_senders: Vec::new(),
             planned_revision: None,
             planned_part: 0.0,
         }
@@ -112,6 +115,7 @@ impl Fetching {
         let spread = order.iter().copied().filter(|&sender| self.unasked(sender, job) > 0.0);
         let spread = spread.filter(|sender| singles.binary_search(sender).is_err());
         self.due = singles.iter().copied().chain(spread).collect();
+        self.single_senders = singles;
     }
 
     pub fn due(&self) -> impl Iterator<Item = usize> {
@@ -137,7 +141,11 @@ impl Fetching {
         let preference = self.preference;
         let source =
             |split: &u32| job.tables[BIG].source(*split, preference).filter(|it| it.0 == from);
-        let splits = Vec::from_iter(self.waiting.extract_if(.., |split| source(split).is_some()));
+        let has_none = self.planned_revision == Some(job.revision)
+            && self.single_senders.binary_search(&from).is_err();
+        let searched = if has_none { 0 } else { self.waiting.len() };
+        let splits =
+            Vec::from_iter(self.waiting.extract_if(..searched, |split| source(split).is_some()));
         if part == 0.0 && splits.is_empty() {
             return None;
         }
@@ -197,7 +205,7 @@ impl Fetching {
         Some(served - f64::from(self.asked_of[sender])).filter(|&it| it > 1e-9).unwrap_or(0.0)
     }
 
-    fn listed_part(&self, job: &Job) -> f64 {
+    pub fn listed_part(&self, job: &Job) -> f64 {
         self.weighted(|side| job.tables[side].listed_part())
     }
 

@@ -8,6 +8,7 @@ mod calibration;
 mod crew;
 mod fetching;
 mod keys;
+mod machine;
 mod object_storage;
 mod projection;
 mod rehearsal;

@@ -5,11 +5,11 @@ use std::fmt;
 use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
-use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
+use lazyjoin_leader::{Action, Input, Leader, Mode, Settings, Ticket};
 use lazyjoin_model::{
     ClusterId, JobRequest, Outcome, Role, Table, Timestamp, WitnessedPosition, WorkerId,
 };
-use lazyjoin_protocol::client::{JobState, Request, Response};
+use lazyjoin_protocol::client::{JobState, Progress, Request, Response};
 use lazyjoin_scenarios::{Fault, Health, Plan, Scenario, Workers};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -20,6 +20,8 @@ use super::stand_in::Used;
 use crate::host::address;
 
 const STEPS_PER_TICK: u32 = 4;
+/// As in a coordinator.
+const INPUTS_PER_CALL: usize = 128;
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
 /// Peak rates are the highest means over this part of the limit.
 const SPELL_PART: f64 = 0.05;
@@ -33,11 +35,23 @@ pub struct Projection {
     limit: Duration,
     /// What workers received from other racks, over the input's bytes.
     pub crossed: f64,
+    /// The part of their time for which the inbound links were full.
+    pub links_full: f64,
+    pub shown: Shown,
     /// Each figure is that of the worker with the highest.
     needs: Needs,
     /// Real CPU time inside the leader during the join, in all and in its longest call.
     leader_time: Duration,
     leader_call_max: Duration,
+}
+
+/// What the client was shown while the join ran.
+#[derive(Debug, Default)]
+pub struct Shown {
+    pub slow_links_max: usize,
+    pub warnings: BTreeSet<String>,
+    /// Each forecast of the time left, after the time since the join was submitted.
+    forecasts: Vec<(Duration, Duration)>,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +78,7 @@ struct Cluster {
     /// When the join was submitted, which the moments count from.
     submitted_at: Duration,
     spell: (Duration, Vec<Used>),
+    shown: Shown,
     needs: Needs,
     leader_time: Duration,
     leader_call_max: Duration,
@@ -90,6 +105,7 @@ pub fn project(setting: Setting, scenario: &Scenario, at: f64, calm: Duration) -
         moments: Vec::new(),
         submitted_at: Duration::ZERO,
         spell: (Duration::ZERO, vec![Used::default(); setting.workers]),
+        shown: Shown::default(),
         needs: Needs::default(),
         leader_time: Duration::ZERO,
         leader_call_max: Duration::ZERO,
@@ -102,16 +118,41 @@ pub fn project(setting: Setting, scenario: &Scenario, at: f64, calm: Duration) -
     cluster.plan = Plan::draw(&scenario, workers, calm.as_secs_f64(), setting.seed);
     cluster.moments = cluster.plan.moments().into_iter().rev().collect();
     cluster.submitted_at = cluster.now;
-    (cluster.leader_time, cluster.leader_call_max) = Default::default();
+    (cluster.shown, cluster.leader_time, cluster.leader_call_max) = Default::default();
     let outcome = cluster.run(join);
     cluster.measure();
     let crossed_bytes: f64 = cluster.crew.stand_ins.iter().map(|it| it.used.crossed_bytes).sum();
     let crossed = crossed_bytes / (setting.gigabytes * 1e9);
-    let Cluster { now, catalog, needs, leader_time, leader_call_max, .. } = cluster;
+    let Cluster { now, catalog, shown, needs, leader_time, leader_call_max, .. } = cluster;
     let (time, limit) = (now - cluster.submitted_at, setting.limit());
     let result = catalog.tables().named("result").map(|version| &version.table);
     let fatal = result.map_or([0.0; 2], |table| fatal_losses(table, setting.workers));
-    Projection { outcome, time, fatal, limit, crossed, needs, leader_time, leader_call_max }
+    let received_bytes = match &outcome {
+        Outcome::Committed(it) => it.traffic.shuffled_bytes + it.traffic.copied_bytes,
+        _ => 0,
+    };
+    let link_seconds = received_bytes as f64 / setting.link_bytes_per_second();
+    let links_full = link_seconds / setting.workers as f64 / time.as_secs_f64();
+    Projection {
+        outcome,
+        time,
+        fatal,
+        limit,
+        crossed,
+        links_full,
+        shown,
+        needs,
+        leader_time,
+        leader_call_max,
+    }
+}
+
+impl Shown {
+    fn note(&mut self, progress: Progress, elapsed: Duration) {
+        self.slow_links_max = self.slow_links_max.max(progress.slow_links.len());
+        self.warnings.extend(progress.warnings);
+        self.forecasts.extend(progress.time_left.map(|left| (elapsed, left)));
+    }
 }
 
 /// A file that has a third copy is counted as if that had been trimmed.
@@ -168,7 +209,8 @@ impl Cluster {
             }
             match self.consult() {
                 Some(JobState::Ended(outcome)) => return outcome,
-                Some(JobState::Running(_)) => {
+                Some(JobState::Running(progress)) => {
+                    self.shown.note(progress, self.now - self.submitted_at);
                     next = Request::Job { name: request.name.clone(), wait: Duration::from_secs(1) }
                 }
                 None => {}
@@ -226,13 +268,19 @@ impl Cluster {
             self.term.inbox.push(Input::Tick);
             self.term.tick_at = self.now + self.term.leader.tick_interval();
         }
-        let (inbox, began) = (std::mem::take(&mut self.term.inbox), cpu_time());
-        inbox.into_iter().for_each(|input| self.term.leader.handle_and_analyze(now, input));
-        let actions = self.term.leader.take_actions();
-        let took = cpu_time() - began;
-        (self.leader_time, self.leader_call_max) =
-            (self.leader_time + took, self.leader_call_max.max(took));
-        for action in actions {
+        let mut inbox = std::mem::take(&mut self.term.inbox).into_iter();
+        while inbox.len() > 0 {
+            let inputs = inbox.by_ref().take(INPUTS_PER_CALL);
+            self.call(|leader| inputs.for_each(|input| leader.handle(now, input)));
+            // A coordinator plans on another thread, so that takes CPU time and holds up no call.
+            while let Some(analysis) = self.call(|leader| leader.next_analysis(Mode::Start)) {
+                let began = cpu_time();
+                let analyzed = Input::Analyzed(analysis.run().into());
+                self.leader_time += cpu_time() - began;
+                self.call(|leader| leader.handle(now, analyzed));
+            }
+        }
+        for action in self.call(Leader::take_actions) {
             match action {
                 Action::Order(worker, order) => self.crew.obey(worker, order),
                 Action::EndSession(worker) => self.term.is_in_session[worker.0 as usize] = false,
@@ -250,6 +298,15 @@ impl Cluster {
             }
         }
         told
+    }
+
+    fn call<T>(&mut self, call: impl FnOnce(&mut Leader) -> T) -> T {
+        let began = cpu_time();
+        let outcome = call(&mut self.term.leader);
+        let took = cpu_time() - began;
+        (self.leader_time, self.leader_call_max) =
+            (self.leader_time + took, self.leader_call_max.max(took));
+        outcome
     }
 
     fn measure(&mut self) {
@@ -283,8 +340,19 @@ impl Projection {
         | Scenario | Over calm | Seconds | Over the limit | Scan ends | Segments | Moves | Received GB | Mean cores \
         | Open tasks | Scratch GB | Stored GB | Read MB/s, mean / peak \
         | Written MB/s, mean / peak | Leader CPU s, longest call | Fatal pairs, triples \
-        | Across racks, over the input | Result GB |\n\
-        |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|";
+        | Across racks, over the input | Result GB | Links full | Slow links, warnings | Forecast off by |\n\
+        |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|";
+
+    /// The worst error of the time left that was shown after the first quarter of the join. It is a
+    /// part of the true time left, or of a quarter of the join if that is more.
+    pub fn forecast_error(&self) -> f64 {
+        let later = self.shown.forecasts.iter().filter(|&&(elapsed, _)| elapsed > self.time / 4);
+        let errors = later.map(|&(elapsed, shown)| {
+            let left = self.time - elapsed;
+            shown.abs_diff(left).div_duration_f64(left.max(self.time / 4))
+        });
+        errors.fold(0.0, f64::max)
+    }
 }
 
 impl fmt::Display for Projection {
@@ -302,7 +370,7 @@ impl fmt::Display for Projection {
         write!(
             f,
             "{seconds:.0} | {:.2} | {} | {} | {} | {:.1} | {:.1} | {} | {:.0} | {:.0} | {} | {} | {:.0}, {:.2} \
-             | {:.1}%, {:.1}% | {:.2} | {:.1} |",
+             | {:.1}%, {:.1}% | {:.2} | {:.1} | {:.0}% | {}, {} | {:.0}% |",
             self.time.div_duration_f64(self.limit),
             summary.phases.scan_millis / 1000,
             summary.files,
@@ -320,6 +388,10 @@ impl fmt::Display for Projection {
             100.0 * self.fatal[1],
             self.crossed,
             summary.bytes as f64 / 1e9,
+            100.0 * self.links_full,
+            self.shown.slow_links_max,
+            self.shown.warnings.len(),
+            100.0 * self.forecast_error(),
         )
     }
 }

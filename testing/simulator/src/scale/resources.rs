@@ -101,6 +101,10 @@ impl Resources {
         self.left[self.position(worker, resource)].max(0.0)
     }
 
+    pub fn is_full(&self, worker: usize, resource: Resource) -> bool {
+        self.left(worker, resource) < self.capacity(worker, resource) * (1.0 - FULL_ABOVE)
+    }
+
     /// A negative amount gives back what was set aside.
     pub fn take(&mut self, worker: usize, resource: Resource, amount: f64) {
         let at = self.position(worker, resource);
@@ -115,7 +119,7 @@ impl Resources {
         uplink: Resource,
         speed: f64,
     ) -> Duration {
-        let is_full = |it| self.left(worker, it) < self.capacity(worker, it) * (1.0 - FULL_ABOVE);
+        let is_full = |it| self.is_full(worker, it);
         QUEUE_TIME.mul_f64(f64::from(is_full(link)) / speed.max(0.01) + f64::from(is_full(uplink)))
     }
 

@@ -86,6 +86,15 @@ pub struct Setting {
     /// For each GB of input, over all stages
     #[arg(long, default_value_t = 70.0)]
     pub cpu_seconds: f64,
+    /// The slowest worker's processors take this many times as long as the fastest's
+    #[arg(long, default_value_t = 1.0)]
+    pub unevenness: f64,
+    /// The part of the processors' time that hosts take for their other tenants, on average
+    #[arg(long, default_value_t = 0.0)]
+    pub stolen: f64,
+    /// How long the first packet between two workers takes, on average
+    #[arg(long, default_value_t = 0.0)]
+    pub first_packet_millis: f64,
     /// What each worker's disk reads or writes in a second. Nothing is taken to stay in the page cache
     #[arg(long, default_value_t = 2000.0)]
     pub disk_megabytes: f64,

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_model::{FileStats, JobId, SegmentId, Side, Sides, SplitId, SplitTotals, Traffic};
+use lazyjoin_model::{
+    FileStats, JobId, LARGE_CLUSTER_WORKERS_MIN, SegmentId, Side, Sides, SplitId, SplitTotals,
+    Traffic,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
     Answer, Computation, Described, Event, Heartbeat, HeartbeatTimes, JobEvent, JobOrder, Order,
@@ -70,8 +73,9 @@ pub struct Used {
 
 impl StandIn {
     pub fn new(setting: Setting, input: Input, transfers: Transfers) -> StandIn {
+        let cpu_seconds = setting.cpu_seconds * transfers.machine.slowness;
         StandIn {
-            setting,
+            setting: Setting { cpu_seconds, ..setting },
             budget: setting.budget(),
             input,
             transfers,
@@ -252,7 +256,10 @@ impl StandIn {
         self.used.open_tasks_max = self.used.open_tasks_max.max(open);
         let mut early_bytes = 0;
         for early in self.transfers.tasks.iter_mut().filter(|it| !it.is_listed(job)) {
-            (early.is_early, early_bytes) = (true, early_bytes + early.task.bytes);
+            let is_large = self.setting.workers > LARGE_CLUSTER_WORKERS_MIN;
+            let part = if is_large { 1.0 - early.listed_part(job) } else { 1.0 };
+            (early.is_early, early_bytes) =
+                (true, early_bytes + (early.task.bytes as f64 * part) as u64);
         }
         let has_room = joining < UNJOINED_TASKS_PER_JOIN * self.budget.workspaces
             && open < job.open_tasks_max
@@ -433,8 +440,12 @@ impl StandIn {
         if now < self.beat_at + self.pace {
             return;
         }
-        let queue =
-            |link, uplink, speed| resources.queue_time(self.transfers.me, link, uplink, speed);
+        let Transfers { me, machine, .. } = &mut self.transfers;
+        let is_busy = resources.is_full(*me, Resource::Processors);
+        let mut queue = |link, uplink, speed| {
+            resources.queue_time(*me, link, uplink, speed)
+                + machine.wait_for_processor() * u32::from(is_busy)
+        };
         // The worker's clock is set ahead, so that no time on it is negative.
         let (outbound, ahead) = (
             queue(Resource::Outbound, Resource::UplinkOut, speeds.outbound),

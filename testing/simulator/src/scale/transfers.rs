@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_model::{FileStats, SegmentId, WorkerId};
+use lazyjoin_model::{FileStats, LARGE_CLUSTER_WORKERS_MIN, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Arrival, Flow};
-use lazyjoin_worker::pulling::{PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
+use lazyjoin_worker::pulling::{DIALS_MAX, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
 
 use super::fetching::{Fetching, Portion};
+use super::machine::Machine;
 use super::resources::{Demand, Resource, Resources};
 use super::setting::{BLOCK_RATIO, MERGE_PART, Setting};
 use super::sources::Job;
@@ -23,6 +24,7 @@ const PULLS_PER_STEP_MAX: f64 = 24.0;
 
 pub struct Transfers {
     pub me: usize,
+    pub machine: Machine,
     /// The senders, in this worker's own order, and the next to be asked for a small pull.
     order: Vec<usize>,
     turn: usize,
@@ -43,6 +45,8 @@ struct Transfer<T> {
     bytes: f64,
     bytes_left: f64,
     seconds: f64,
+    /// Nothing arrives until it has lasted this long.
+    dial_seconds: f64,
 }
 
 /// What a worker's link and its peers are like during one step.
@@ -54,10 +58,21 @@ pub struct Weather<'a> {
 }
 
 impl Transfers {
-    pub fn new(me: usize, order: Vec<usize>) -> Transfers {
+    pub fn new(me: usize, order: Vec<usize>, setting: &Setting) -> Transfers {
         let (turn, tasks, pulls, copies, copied_in_step_bytes, flows) = Default::default();
-        let lane_bytes = 1.0;
-        Transfers { me, order, turn, tasks, pulls, copies, lane_bytes, copied_in_step_bytes, flows }
+        let (machine, lane_bytes) = (Machine::new(setting, me), 1.0);
+        Transfers {
+            me,
+            machine,
+            order,
+            turn,
+            tasks,
+            pulls,
+            copies,
+            lane_bytes,
+            copied_in_step_bytes,
+            flows,
+        }
     }
 
     pub fn release(&mut self, doomed: impl Fn(SegmentId) -> bool) {
@@ -82,11 +97,17 @@ impl Transfers {
         self.lane_bytes = fair.max(weather.room_bytes - self.copied_in_step_bytes) / lanes;
         let bytes_min = weather.room_bytes / PULLS_PER_STEP_MAX;
         let per_peer = PULLS_IN_FLIGHT.div_ceil(self.order.len() - 1);
-        let slow = self.pulls.iter().filter(|pull| pull.straggles(self.lane_bytes, weather));
+        let slow = self
+            .pulls
+            .iter()
+            .filter(|pull| !pull.is_dialling() && pull.straggles(self.lane_bytes, weather));
         let slow = Vec::from_iter(slow.map(|pull| pull.from));
         let is_healthy = |peer: usize| !weather.is_gone[peer] && !slow.contains(&peer);
         let mut occupied = self.pulls.iter().map(|pull| pull.lanes(self.lane_bytes)).sum::<f64>()
             - slow.len().min(STRAGGLERS_MAX) as f64;
+        let dials_max = if self.order.len() > LARGE_CLUSTER_WORKERS_MIN { DIALS_MAX } else { 0 };
+        let mut dials = self.pulls.iter().filter(|it| it.is_dialling()).take(dials_max).count();
+        occupied -= dials as f64;
         let (before, mut ready) = (self.pulls.len(), 0);
         for open in &mut self.tasks {
             open.plan(job, &self.order);
@@ -97,8 +118,11 @@ impl Transfers {
                 })
             {
                 if let Some(portion) = open.ask(from, job, bytes_min) {
-                    let pull = Transfer::pull(open, portion, self.me);
-                    occupied += pull.lanes(self.lane_bytes);
+                    let pull = Transfer::pull(open, portion, self.me, &mut self.machine);
+                    match pull.is_dialling() && dials < dials_max {
+                        true => dials += 1,
+                        false => occupied += pull.lanes(self.lane_bytes),
+                    }
                     self.pulls.push(pull);
                 }
             }
@@ -119,7 +143,7 @@ impl Transfers {
                     .max_by(|a, b| a.unasked_part(job).total_cmp(&b.unasked_part(job)))
                 && let Some(portion) = open.ask(from, job, 0.0)
             {
-                let pull = Transfer::pull(open, portion, self.me);
+                let pull = Transfer::pull(open, portion, self.me, &mut self.machine);
                 occupied += pull.lanes(self.lane_bytes);
                 self.pulls.push(pull);
             }
@@ -132,7 +156,9 @@ impl Transfers {
         let (large, input_bytes) = (setting.disk_seconds_for(1.0), 1.0 / BLOCK_RATIO);
         let merge = setting.cpu_seconds_for(input_bytes, MERGE_PART);
         let read = setting.disk_seconds_for_runs(input_bytes);
-        let pulls = self.pulls.iter().map(|it| (it.from, it.bytes_left, merge, read, 0.0));
+        let pulls = self.pulls.iter().map(|it| {
+            (it.from, if it.is_dialling() { 0.0 } else { it.bytes_left }, merge, read, 0.0)
+        });
         let copies = self.copies.iter().take(COPIES_IN_FLIGHT);
         for (from, bytes, merge, read, write) in
             pulls.chain(copies.map(|it| (it.from, it.bytes_left, 0.0, large, large)))
@@ -214,20 +240,26 @@ impl Transfers {
 }
 
 impl Transfer<(SegmentId, Portion)> {
-    fn pull(open: &Fetching, portion: Portion, me: usize) -> Self {
+    fn pull(open: &Fetching, portion: Portion, me: usize, machine: &mut Machine) -> Self {
         let (from, bytes) = (portion.from, portion.wire_bytes);
-        Transfer::new((open.task.id, portion), from, if from == me { 0.0 } else { bytes })
+        let (bytes, dial_seconds) =
+            if from == me { (0.0, 0.0) } else { (bytes, machine.dial(from)) };
+        Transfer { dial_seconds, ..Transfer::new((open.task.id, portion), from, bytes) }
     }
 }
 
 impl<T> Transfer<T> {
     fn new(of: T, from: usize, bytes: f64) -> Transfer<T> {
-        Transfer { of, from, bytes, bytes_left: bytes, seconds: 0.0 }
+        Transfer { of, from, bytes, bytes_left: bytes, seconds: 0.0, dial_seconds: 0.0 }
+    }
+
+    fn is_dialling(&self) -> bool {
+        self.seconds < self.dial_seconds
     }
 
     /// One that would end within the step leaves the rest of its lane to the next.
     fn lanes(&self, lane_bytes: f64) -> f64 {
-        if self.seconds > 0.0 && self.bytes < lane_bytes {
+        if self.is_dialling() || (self.seconds > 0.0 && self.bytes < lane_bytes) {
             return 1.0;
         }
         (self.bytes_left / lane_bytes).min(1.0)

@@ -339,7 +339,8 @@ impl Process {
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}
             Order::Peers(peers) | Order::Members(peers) | Order::EphemeralPeers(peers) => {
-                self.roster.extend(peers.iter().map(|(worker, at)| (*worker, host_at(at))));
+                self.roster
+                    .extend(peers.unpack().iter().map(|(worker, at)| (*worker, host_at(at))));
             }
             Order::Open(descriptor) => {
                 self.transfers.pulling.open(descriptor.job, descriptor.extent, descriptor.spec.how);

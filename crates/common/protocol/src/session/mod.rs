@@ -18,6 +18,7 @@ mod hello;
 mod inputs;
 mod jobs;
 mod orders;
+mod peers;
 mod questions;
 mod records;
 mod scans;
@@ -34,6 +35,7 @@ pub use jobs::{
     JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork, SieveDescriptor, StageDescriptor,
 };
 pub use orders::Order;
+pub use peers::PeerList;
 pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
 pub use scans::{NarrowKeys, Sample, Scan, Scanned};

@@ -8,7 +8,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{JobDescriptor, JobOrder, Question};
+use super::{JobDescriptor, JobOrder, PeerList, Question};
 
 /// From the leader to a worker. Orders take effect in the order in which they were sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,12 +29,12 @@ pub enum Order {
 
     // Membership and keys
     /// Stable additions to the roster. The id of a retired worker can come again, with a new address.
-    Peers(Arc<[(WorkerId, Address)]>),
+    Peers(PeerList),
     /// As [`Order::Peers`], but all stable workers. A worker keeps both on its disk for a recovery, and
     /// only this takes an address off that list.
-    Members(Arc<[(WorkerId, Address)]>),
+    Members(PeerList),
     /// As [`Order::Peers`], for workers that no recovery waits for.
-    EphemeralPeers(Arc<[(WorkerId, Address)]>),
+    EphemeralPeers(PeerList),
     /// The coordinators' addresses, sent once one of them has been replaced.
     Coordinators(Vec<Address>),
     /// All the keys that are revoked. It is the first order of every session.

@@ -1,11 +1,31 @@
 //! The orders that tell workers what the catalog says of the cluster itself. Each is sent at the start
 //! of a session, and again when it changes.
 
-use std::sync::Arc;
-
 use lazyjoin_catalog::Catalog;
-use lazyjoin_model::{Address, Membership, WorkerId};
-use lazyjoin_protocol::session::Order;
+use lazyjoin_model::{Membership, Roster, WorkerId};
+use lazyjoin_protocol::session::{Order, PeerList};
+
+/// The orders that give a new session the address of every worker. They are made once for each
+/// roster, since all sessions begin together after a change of leader.
+#[derive(Default)]
+pub struct Directory {
+    roster: Roster,
+    needs_recovery: bool,
+    orders: Vec<Order>,
+}
+
+impl Directory {
+    pub fn orders(&mut self, catalog: &Catalog) -> &[Order] {
+        let (roster, needs_recovery) = (catalog.roster(), catalog.needs_recovery());
+        if (&self.roster, self.needs_recovery) != (roster, needs_recovery) {
+            let ephemeral = roster.iter().filter(|it| it.1.site.is_ephemeral());
+            let mut orders = vec![members(catalog)];
+            orders.extend(peers(catalog, ephemeral.map(|it| it.0)));
+            *self = Directory { roster: roster.clone(), needs_recovery, orders };
+        }
+        &self.orders
+    }
+}
 
 pub fn coordinators(membership: &Membership) -> Order {
     Order::Coordinators(membership.addresses().cloned().collect())
@@ -33,9 +53,6 @@ pub fn peers(catalog: &Catalog, workers: impl Iterator<Item = WorkerId>) -> Vec<
         .collect()
 }
 
-fn addressed(
-    catalog: &Catalog,
-    workers: impl IntoIterator<Item = WorkerId>,
-) -> Arc<[(WorkerId, Address)]> {
+fn addressed(catalog: &Catalog, workers: impl IntoIterator<Item = WorkerId>) -> PeerList {
     workers.into_iter().map(|id| (id, catalog.roster()[id].address.clone())).collect()
 }

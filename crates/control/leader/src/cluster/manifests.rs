@@ -16,6 +16,8 @@ pub(crate) const KEEPERS: usize = 3;
 const PIECE_BYTES: usize = 2 << 20;
 /// An attached table of more than about 150,000 files goes without a manifest, since it can be attached again.
 const ATTACHED_MANIFEST_BYTES_MAX: usize = 32 << 20;
+/// No file takes less of a manifest. A million of them take seconds to encode.
+const FILE_BYTES_MIN: usize = 100;
 
 /// Sends a version's manifest to enough workers besides the `keepers` that have it, and returns
 /// all, or `None` if it is to have no manifest. The version's commit must be in the quorum's log.
@@ -39,8 +41,12 @@ pub(crate) fn ask_keepers(
     if unasked.is_empty() {
         return Some(keepers);
     }
+    let is_too_large = |bytes| !version.is_stored() && bytes > ATTACHED_MANIFEST_BYTES_MAX;
+    if is_too_large(version.table.files.len() * FILE_BYTES_MIN) {
+        return None;
+    }
     let manifest = manifest_of(version, cluster, catalog).encode();
-    if !version.is_stored() && manifest.len() > ATTACHED_MANIFEST_BYTES_MAX {
+    if is_too_large(manifest.len()) {
         return None;
     }
     let pieces = pieces_of(&manifest);

@@ -134,6 +134,16 @@ impl Committer {
         }
     }
 
+    /// Has a holder read on at once. In a large join, the next attempt is over a second away.
+    pub fn read_on(&mut self, holder: WorkerId, revision: Revision, cluster: &mut Asker) {
+        let now = cluster.fleet.now();
+        if let Some(copies) = self.verification.next_batch(holder, now) {
+            self.asked.insert(holder, now + REPLACE_AFTER + reading_time(&copies));
+            let topic = Topic::Job(self.job, Subject::Copies(revision));
+            cluster.outbox.ask(holder, Question::Verify(copies), topic);
+        }
+    }
+
     /// The holder has answered. It counts as a confirmation at `revision` only if it `has_all` that
     /// it was asked about, and that was every copy. Returns whether it has more to read.
     pub fn answered(

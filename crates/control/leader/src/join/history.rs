@@ -64,7 +64,7 @@ impl History {
     }
 
     pub fn count_flows(&mut self, receiver: WorkerId, heartbeat: &Heartbeat, view: View) {
-        let workers = view.roster.addresses().count();
+        let workers = view.roster.addresses().len();
         for flow in &heartbeat.flows {
             self.recorder.count_flow(flow.from, receiver, flow.bytes, workers);
         }

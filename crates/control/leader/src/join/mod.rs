@@ -264,6 +264,9 @@ impl Join {
         if self.committer.answered(holder, revision, missing.is_empty(), cluster.observer()) {
             // Reading a large result takes long, and each batch of it is progress.
             self.stalls.note_entry(Gain::Copy, progress, cluster.observer());
+            if missing.is_empty() {
+                self.committer.read_on(holder, revision, &mut cluster.asker());
+            }
         }
         self.schedule.set_unconfirmed(holder, None);
         if missing.is_empty() {

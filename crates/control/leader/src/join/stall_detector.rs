@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_ledger::Entry;
-use lazyjoin_model::{JobId, SegmentId, WorkerId};
+use lazyjoin_model::{JobId, LARGE_CLUSTER_WORKERS_MIN, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Arrival, Computation, Heartbeat, JobEvent};
 use lazyjoin_scheduler::Schedule;
@@ -42,6 +42,8 @@ pub(crate) struct StallDetector {
     /// How many entries of the ledger have accepted a segment or added a copy.
     copies_entered: usize,
     watermarks: Watermarks,
+    /// When those last started afresh.
+    gained_at: Option<Duration>,
     /// The workers that have failed at a scan or a task since the join last gained.
     failed: BTreeSet<WorkerId>,
     /// Whether, at the last review, the live workers had too few machines or not all of the input.
@@ -85,6 +87,7 @@ impl StallDetector {
             timer,
             copies_entered: 0,
             watermarks,
+            gained_at: None,
             failed,
             lacks_workers: false,
             doomed: None,
@@ -120,6 +123,7 @@ impl StallDetector {
     /// The join has made lasting progress, so the records of all work under way start afresh.
     fn note_gain(&mut self, progress: &mut RecentProgress, now: Duration) {
         self.timer.note_progress(progress, now);
+        self.gained_at = Some(now);
         self.forget_records();
     }
 
@@ -219,7 +223,7 @@ impl StallDetector {
         !self.timer.is_stalled(now) || self.risen_at.is_some_and(|at| now < at + PROMISING_FOR)
     }
 
-    pub fn hear(
+    fn note_counts(
         &mut self,
         worker: WorkerId,
         beat: &Heartbeat,
@@ -227,7 +231,7 @@ impl StallDetector {
         progress: &mut RecentProgress,
         cluster: Observer,
     ) {
-        let (job, now, period) = (self.job, cluster.fleet.now(), self.timer.period());
+        let (job, now) = (self.job, cluster.fleet.now());
         for &(what, steps) in beat.computing.iter().filter(|it| it.0.job() == job) {
             let watermark = match what {
                 Computation::Scan(_, split) => self.watermarks.of_scan(split, worker),
@@ -256,6 +260,25 @@ impl StallDetector {
                 self.doomed.iter_mut().for_each(|timer| timer.advance(cluster.fleet.now()));
             }
             self.note_rise(rise, worker, progress, cluster.fleet.now());
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        worker: WorkerId,
+        beat: &Heartbeat,
+        schedule: &Schedule,
+        progress: &mut RecentProgress,
+        cluster: Observer,
+    ) {
+        let (job, now, period) = (self.job, cluster.fleet.now(), self.timer.period());
+        // A large cluster gains many times between two heartbeats, and each gain would erase the counts.
+        if cluster.catalog().roster().addresses().len() >= LARGE_CLUSTER_WORKERS_MIN
+            && self.gained_at.is_some_and(|at| now < at + cluster.fleet.heartbeat_interval())
+        {
+            self.risen_at = self.risen_at.max(self.gained_at);
+        } else {
+            self.note_counts(worker, beat, schedule, progress, cluster);
         }
         // Work that keeps failing is also queued now and then, but only for moments.
         if !beat.queued.contains(&job) {

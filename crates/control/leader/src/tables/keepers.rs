@@ -41,6 +41,8 @@ pub(crate) struct Keepers {
     failing: BTreeSet<WorkerId>,
     /// When new keepers were last asked for each table.
     asked_at: BTreeMap<JobId, Duration>,
+    /// The attached tables whose manifests have proved too large to keep.
+    too_large: BTreeSet<JobId>,
     reviewed_at: Duration,
 }
 
@@ -211,12 +213,16 @@ impl Keepers {
             keepers.get(job).map_or(0, Vec::len) < wanted
                 && !catalog.tables().without_manifest().contains(job)
                 && !self.asked_at.contains_key(job)
+                && !self.too_large.contains(job)
         });
         for job in Vec::from_iter(short.take(REPLACEMENTS_AT_ONCE_MAX)) {
             self.asked_at.insert(job, now);
             let present = keepers.remove(&job).unwrap_or_default();
-            ask_keepers(job, settings.cluster, present, &self.failing, catalog, fleet, outbox);
+            let asked =
+                ask_keepers(job, settings.cluster, present, &self.failing, catalog, fleet, outbox);
+            self.too_large.extend(asked.is_none().then_some(job));
         }
+        self.too_large.retain(|&job| catalog.tables().version(job).is_some());
     }
 }
 

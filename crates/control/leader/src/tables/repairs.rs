@@ -128,7 +128,7 @@ impl Repairs {
                 false => Vec::from_iter(holders()),
             };
             if let Some(leaver) = holders().find(|&holder| !roster.stays(holder)) {
-                self.copies.turn_to(segment, leaver, fleet, steps);
+                self.copies.turn_to(segment, leaver, fleet, roster, steps);
             }
             shortages.insert(segment, Shortage { stats: file.stats, redundancy, sources });
         }

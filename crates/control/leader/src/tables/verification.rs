@@ -55,6 +55,8 @@ pub(crate) struct CommitVerification {
     asked: BTreeMap<WorkerId, (Vec<SegmentId>, bool)>,
     /// How many times over each holder has been asked about its copies.
     readings: BTreeMap<WorkerId, f64>,
+    /// All of each holder's copies, as of its last question.
+    copies: BTreeMap<WorkerId, Vec<(SegmentId, FileStats)>>,
 }
 
 impl CommitVerification {
@@ -74,7 +76,21 @@ impl CommitVerification {
         let bytes = total_bytes(if unread.is_empty() { &copies } else { &unread });
         *self.readings.entry(holder).or_default() += bytes as f64 / total_bytes(&copies) as f64;
         self.asked.insert(holder, (unread.iter().map(|&(id, _)| id).collect(), covers_all));
+        self.copies.insert(holder, copies.clone());
         if unread.is_empty() { Question::Confirm(copies) } else { Question::Verify(unread) }
+    }
+
+    /// The next batch of the copies that the holder had at its last question. It may have gained
+    /// others since, so the answer never counts as one about all.
+    pub fn next_batch(
+        &mut self,
+        holder: WorkerId,
+        now: Duration,
+    ) -> Option<Vec<(SegmentId, FileStats)>> {
+        let copies = self.copies.remove(&holder)?;
+        let question = self.question(holder, copies, now);
+        self.asked.entry(holder).and_modify(|(_, covers_all)| *covers_all = false);
+        if let Question::Verify(unread) = question { Some(unread) } else { None }
     }
 
     /// Whether the heartbeat shows progress in reading the job's copies. On a slow disk, one batch or
@@ -110,6 +126,20 @@ impl CommitVerification {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_next_batches_follow_from_the_first_and_confirm_nothing() {
+        let stats = FileStats { bytes: BATCH_BYTES_MAX, ..FileStats::default() };
+        let copies = [0, 1].map(|serial| (SegmentId { job: JobId(1), serial }, stats));
+        let (mut verification, holder, now) =
+            (CommitVerification::default(), WorkerId(0), Duration::ZERO);
+        verification.question(holder, copies.to_vec(), now);
+        for expected in [Some(copies[1..].to_vec()), None] {
+            assert!(!verification.answered(holder, now));
+            assert_eq!(verification.next_batch(holder, now), expected);
+        }
+        assert!(!verification.answered(holder, now));
+    }
 
     #[test]
     fn a_holder_of_much_reads_it_in_batches_and_again_only_after_a_long_wait() {

@@ -18,7 +18,7 @@ use lazyjoin_scheduler::Fleet;
 
 use super::addresses::Addresses;
 use super::records;
-use crate::cluster::announcements::{coordinators, members, peers, revocations};
+use crate::cluster::announcements::{Directory, coordinators, peers, revocations};
 use crate::cluster::arrivals::Arrivals;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::Outbox;
@@ -34,6 +34,7 @@ pub(crate) struct Sessions {
     epochs: BTreeMap<WorkerId, u64>,
     /// The members of the roster whose addresses the workers in session do not know yet.
     newcomers: Vec<WorkerId>,
+    directory: Directory,
     pub addresses: Addresses,
     /// What each worker ran when it last called.
     pub builds: BTreeMap<WorkerId, Build>,
@@ -120,11 +121,7 @@ impl Sessions {
             worker,
             Order::LeaderHeartbeat { every: fleet.heartbeat_interval(), sent_at: fleet.now() },
         );
-        outbox.order(worker, members(catalog));
-        let ephemeral = catalog.roster().iter().filter(|it| it.1.site.is_ephemeral());
-        peers(catalog, ephemeral.map(|it| it.0))
-            .into_iter()
-            .for_each(|it| outbox.order(worker, it));
+        self.directory.orders(catalog).iter().for_each(|it| outbox.order(worker, it.clone()));
         if let Some(order) = catalog.membership().map(coordinators) {
             outbox.order(worker, order);
         }

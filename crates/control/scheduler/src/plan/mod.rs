@@ -9,9 +9,9 @@ mod steps;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
-    Estimate, Fingerprint, Groups, JoinType, KIB, KeySample, LocalHotPartitions, Location, MIB,
-    Part, Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Sieve, Span, Split,
-    SplitId, StagePlan, Table, TableFile, WorkerId,
+    Estimate, Fingerprint, Groups, JoinType, KIB, KeySample, LARGE_CLUSTER_WORKERS_MIN,
+    LocalHotPartitions, Location, MIB, Part, Partitioning, Plan, Policy, RackId, Racks, Schema,
+    Side, Sides, Sieve, Span, Split, SplitId, StagePlan, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
@@ -21,7 +21,7 @@ pub use self::sieve::Survey;
 use self::steps::StepNeeds;
 use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
 use crate::racks::is_worth_cutting;
-use crate::senders::split_bytes;
+use crate::senders::{FewWorkers, split_bytes};
 use crate::{ByWorker, Fleet, cheapest};
 
 /// Enough that scanning can be shared out evenly, and few enough that runs are large.
@@ -35,6 +35,10 @@ const TASKS_PER_WORKER: u64 = 64;
 /// A large cluster with little input gets fewer, so that pulls stay worth their overhead.
 const TASKS_PER_WORKER_MIN: u64 = 8;
 const PULL_BYTES_MIN: u64 = 32 * KIB;
+/// In a large cluster, pulls of this size take a fifth less CPU than the least ones, and keep links
+/// fuller. That is worth spilling a task's blocks, down to so many tasks.
+const PULL_BYTES_AMPLE: u64 = 128 * KIB;
+const TASKS_PER_WORKER_AMPLE: u64 = 20;
 /// Below this, a pull is mostly overhead, which is worse than a coarse end.
 const PULL_BYTES_LEAST: u64 = 4 * KIB;
 const TASKS_PER_WORKER_FEWEST: u64 = 3;
@@ -279,18 +283,20 @@ impl<'a> Draft<'a> {
         let (table, mut loads) = (self.tables[side], ByWorker::<f64>::default());
         let mut owned: Vec<_> = splits.iter().map(|&split| (None, split)).collect();
         let live: Vec<_> = self.fleet.live().collect();
+        let choices = Vec::from_iter(splits.iter().enumerate().map(|(at, split)| {
+            let file = &table.files[split.file as usize];
+            let is_object = matches!(file.location, Location::Object(_)) && !live.is_empty();
+            let readers = [at, at + 1 + at / live.len().max(1)].into_iter().filter(|_| is_object);
+            let readers = readers.map(|turn| live[turn % live.len()]);
+            let holders = file.holders.iter().copied().chain(readers);
+            let holders = FewWorkers::from_iter(holders.filter(|&w| self.fleet.is_live(w)));
+            (split_bytes(table, *split) as f64, holders)
+        }));
         // The first pass chooses blindly. Later ones choose knowing the others' choices.
         for _ in 0..8 {
-            for (at, (owner, split)) in owned.iter_mut().enumerate() {
-                let bytes = split_bytes(table, *split) as f64;
+            for ((owner, _), (bytes, holders)) in owned.iter_mut().zip(&choices) {
                 owner.iter().for_each(|&old| loads[old] -= bytes);
-                let file = &table.files[split.file as usize];
-                let is_object = matches!(file.location, Location::Object(_)) && !live.is_empty();
-                let readers =
-                    [at, at + 1 + at / live.len().max(1)].into_iter().filter(|_| is_object);
-                let readers = readers.map(|turn| live[turn % live.len()]);
-                let holders = file.holders.iter().copied().chain(readers);
-                *owner = cheapest(holders.filter(|&w| self.fleet.is_live(w)), |&w| loads[w]);
+                *owner = cheapest(holders.iter().copied(), |&w| loads[w]);
                 owner.iter().for_each(|&new| loads[new] += bytes);
             }
         }
@@ -408,11 +414,14 @@ pub(crate) fn task_bytes(input_bytes: u64, workers: usize, fleet: &Fleet) -> u64
     limits.sort_unstable();
     let fitting = limits.get(limits.len() / 2).copied().unwrap_or(u64::MAX);
 
+    let is_large = workers >= LARGE_CLUSTER_WORKERS_MIN;
     let workers = workers.max(1) as u64;
     let share = input_bytes / workers;
     let bytes = (workers * PULL_BYTES_MIN).min(share / TASKS_PER_WORKER_MIN);
     let least = (workers * PULL_BYTES_LEAST).min(share / TASKS_PER_WORKER_FEWEST);
-    bytes.max(least).max((share / TASKS_PER_WORKER).min(fitting)).max(TASK_BYTES_MIN)
+    let ample =
+        if is_large { (workers * PULL_BYTES_AMPLE).min(share / TASKS_PER_WORKER_AMPLE) } else { 0 };
+    bytes.max(least).max(ample).max((share / TASKS_PER_WORKER).min(fitting)).max(TASK_BYTES_MIN)
 }
 
 /// Long row groups are cut if scanners would otherwise be idle. Those of an object are not, since each

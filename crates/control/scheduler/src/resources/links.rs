@@ -16,6 +16,9 @@ use super::{BACKLOG_FLOWS, CRAWLING, DECAY, FLOWS_PER_LINK, MARGIN, SLOW, rank};
 use crate::ByWorker;
 
 pub(super) const QUEUED_SECONDS_MIN: f64 = 0.003;
+/// The flows that wait for a full link have a packet each in its queue. A delay that is too short for
+/// that at the link's rate is a wait for a processor, unless it is long in any case.
+const QUEUED_BYTES_MIN: f64 = 12e3;
 /// A link with no backlog is judged only by a queue that is this much longer than the noise.
 const LONG_QUEUE_SECONDS: f64 = 0.02;
 /// Evidence counts for this much without a queue, as behind a switch that drops what it cannot carry.
@@ -210,19 +213,22 @@ impl Links {
         self.inbound.usual_flow_rate > 0.0 || self.outbound.usual_flow_rate > 0.0
     }
 
-    /// Whether the worker is slow, but sends much faster to other slow workers than to sound ones.
+    /// Whether the worker is slow, but sends to other slow workers at the usual rate, and much faster than to sound ones.
     /// Between two links that are each slow by themselves, a flow would be no faster than any other.
     pub fn shares_uplink(&self, worker: WorkerId) -> bool {
         let End { to_slow, to_sound, .. } = self.outbound.of[worker];
-        let rate = |sample: Sample| sample.flow_rate().filter(|_| sample.waited_seconds > 0.5);
-        rate(to_slow).zip(rate(to_sound)).is_some_and(|(slow, sound)| slow > 2.5 * sound)
+        let rate = |sample: Sample| sample.flow_rate().filter(|_| sample.waited_seconds > 2.0);
+        rate(to_slow).zip(rate(to_sound)).is_some_and(|(slow, sound)| {
+            slow > (2.5 * sound).max(self.outbound.usual_flow_rate * SLOW)
+        })
     }
 }
 
 /// What one round's `sample` shows of an end. If its delay is not known, it is taken to have a queue.
 fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
-    let is_queued =
-        sample.delay.is_none_or(|it| it > QUEUED_SECONDS_MIN + 2.0 * baseline.delay_noise);
+    let queue_seconds =
+        (QUEUED_BYTES_MIN / sample.rate()).clamp(QUEUED_SECONDS_MIN, LONG_QUEUE_SECONDS);
+    let is_queued = sample.delay.is_none_or(|it| it > queue_seconds + 2.0 * baseline.delay_noise);
     let shortfall = 1.0 - sample.bytes / sample.expected_bytes;
     let is_short = sample.bytes < sample.expected_bytes * MARGIN
         && sample.flows() >= baseline.backlog_flows

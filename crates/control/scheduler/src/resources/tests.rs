@@ -211,6 +211,14 @@ fn a_slow_link_is_found_at_once_by_its_queue_and_only_after_long_without_one() {
     assert!(is_about_a_tenth(&ends, Inbound), "{ends:?}");
 }
 
+/// At a tenth of its rate, the link carries only 5 KB in that time.
+#[test]
+fn a_heartbeat_that_waits_for_a_processor_is_not_taken_for_a_queue() {
+    let delay = Some(QueueDelay { inbound: 0.005, ..NO_DELAY });
+    let starved = Odd { inbound_speed: 0.1, delay, ..HEALTHY };
+    assert_eq!(Shuffle::default().run(8, HEALTHY).run(6, starved).slow_ends(), []);
+}
+
 #[test]
 fn a_link_with_no_queue_and_no_line_is_never_slow() {
     let odd = Odd { inbound_speed: 0.5, delay: Some(NO_DELAY), ..HEALTHY };

@@ -3,7 +3,7 @@
 //! The balance need not be fine. Blocks are only half of what a worker sends; the rest is copies
 //! of its segments, and a sender with more than its share simply gets fewer tasks.
 
-use lazyjoin_model::{Direction, Location, WorkerId, WorkerState};
+use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, Location, WorkerId, WorkerState};
 use lazyjoin_protocol::session::Computation;
 
 use super::{Senders, SplitState};
@@ -12,8 +12,10 @@ use crate::resources::{CRAWLING, MARGIN, SLOW};
 use crate::stragglers::OVERDUE_MIN;
 use crate::{ByWorker, Shares, Step, View, cheapest};
 
-/// A split is taken from its owner only while this part of the owner's load is yet to be scanned.
+/// A split is taken from its owner only while this part of the owner's load is yet to be scanned,
+/// or so many times the part that all workers have left. Few are then holding up many.
 const STEAL_FROM_LOCAL_HOT_ABOVE: f64 = 0.3;
+const LAGGARD_FACTOR: f64 = 8.0;
 const SWEEPS_MAX: usize = 4;
 /// A scan that takes this many times the usual is begun again by another holder.
 const OVERDUE_FACTOR: u32 = 5;
@@ -36,21 +38,25 @@ impl Senders {
             view.fleet.capacity(worker).is_some_and(|capacity| overdue[worker] > capacity.scans)
                 && (!view.fleet.is_computing(worker) || view.stands_still())
         };
-        let jammed = view.fleet.live().filter(|&it| self.is_jammed(it, view) || is_full(it));
-        let jammed = Vec::from_iter(jammed);
-        let is_able = |senders: &Senders, state: &SplitState, worker| {
-            let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
+        let (mut can_serve, mut can_scan) = <(ByWorker<bool>, ByWorker<bool>)>::default();
+        for worker in view.fleet.live() {
             // Nothing is scanned again for a worker that leaves only after the join has ended.
-            let can_serve = (view.fleet.state(worker) == WorkerState::Up
+            can_serve[worker] = (view.fleet.state(worker) == WorkerState::Up
                 || view.fleet.has_notice_for(worker, seconds_left / MARGIN))
                 && !(view.stands_still() && view.fleet.serves_nobody(worker));
+            can_scan[worker] =
+                view.fleet.takes_work(worker) && !self.is_jammed(worker, view) && !is_full(worker);
+        }
+        let is_able = |senders: &Senders, state: &SplitState, worker| {
+            let is_overdue = |&(by, at): &_| by == worker && Some(at) < overdue_before;
             let is_hung = |work| work == Computation::Scan(job, state.id);
-            let can_scan = view.fleet.takes_work(worker)
-                && !jammed.contains(&worker)
+            if state.scanned_by.contains(&worker) {
+                return can_serve[worker];
+            }
+            can_scan[worker]
                 && !senders.is_spared(worker, state)
                 && !view.fleet.hung_work(worker).any(is_hung)
-                && !state.scans.iter().any(is_overdue);
-            if state.scanned_by.contains(&worker) { can_serve } else { can_scan }
+                && !state.scans.iter().any(is_overdue)
         };
 
         for at in 0..self.splits.len() {
@@ -82,9 +88,9 @@ impl Senders {
                 let mut moved = false;
                 for at in 0..self.splits.len() {
                     let state = &self.splits[at];
-                    let able = state.holders(view).filter(|&holder| is_able(self, state, holder));
+                    let is_able = |holder| is_able(self, state, holder);
                     if (moves_begun || !state.is_begun())
-                        && let Some(better) = self.better_holder(state, able, view, shares)
+                        && let Some(better) = self.better_holder(state, is_able, view, shares)
                     {
                         self.assign(at, Some(better));
                         moved = true;
@@ -137,13 +143,14 @@ impl Senders {
             };
             total_weight += self.workers[worker].weight;
         }
+        self.live = view.fleet.live().count();
         self.fair_load = (self.total_bytes / total_weight).max(1.0);
     }
 
     fn better_holder(
         &self,
         state: &SplitState,
-        able: impl Iterator<Item = WorkerId>,
+        is_able: impl Fn(WorkerId) -> bool,
         view: View,
         shares: &Shares,
     ) -> Option<WorkerId> {
@@ -165,7 +172,7 @@ impl Senders {
             true if is_worth_a_scan() => relative_load * MARGIN,
             true => return None,
         };
-        let others = able.filter(|&holder| holder != assignee);
+        let others = state.holders(view).filter(|&holder| holder != assignee && is_able(holder));
         cheapest(others, |&holder| self.relative_load(holder, state.bytes))
             .filter(|&holder| self.relative_load(holder, state.bytes) < limit)
     }
@@ -173,24 +180,57 @@ impl Senders {
     /// Takes over a split that nobody has begun, for a worker that has run out of its own. Processors at half
     /// the usual speed are never found slow, and cost a projected 32% without this, and 13% with it.
     pub(super) fn steal(&mut self, worker: WorkerId) -> Option<usize> {
+        let part_min =
+            STEAL_FROM_LOCAL_HOT_ABOVE.min(LAGGARD_FACTOR * (1.0 - self.scanned_fraction()));
+        let is_ending =
+            part_min < STEAL_FROM_LOCAL_HOT_ABOVE && self.live >= LARGE_CLUSTER_WORKERS_MIN;
+        let load_max = 1.0 / if is_ending { SLOW } else { MARGIN };
         while let Some(at) = self.workers[worker].stealable.pop() {
             let state = &self.splits[at];
             let is_far_behind = |owner: WorkerId| {
                 let sender = &self.workers[owner];
-                sender.queue.len() as f64 * state.bytes > sender.load * STEAL_FROM_LOCAL_HOT_ABOVE
+                sender.queue.len() as f64 * state.bytes > sender.load * part_min
             };
             if !state.is_begun()
                 && state.keeper.is_none_or(|it| Some(it) != state.assignee)
                 && !self.is_spared(worker, state)
                 && state.owner.is_none_or(is_far_behind)
-                && (state.split.only_dirty
-                    || self.relative_load(worker, state.bytes) * MARGIN < 1.0)
+                && (state.split.only_dirty || self.relative_load(worker, state.bytes) < load_max)
             {
                 self.assign(at, Some(worker));
                 return Some(at);
             }
         }
         None
+    }
+
+    /// Whether a large cluster is going to wait for this worker's scans. Scans give way to transfers,
+    /// so a slow machine that went on pulling would hardly scan at all.
+    pub fn lags(&self, worker: WorkerId) -> bool {
+        let left = self.workers[worker].queue.len() + self.workers[worker].scans as usize;
+        let all_left = self.scope.splits().saturating_sub(self.scanned_splits);
+        self.live >= LARGE_CLUSTER_WORKERS_MIN
+            && all_left > 0
+            && (all_left as f64) < (left * self.live) as f64 * SLOW
+    }
+
+    /// For each slow sender, the part of its load that much faster holders could take over.
+    pub fn movable_parts(&self, view: View, shares: &Shares) -> ByWorker<f64> {
+        let (mut speeds, mut parts) = <(ByWorker<f64>, ByWorker<f64>)>::default();
+        view.fleet
+            .live()
+            .for_each(|it| speeds[it] = shares.speed(view.fleet, it, Direction::Outbound));
+        if shares.are_fixed() || view.fleet.live().all(|it| speeds[it] >= SLOW) {
+            return parts;
+        }
+        for state in &self.splits {
+            let Some(slow) = state.assignee.filter(|&it| speeds[it] < SLOW) else { continue };
+            let is_faster = |it| view.fleet.takes_work(it) && speeds[slow] < speeds[it] * SLOW;
+            if state.holders(view).any(is_faster) {
+                parts[slow] += state.bytes / self.workers[slow].load;
+            }
+        }
+        parts
     }
 
     /// The worker's load, with `more_bytes` added, over its fair load.
@@ -202,6 +242,8 @@ impl Senders {
     fn assign(&mut self, at: usize, assignee: Option<WorkerId>) {
         let state = &mut self.splits[at];
         state.is_raced = false;
+        self.splits_without_assignee += usize::from(assignee.is_none());
+        self.splits_without_assignee -= usize::from(state.assignee.is_none());
         if let Some(old) = std::mem::replace(&mut state.assignee, assignee) {
             self.workers[old].load -= state.bytes;
             self.moves += u64::from(state.is_begun_by(old) && assignee != Some(old));

@@ -21,7 +21,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lazyjoin_model::{
-    JobId, Location, Plan, Side, Sides, Span, Split, SplitId, StageKind, Table, TableFile, WorkerId,
+    JobId, LARGE_CLUSTER_WORKERS_MIN, Location, Plan, Side, Sides, Span, Split, SplitId, StageKind,
+    Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{JobOrder, Order, Scan, Scanned};
 use smallvec::SmallVec;
@@ -35,7 +36,7 @@ use crate::{ByWorker, Shares, Step, View};
 pub(crate) const REVIEW_GAP_PER_SPLIT: Duration = Duration::from_micros(15);
 
 /// Every review goes through every split, so what it reads of one is kept in one place.
-type FewWorkers = SmallVec<[WorkerId; 4]>;
+pub(crate) type FewWorkers = SmallVec<[WorkerId; 4]>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Senders {
@@ -49,6 +50,8 @@ pub(crate) struct Senders {
     /// The part of those that must be downloaded from object storage.
     object_bytes: f64,
     downloaded_bytes: f64,
+    /// Whether any split is of an object, even one that a worker keeps.
+    has_objects: bool,
     /// How many scans wait at a worker, beyond those that it can run.
     scans_ahead: u32,
     /// How many more scans that test keys are to end before the first task.
@@ -58,6 +61,7 @@ pub(crate) struct Senders {
     /// kills its reader, is so found by a scan, and not by the reads for the sieve.
     waiting: Option<Side>,
     scanners: Scanners,
+    splits_without_assignee: usize,
     /// The splits that some worker has scanned, and their bytes.
     scanned_splits: usize,
     scanned_bytes: f64,
@@ -67,7 +71,10 @@ pub(crate) struct Senders {
     newcomers: BTreeSet<WorkerId>,
     /// Total load over total weight: the load of a typical sender.
     fair_load: f64,
-    /// A moving average of the time from ordering a scan to its end.
+    /// How many workers were live at the last review.
+    live: usize,
+    /// A moving average of the time from ordering a scan to its end. It spans a scan of each worker in a
+    /// large cluster, or the last few scans, which are the slowest, would be held only against each other.
     scan_time: Option<Duration>,
     review_due_at: Duration,
     /// The forecast for the whole join.
@@ -166,6 +173,8 @@ impl Senders {
         }
         Senders {
             job,
+            has_objects: (tables.left.files.iter().chain(&tables.right.files))
+                .any(|file| matches!(file.location, Location::Object(_))),
             object_bytes: splits.iter().map(|state| state.download_bytes).sum(),
             total_bytes: splits.iter().map(|state| state.bytes).sum(),
             downloaded_bytes: 0.0,
@@ -175,6 +184,7 @@ impl Senders {
             waiting: plan.sieve.map(|it| it.side).filter(|it| !plan.splits[it.other()].is_empty()),
 
             scanners: Scanners::Assignees,
+            splits_without_assignee: splits.len(),
             splits,
             first,
             workers: ByWorker::default(),
@@ -183,6 +193,7 @@ impl Senders {
             changed: BTreeSet::new(),
             newcomers: BTreeSet::new(),
             fair_load: 0.0,
+            live: 0,
             scan_time: None,
             review_due_at: Duration::ZERO,
             seconds_left: 0.0,
@@ -199,7 +210,9 @@ impl Senders {
         }
         self.review_due_at = view.fleet.now() + REVIEW_GAP_PER_SPLIT * self.splits.len() as u32;
         self.end_wait();
-        self.choose_readers(view);
+        if self.has_objects {
+            self.choose_readers(view);
+        }
         self.balance(view, shares);
         self.fill_queues(view);
         if self.scans_everywhere() && self.waiting.is_none() {
@@ -318,7 +331,9 @@ impl Senders {
         if let Some(ordered_at) = self.end_scan(worker, at) {
             self.workers[worker].is_disk_full = false;
             let took = view.fleet.now() - ordered_at;
-            self.scan_time = Some(self.scan_time.map_or(took, |mean| (mean * 7 + took) / 8));
+            let count = if self.live >= LARGE_CLUSTER_WORKERS_MIN { self.live as u32 } else { 8 };
+            self.scan_time =
+                Some(self.scan_time.map_or(took, |mean| (mean * (count - 1) + took) / count));
         }
         let state = &mut self.splits[at];
         self.workers[worker].has_key_test |= state.tests_keys;
@@ -470,7 +485,7 @@ impl Senders {
 
     /// Whether every split has a live holder.
     pub fn are_available(&self) -> bool {
-        self.splits.iter().all(|state| state.assignee.is_some())
+        self.splits_without_assignee == 0
     }
 
     /// The splits whose holders all seem lost, and not merely slow to be heard.
@@ -478,7 +493,8 @@ impl Senders {
         let is_missing = move |state: &&SplitState| {
             state.assignee.is_none() && state.holders(view).all(|it| view.fleet.seems_lost(it))
         };
-        self.splits.iter().filter(is_missing).map(|state| state.id)
+        let splits = if self.are_available() { &[] } else { &self.splits[..] };
+        splits.iter().filter(is_missing).map(|state| state.id)
     }
 
     /// For each split that has just one holder that is not lost, that holder.

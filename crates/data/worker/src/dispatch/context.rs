@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{Address, JobId, WorkerId};
-use lazyjoin_protocol::session::{Event, JobEvent};
+use lazyjoin_protocol::session::{Event, JobEvent, PeerList};
 
 use super::outbox::Outbox;
 use super::spawner::Spawner;
@@ -50,10 +50,15 @@ impl Context {
         self.node.peers.count()
     }
 
-    pub fn set_address(&mut self, peer: WorkerId, address: &Address) {
-        if self.node.peers.insert(peer, address.clone()).is_some_and(|old| old != *address) {
-            self.node.connections.forget(peer);
+    /// Notes where these peers are, and returns their addresses.
+    pub fn set_addresses(&mut self, peers: &PeerList) -> Vec<Address> {
+        let peers = peers.unpack();
+        for (peer, address) in &peers {
+            if self.node.peers.insert(*peer, address.clone()).is_some_and(|old| old != *address) {
+                self.node.connections.forget(*peer);
+            }
         }
+        peers.into_iter().map(|(_, address)| address).collect()
     }
 
     pub fn peer(&self, id: WorkerId) -> Peer {

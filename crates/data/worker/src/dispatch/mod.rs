@@ -213,17 +213,11 @@ impl Dispatcher {
                 self.clock.last_from_leader =
                     Some(HeartbeatTimes { leader_sent_at, received_at: now, sent_at: now });
             }
-            Order::Peers(peers) => {
-                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
-                // The newcomer's entry among the witnesses has this saved.
-                node.members.add(peers.iter().map(|it| it.1.clone()));
-            }
-            Order::EphemeralPeers(peers) => {
-                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
-            }
+            // The newcomer's entry among the witnesses has this saved.
+            Order::Peers(peers) => node.members.add(context.set_addresses(&peers)),
+            Order::EphemeralPeers(peers) => drop(context.set_addresses(&peers)),
             Order::Members(peers) => {
-                peers.iter().for_each(|(peer, address)| context.set_address(*peer, address));
-                node.members.replace(peers.iter().map(|it| it.1.clone()));
+                node.members.replace(context.set_addresses(&peers));
                 if let Some(position) = node.witness.newest() {
                     let shared = node.clone();
                     node.disk.file_ops.detach(move || shared.members.save(position.cluster));

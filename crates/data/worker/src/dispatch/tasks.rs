@@ -129,10 +129,12 @@ impl Tasks {
 
     pub fn start_pull(&mut self, order: PullOrder, info: &JobInfo, context: &mut Context) {
         let PullOrder { id, task, from, mut pull, weight } = order;
+        let is_filtered = context.pulling.is_slice(task)
+            || self.filter_stats.is_worth_sending(context.pulling.remote_senders(task.job));
         let fetching = self.fetching(task).expect("a pull starts while its task is fetched");
         let side = fetching.filtered_side;
-        let wants_its_rows = !pull.rows[side].is_empty();
-        pull.filter = fetching.filter.bytes().filter(|_| wants_its_rows).map(|it| (side, it));
+        let is_filtered = is_filtered && !pull.rows[side].is_empty();
+        pull.filter = fetching.filter.bytes().filter(|_| is_filtered).map(|it| (side, it));
         let wants_big_side = !pull.rows[info.descriptor.big_side].is_empty();
         // A pull of the small side alone is too short to say anything about a link. In a large
         // cluster it counts all the same, because there enough of them can overload a sender.

@@ -20,7 +20,7 @@ mod task_fetch;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -34,7 +34,7 @@ use lazyjoin_protocol::session::{Arrival, Sources, Task};
 pub use peer_health::Outcome;
 use peer_health::PeerHealth;
 use policy::{Choice, Policy};
-pub use policy::{OPEN_TASKS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
+pub use policy::{DIALS_MAX, OPEN_TASKS, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
 use slices::OpenSlice;
 use task_fetch::{Batch, Routes, TaskFetch};
 
@@ -101,6 +101,8 @@ pub struct Pulling {
     typical: Option<TypicalPull>,
     /// When pulls from others ended whole, within the last [`RECENT`].
     recently_ended: VecDeque<Instant>,
+    /// The peers from which some pull has ended whole, since this worker last had no job.
+    met: BTreeSet<WorkerId>,
     small_pull_began: Option<Instant>,
     serial: u64,
     actions: VecDeque<Action>,
@@ -144,6 +146,7 @@ impl Pulling {
             health: PeerHealth::default(),
             typical: None,
             recently_ended: VecDeque::new(),
+            met: BTreeSet::new(),
             small_pull_began: None,
             serial: 0,
             actions: VecDeque::new(),
@@ -186,6 +189,7 @@ impl Pulling {
     pub fn close(&mut self, job: JobId) {
         self.drop_tasks(|task| task.job == job);
         self.jobs.remove(&job);
+        self.met.retain(|_| !self.jobs.is_empty());
         self.close_slices();
     }
 
@@ -323,6 +327,7 @@ impl Pulling {
         if pull.batch.from != self.me {
             self.learn(bytes, now - pull.began);
             self.recently_ended.push_back(now);
+            self.met.insert(pull.batch.from);
         }
         let fetch = find(&mut self.tasks, pull.task);
         fetch.receive(pull.batch, bytes);
@@ -424,6 +429,7 @@ impl Pulling {
             pulls: &self.pulls,
             health: &self.health,
             recently_ended: self.recently_ended.len(),
+            met: &self.met,
             small_pull_began: self.small_pull_began,
         }
     }

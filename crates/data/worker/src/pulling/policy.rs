@@ -1,14 +1,14 @@
 //! The policy of [`super::Pulling`]: which pull comes next, and when to ask for another task.
 //!
-//! It keeps a fixed number of pulls in flight, spread over different senders, and serves the oldest
+//! It keeps a bounded number of pulls in flight, spread over different senders, and serves the oldest
 //! task first. While the scan is under way it prefers to wait until a pull has grown large, but starts
 //! a small one rather than leave the link idle.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{JobId, TINY_PULL_BYTES, WorkerId, are_pulls_tiny};
+use lazyjoin_model::{JobId, LARGE_CLUSTER_WORKERS_MIN, TINY_PULL_BYTES, WorkerId, are_pulls_tiny};
 
 use super::peer_health::PeerHealth;
 use super::task_fetch::{Batch, TaskFetch};
@@ -18,10 +18,17 @@ use super::{Job, Limits, PullId, PullInFlight};
 pub const PULLS_IN_FLIGHT: usize = 8;
 /// How many pulls that are much slower than the rest may run besides those.
 pub const STRAGGLERS_MAX: usize = 6;
+/// With many senders a pull is short, and spends much of its time on the round trip. So as many are in
+/// flight as have ended in half a second, up to this. A slow link therefore keeps to the usual number.
+const WIDE_PULLS_MAX: usize = 20;
+/// Among many senders, dozens are slow at once. So as many stragglers may run as pulls have recently
+/// ended, up to this.
+const WIDE_STRAGGLERS_MAX: usize = 48;
+/// With many senders, so many first pulls may run besides those. A first packet can take a second.
+pub const DIALS_MAX: usize = 64;
 /// In a large cluster whose pulls are tiny, the number in flight follows how many have recently
 /// ended, within these bounds.
 const TINY_PULLS_MIN: usize = 3;
-const TINY_STRAGGLERS_MAX: usize = 48;
 /// Even the smallest pull says this much about its link.
 const WEIGHT_MIN: f32 = 0.1;
 /// With few peers, each may serve up to this many at once. With many, each serves one.
@@ -52,6 +59,7 @@ pub(super) struct Policy<'a> {
     pub pulls: &'a BTreeMap<PullId, PullInFlight>,
     pub health: &'a PeerHealth,
     pub recently_ended: usize,
+    pub met: &'a BTreeSet<WorkerId>,
     pub small_pull_began: Option<Instant>,
 }
 
@@ -70,7 +78,7 @@ struct Load {
     senders: usize,
     healthy: usize,
     pulls_max: usize,
-    /// The pulls in flight that count towards `pulls_max`, which leaves out some stragglers.
+    /// The pulls in flight that count towards `pulls_max`, which leaves out some stragglers and first pulls.
     occupied: usize,
 }
 
@@ -108,16 +116,20 @@ impl Policy<'_> {
     fn best(&self, load: &Load, is_free: impl Fn(WorkerId) -> bool) -> Option<Choice> {
         let mut largest_small: Option<(u64, Choice)> = None;
         for (task, fetch) in self.tasks.iter().enumerate() {
-            let mut free = fetch.batches().filter(|batch| is_free(batch.from));
+            let is_free = |batch: &&Batch| is_free(batch.from);
+            let mut ripe = ripe_batches(fetch, load).filter(is_free);
             // Sizes are compared coarsely, or every receiver would go to the same sender.
             let size = |batch: &&Batch| Reverse(fetch.expected_bytes(batch).checked_ilog2());
             let batch = if fetch.is_growing() {
-                free.take(BATCHES_COMPARED).min_by_key(size)
+                let any = fetch.batches().filter(is_free);
+                (ripe.take(BATCHES_COMPARED).min_by_key(size))
+                    .or_else(|| any.take(BATCHES_COMPARED).min_by_key(size))
             } else {
-                free.next()
+                ripe.next()
             };
             let Some(batch) = batch else { continue };
-            let (bytes, is_small) = (fetch.expected_bytes(batch), is_small(fetch, batch, load));
+            let (bytes, is_small) =
+                (fetch.expected_bytes(batch), batch.weight < ripe_weight(fetch, load));
             let choice =
                 Choice { task, from: batch.from, is_small, weight: weight(fetch, batch, load) };
             if !is_small {
@@ -159,12 +171,18 @@ impl Policy<'_> {
         // Another job's may wait for long, if that is held in the middle of its scan.
         let early =
             self.tasks.iter().filter(|fetch| fetch.task.id.job == job && fetch.is_growing());
+        // The slowest of many scans ends long after the others, whose links should not idle meanwhile.
+        let early_bytes =
+            |fetch: &TaskFetch| match are_many(self.jobs[&job].routes.senders_besides(self.me)) {
+                true => fetch.unscanned_bytes(),
+                false => fetch.task.bytes,
+            };
         // While tasks queue for the joins, one more would only be spilled and read again.
         let would_wait_on_disk = unjoined > self.limits.joins
             && block_bytes + newest.task.bytes > self.limits.block_memory_bytes;
         newest.task.bytes <= room
             && !would_wait_on_disk
-            && early.map(|fetch| fetch.task.bytes).sum::<u64>() < self.limits.early_task_bytes_max
+            && early.map(early_bytes).sum::<u64>() < self.limits.early_task_bytes_max
             && unjoined < UNJOINED_TASKS_PER_JOIN * self.limits.joins
             && self.tasks.len() < open_max
     }
@@ -176,9 +194,8 @@ impl Policy<'_> {
         let is_alone = load.senders == 0;
         let enough =
             if is_alone { self.limits.local_pulls + 1 } else { load.slots() + PULLS_READY };
-        let ready = self.tasks.iter().flat_map(|fetch| {
-            fetch.batches().filter(|batch| !is_small(fetch, batch, &load)).map(|batch| batch.from)
-        });
+        let ready =
+            self.tasks.iter().flat_map(|fetch| ripe_batches(fetch, &load).map(|batch| batch.from));
         let peers = self.pulls.values().map(|pull| pull.batch.from).chain(ready);
         let mut counts = BTreeMap::<WorkerId, usize>::new();
         let mut supply = peers.filter(|&peer| (peer == self.me) == is_alone).filter(|&peer| {
@@ -199,7 +216,7 @@ impl Policy<'_> {
             let healthy =
                 job.routes.senders().filter(|&peer| peer != self.me && self.is_healthy(peer));
             (
-                healthy.take(PULLS_IN_FLIGHT + PULLS_READY).count(),
+                healthy.take(WIDE_PULLS_MAX + PULLS_READY).count(),
                 job.routes.senders_besides(self.me),
             )
         };
@@ -207,13 +224,23 @@ impl Policy<'_> {
         // A tiny answer comes all at once, so TCP cannot keep a slow link's queue short, and only
         // the count of pulls can. A pull that is stuck at a slow sender costs this link nothing.
         let is_tiny = |fetch: &TaskFetch| are_pulls_tiny(fetch.task.bytes, senders);
-        let (pulls_max, stragglers_max) = match self.recently_ended {
-            ended if !self.tasks.is_empty() && self.tasks.iter().all(is_tiny) => {
-                ((TINY_PULLS_MIN + ended / 2).min(PULLS_IN_FLIGHT), ended.min(TINY_STRAGGLERS_MAX))
-            }
-            _ => (PULLS_IN_FLIGHT, STRAGGLERS_MAX),
+        let (pulls_max, stragglers_max, dials_max) = match self.recently_ended {
+            ended if !self.tasks.is_empty() && self.tasks.iter().all(is_tiny) => (
+                (TINY_PULLS_MIN + ended / 2).min(PULLS_IN_FLIGHT),
+                ended.min(WIDE_STRAGGLERS_MAX),
+                0,
+            ),
+            ended if are_many(senders) => (
+                (ended / 2).clamp(PULLS_IN_FLIGHT, WIDE_PULLS_MAX),
+                ended.clamp(STRAGGLERS_MAX, WIDE_STRAGGLERS_MAX),
+                DIALS_MAX,
+            ),
+            _ => (PULLS_IN_FLIGHT, STRAGGLERS_MAX, 0),
         };
-        let occupied = remote().count() - stragglers.min(stragglers_max);
+        let dials = remote()
+            .filter(|it| !it.is_straggler && it.bytes == 0 && !self.met.contains(&it.batch.from));
+        let occupied =
+            remote().count() - stragglers.min(stragglers_max) - dials.take(dials_max).count();
         Load { senders, healthy, pulls_max, occupied }
     }
 
@@ -227,6 +254,10 @@ impl Policy<'_> {
     }
 }
 
+fn are_many(senders: usize) -> bool {
+    senders >= LARGE_CLUSTER_WORKERS_MIN
+}
+
 /// The pull's size as a fraction of a full one. The wait for a small pull is mostly a round trip, and a
 /// sender with few rows must not look slow because of that.
 fn weight(fetch: &TaskFetch, batch: &Batch, load: &Load) -> f32 {
@@ -234,8 +265,14 @@ fn weight(fetch: &TaskFetch, batch: &Batch, load: &Load) -> f32 {
     (fetch.expected_bytes(batch) as f32 / full as f32).clamp(WEIGHT_MIN, 1.0)
 }
 
-fn is_small(fetch: &TaskFetch, batch: &Batch, load: &Load) -> bool {
+/// The batches that are not worth delaying.
+fn ripe_batches<'a>(fetch: &'a TaskFetch, load: &Load) -> impl Iterator<Item = &'a Batch> {
+    let weight_min = ripe_weight(fetch, load);
+    fetch.batches().filter(move |batch| batch.weight >= weight_min)
+}
+
+fn ripe_weight(fetch: &TaskFetch, load: &Load) -> u64 {
     let share = fetch.task.bytes / (load.senders as u64 + 1);
     let enough = (share / SMALL_PULL_DIVISOR).max(TINY_PULL_BYTES.min(share * 2 / 3));
-    fetch.is_growing() && fetch.expected_bytes(batch) < enough
+    if fetch.is_growing() { fetch.weight_of(enough) } else { 0 }
 }

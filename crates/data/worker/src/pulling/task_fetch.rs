@@ -119,7 +119,7 @@ pub struct Batch {
     pub from: WorkerId,
     pub splits: Vec<SplitId>,
     /// In proportion to the bytes expected.
-    weight: u64,
+    pub weight: u64,
 }
 
 /// The progress of one task's fetch. Sizes are tracked as *weights*, which are proportional to the bytes
@@ -277,6 +277,13 @@ impl TaskFetch {
             .any(|side| self.held != Some(side) && self.sourceless_count[side] > few)
     }
 
+    /// About how much of the task is in splits that have no source yet.
+    pub fn unscanned_bytes(&self) -> u64 {
+        let sourceless = self.sourceless_count.left + self.sourceless_count.right;
+        (self.task.bytes as f64 * f64::from(sourceless) / f64::from(self.wanted_count.max(1)))
+            as u64
+    }
+
     /// The space that the task's blocks will take.
     pub fn block_bytes(&self) -> u64 {
         if self.is_fetched() {
@@ -293,6 +300,11 @@ impl TaskFetch {
 
     pub fn expected_bytes(&self, batch: &Batch) -> u64 {
         (self.task.bytes as f64 * batch.weight as f64 / self.total_weight()) as u64
+    }
+
+    /// The least weight of a batch from which so many bytes are expected.
+    pub fn weight_of(&self, bytes: u64) -> u64 {
+        (bytes as f64 * self.total_weight() / self.task.bytes.max(1) as f64).ceil() as u64
     }
 
     /// How much of the task has arrived. `pulls` are those in flight, each with its bytes so far.

@@ -302,6 +302,58 @@ fn small_pulls_wait_and_grow_while_sources_trickle_in() {
     assert_eq!(script.peers(), [1, 5, 7], "a large one waits for nothing");
 }
 
+/// Has worker 0 open a task over `splits` splits of each of 100 senders, none of which is scanned yet.
+fn with_many_senders(splits: u32) -> Script {
+    let mut script = Script::new(0, JoinType::Inner, 100 * splits, 0);
+    script.task(1, 100 * MIB);
+    script
+}
+
+#[test]
+fn small_batches_of_some_senders_do_not_hide_the_large_ones_of_others() {
+    let mut script = with_many_senders(100);
+    script.pulling.met.extend((1..=100).map(WorkerId));
+    let sources = |sender: u32, splits: Range<u32>| {
+        let split = move |at| SplitId { side: Side::Left, index: (sender - 1) * 100 + at };
+        splits.map(move |at| Sources { split: split(at), workers: vec![WorkerId(sender)], kib: 1 })
+    };
+    script.pulling.set_sources(JOB, (1..=100).flat_map(|sender| sources(sender, 0..1)));
+    let last = script.pulling.tasks[0].batches().last().unwrap().from.0;
+    script.pulling.set_sources(JOB, sources(last, 1..50));
+    script.wait(Duration::ZERO);
+    assert_eq!(script.peers()[0], last);
+}
+
+#[test]
+fn many_senders_are_dialled_at_once_and_then_pulled_from_as_fast_as_they_deliver() {
+    let mut script = Script::with_peers(100);
+    script.task(1, 100 * MIB);
+    assert_eq!(script.peers().len(), PULLS_IN_FLIGHT + DIALS_MAX);
+    while let Some(&peer) = script.peers().first() {
+        script.end(peer, WHOLE);
+    }
+    script.wait(2 * RECENT);
+    script.task(2, 100 * MIB);
+    assert_eq!(script.peers().len(), PULLS_IN_FLIGHT);
+    (0..60).for_each(|_| drop(script.end(script.peers()[0], WHOLE)));
+    assert_eq!(script.peers().len(), 20);
+}
+
+#[test]
+fn the_last_scans_of_many_senders_do_not_stop_the_requests_for_tasks() {
+    let requests_with = |scanned| {
+        let mut script = with_many_senders(1);
+        (script.pulling.limits.early_task_bytes_max, script.task_requests) = (100 * MIB, 0);
+        script.task(2, 100 * MIB);
+        (0..scanned).for_each(|index| script.source(Side::Left, index, &[index + 1]));
+        while let Some(&peer) = script.peers().first() {
+            script.end(peer, WHOLE);
+        }
+        script.task_requests
+    };
+    assert_eq!([requests_with(40), requests_with(90)], [0, 1]);
+}
+
 #[test]
 fn an_idle_link_does_not_fetch_every_split_by_itself() {
     let (mut script, mut splits_per_pull) = (Script::new(0, JoinType::Inner, 1000, 0), Vec::new());

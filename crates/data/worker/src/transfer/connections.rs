@@ -18,7 +18,7 @@ use super::trains::{Train, Trains};
 use crate::pool::lock;
 
 pub const IDLE_MAX: Duration = Duration::from_secs(300);
-/// One for each worker of the largest cluster, where a handshake costs as much as a pull.
+/// One for each of a thousand workers, where a handshake costs as much as a pull.
 const IDLE_CONNECTIONS_MAX: usize = 1100;
 /// Silence is counted in these steps and not by the clock, so a worker that was itself
 /// paused does not blame its peers.
@@ -190,8 +190,9 @@ impl Connections {
             return;
         }
         let mut idle = lock(&self.idle);
+        // Pulls go round all senders in turn, so the oldest connection is the next to be needed.
         if idle.len() == IDLE_CONNECTIONS_MAX {
-            idle.pop_front();
+            idle.pop_back();
         }
         idle.push_back(Idle { peer, connection, since: Instant::now() });
     }

@@ -68,7 +68,9 @@ async fn a_sender_that_falls_silent_in_mid_answer_is_replaced_and_its_blocks_dis
     let job = Job::new(&harness.input(), &mut sender, 2000, 10).await;
     job.scan_all(&mut sender).await;
     let mut flaky = listen(&harness.security).await;
-    receiver.order(Order::Peers([(WorkerId(9), flaky.local_address())].into())).await;
+    receiver
+        .order(Order::Peers([(WorkerId(9), flaky.local_address())].into_iter().collect()))
+        .await;
     job.assign(&mut receiver, job.whole_task(1), &[9, 1]).await;
 
     // Relays a true answer, all but its end.
@@ -97,7 +99,9 @@ async fn an_answer_that_lacks_a_block_of_keys_is_pulled_again() {
     let whole = job.descriptor.extent.whole();
     let void = Span::single(job.descriptor.extent.splits.right);
     let task = job.task(1, Cover { splits: Sides { right: void, ..whole.splits }, ..whole });
-    receiver.order(Order::Peers([(WorkerId(9), lossy.local_address())].into())).await;
+    receiver
+        .order(Order::Peers([(WorkerId(9), lossy.local_address())].into_iter().collect()))
+        .await;
     job.assign(&mut receiver, task, &[9, 1]).await;
 
     // Relays a true answer, all but one block of keys.
@@ -134,7 +138,9 @@ async fn rows_that_a_damaged_bloom_filter_dropped_are_pulled_again() {
     job.descriptor = descriptor.into();
     job.scan_all(&mut sender).await;
     let mut faulty = listen(&harness.security).await;
-    receiver.order(Order::Peers([(WorkerId(9), faulty.local_address())].into())).await;
+    receiver
+        .order(Order::Peers([(WorkerId(9), faulty.local_address())].into_iter().collect()))
+        .await;
     // The small side comes straight from the sender, and the big side through the relay if it can.
     let workers_of = |split: SplitId| if split.side == Side::Left { &[9, 1][..] } else { &[1] };
     let sources = job.scans.iter().map(|scan| source(scan.split, workers_of(scan.split)));

@@ -34,7 +34,7 @@ async fn the_keys_come_from_a_holder_or_through_a_worker_that_can_reach_one() {
     }
     assert!(matches!(far.scan(&job.scans[0]).await, Err(Fault::Transfer(_))));
 
-    near.order(Order::Peers([(holder_id, workers[0].address.clone())].into())).await;
+    near.order(Order::Peers([(holder_id, workers[0].address.clone())].into_iter().collect())).await;
     let matches = job.expected().iter().filter(|it| it.0 % 4 == 0 && it.1.is_some()).count();
     for session in [&mut near, &mut far] {
         let totals = session.scan(&job.scans[0]).await.unwrap().totals;
