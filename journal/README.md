@@ -135,6 +135,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Regressions as scripts, and one library for clusters](regression-scripts.md)
 - [Stand-ins: modelled workers at full size](stand-ins.md)
 - [What broke at full size](full-size.md)
+- [The leader of 4,000 workers](four-thousand-workers.md)
 - [Slow senders at full size](slow-senders.md)
 - [One model of links, racks, disks and processors](one-model-of-resources.md)
 - [One sum of evidence in place of the rules for links](evidence.md)

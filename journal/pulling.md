@@ -32,6 +32,8 @@ Apart from the 8, the numbers below are first choices from reasoning. They have 
   source. A peer that answers that it lacks the runs is avoided too, but reported only after five refusals, since news of the
   sources is usually on its way.
 
+From 32 senders, the window is wider and first pulls do not count. [400 machines against 20](four-hundred-machines.md#the-causes-and-their-cures) says why.
+
 ## Doubts
 
 Until sources are known a worker has nothing to pull, so it is hungry again after every claim, up to 256. How much to bind that

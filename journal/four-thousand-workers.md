@@ -1,0 +1,42 @@
+# The leader of 4,000 workers
+
+The targets, for 64 TB on 4,000 workers and 640 TB on 2,000: under half a core, no call of over 0.5 s, and a new leader at work within 10 s.
+**Only the first is met, and only by the leader's logic, without its connections.**
+
+## The choice
+
+The leader could be split over threads, or over a tree of deputies. But profiles showed that its time went into a few passes over every split, task or worker, made for each event.
+Removing those keeps it one deterministic state machine, which the simulator depends on.
+
+| What was slow | Now |
+|---|---|
+| Asking whether every split has a holder | A counter. |
+| Placing a copy went through all workers. | It tries the holder's partners first. |
+| Finding a task's rivals went through all tasks. | An ordinary task is held only against speculative ones. |
+| Reviews of tens of thousands of open tasks, at every tick | They are 50 µs apart for each open task, up to a round. |
+| The stall detector noted counts that the next gain erased. | From 32 workers, it skips them within a heartbeat of a gain. |
+| The list of members was built and encoded for each session. | It is packed once for each roster. |
+| An attached table of a million files was encoded every 30 s, only to prove too large for a manifest. That took 3 s. | That is remembered. |
+| Before a commit, each batch of reading back waited for the next attempt, about 40 s in all. | The next batch follows at once. Its answer never counts as a confirmation. |
+
+## Figures
+
+The cures were measured together. These are single runs of `simulate scale --workers 4000`, side by side on one machine of eight cores:
+
+| | Seconds | Segments | The leader's CPU s | Its longest call |
+|---|--:|--:|--:|--:|
+| before | 298 | 283,425 | 309 | 2.51 s |
+| after | 292 | 147,622 | 78 | 1.26 s |
+
+Part of the gain comes from [larger tasks](four-hundred-machines.md#the-causes-and-their-cures). A call is now a batch of at most 128 inputs, as in the coordinator, so calls do not compare with older figures.
+
+`simulate standins --workers 4000 --kill-at 0.3` ran twice, with three real coordinators and all the stand-ins on those eight cores, beside other runs.
+The coordinators together used 0.86 and 0.91 cores, and the largest took 988 MiB. The join resumed 16.0 and 16.4 s after the kill, and the commit took 9.2 and 7.6 s.
+
+No projection of 640 TB was run to its end. In the part that ran, before the last cures, the leader used about 0.12 cores. Planning was one call of 3.2 s, and a review of the senders took up to 1.3 s.
+
+## What is left
+
+- Planning runs on the leader's thread, and a review of the senders visits every split in one call. Both should be cut into steps.
+- A heartbeat lists a flow for each recent sender. Real workers would send about four times as many as the stand-ins do.
+- A worker keeps at most 1,100 idle connections. With more senders it now closes the newest, since pulls go round all senders and the oldest is needed next. No real run had that many.
