@@ -317,6 +317,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Variants that each file shreds in its own way](shredded-variants.md)
 - [Where a declared type changes what a value means](declared-types.md)
 - [Keys and targets that were refused](refused-keys-and-targets.md)
+- [A review of those keys and targets, and of refresh in S3](tables-review.md)
 
 ## Reviews and costs
 

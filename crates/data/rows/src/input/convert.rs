@@ -95,6 +95,12 @@ impl Conversion {
         is_needed.then(|| Conversion::Exact(Box::new(exact)))
     }
 
+    /// For the text that is written to `target`, if that is a `CHAR` or a `VARCHAR`.
+    pub fn limit(target: &Leaf, varchar_length: Option<usize>) -> Option<Conversion> {
+        let length = target.char_length.or(varchar_length)?;
+        Some(Conversion::Limit { length, pads: varchar_length.is_none() })
+    }
+
     /// Whether it is from nanoseconds to a coarser unit.
     pub fn drops_digits(&self) -> bool {
         matches!(self, Conversion::Exact(it) if matches!(it.widening, Widening::Divide(_)))

@@ -215,12 +215,9 @@ impl Source {
         let (mut leaf, mut shredded) = (result[mapping.leaf].clone(), None);
         let (conversion, shared_depth, has_values) = match mapping.source {
             ValueSource::Stored(widening) => {
-                let conversion = match target.char_length.or(varchar_length) {
-                    Some(length) => {
-                        Some(Conversion::Limit { length, pads: varchar_length.is_none() })
-                    }
-                    None => Conversion::between(&leaf, target, target, None, widening, Cast::NONE),
-                };
+                let conversion = Conversion::limit(target, varchar_length).or_else(|| {
+                    Conversion::between(&leaf, target, target, None, widening, Cast::NONE)
+                });
                 (conversion, leaf.path.len(), true)
             }
             ValueSource::Absent { shared_depth, .. } => (None, shared_depth, false),

@@ -3,7 +3,8 @@
 use lazyjoin_model::{Identity, Named, Rules};
 
 use super::conform::Conformed;
-use crate::column::Column;
+use crate::column::{Column, Values};
+use crate::input::Conversion;
 use crate::schema::{Field, LayoutError, Leaf, Physical};
 use crate::steps::{RowCondition, RowExpression, RowScope, append_array};
 use crate::{AnalysisError, ExecContext, JoinError};
@@ -20,6 +21,7 @@ struct Fill {
     column: Field,
     position: usize,
     leaf: Leaf,
+    limit: Option<Conversion>,
     source: Source,
 }
 
@@ -38,7 +40,14 @@ impl ResolvedRules {
             let leaf = column.leaves().pop().filter(|it| !it.is_nested());
             let leaf = leaf.ok_or_else(|| LayoutError::Rule(format!("`{name}` is nested")))?;
             let source = source(&leaf)?;
-            fills.push(Fill { column: column.clone(), position: leaves.start, leaf, source });
+            let limit = Conversion::limit(&leaf, column.varchar_lengths()[0]);
+            fills.push(Fill {
+                column: column.clone(),
+                position: leaves.start,
+                leaf,
+                limit,
+                source,
+            });
             Ok::<_, LayoutError>(())
         };
         for (name, plain) in &rules.constants {
@@ -85,7 +94,7 @@ impl ResolvedRules {
     ) -> Result<(), JoinError> {
         let numbers = self.rows..self.rows + rows.count() as u64;
         self.rows = numbers.end;
-        for Fill { column, position, leaf, source } in &self.fills {
+        for Fill { column, position, leaf, limit, source } in &self.fills {
             let (mut values, name) = (Column::new(leaf.kind()), column.name());
             match source {
                 Source::Constant(value) => numbers.clone().for_each(|_| values.push_from(value, 0)),
@@ -103,6 +112,16 @@ impl ResolvedRules {
                     let append = |it| append_array(&it, leaf, &mut values);
                     expression.evaluate(&expression.operands(&rows.rows()), context, append)?;
                 }
+            }
+            if let Some(limit) = limit {
+                let texts = std::mem::replace(&mut values.values, Values::new(leaf.kind()));
+                limit.apply(&texts, &mut values.values).map_err(|_| {
+                    let text = texts.bytes(texts.words[values.values.words.len()]);
+                    JoinError::Unfit(format!(
+                        "the table's expression for `{name}` gives `{}`, which is too long for that column",
+                        lazyjoin_predicate::excerpt(&String::from_utf8_lossy(text))
+                    ))
+                })?;
             }
             if !column.is_nullable() && values.has_nulls() {
                 return Err(JoinError::Unfit(format!(

@@ -3,13 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use delta_kernel::table_configuration::TableConfiguration;
+use delta_kernel::{Snapshot, SnapshotRef};
 use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
 use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{list_bytes_max, oversized_reserve};
+use serde_json::{from_value, to_value};
 
+use super::definition::Definition;
 use super::log::{Log, guarded};
 use super::outline::Outlines;
+use super::rules::CONSTRAINT_PREFIX;
 use crate::{Bucket, Result, blocking};
 
 /// Delta's default.
@@ -32,6 +37,22 @@ impl Log {
         let interval = self.snapshot.table_properties().checkpoint_interval;
         (self.snapshot.version() + 1).is_multiple_of(interval.map_or(INTERVAL, u64::from))
             || self.is_heavy_with(commit_bytes)
+    }
+
+    /// The kernel checkpoints no table whose rules it could not enforce on rows, so it is shown this one.
+    /// A checkpoint's actions are copied from the log, and keep the table's own protocol and metadata.
+    fn without_rules(&self) -> Result<SnapshotRef> {
+        let (Definition { protocol, mut metadata, .. }, own) = (self.definition()?, &self.snapshot);
+        if let Some(properties) = metadata["configuration"].as_object_mut() {
+            properties.retain(|key, _| !key.to_lowercase().starts_with(CONSTRAINT_PREFIX));
+        }
+        guarded(|| {
+            let protocol = from_value(to_value(protocol.for_checkpoint())?)?;
+            let (metadata, root) = (from_value(metadata)?, own.table_root().clone());
+            let configuration =
+                TableConfiguration::try_new(metadata, protocol, root, own.version())?;
+            Snapshot::new(own.log_segment().clone(), configuration).map(Arc::new)
+        })
     }
 
     fn checkpoint_bytes(&self) -> u64 {
@@ -68,5 +89,6 @@ fn write_now(bucket: &Bucket, table: &Url, version: u64, outlines: Arc<Outlines>
     if EXPANSION * log.checkpoint_bytes() + log.commits_bytes() > bytes_max as u64 {
         return Err(Fault::Unreadable("its checkpoint needs more memory than --memory".into()));
     }
-    guarded(|| log.snapshot.checkpoint(&*log.engine, None)).map(drop)
+    let snapshot = log.without_rules()?;
+    guarded(|| snapshot.checkpoint(&*log.engine, None)).map(drop)
 }

@@ -93,7 +93,7 @@ impl Target {
         let (mut layout, properties) =
             (definition.layout(&schema)?, &definition.metadata["configuration"]);
         let is_written = |name: &str| find_column(&result.json, name).is_some();
-        *layout.rules = rules::of((&schema, &layout.schema), properties, &is_written, time_millis)?;
+        *layout.rules = rules::of((&schema, &layout), properties, &is_written, time_millis)?;
         if let Some(formats) = properties["delta.universalFormat.enabledFormats"].as_str() {
             warning = Some(format!(
                 "readers of `{}` as {formats} see this commit only once Spark has next written the table",

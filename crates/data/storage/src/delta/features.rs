@@ -23,6 +23,14 @@ const LEGACY: [(u32, &str); 7] = [
     (5, "columnMapping"),
     (6, "identityColumns"),
 ];
+/// These have no bearing on what a checkpoint of the latest version holds.
+const NOT_IN_CHECKPOINTS: [&str; 5] = [
+    "checkConstraints",
+    "checkpointProtection",
+    "generatedColumns",
+    "identityColumns",
+    "invariants",
+];
 /// With the legacy ones, the features that a table may list.
 const KNOWN: [&str; 18] = [
     "allowColumnDefaults",
@@ -74,16 +82,33 @@ impl Protocol {
         if self.has(feature) {
             return self;
         }
-        let implied = LEGACY.iter().filter(|(since, _)| *since <= self.min_writer_version);
-        let implied = implied.map(|(_, name)| name.to_string()).collect();
+        let writer_features = self.all_writer_features();
         let mapping = (self.min_reader_version == 2).then(|| "columnMapping".to_owned());
         let add = |names: Vec<String>| Some([names, vec![feature.to_owned()]].concat());
         Protocol {
             min_reader_version: 3,
             min_writer_version: 7,
             reader_features: add(self.reader_features.unwrap_or(Vec::from_iter(mapping))),
-            writer_features: add(self.writer_features.unwrap_or(implied)),
+            writer_features: add(writer_features),
         }
+    }
+
+    /// The same, with only what the writer of a checkpoint must know.
+    pub fn for_checkpoint(self) -> Protocol {
+        let mut names = self.all_writer_features();
+        names.retain(|it| !NOT_IN_CHECKPOINTS.contains(&it.as_str()));
+        // A writer version implies it even where readers need not know it, and it cannot be in use.
+        names.retain(|it| it != "columnMapping" || self.min_reader_version > 1);
+        Protocol {
+            min_writer_version: self.min_writer_version.max(7),
+            writer_features: Some(names),
+            ..self
+        }
+    }
+
+    fn all_writer_features(&self) -> Vec<String> {
+        let implied = LEGACY.iter().filter(|(since, _)| *since <= self.min_writer_version);
+        self.writer_features.clone().unwrap_or(implied.map(|(_, name)| name.to_string()).collect())
     }
 
     /// Fails unless lazyjoin may write in this mode to a table with this `metaData` action.

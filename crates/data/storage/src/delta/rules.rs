@@ -1,6 +1,6 @@
 //! Reads a Delta table's constraints, defaults, and generated and identity columns into the engine's [`Rules`].
 
-use lazyjoin_model::{DataFile, Failure, Identity, Named, Rules, Scalar, Schema};
+use lazyjoin_model::{DataFile, Failure, Identity, Layout, Named, Rules, Scalar};
 use lazyjoin_predicate::excerpt;
 use lazyjoin_rows::StoredLeaf;
 use serde_json::Value;
@@ -10,16 +10,17 @@ use super::spark_sql::{Translator, quoted};
 use super::unsupported;
 use crate::Result;
 
+pub(super) const CONSTRAINT_PREFIX: &str = "delta.constraints.";
 const HIGH_WATER_MARK: &str = "delta.identity.highWaterMark";
 
-/// `schema` is the JSON of the table's `columns`, and `is_written` says whether the result has one.
+/// `schema` is the JSON of the columns of `layout`, and `is_written` says whether the result has one.
 pub(super) fn of(
-    (schema, columns): (&Value, &Schema),
+    (schema, layout): (&Value, &Layout),
     properties: &Value,
     is_written: &dyn Fn(&str) -> bool,
     time_millis: u64,
 ) -> Result<Rules> {
-    let translator = Translator::new(columns, time_millis).map_err(unreadable)?;
+    let translator = Translator::new(layout, time_millis).map_err(unreadable)?;
     let translate = |what: &str, text: &str| {
         translator.translate(text).map_err(|part| unsupported(&format!("`{part}` in {what}")))
     };
@@ -66,7 +67,7 @@ pub(super) fn of(
     rules.computed.extend(generated);
     collect_invariants(schema, &mut checks)?;
     for (key, text) in properties.as_object().into_iter().flatten() {
-        if let Some(name) = key.to_lowercase().strip_prefix("delta.constraints.") {
+        if let Some(name) = key.to_lowercase().strip_prefix(CONSTRAINT_PREFIX) {
             checks.push((
                 format!("the CHECK constraint `{name}`"),
                 text.as_str().unwrap_or_default().into(),

@@ -4,12 +4,12 @@
 use std::cell::Cell;
 
 use arrow_schema::DataType;
-use lazyjoin_model::{Scalar, Schema};
+use lazyjoin_model::{Layout, Scalar};
 use lazyjoin_predicate::{Columns, Expression, excerpt};
 use lazyjoin_rows::{SchemaError, column_types, scalar_text};
 use sqlparser::ast::{
-    BinaryOperator as Op, CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
-    InTarget, UnaryOperator, Value,
+    BinaryOperator as Op, CastKind, CeilFloorKind, DateTimeField, Expr, FunctionArg,
+    FunctionArgExpr, FunctionArguments, InTarget, UnaryOperator, Value,
 };
 use sqlparser::dialect::DatabricksDialect;
 use sqlparser::parser::{Parser, ParserOptions};
@@ -20,12 +20,30 @@ const DEPTH_MAX: usize = 48;
 /// The parts of Spark's patterns for dates, and those of `strftime`.
 const DATE_PARTS: [(&str, &str); 6] =
     [("yyyy", "%Y"), ("MM", "%m"), ("dd", "%d"), ("HH", "%H"), ("mm", "%M"), ("ss", "%S")];
+/// Spark's names for each unit to which a time can be cut, DuckDB's first. A date can be cut to the first four.
+const UNITS: [&[&str]; 10] = [
+    &["year", "yyyy", "yy"],
+    &["quarter"],
+    &["month", "mm", "mon"],
+    &["week"],
+    &["day", "dd"],
+    &["hour"],
+    &["minute"],
+    &["second"],
+    &["millisecond"],
+    &["microsecond"],
+];
+/// The spellings that both dialects read alike.
+const INTEGER_TEXT: &str = "[+-]?[0-9]+";
+const TIME_TEXT: &str = r"\d{4}-\d\d-\d\d([ T]([01]\d|2[0-3]):\d\d:\d\d(\.\d{1,6})?Z?)?";
 
 /// An error is the part that cannot be translated.
 type Result<T = String> = std::result::Result<T, String>;
 
 pub(super) struct Translator {
     columns: Columns,
+    /// The partition columns, in lower case.
+    partitions: Vec<String>,
     time_millis: u64,
     uses_time: Cell<bool>,
     depth: Cell<usize>,
@@ -36,11 +54,19 @@ pub(super) fn quoted(name: &str) -> String {
 }
 
 impl Translator {
-    pub fn new(table: &Schema, time_millis: u64) -> std::result::Result<Translator, SchemaError> {
-        let types = column_types(table)?;
+    pub fn new(table: &Layout, time_millis: u64) -> std::result::Result<Translator, SchemaError> {
+        let types = column_types(&table.schema)?;
         let columns =
             Columns::new(&Vec::from_iter(types.iter().map(|it| (it.0.as_str(), it.1.clone()))));
-        Ok(Translator { columns, time_millis, uses_time: false.into(), depth: 0.into() })
+        let partitions =
+            table.partition_by.iter().map(|it| it.source.concat().to_lowercase()).collect();
+        Ok(Translator {
+            columns,
+            partitions,
+            time_millis,
+            uses_time: false.into(),
+            depth: 0.into(),
+        })
     }
 
     /// The time that stands for `current_timestamp`, or zero if nothing has asked for it.
@@ -83,12 +109,25 @@ impl Translator {
         Ok(texts.into_iter().zip(floats).map(widened).collect())
     }
 
+    /// An empty value in a partition column is read back as null, so rules must hold of that.
+    fn column(&self, name: &str) -> String {
+        let text = quoted(name);
+        let may_be_empty = || matches!(self.kind(&text), DataType::Utf8 | DataType::Binary);
+        match self.partitions.contains(&name.to_lowercase()) && may_be_empty() {
+            true => format!("nullif({text}, '')"),
+            false => text,
+        }
+    }
+
     fn node(&self, expr: &Expr) -> Result<Option<String>> {
         let not = |negated: &bool| if *negated { "NOT " } else { "" };
         let infix = |left, op: &str, right| Result::Ok(self.meeting([left, right])?.join(op));
         Ok(Some(match expr {
             Expr::Nested(inner) => self.text(inner)?,
-            Expr::Identifier(name) => quoted(&name.value.replace("``", "`")),
+            Expr::Identifier(name) => match typed_number(&name.value) {
+                Some(number) if name.quote_style.is_none() => number,
+                _ => self.column(&name.value.replace("``", "`")),
+            },
             Expr::CompoundIdentifier(names) => {
                 Vec::from_iter(names.iter().map(|it| quoted(&it.value.replace("``", "`"))))
                     .join(".")
@@ -140,6 +179,18 @@ impl Translator {
             Expr::IsNotNull(it) => format!("{} IS NOT NULL", self.text(it)?),
             Expr::IsTrue(it) => format!("{} IS TRUE", self.text(it)?),
             Expr::IsFalse(it) => format!("{} IS FALSE", self.text(it)?),
+            Expr::IsNotTrue(it) => format!("{} IS NOT TRUE", self.text(it)?),
+            Expr::IsNotFalse(it) => format!("{} IS NOT FALSE", self.text(it)?),
+            Expr::Interval(_) => return Ok(interval(&expr.to_string())),
+            Expr::Floor {
+                expr,
+                field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime),
+            } => {
+                return self.call("floor", &[expr]);
+            }
+            Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
+                return self.call("ceil", &[expr]);
+            }
             Expr::In { expr, target: InTarget::List(list), negated, .. } => {
                 let all = self.meeting([&**expr].into_iter().chain(list))?;
                 format!("{} {}IN ({})", all[0], not(negated), all[1..].join(", "))
@@ -202,18 +253,60 @@ impl Translator {
 
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
         let texts = self.meeting(arguments.iter().copied())?;
-        let is_positive = |it: &&Expr| it.to_string().parse::<u32>().is_ok_and(|it| it > 0);
+        let is_natural = |it: &&Expr| it.to_string().parse::<u32>().is_ok();
         let as_text = |it: &String| self.cast(it.clone(), "string");
         let as_time = |it: &String| self.cast(it.clone(), "timestamp");
+        let as_date = |it: &String| self.cast(it.clone(), "date");
+        let is_integer = |it: &String| self.kind(it).is_integer();
+        let cut = |it, unit: &Expr, units: &[&[&str]]| {
+            let Expr::Value(unit) = unit else { return None };
+            let unit = unit.value.clone().into_string()?.to_lowercase();
+            let unit = units.iter().find(|names| names.contains(&unit.as_str()))?[0];
+            Some(format!("date_trunc('{unit}', {})", as_time(it)?))
+        };
         Ok(match (name, &texts[..]) {
             ("current_timestamp" | "now", []) => Some(self.now()),
             ("current_date", []) => self.cast(self.now(), "date"),
-            ("to_date" | "date", [it]) => self.cast(it.clone(), "date"),
-            ("year" | "quarter" | "month" | "day" | "hour" | "minute" | "second" | "abs", [it]) => {
-                Some(format!("{name}({it})"))
-            }
+            ("to_date" | "date", [it]) => as_date(it),
+            (
+                "year" | "quarter" | "month" | "day" | "hour" | "minute" | "second" | "dayofyear"
+                | "abs",
+                [it],
+            ) => Some(format!("{name}({it})")),
             ("dayofmonth", [it]) => Some(format!("day({it})")),
-            ("date_trunc", [unit, it]) => as_time(it).map(|it| format!("date_trunc({unit}, {it})")),
+            ("dayofweek", [it]) => Some(format!("dayofweek({it}) + 1")),
+            ("weekofyear", [it]) => Some(format!("week({it})")),
+            ("date_trunc", [_, it]) => cut(it, arguments[0], &UNITS),
+            ("trunc", [it, _]) => cut(it, arguments[1], &UNITS[..4]).and_then(|it| as_date(&it)),
+            ("date_add", [it, days]) if is_integer(days) => {
+                as_date(it).map(|it| format!("{it} + {days}"))
+            }
+            ("date_sub", [it, days]) if is_integer(days) => {
+                as_date(it).map(|it| format!("{it} - {days}"))
+            }
+            ("datediff", [end, start]) => {
+                as_date(end).zip(as_date(start)).map(|(end, start)| format!("{end} - {start}"))
+            }
+            ("floor" | "ceil", [it]) if is_integer(it) => self.cast(it.clone(), "long"),
+            ("floor" | "ceil", [it]) => Some(format!("CAST({name}({it}) AS BIGINT)")),
+            // The sum takes the sign off a zero.
+            ("round", [it]) => Some(format!("round({it}) + 0")),
+            // Spark rounds a float by its decimal digits.
+            ("round", [it, _]) if is_natural(&arguments[1]) && !self.kind(it).is_floating() => {
+                Some(format!("round({it}, {})", arguments[1]))
+            }
+            ("mod", [it, by]) => Some(format!("{it} % {by}")),
+            ("pmod", [it, by]) if texts.iter().all(is_integer) => Some(format!(
+                "CASE WHEN {it} % {by} < 0 THEN ({it} % {by} + {by}) % {by} ELSE {it} % {by} END"
+            )),
+            ("md5", [it]) => Some(format!("md5({it})")),
+            ("left" | "right", [it, length]) if is_natural(&arguments[1]) => {
+                as_text(it).map(|it| format!("{name}({it}, {length})"))
+            }
+            ("concat_ws", [_, _, ..]) | ("replace", [_, _, _]) => {
+                let all = texts.iter().map(as_text).collect::<Option<Vec<_>>>();
+                all.map(|it| format!("{name}({})", it.join(", ")))
+            }
             ("date_format", [it, _]) => {
                 let pattern = date_pattern(&arguments[1].to_string());
                 as_time(it).zip(pattern).map(|(it, pattern)| format!("strftime({it}, '{pattern}')"))
@@ -224,8 +317,10 @@ impl Translator {
             ("trim" | "ltrim" | "rtrim", [it]) => {
                 as_text(it).map(|it| format!("{name}({it}, ' ')"))
             }
-            ("substring", [it, rest @ ..]) if arguments[1..].iter().all(is_positive) => {
-                as_text(it).map(|it| format!("substring({it}, {})", rest.join(", ")))
+            // In Spark, position 0 is the first letter too.
+            ("substring", [it, start, length @ ..]) if arguments[1..].iter().all(is_natural) => {
+                let range = [&[format!("greatest({start}, 1)")], length].concat().join(", ");
+                as_text(it).map(|it| format!("substring({it}, {range})"))
             }
             ("concat", [_, ..]) => {
                 texts.iter().map(as_text).collect::<Option<Vec<_>>>().map(|it| it.join(" || "))
@@ -285,7 +380,17 @@ impl Translator {
             _ => return None,
         };
         // The two accept different spellings, so text may fail a row where Spark would not, and never differ.
-        let is_plain = from == DataType::Null || (from == DataType::Utf8 && is_constant());
+        let is_plain = from == DataType::Null
+            || (from == DataType::Utf8 && is_constant())
+            || (from == DataType::Boolean && to.ends_with("INT"));
+        let spelling = match to {
+            "DATE" | "TIMESTAMP" | "TIMESTAMPTZ" if !is_plain => Some(TIME_TEXT),
+            _ => to.ends_with("INT").then_some(INTEGER_TEXT),
+        };
+        if let Some(spelling) = spelling.filter(|_| from == DataType::Utf8) {
+            let is_odd = format!("NOT regexp_full_match({text}, '{spelling}')");
+            return Some(unless(&is_odd, "cast", &text, &format!("CAST({text} AS {to})")));
+        }
         (is_alike || is_plain).then(|| match to.ends_with("INT") && is_fraction {
             true => format!("CAST(trunc({text}) AS {to})"),
             false => format!("CAST({text} AS {to})"),
@@ -307,11 +412,12 @@ fn literal(value: &Value) -> Option<String> {
         {
             let (mut letters, mut text) = (raw.chars(), String::new());
             while let Some(letter) = letters.next() {
-                text.push(if letter == '\\' {
-                    letters.next().filter(|&it| "\\'\"".contains(it))?
-                } else {
-                    letter
-                });
+                match if letter == '\\' { Some(letters.next()?) } else { None } {
+                    None => text.push(letter),
+                    Some(next @ ('\\' | '\'' | '"')) => text.push(next),
+                    Some(next @ ('%' | '_')) => text.extend([letter, next]),
+                    Some(_) => return None,
+                }
             }
             Some(format!("'{}'", text.replace('\'', "''")))
         }
@@ -319,13 +425,39 @@ fn literal(value: &Value) -> Option<String> {
     }
 }
 
+/// Such as `7L`, which the parser takes for a name.
+fn typed_number(word: &str) -> Option<String> {
+    let digits = word.trim_end_matches(char::is_alphabetic);
+    digits.parse::<f64>().ok()?;
+    let kind = match word[digits.len()..].to_uppercase().as_str() {
+        "Y" => "TINYINT",
+        "S" => "SMALLINT",
+        "L" => "BIGINT",
+        "F" => "FLOAT",
+        "D" => "DOUBLE",
+        _ => return None,
+    };
+    Some(format!("CAST('{digits}' AS {kind})"))
+}
+
+/// From a whole number of one unit, such as `INTERVAL '3' DAYS`.
+fn interval(text: &str) -> Option<String> {
+    let text = text.replace('\'', "").to_lowercase();
+    let [_, count, unit] = Vec::from_iter(text.split_whitespace())[..] else { return None };
+    let (count, unit) = (count.parse::<u32>().ok()?, unit.trim_end_matches('s'));
+    UNITS.iter().any(|it| it[0] == unit).then(|| format!("INTERVAL '{count} {unit}'"))
+}
+
+/// `value`, except that a row fails if its `text` `is_odd`.
+fn unless(is_odd: &str, verb: &str, text: &str, value: &str) -> String {
+    let failure = format!("error('lazyjoin cannot {verb} this text as Spark does: ' || {text})");
+    format!("CASE WHEN {is_odd} THEN {failure} ELSE {value} END")
+}
+
 /// Spark changes some `letters` into several, or by their place in a word. A row that has one fails.
 fn recased(function: &str, text: &str, letters: &str) -> String {
-    let failure =
-        format!("error('lazyjoin cannot change the case of this text as Spark does: ' || {text})");
-    format!(
-        "CASE WHEN regexp_matches({text}, '[{letters}]') THEN {failure} ELSE {function}({text}) END"
-    )
+    let is_odd = format!("regexp_matches({text}, '[{letters}]')");
+    unless(&is_odd, "change the case of", text, &format!("{function}({text})"))
 }
 
 /// From a quoted regular expression of Java's, if it has only the basic constructs.

@@ -67,7 +67,11 @@ impl StoredRecord {
 
     /// `table` has the files that are live now.
     fn check(self, output: &Output, table: &Table, hidden: &HiddenFiles, is_whole: bool) -> Base {
-        let Self { record, layout, index } = self;
+        let Self { record, mut layout, index } = self;
+        // Each commit moves on an identity column's next number, and the rows that stay keep theirs.
+        for (then, now) in layout.rules.identities.iter_mut().zip(&output.layout.rules.identities) {
+            then.first = now.first;
+        }
         if layout != output.layout || !has_same_files(&record, table) {
             return Err(Reason::ResultChanged);
         }

@@ -115,6 +115,7 @@ fn keys_can_be_casts_and_other_expressions() {
     for (name, keys) in [
         ("dates", "seen::DATE=day,label.id=id"),
         ("decimals", "n + shift=half"),
+        ("floats", "n / 2=half"),
         ("both", "substring(ref, 1, 2)=(id // 10)::TEXT,(shift = 1)=(id > 500)"),
     ] {
         let on = keys.replace(",l", " AND l").replace(",(", " AND (");

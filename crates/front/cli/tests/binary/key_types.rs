@@ -76,3 +76,15 @@ fn folders_with_leading_zeros_match_integers_and_text() {
     assert_eq!(shell.json("join months numbers.parquet --on k --how full --into all")["rows"], 11);
     shell.fails("join texts numbers.parquet --on k --into out", 2, &["incompatible"]);
 }
+
+#[test]
+fn a_key_that_has_been_widened_to_a_double_matches_in_all_files() {
+    let shell = Shell::new();
+    std::fs::create_dir(shell.path("t")).unwrap();
+    shell.sql(
+        "COPY (SELECT unnest([1, 2]) AS k) TO 't/0.parquet';
+         COPY (SELECT unnest([1.5, 2]::DOUBLE[]) AS k) TO 't/1.parquet'",
+    );
+    shell.json("join t t/1.parquet --on k --into out");
+    shell.check_sql("out", "SELECT unnest([1.5, 2, 2]::DOUBLE[]) AS k");
+}

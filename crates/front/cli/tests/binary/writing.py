@@ -431,3 +431,80 @@ def checkpoints():
         os.remove(f"heavy/_delta_log/{version:020}.json")
     copy(pa.table({"id": [5]}), "heavy", "--append", "--job-id=first", code=2, says="first")
     assert query("heavy").num_rows == 3
+
+
+def define(name, columns, protocol, properties={}, partitions=()):
+    """Writes the log of an empty table. `columns` maps the name of each one after `id` to its type and metadata."""
+    columns = {"id": ("long", {}), **columns}
+    fields = [{"name": it, "type": kind, "nullable": True, "metadata": more} for it, (kind, more) in columns.items()]
+    metadata = {"id": name, "format": {"provider": "parquet", "options": {}}, "partitionColumns": partitions,
+                "schemaString": json.dumps({"type": "struct", "fields": fields}), "configuration": properties}
+    lines = [{"protocol": {"minReaderVersion": 1, "minWriterVersion": 7, **protocol}}, {"metaData": metadata}]
+    os.makedirs(f"{name}/_delta_log")
+    open(f"{name}/_delta_log/{0:020}.json", "w").write("\n".join(map(json.dumps, lines)))
+
+
+def checkpoints_with_rules():
+    mapped = {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "c1"}
+    for name, (columns, protocol, properties) in {
+        "invariant": ({"id": ("long", {"delta.invariants": '{"expression":{"expression":"id < 9"}}'})}, {"minWriterVersion": 2}, {}),
+        "check": ({}, {"minWriterVersion": 3}, {"delta.constraints.light": "id < 9"}),
+        "feed": ({}, {"minWriterVersion": 4}, {"delta.enableChangeDataFeed": "true"}),
+        "mapped": ({"id": ("long", mapped)}, {"minReaderVersion": 2, "minWriterVersion": 5},
+                   {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "1"}),
+        "identity": ({"n": ("long", {"delta.identity.start": 1})}, {"minWriterVersion": 6}, {}),
+        "protected": ({}, {"writerFeatures": ["checkpointProtection"]}, {}),
+    }.items():
+        define(name, columns, protocol, {**properties, "delta.checkpointInterval": "1"})
+        copy(pa.table({"id": [1]}), name, "--append")
+        shutil.copytree(name, f"{name}_commits", ignore=shutil.ignore_patterns("*checkpoint*"))
+        shutil.copytree(name, f"{name}_checkpoint", ignore=shutil.ignore_patterns("*.json"))
+        tables = [DeltaTable(f"{name}_{it}") for it in ["commits", "checkpoint"]]
+        logged, kept = ((it.protocol(), it.metadata().configuration, json.loads(it.schema().to_json())) for it in tables)
+        assert logged == kept, (logged, kept)
+        assert query(f"{name}_checkpoint")["id"].to_pylist() == [1], name
+
+
+def rules_of_stored_values():
+    generated = lambda kind: ("string", {"delta.generationExpression": "hub", "__CHAR_VARCHAR_TYPE_STRING": kind})
+    columns = {"hub": ("string", {}), "short": generated("varchar(2)"), "padded": generated("char(3)")}
+    known = {"delta.constraints.known": "hub IS NOT NULL OR id = 0"}
+    define("t", columns, {"minWriterVersion": 4}, known, ["hub"])
+    copy(pa.table({"id": [0, 1], "hub": [None, "abc"]}), "t", "--append", code=2, says="`short` gives `abc`")
+    copy(pa.table({"id": [1], "hub": [""]}), "t", "--append", code=2, says="the CHECK constraint `known`")
+    copy(pa.table({"id": [0, 1], "hub": ["", "é"]}), "t", "--append")
+    check(query("t"), pa.table({"id": [0, 1], "hub": [None, "é"], "short": [None, "é"], "padded": [None, "é  "]}), "stored")
+
+
+def refreshed_identities():
+    protocol = {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors", "identityColumns"]}
+    columns = {"n": ("long", {"delta.identity.start": 1}), "is_late": ("boolean", {})}
+    define("t", columns, protocol, {"delta.enableDeletionVectors": "true"})
+    pq.write_table(pa.table({"id": range(10_000)}), "scans.parquet")
+    for night, kind in enumerate(["full", "incremental", "incremental"]):
+        parcels = pa.table({"id": range(1000), "is_late": [it == night for it in range(1000)]})
+        pq.write_table(parcels, f"parcels{night}.parquet")
+        summary = join("scans.parquet", f"parcels{night}.parquet", "--on=id", "--into=t", "--format=delta", "--refresh", "--replace")
+        assert summary["refresh"] == kind, summary
+        check(query("t", "SELECT id, is_late FROM t"), parcels, kind)
+        assert len(pc.unique(query("t")["n"])) == 1000
+
+
+def iceberg_defaults():
+    defaults = {
+        "ok": (True, True), "kg": (-7, -7), "rate": (0.1, 0.1), "hub": ("é", "é"), "code": ("00FF", b"\0\xff"),
+        "price": ("-1.50", Decimal("-1.50")), "day": ("1969-12-30", dt.date(1969, 12, 30)),
+    }
+    first = {"id": 1, "place": {"zone": 3, "depot": 4}, **{name: it[1] for name, it in defaults.items()}}
+    copy(pa.Table.from_pylist([first]), "t", "--format=iceberg")
+    path = max(glob.glob("t/metadata/v*.metadata.json"))
+    metadata = json.load(open(path))
+    _, place, *others = metadata["schemas"][-1]["fields"]
+    place["type"]["fields"][0]["write-default"] = 3
+    for field in others:
+        field["write-default"] = defaults[field["name"]][0]
+    open(path, "w").write(json.dumps({**metadata, "format-version": 3, "next-row-id": 0}))
+    flags = ["--format=iceberg", "--append", "--sole-writer"]
+    copy(pa.table({"id": [2], "place": [{"depot": 5}]}), "t", *flags, code=2, says="lacks `place.zone`")
+    copy(pa.table({"id": [2]}), "t", *flags)
+    check(pq.read_table(glob.glob("t/data/*/*.parquet")), [first, {**first, "id": 2, "place": None}], "defaults")

@@ -68,6 +68,26 @@ fn a_log_is_checkpointed_by_its_size_and_at_the_tables_interval() {
 }
 
 #[test]
+fn a_table_with_rules_is_checkpointed_and_keeps_them() {
+    case("checkpoints_with_rules");
+}
+
+#[test]
+fn rules_hold_of_computed_text_and_of_empty_partition_values() {
+    case("rules_of_stored_values");
+}
+
+#[test]
+fn a_table_with_an_identity_column_is_refreshed_incrementally() {
+    case("refreshed_identities");
+}
+
+#[test]
+fn an_iceberg_column_that_the_result_lacks_gets_its_write_default() {
+    case("iceberg_defaults");
+}
+
+#[test]
 fn a_retry_with_no_cluster_finds_its_commit_in_the_table() {
     case("retries");
 }

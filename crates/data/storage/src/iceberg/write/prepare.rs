@@ -228,12 +228,11 @@ fn defaults(write: &TableWrite, schema: &Schema) -> Result<Vec<(String, Vec<u8>)
     for field in with_default {
         let name = schema.name_by_field_id(field.id).unwrap_or_default();
         let result = result.get_or_insert_with(|| definition::schema(&write.result, None));
-        if result
-            .as_ref()
-            .map_err(|why| refused(write, why))?
-            .field_by_name_case_insensitive(name)
-            .is_some()
-        {
+        let result = result.as_ref().map_err(|why| refused(write, why))?;
+        let is_written = |name| result.field_by_name_case_insensitive(name).is_some();
+        // A struct that the result lacks is null, so its members need no value.
+        let parent = name.strip_suffix(&field.name).and_then(|it| it.strip_suffix('.'));
+        if is_written(name) || !parent.is_none_or(is_written) {
             continue;
         }
         let plain = match (&field.write_default, field.field_type.as_primitive_type()) {
