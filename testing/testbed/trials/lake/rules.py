@@ -29,9 +29,9 @@ GENERATED = {
         "CAST(round(d, 1) * 10 AS INT)",
     ],
     "DOUBLE": ["n / 8", "f * 3.5", "greatest(f, 0.1)", "round(n / 100)"],
-    "BIGINT": ["floor(d) * 10L + ceil(n / 8)"],
+    "BIGINT": ["CAST(floor(d) AS INT) * 10L + ceil(n / 8)"],
     "DATE": ["CAST(t AS DATE)", "to_date(t)", "trunc(t, 'MM')", "date_add(t, n)"],
-    "TIMESTAMP": ["date_trunc('MONTH', t)", "date_trunc('YY', t) + INTERVAL 2 DAYS"],
+    "TIMESTAMP": ["date_trunc('MONTH', t)", "date_trunc('YY', t)"],
     "STRING": [
         "date_format(t, 'yyyy-MM-dd-HH')",
         "substring(s, 2, 2)",
@@ -148,6 +148,10 @@ def constraints_lengths_and_defaults(trial):
         trial.spark.sql(
             f"ALTER TABLE delta.`{folder}` ADD CONSTRAINT small CHECK (n BETWEEN 0 AND 8)"
         )
+        trial.spark.sql(
+            f"""ALTER TABLE delta.`{folder}` ADD CONSTRAINT soon
+            CHECK (date_add(DATE '2026-01-31', id) <= DATE '2026-01-31' + INTERVAL 1 MONTH)"""
+        )
 
     pair = Pair(trial, "checked", define)
     for values, is_taken in [
@@ -155,6 +159,8 @@ def constraints_lengths_and_defaults(trial):
         ("1, 8, 'a', 'ab ', array('a')", False),
         ("2, 9, 'a', 'a', array('a')", False),
         ("3, CAST(NULL AS INT), 'a', 'a', array('a')", False),
+        ("28, 1, 'a', 'a', array('a')", True),
+        ("29, 1, 'a', 'a', array('a')", False),
         ("4, 1, 'abcd', 'a', array('a')", False),
         ("5, 1, 'a', 'a', array('a', 'bc')", False),
     ]:

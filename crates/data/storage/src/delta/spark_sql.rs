@@ -288,6 +288,7 @@ impl Translator {
                 as_date(end).zip(as_date(start)).map(|(end, start)| format!("{end} - {start}"))
             }
             ("floor" | "ceil", [it]) if is_integer(it) => self.cast(it.clone(), "long"),
+            ("floor" | "ceil", [it]) if self.kind(it).is_decimal() => Some(format!("{name}({it})")),
             ("floor" | "ceil", [it]) => Some(format!("CAST({name}({it}) AS BIGINT)")),
             // The sum takes the sign off a zero.
             ("round", [it]) => Some(format!("round({it}) + 0")),
