@@ -39,7 +39,7 @@ pub fn parse(text: &str) -> Result<Box<Query>> {
     check_size(&tokens)?;
     check_is_one_query(&tokens)?;
     mark_asof_joins(&mut tokens);
-    let tokens = with_select_lists(&tokens);
+    let tokens = with_filter_keywords(&with_select_lists(&tokens));
 
     let dialect = BoundedDialect::new(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(PARSER_DEPTH_MAX);
@@ -124,6 +124,22 @@ fn with_select_lists(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let list = [Token::make_keyword("SELECT"), Token::Mul].map(TokenWithSpan::wrap);
     let before = |at| if bare.contains(&at) { &list[..] } else { &[] };
     tokens.iter().enumerate().flat_map(|(at, it)| before(at).iter().chain([it])).cloned().collect()
+}
+
+/// Puts the `WHERE` into `count(*) FILTER (n > 1)`.
+fn with_filter_keywords(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut all: Vec<TokenWithSpan> = Vec::new();
+    for token in tokens {
+        if let [.., close, word, open] = &all[..]
+            && (&close.token, &open.token) == (&Token::RParen, &Token::LParen)
+            && keyword(word) == Keyword::FILTER
+            && keyword(token) != Keyword::WHERE
+        {
+            all.push(TokenWithSpan::wrap(Token::make_keyword("WHERE")));
+        }
+        all.push(token.clone());
+    }
+    all
 }
 
 fn keyword(token: &TokenWithSpan) -> Keyword {

@@ -30,6 +30,8 @@ pub enum Kind {
     /// It compares its one operand with constants, and so cannot fail.
     Bound(Option<Ceiling>),
     Equal(Equality),
+    /// `<>`, `<`, `<=`, `>` or `>=`, with the types of its two operands.
+    Unequal([DataType; 2]),
     /// The key of `FULL JOIN ... USING`.
     MergedKey,
     /// Its operand, which is too large to be copied into the expressions that use it.

@@ -59,7 +59,10 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
     let aliases = format!("SELECT k > 0 AS x0{} FROM a", String::from_iter(aliases));
     let doubling = (0..40).map(|at| format!(", w{} AS (FROM w{at} UNION ALL FROM w{at})", at + 1));
     let doubling = format!("WITH w0 AS (FROM a){} FROM w40", String::from_iter(doubling));
+    let lookup = |at| format!(" SEMI JOIN c AS c{at} ON a.t || c{at}.t < repeat('x', 400000)");
+    let lookups = format!("FROM a{}", String::from_iter((0..50).map(lookup)));
     let cases = [
+        (&*lookups, "too large together"),
         ("MERGE INTO a USING b ON true", "`MERGE INTO`"),
         ("FROM a; FROM b", "more than one statement"),
         ("SELECT FROM WHERE", "SQL"),
@@ -120,6 +123,11 @@ fn a_plan_reads_and_shuffles_no_more_than_it_must() {
     has("SELECT k, sum(a.f) FROM a JOIN b USING (k) GROUP BY k", large, &[&["aggregate sum"]]);
     let totals = "SELECT b.j, count(DISTINCT k), count(*) FROM a JOIN b USING (k) GROUP BY ALL";
     has(totals, large, &[&["join inner", "aggregate partial"], &["aggregate final"]]);
+    let ranges = "SELECT count(*) FROM b LEFT JOIN a ON b.f BETWEEN a.f AND a.f + 1";
+    has(ranges, large, &[&["join left", "aggregate partial"], &["aggregate final"]]);
+    has(ranges, "", &[&["join left", "aggregate partial"], &["aggregate final"]]);
+    let absent = steps(&shell, "FROM a WHERE j NOT IN (SELECT j FROM b WHERE b.k = a.k)", large);
+    assert!(!absent.concat().contains("IS NOT FALSE"), "it tests each pair of a key: {absent:#?}");
 
     let plain = "sql `SELECT k, x.id, y.t FROM x LEFT JOIN y USING (k)` --table x=a --table y=b";
     let join = "join a b --on k --how left --suffixes _a,_b --select `k,id_a AS id,t_b AS t`";
@@ -166,6 +174,20 @@ fn a_filter_keeps_a_table_format_from_listing_other_partitions() {
         let twice = "SELECT id FROM b WHERE d = '2027-01-02' AND j < (SELECT count(*) / 20 FROM b)";
         shell.check_queries(&with_flags(&[query, twice], &flags), &DIALECT_TABLES);
     }
+}
+
+#[test]
+fn a_union_takes_one_type_however_its_branches_store_it() {
+    let (s3, shell) = (Lake::alone().s3, Shell::empty());
+    s3.run_python(&shell.path(""),
+        "import os, pyarrow as pa, pyarrow.parquet as pq
+for name, width in [('spark', 1), ('plain', -1)]:
+    os.mkdir(name)
+    rows = pa.table({'t': pa.array([5, width, None], pa.timestamp('ms')), 'b': pa.array([b'x'] * 3, pa.binary(width))})
+    pq.write_table(rows, name + '/0.parquet', use_deprecated_int96_timestamps=name == 'spark')",
+    ).unwrap();
+    let queries = ["FROM spark UNION FROM plain", "FROM spark UNION ALL SELECT NULL, NULL"];
+    shell.check_queries(&with_flags(&queries, ""), &["spark", "plain"]);
 }
 
 #[test]

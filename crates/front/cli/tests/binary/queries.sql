@@ -20,6 +20,8 @@ SELECT place, tags, count(*) AS n FROM odd GROUP BY ALL
 SELECT DISTINCT place FROM odd
 
 -- Joins
+SELECT a.id, x.id FROM a JOIN c USING (k) LEFT JOIN b AS x ON a.id BETWEEN x.k AND x.k + 2
+SELECT id FROM (SELECT DISTINCT ON (k) * FROM b ORDER BY id) AS x WHERE NOT EXISTS (FROM a WHERE a.id < x.k - 90)
 SELECT * FROM a JOIN b USING (k)
 SELECT k, a.k AS ak, b.k AS bk FROM a FULL JOIN b USING (k)
 SELECT k, a.id, b.t FROM a FULL JOIN b USING (k)
@@ -60,6 +62,14 @@ SELECT b.id, c.id FROM b ASOF LEFT JOIN c ON b.k <= c.id
 SELECT a.id, e.id FROM a LEFT JOIN e USING (k)
 
 -- Groups
+SELECT UPPER(t) AS x, (j * 2) + 1 AS y, f::INT AS z, count(*) FROM b GROUP BY upper(t), j * 2 + 1, CAST(f AS INTEGER)
+SELECT (j + 1) * 2 AS x, j + 1 * 2 AS y, t || 'a' AS z, t || 'A' AS w, TRY_CAST(j AS INT2) AS u, j::TEXT AS v FROM c
+SELECT (SELECT count(*) FROM b) AS x, count(*) FROM e GROUP BY ALL
+SELECT (SELECT count(*) FROM b WHERE b.j = c.j) AS x, count(*) FROM c GROUP BY ALL
+SELECT j, d, count(*) FILTER (f > 3) AS x, bit_xor(j) AS y FROM b GROUP BY (j, d)
+SELECT d, count(DISTINCT (j, t)) AS x, count(DISTINCT (k, j)) FILTER (WHERE f > 0) AS y, count(*) FROM a GROUP BY d
+SELECT k, first(t ORDER BY id DESC) AS x, last(t ORDER BY id) AS y, any_value(t ORDER BY id) AS z FROM a GROUP BY k
+SELECT k, first(coalesce(j, -1) ORDER BY j) AS x, last(j ORDER BY j) AS y, last(j ORDER BY j DESC NULLS FIRST) AS z FROM a GROUP BY k
 SELECT j, count(*), sum(k), avg(f), min(t), max(d), sum(n), stddev(f), bool_or(f > 0), arg_max(t, id) FROM a GROUP BY j
 SELECT j % 3 AS m, d, count(*) AS rows FROM a GROUP BY m, 2 HAVING rows > 40 AND max(f) > 1
 SELECT upper(t), 1 AS one, j + 1, sum(f) FROM a GROUP BY ALL
@@ -102,6 +112,9 @@ SELECT * FROM a LIMIT 0
 SELECT id FROM c ORDER BY t
 
 -- Sets
+SELECT j FROM b EXCEPT SELECT n FROM c EXCEPT SELECT t FROM b
+SELECT id FROM c UNION ALL BY NAME SELECT mixed AS id, place, tags FROM odd
+SELECT tags FROM odd UNION SELECT NULL FROM c
 SELECT k, t FROM a UNION ALL SELECT j, NULL FROM b UNION ALL SELECT id, 'e' FROM e
 SELECT j FROM a UNION SELECT k FROM b
 SELECT j FROM c UNION ALL SELECT f FROM c UNION SELECT n FROM b ORDER BY 1 LIMIT 9
@@ -113,6 +126,11 @@ SELECT * FROM odd UNION ALL SELECT * FROM odd WHERE mixed > 3
 SELECT k, count(*) FROM (SELECT k FROM a UNION ALL SELECT c.k FROM b JOIN c USING (j)) GROUP BY k
 
 -- Subqueries
+SELECT id FROM b WHERE k = ANY (SELECT k FROM a) AND j <> ALL (SELECT j FROM c WHERE j > 3)
+SELECT id, EXISTS (FROM a WHERE a.k = b.k AND a.d < b.d) AS x, EXISTS (FROM c WHERE b.f <= c.j - 20) AS y FROM b
+SELECT id FROM b WHERE j = 1 OR NOT EXISTS (FROM a WHERE a.k = b.k AND a.j % 2 <> b.j % 2)
+SELECT b.id, c.id FROM b FULL JOIN c ON b.j = c.j AND c.f > (SELECT avg(f) FROM c) AND b.k NOT IN (SELECT id FROM c)
+SELECT * FROM c LEFT JOIN b ON b.j = c.j AND b.id = (SELECT max(id) FROM b AS x WHERE x.j = c.j)
 WITH b AS (SELECT k, max(j) AS j FROM b GROUP BY k), x(p, q) AS MATERIALIZED (FROM b WHERE j > 3) SELECT * FROM x JOIN b ON q = b.k
 WITH limits AS (SELECT 20 AS low, DATE '2027-01-05' AS day) SELECT id FROM b, limits WHERE j > low AND d = day
 SELECT id FROM a WHERE k IN (SELECT k FROM b WHERE j > 20) AND NOT EXISTS (FROM c WHERE c.k = a.k)

@@ -221,12 +221,36 @@ impl Emitter {
         };
         let wanted = Vec::from_iter(read.into_iter().map(|it| (it.name.clone(), it)));
         let stages = flows.iter().map(|it| self.stage(it, &wanted));
-        let (stages, mut schemas): (Vec<_>, Vec<_>) = stages.collect::<Result<_>>()?;
+        let (mut stages, schemas): (Vec<_>, Vec<_>) = stages.collect::<Result<_>>()?;
+        let schema = unify(&mut stages, &schemas)?;
         self.results += 1;
         let name = format!("#{}", self.results);
         self.earlier.extend(stages.into_iter().map(|it| QueryStage { name: name.clone(), ..it }));
-        Ok((name, schemas.swap_remove(0)))
+        Ok((name, schema))
     }
+}
+
+/// Gives the branches of a union one schema. Columns of one type may be stored differently, as timestamps are
+/// with and without INT96. Such a column is computed, since each type is then stored in one way.
+fn unify(branches: &mut [QueryStage], schemas: &[Schema]) -> Result<Schema> {
+    let stored = schemas.iter().map(|it| lazyjoin_rows::columns(it).expect("it has been resolved"));
+    let stored = Vec::from_iter(stored);
+    let types = lazyjoin_rows::column_types(&schemas[0]).expect("it has been resolved");
+    let differs =
+        |at: usize| !types[at].1.is_nested() && stored.iter().any(|it| it[at] != stored[0][at]);
+    if !(0..types.len()).any(differs) {
+        return Ok(schemas[0].clone());
+    }
+    let columns = Vec::from_iter(types.iter().enumerate().map(|(at, (name, _))| {
+        let own = identifier(name);
+        Named {
+            name: name.clone(),
+            expression: if differs(at) { format!("coalesce({own})") } else { own },
+        }
+    }));
+    branches.iter_mut().for_each(|it| it.spec.steps.after.push(Step::Project(columns.clone())));
+    lazyjoin_rows::project_schema(&schemas[0], &columns)
+        .map_err(|error| SqlError::Invalid(error.to_string()))
 }
 
 /// The keys as `--on` would have them.
@@ -300,7 +324,11 @@ fn aggregate(
         model::AggregateCall {
             name: value.column.name.clone(),
             function: value.function.clone(),
-            arguments: names(&value.arguments),
+            // The others of `count(DISTINCT (a, b))` have only told the rows apart.
+            arguments: match &*value.function {
+                "count" => names(value.arguments.get(..1).unwrap_or_default()),
+                _ => names(&value.arguments),
+            },
             filter: value.filter.as_ref().map(|it| it.name.clone()),
             from_state: value.from_state,
             to_state: value.to_state,

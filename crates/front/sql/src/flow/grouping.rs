@@ -132,7 +132,8 @@ impl Planner<'_> {
         };
         // A small table goes to every worker, which is better than sending the large one to so few keys.
         let is_small = |side| exchange.input(side).scan.size.is_below(self.lookup_bytes_max);
-        let is_wanted = (exchange.keeps_keys_whole || !Side::BOTH.into_iter().any(is_small))
+        let spreads = !Side::BOTH.into_iter().any(is_small) && !exchange.on.has_one_key();
+        let is_wanted = (exchange.keeps_keys_whole || spreads)
             && keys.iter().all(|key| Side::BOTH.into_iter().any(|side| follows(key, side)));
         exchange.keeps_keys_whole |= is_wanted;
         is_wanted

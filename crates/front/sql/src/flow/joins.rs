@@ -7,8 +7,11 @@ use arrow_schema::DataType;
 use lazyjoin_model::{JoinType, Side, Sides};
 
 use super::lower::Planner;
-use super::{Column, Exchange, Flow, Input, Key, On, Operation, Scalar, Start};
+use super::{Column, Exchange, Flow, Input, Key, On, Operation, Scalar, Size, Start};
 use crate::template::{Equality, Template};
+
+/// About a hundred rows. A lookup with no key tries all its rows, whereas an exchange searches and can spill.
+const FEW_ROWS_BYTES: u64 = 16 << 10;
 
 impl Planner<'_> {
     /// An inner join of all the flows. It starts from the largest, and adds the largest that has a key to it.
@@ -47,7 +50,12 @@ impl Planner<'_> {
             // A join of two scans needs no lookup, since the cluster broadcasts a small side by itself.
             let large = &flows[side.other()];
             let room = self.lookup_bytes_max.saturating_sub(large.lookup_bytes());
-            if on.keys.is_empty() || (flows[side].size.is_below(room) && !large.is_scan()) {
+            let (Size { bytes, .. }, fits) = (flows[side].size, flows[side].size.is_below(room));
+            let is_lookup = match on.keys.is_empty() {
+                true => bytes <= FEW_ROWS_BYTES || (fits && on.conditions.is_empty()),
+                false => fits && !large.is_scan(),
+            };
+            if is_lookup {
                 let (Sides { left, right }, on) = with_on_right(side, flows, on);
                 return left.look_up(right.into_scan(), on);
             }
@@ -114,7 +122,9 @@ impl Flow {
             && on.nearest.is_none()
             && on.columns().is_disjoint(&(&self.columns - &scan.columns));
         let mut read_by_keys = on.keys.iter().flat_map(|it| it.sides[side].columns());
-        read_by_keys.all(|it| firsts.within.contains(&it)) && (self.after.is_empty() || can_wait)
+        !on.has_one_key()
+            && read_by_keys.all(|it| firsts.within.contains(&it))
+            && (self.after.is_empty() || can_wait)
     }
 }
 
@@ -135,6 +145,11 @@ impl On {
         let near =
             self.nearest.iter().flat_map(|it| Side::BOTH.map(|side| it.columns[side].clone()));
         self.conditions.iter().flat_map(Scalar::columns).chain(near).collect()
+    }
+
+    /// Whether all rows have the same key, so that one task would get them all if keys were kept whole.
+    pub(super) fn has_one_key(&self) -> bool {
+        self.keys.iter().all(|it| it.sides.left.columns().is_empty())
     }
 
     pub(super) fn swapped(self) -> On {

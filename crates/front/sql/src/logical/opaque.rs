@@ -85,7 +85,7 @@ impl ScalarUDFImpl for Opaque {
     fn is_strict(&self) -> bool {
         match &self.template.kind {
             Kind::Equal(equality) => !equality.is_null_safe,
-            kind => matches!(kind, Kind::Strict | Kind::Bound(_)),
+            kind => matches!(kind, Kind::Strict | Kind::Bound(_) | Kind::Unequal(_)),
         }
     }
 

@@ -59,9 +59,15 @@ impl Rewriter {
                 let condition = join.filter.take().expect("it has a subquery");
                 self.filter(LogicalPlan::Join(join), condition)
             }
-            LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => {
-                refuse("a subquery in the ON of any join but an inner one")
+            LogicalPlan::Join(outer) => {
+                let mut sides = [input, LogicalPlan::clone(&outer.right)];
+                let condition =
+                    self.values_on_sides(outer.filter.expect("it has a subquery"), &mut sides)?;
+                let [mut left, right] = sides;
+                join(&mut left, right, outer.join_type, vec![condition])?;
+                Ok(left)
             }
+            LogicalPlan::AsOfJoin(_) => refuse("a subquery in the ON of an ASOF join"),
             node => {
                 let names = NamePreserver::new(&node);
                 let exprs = node
@@ -91,14 +97,16 @@ impl Rewriter {
     fn sift(&mut self, test: &Subquery, input: &mut LogicalPlan) -> Result<Option<Expr>> {
         let pulled = self.pull_up(test, input)?;
         let (mut equalities, mut rest) = (test.equalities(&pulled), None);
-        // `NOT IN` also drops a row that is compared with a null.
+        // `NOT IN` also drops a row that is compared with a null. Counting the nulls spares a test of each pair.
+        let can_count = correlated_keys(&mut pulled.conditions.clone()).is_ok()
+            && !pulled.values[0].contains_outer();
         match (test.is_negated, test.subjects) {
             (false, _) | (_, []) => {}
-            (true, [subject]) if pulled.conditions.is_empty() => {
+            (true, [subject]) if can_count => {
                 rest = Some(self.is_decided(subject, &pulled, input)?);
             }
             (true, [_]) => equalities = vec![call(Template::test("$0 IS NOT FALSE"), equalities)],
-            (true, _) => return refuse("`NOT IN` with several columns"),
+            (true, _) => return refuse("`NOT IN` with several columns, unlike `NOT EXISTS`,"),
         }
         let how = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
         match [pulled.conditions.clone(), equalities].concat() {
@@ -116,6 +124,25 @@ impl Rewriter {
         expr.transform_up(replace).data()
     }
 
+    /// As [`Rewriter::values_in`] for a join's condition. Each subquery goes to the side that it reads.
+    fn values_on_sides(&mut self, condition: Expr, sides: &mut [LogicalPlan; 2]) -> Result<Expr> {
+        let replace = |expr| {
+            let Some(subquery) = Subquery::of(&expr) else { return Ok(Transformed::no(expr)) };
+            let outer = subquery.plan.all_out_ref_exprs().into_iter().map(strip_outer_reference);
+            let read = Vec::from_iter(outer.chain(subquery.subjects.iter().cloned()));
+            let has_all = |side: &&mut LogicalPlan| {
+                read.iter().flat_map(Expr::column_refs).all(|it| side.schema().has_column(it))
+            };
+            match sides.iter_mut().rfind(has_all) {
+                Some(side) => self.value(&subquery, side).map(Transformed::yes),
+                None => refuse(
+                    "a subquery that reads both sides, in the ON of any join but an inner one,",
+                ),
+            }
+        };
+        inner_only(vec![condition])?.remove(0).transform_up(replace).data()
+    }
+
     /// Joins to `input` what it takes to compute the subquery's value, and returns that.
     fn value(&mut self, subquery: &Subquery, input: &mut LogicalPlan) -> Result<Expr> {
         let pulled = self.pull_up(subquery, input)?;
@@ -123,18 +150,43 @@ impl Rewriter {
             return self.scalar(pulled, subquery.data_type, input);
         }
         let conditions = [pulled.conditions.clone(), subquery.equalities(&pulled)].concat();
-        let [matches] =
-            self.summarize(&Pulled { conditions, ..pulled.clone() }, [count(None)], input)?;
+        let matches = self.has_match(Pulled { conditions, ..pulled.clone() }, input)?;
         let truth = match subquery.subjects {
-            [] => call(Template::test("$0 > 0"), [matches]),
+            [] => matches,
             [subject] => {
                 let is_decided = self.is_decided(subject, &pulled, input)?;
-                let text = "CASE WHEN $0 > 0 THEN true WHEN $1 THEN false END";
+                let text = "CASE WHEN $0 THEN true WHEN $1 THEN false END";
                 call(Template::test(text), [matches, is_decided])
             }
             _ => return refuse("`IN` with several columns, other than as a conjunct of a filter,"),
         };
         Ok(if subquery.is_negated { call(Template::test("NOT $0"), [truth]) } else { truth })
+    }
+
+    /// Whether any row meets the conditions. One of them may be an inequality: if any value meets that, so does
+    /// the least or the greatest.
+    fn has_match(&mut self, mut pulled: Pulled, input: &mut LogicalPlan) -> Result<Expr> {
+        let inequality = pulled.conditions.iter().enumerate().find_map(|(at, condition)| {
+            let (template, operands) = as_call(condition)?;
+            let Kind::Unequal(types) = &template.kind else { return None };
+            let is_own =
+                |&it: &usize| !operands[it].contains_outer() && !operands[1 - it].any_column_refs();
+            let own = (0..2).find(is_own)?;
+            Some((at, Template::clone(template), operands.to_vec(), own, [types[own].clone()]))
+        });
+        let Some((at, template, mut operands, own, types)) = inequality else {
+            return Ok(call(
+                Template::test("$0 > 0"),
+                self.summarize(&pulled, [count(None)], input)?,
+            ));
+        };
+        pulled.conditions.remove(at);
+        let extreme = |it| call(Template::plain_aggregate(it, &types), [operands[own].clone()]);
+        let tests = self.summarize(&pulled, ["min", "max"].map(extreme), input)?.map(|extreme| {
+            operands[own] = extreme;
+            strip_outer_reference(call(template.clone(), operands.clone()))
+        });
+        Ok(call(Template::test("coalesce($0 OR $1, false)"), tests))
     }
 
     fn scalar(

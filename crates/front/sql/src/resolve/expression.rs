@@ -3,9 +3,10 @@
 use arrow_schema::DataType;
 use lazyjoin_predicate::{PredicateError, excerpt};
 use sqlparser::ast::{
-    BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, InTarget, Query,
-    UnaryOperator, Value,
+    BinaryOperator, CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    InTarget, Query, UnaryOperator, Value,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::scope::Scope;
 use super::term::{Term, equal, equality, explain};
@@ -79,8 +80,22 @@ impl Resolver<'_> {
             });
             operands.extend(Some(term).filter(|it| !it.is_constant()));
         }
+        let operator = match tree {
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => "::".into(),
+            _ if terms.is_empty() => text.clone(),
+            _ => text.to_lowercase(),
+        };
         let text = Template { text, ..Template::test("") }.fill(&fillings);
-        let mut term = self.typed_call(text, kind(tree, &terms), &operands);
+        let mut term = self.typed_call(text.clone(), kind(tree, &terms), &operands);
+        if let Ok(data_type) = &term.typed {
+            let all = joined(terms.iter().map(|it| &it.sql), ", ");
+            let meaning = xxh3_128(format!("{data_type} ({all}) {operator}").as_bytes());
+            let first = self.spellings.entry(meaning).or_insert_with(|| text.clone());
+            if *first != text {
+                let text = first.clone();
+                return Ok(self.typed_call(text, kind(tree, &terms), &operands));
+            }
+        }
         if let Err(error) = &mut term.typed {
             // The evaluator would quote the resolved names.
             let inner = terms.into_iter().find_map(|it| it.typed.err());
@@ -130,11 +145,13 @@ impl Resolver<'_> {
             Expr::Subquery(query) if !is_negated => (query, &[][..], false),
             Expr::Exists { subquery, negated } => (subquery, &[][..], is_negated != *negated),
             Expr::In { expr, target: InTarget::Subquery(query), negated, .. } => {
-                let subjects = match &**expr {
-                    Expr::Tuple(subjects) => subjects,
-                    subject => std::slice::from_ref(subject),
-                };
-                (query, subjects, is_negated != *negated)
+                (query, members(expr), is_negated != *negated)
+            }
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+            | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
+                if let Expr::Subquery(query) = bare(right) =>
+            {
+                (query, members(left), is_negated != matches!(tree, Expr::AllOp { .. }))
             }
             _ => return Ok(None),
         };
@@ -168,6 +185,11 @@ pub fn bare(mut tree: &Expr) -> &Expr {
         tree = inner;
     }
     tree
+}
+
+/// The items of `(a, b)`, or else the tree alone.
+pub fn members(tree: &Expr) -> &[Expr] {
+    if let Expr::Tuple(items) = bare(tree) { items } else { std::slice::from_ref(tree) }
 }
 
 pub fn path(tree: &Expr) -> Option<&[Ident]> {
@@ -306,11 +328,11 @@ fn kind(tree: &Expr, terms: &[Term]) -> Kind {
             });
             Kind::Bound(ceiling.filter(|it| it.rows > 0))
         }
-        Expr::In { .. } | Expr::Between { .. } if tests_one => Kind::Bound(None),
-        Expr::BinaryOp {
-            op: NotEq | Lt | LtEq | Gt | GtEq | Plus | Minus | Multiply | Divide,
-            ..
+        Expr::BinaryOp { op: NotEq | Lt | LtEq | Gt | GtEq, .. } if constants == 0 => {
+            Kind::Unequal([0, 1].map(|at| terms[at].data_type()))
         }
+        Expr::In { .. } | Expr::Between { .. } if tests_one => Kind::Bound(None),
+        Expr::BinaryOp { op: Plus | Minus | Multiply | Divide, .. }
         | Expr::Like { .. }
         | Expr::ILike { .. }
         | Expr::UnaryOp { .. }

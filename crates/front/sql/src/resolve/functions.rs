@@ -2,8 +2,9 @@
 
 use arrow_schema::DataType;
 use sqlparser::ast::{
-    DuplicateTreatment, Function, FunctionArg, FunctionArgExpr, FunctionArguments, NamedWindowExpr,
-    OrderByOptions, OrderBySort, WindowSpec, WindowType,
+    DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArguments, NamedWindowExpr, OrderByExpr, OrderByOptions, OrderBySort, WindowSpec,
+    WindowType,
 };
 
 use super::scope::Scope;
@@ -15,9 +16,21 @@ use crate::{Result, joined, quote, unsupported};
 impl Resolver<'_> {
     /// Returns `None` for an ordinary function.
     pub(super) fn special_call(&mut self, call: &Function, scope: &Scope) -> Result<Option<Term>> {
+        let name = call.name.to_string().to_lowercase();
+        let name = if name == "count_star" { "count" } else { &name };
+        let mut order = None;
         let (arguments, is_distinct) = match &call.args {
             FunctionArguments::None => (&[][..], false),
-            FunctionArguments::List(list) if list.clauses.is_empty() => {
+            FunctionArguments::List(list) => {
+                order = match &list.clauses[..] {
+                    [] => None,
+                    [FunctionArgumentClause::OrderBy(keys)]
+                        if keys.len() == 1 && takes_order(name) =>
+                    {
+                        keys.first()
+                    }
+                    _ => return Err(unsupported(call)),
+                };
                 (&list.args[..], list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
             }
             _ => return Err(unsupported(call)),
@@ -28,15 +41,13 @@ impl Resolver<'_> {
         {
             return Err(unsupported(call));
         }
-        let name = call.name.to_string().to_lowercase();
-        let name = if name == "count_star" { "count" } else { &name };
         let is_plain = !is_distinct && call.filter.is_none();
         match &call.over {
             Some(window) if name == "row_number" && arguments.is_empty() && is_plain => {
                 self.window(window, scope).map(Some)
             }
             None if lazyjoin_rows::is_aggregate(name) => {
-                self.aggregate(call, name, arguments, is_distinct, scope).map(Some)
+                self.aggregate(call, name, arguments, is_distinct, order, scope).map(Some)
             }
             None if is_plain => Ok(self.clock(name, true).filter(|_| arguments.is_empty())),
             _ => Err(unsupported(call)),
@@ -63,14 +74,23 @@ impl Resolver<'_> {
         name: &str,
         arguments: &[FunctionArg],
         is_distinct: bool,
+        order: Option<&OrderByExpr>,
         scope: &Scope,
     ) -> Result<Term> {
-        if scope.is_ordered && matches!(name, "first" | "last" | "any_value" | "arbitrary") {
+        if scope.is_ordered && order.is_none() && takes_order(name) {
             return Err(super::inherited_order(name));
         }
         let (scope, mut terms) = (&Scope { groups: None, ..scope.clone() }, Vec::new());
+        let mut tuple = &[][..];
         for argument in arguments {
             match argument {
+                // A tuple is never null, so this counts a constant once for each value of the members.
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Tuple(it)))
+                    if name == "count" && is_distinct =>
+                {
+                    terms.push(self.call(Template::test("true"), &[]));
+                    tuple = it;
+                }
                 FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) => {
                     terms.push(self.value(it, scope)?)
                 }
@@ -78,12 +98,24 @@ impl Resolver<'_> {
                 _ => return Err(unsupported(call)),
             }
         }
+        let mut function = name.to_owned();
+        if let Some(key) = order {
+            function = format!("{name} by {}", direction(&key.options)?);
+            terms.push(self.value(&key.expr, scope)?);
+        }
         let types = Vec::from_iter(terms.iter().map(Term::data_type));
-        let template = Template::aggregate(name, &types, is_distinct, call.filter.is_some());
+        let template = Template::aggregate(&function, &types, is_distinct, call.filter.is_some());
+        for member in tuple {
+            terms.push(self.value(member, scope)?);
+        }
         terms.extend(call.filter.as_ref().map(|it| self.truth(it, scope)).transpose()?);
         let term =
             self.call(template.map_err(|error| explain(error, call))?, &Vec::from_iter(&terms));
-        Ok(Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() })
+        let term =
+            Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() };
+        // Bits are folded in a `BIGINT`.
+        let own_type = types.first().filter(|_| name.starts_with("bit_"));
+        Ok(own_type.and_then(|to| self.cast(&term, to)).unwrap_or(term))
     }
 
     fn window(&mut self, window: &WindowType, scope: &Scope) -> Result<Term> {
@@ -112,6 +144,10 @@ impl Resolver<'_> {
         let order = order.collect::<Result<Vec<_>>>()?;
         Ok(row_number(&within, &order))
     }
+}
+
+fn takes_order(aggregate: &str) -> bool {
+    matches!(aggregate, "first" | "last" | "any_value" | "arbitrary")
 }
 
 pub fn row_number(within: &[Term], order: &[(Term, String)]) -> Term {

@@ -55,9 +55,13 @@ struct Resolver<'a> {
     resolved: Resolved,
     relations: usize,
     copied_bytes: usize,
+    /// The first template's text for each expression, by a hash that ignores how it is spelled. DataFusion
+    /// finds a group in the `SELECT` list only if both have the same templates.
+    spellings: HashMap<u128, String>,
 }
 
 /// A query in plain SQL, and its columns under the user's names.
+#[derive(Clone)]
 struct Relation {
     sql: String,
     columns: Vec<(String, Term)>,
@@ -76,8 +80,8 @@ struct Context<'a> {
 struct With<'a>(&'a Cte, Context<'a>);
 
 pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
-    let mut resolver =
-        Resolver { setting, resolved: Resolved::default(), relations: 0, copied_bytes: 0 };
+    let (resolved, spellings) = Default::default();
+    let mut resolver = Resolver { setting, resolved, relations: 0, copied_bytes: 0, spellings };
     let Relation { sql, columns, .. } = resolver.query(query, &Context::default())?;
     if resolver.resolved.scans.is_empty() {
         return Err(SqlError::Unsupported("a statement that reads no table".into()));

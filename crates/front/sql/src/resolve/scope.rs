@@ -1,5 +1,7 @@
 //! What a name in an expression refers to.
 
+use std::collections::HashSet;
+
 use sqlparser::ast::{Ident, NamedWindowDefinition};
 
 use super::term::Term;
@@ -65,6 +67,12 @@ impl<'a> Scope<'a> {
             Some((name, term)) => Ok(Some(Found { name, term, fields })),
             None => self.context.outer.map_or(Ok(None), |outer| outer.find(path)),
         }
+    }
+
+    /// Whether the term names one of the columns, if only in a subquery.
+    pub fn is_read_by(&self, term: &Term) -> bool {
+        let words: HashSet<_> = term.sql.split(|it: char| !it.is_ascii_alphanumeric()).collect();
+        self.columns.iter().flat_map(|it| it.term.operands.keys()).any(|id| words.contains(&**id))
     }
 
     pub fn missing<T>(&self, path: &[Ident]) -> Result<T> {

@@ -10,7 +10,7 @@ use sqlparser::ast::{
     SelectItemQualifiedWildcardKind, SetExpr, Value,
 };
 
-use super::expression::{bare, path};
+use super::expression::{bare, members, path};
 use super::functions::{direction, row_number};
 use super::naming::printed;
 use super::scope::Scope;
@@ -152,13 +152,14 @@ impl Resolver<'_> {
             GroupByExpr::All(modifiers) if modifiers.is_empty() => {
                 let terms = items.iter().map(|(_, term)| term.clone());
                 terms
-                    .filter(|it| !it.has_aggregate && !it.has_window && !it.is_constant())
+                    .filter(|it| !it.has_aggregate && !it.has_window && scope.is_read_by(it))
                     .collect()
             }
             GroupByExpr::Expressions(trees, modifiers) if modifiers.is_empty() => {
                 let group =
                     |tree| by_position(tree, items).unwrap_or_else(|| self.value(tree, scope));
-                trees.iter().map(group).collect::<Result<Vec<_>>>()?
+                refuse([("GROUP BY ()", trees.iter().any(|it| members(it).is_empty()))])?;
+                trees.iter().flat_map(members).map(group).collect::<Result<Vec<_>>>()?
             }
             _ => return Err(unsupported(clause)),
         };

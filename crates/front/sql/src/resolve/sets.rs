@@ -21,17 +21,24 @@ impl Resolver<'_> {
         let (mut first, mut branches) = (set, Vec::new());
         while let SetExpr::SetOperation { left, op, set_quantifier, right } = first
             && (op, set_quantifier) == (operator, quantifier)
+            // The other operators compare two branches at a time, in the type that is common to those.
+            && (*op == SetOperator::Union || branches.is_empty())
         {
             branches.push(&**right);
             first = left;
         }
         let branches = [first].into_iter().chain(branches.into_iter().rev());
-        let mut branches = branches.map(|it| self.set(it, context)).collect::<Result<Vec<_>>>()?;
+        let branches = branches.map(|it| {
+            let before = self.relations;
+            Ok((self.set(it, context)?, self.relations - before))
+        });
+        let (mut branches, sizes): (Vec<_>, Vec<_>) = branches.collect::<Result<_>>()?;
 
         use SetQuantifier::{All, AllByName, ByName, Distinct, DistinctByName};
         if matches!(quantifier, ByName | AllByName | DistinctByName) {
             self.align_by_name(&mut branches)?;
         }
+        self.type_nulls(&mut branches, &sizes)?;
         let branches = self.unify(branches, operator)?;
         let from = match (operator, quantifier) {
             (SetOperator::Union, _) => {
@@ -65,6 +72,36 @@ impl Resolver<'_> {
                 }
             };
             branch.columns = names.iter().map(column).collect::<Result<_>>()?;
+        }
+        Ok(())
+    }
+
+    /// Gives a `NULL` the type of another branch's column where no cast can name that, as of a list. It becomes
+    /// the padding of a left join with none of that branch's rows. `sizes` counts each branch's relations.
+    fn type_nulls(&mut self, branches: &mut [Relation], sizes: &[usize]) -> Result<()> {
+        let originals = branches.to_vec();
+        let [never, always] = ["false", "true"].map(|it| self.call(Template::test(it), &[]).sql);
+        for branch in branches {
+            let mut joins = String::new();
+            for (at, (_, term)) in branch.columns.iter_mut().enumerate() {
+                let is_nameless = |(_, it): &(_, Term)| {
+                    !it.data_type().is_null() && Template::cast(&it.data_type()).is_none()
+                };
+                let typed =
+                    originals.iter().position(|it| it.columns.get(at).is_some_and(is_nameless));
+                let Some(typed) = typed.filter(|_| term.data_type().is_null()) else { continue };
+                self.relations += sizes[typed];
+                self.count_relation()?;
+                let Relation { sql, columns, .. } = &originals[typed];
+                let mut empty =
+                    self.project(&columns[at..=at], &format!("FROM ({sql}) WHERE {never}"))?;
+                joins += &format!(" LEFT JOIN ({}) ON {always}", empty.sql);
+                *term = empty.columns.remove(0).1;
+            }
+            if !joins.is_empty() {
+                *branch =
+                    self.project(&branch.columns, &format!("FROM ({}){joins}", branch.sql))?;
+            }
         }
         Ok(())
     }

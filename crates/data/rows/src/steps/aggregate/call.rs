@@ -41,6 +41,7 @@ struct Pick {
     /// For each argument, whether a row is skipped if that is null.
     skips_null: &'static [bool],
     is_descending: Option<bool>,
+    nulls_first: bool,
 }
 
 /// Where a call finds its arguments, or its states.
@@ -186,6 +187,15 @@ impl Call {
 
 impl Pick {
     fn named(function: &str) -> Option<Pick> {
+        // `last(x ORDER BY y)` is `last by ASC NULLS LAST`, of `x` and `y`.
+        if let Some((function, order)) = function.split_once(" by ") {
+            let is_reversed = function == "last";
+            return Some(Pick {
+                skips_null: if function == "any_value" { &[true, false] } else { &[false, false] },
+                is_descending: Some(order.starts_with("DESC") != is_reversed),
+                nulls_first: order.ends_with("FIRST") != is_reversed,
+            });
+        }
         let (skips_null, is_descending): (&[bool], _) = match function {
             "min" => (&[true], Some(false)),
             "max" => (&[true], Some(true)),
@@ -198,7 +208,7 @@ impl Pick {
             "first" | "arbitrary" | "last" => (&[false], None),
             _ => return None,
         };
-        Some(Pick { skips_null, is_descending })
+        Some(Pick { skips_null, is_descending, nulls_first: false })
     }
 
     fn check(&self, function: &str, arguments: usize) -> Result<(), PredicateError> {
@@ -221,7 +231,8 @@ impl Pick {
             input.required.extend(skips_null.then_some(leaves.start));
         }
         let term = self.is_descending.map(|is_descending| {
-            let term = |it| Term { is_descending, ..Term::ascending(input.leaves.len() - 1, it) };
+            let (leaf, nulls_first) = (input.leaves.len() - 1, self.nulls_first);
+            let term = |collation| Term { leaf, collation, is_descending, nulls_first };
             ordering(arguments[count - 1].0).map(term)
         });
         let kinds = arguments.iter().flat_map(|it| it.0.leaves()).map(|it| it.kind());

@@ -98,6 +98,13 @@ impl ResolvedStep for ResolvedLookup {
         &self.fields
     }
 
+    fn weight(&self) -> usize {
+        let shipped = Side::BOTH.into_iter().flat_map(|side| self.join.shipped(side));
+        let computed = shipped.flat_map(|it| &it.computed).map(|it| it.expression.weight());
+        let filter = self.join.condition(Side::Right).map(|it| it.predicate.weight());
+        computed.chain(filter).chain(self.condition.as_ref().map(RowCondition::weight)).sum()
+    }
+
     fn passes_on(&self, leaf: usize) -> Option<usize> {
         Some(leaf)
     }
