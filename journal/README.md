@@ -10,6 +10,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Rows travel as Parquet leaves, not as Arrow arrays](leaves-not-arrow.md)
 - [Predicates, selections and hive-style folders](predicates.md)
 - [SQL: the client compiles a statement into joins](queries.md)
+- [A review of SQL](queries-review.md)
 - [Aggregates and first rows](aggregates.md)
 - [Further conditions, and ASOF](conditions.md)
 - [A query's stages, and keys that stay whole](query-stages.md)

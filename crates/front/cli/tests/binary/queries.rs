@@ -59,7 +59,8 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
     let aliases = format!("SELECT k > 0 AS x0{} FROM a", String::from_iter(aliases));
     let doubling = (0..40).map(|at| format!(", w{} AS (FROM w{at} UNION ALL FROM w{at})", at + 1));
     let doubling = format!("WITH w0 AS (FROM a){} FROM w40", String::from_iter(doubling));
-    let lookup = |at| format!(" SEMI JOIN c AS c{at} ON a.t || c{at}.t < repeat('x', 400000)");
+    let texts = ["repeat('x', 100000)"; 5].join(", ");
+    let lookup = |at| format!(" SEMI JOIN c AS c{at} ON a.t < greatest(c{at}.t, {texts})");
     let lookups = format!("FROM a{}", String::from_iter((0..50).map(lookup)));
     let cases = [
         (&*lookups, "too large together"),
