@@ -42,4 +42,18 @@ Expressions were compared with Spark's own values, 168 in the end. No earlier tr
 ## Left as it is
 
 Nested defaults, `size`, `ILIKE`, `div`, and text that meets a number without a cast are refused before work starts. So is a full join of nested keys whose members have different types.
-Credentials that expire or are revoked between two refreshes were not tried.
+
+**A refresh misses a data file of a Delta input that is written again under its name, at exactly its size.** It then exits with 0 and keeps the old rows, 12,000 in our trial. At any other size it is seen.
+Such files have no ETag, since the formats' writers never reuse a name, and the guarantees now state that assumption. A folder of uncompressed `data_0.parquet` files that is converted to a table anew each night could break it.
+The fix is to put the `add` action's `modificationTime`, and Iceberg's table id and sequence number, into a file's identity and into the key of its kept copy. That changes stored types, and was not built.
+
+Workers that were restarted with a wrong secret failed the refresh with exit code 2, and the next one was right. Credentials that expire while a worker keeps its copies were not tried.
+
+## Tests that had been changed after they failed
+
+| Test | Finding |
+|---|---|
+| Refusals that became successes | Two were deleted with nothing in their place: a computed float key, and a key widened to a double. Both are now joins whose rows are checked. |
+| The work for a giant key | Strict. It grows 5.1 times against a bound of 7, and 11 to 15 times with the sort turned off. |
+| The estimate of too large a result | It is 20,409 for 20,000 rows, and up to 200,000 passed. The range is now 15,000 to 30,000. |
+| A hot key's rows in the scan | 12.6% of the needless rows are shipped, against a bound of 20%. |

@@ -170,7 +170,7 @@ fn only_the_pairs_that_match_count_towards_too_large_a_result() {
     assert!(error(20_000).is_none());
     let refused = error(2000);
     let is_estimated =
-        matches!(refused, Some(JoinError::TooLarge { rows_estimate: 10_000..200_000 }));
+        matches!(refused, Some(JoinError::TooLarge { rows_estimate: 15_000..30_000 }));
     assert!(is_estimated, "{refused:?}");
 }
 
