@@ -103,7 +103,7 @@ impl Metrics {
 /// The ways in which the workers' racks make copies across racks cost more than they need to.
 fn rack_warnings(roster: &Roster) -> Vec<String> {
     let mut sizes = BTreeMap::<_, usize>::new();
-    for (_, member) in roster.staying() {
+    for (_, member) in roster.staying().filter(|(_, it)| !it.site.is_ephemeral()) {
         *sizes.entry(member.site.rack.as_deref()).or_default() += 1;
     }
     let unlabelled = sizes.remove(&None).map(|count| {

@@ -115,6 +115,16 @@ fn a_copy_on_a_worker_with_no_rack_does_not_count() {
 }
 
 #[test]
+fn ephemeral_workers_keep_no_copies_and_so_cause_no_warning_about_racks() {
+    let spec = ClusterSpec { stable_workers: 2, ..spec_with_racks("abaa-") };
+    let (_cluster, shell) = cluster_from(spec);
+    shell.load_samples();
+    let summary = shell.json(JOIN);
+    assert_eq!(summary["redundancy"], "two_racks");
+    assert!(!summary["warnings"].to_string().contains("rack"), "{summary}");
+}
+
+#[test]
 fn files_move_when_a_worker_changes_its_rack_and_the_last_of_a_rack_cannot_retire() {
     let (cluster, shell) = cluster_from(spec_with_racks("aabb"));
     shell.load_samples();
