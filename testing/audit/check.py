@@ -7,7 +7,7 @@ import json
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from data import LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
+from data import HELD, LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
 from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, Event, History, is_outdated
 from order import ABSENT, misfits
 
@@ -319,13 +319,14 @@ def orphans(history, judged):
 
 
 def carrying_on(history, judged):
-    """If the cluster has enough all through a long fault, some job that began in it must end in it. So must each, if calm joins are short."""
+    """If the cluster has enough all through a long fault, some job that began in it must end in it. So must each, if calm joins are short.
+    A held join waits for a more urgent one, which is judged instead."""
     calm = [request.end - request.begin for request in history.requests if request.command == "join" and not history.faults_during(request.begin, request.end)]
     too_long = max(history.settings["patience"], 3 * max(calm, default=0))
     for fault in [fault for fault in history.faults if fault.nodes and fault.end - fault.begin > history.settings["patience"] + 10]:
         jobs = [request for request in history.requests if request.command in ("join", "load") and fault.begin < request.begin < fault.begin + 10 and request is history.jobs[request.job].submissions[0]]
         inputs = lambda request: [version for table in (request.left, request.right) if table for version in history.current(table, request.begin, request.end)]
-        jobs = [request for request in jobs if request.code == 0 and hardship(history, request, fault.begin, inputs(request)) == "a machine"]
+        jobs = [request for request in jobs if request.code == 0 and not request.was_held and hardship(history, request, fault.begin, inputs(request)) == "a machine"]
         judged["long faults that had to be worked round"] += bool(jobs)
         if jobs and all(request.end > fault.end for request in jobs):
             yield Violation("P38", "Every job waited for a fault to end, though the cluster had enough without that node.", [fault, *jobs])
@@ -385,16 +386,19 @@ def refreshes(history, judged):
 
 def priorities(history, judged):
     """No join has a deadline, so nothing may hold one of high priority. A held join advances within two of its turns."""
-    held, may_be_held = {}, {request.words[request.words.index("--job-id") + 1] for request in history.events["ask"] if "--job-id" in request.words and "high" not in request.words}
+    job_of = lambda request: request.words[request.words.index("--job-id") + 1]
+    submissions = [request for request in history.events["ask"] if "--job-id" in request.words]
+    held, may_be_held = {}, {job_of(request) for request in submissions if "high" not in request.words}
+    for request in submissions:
+        judged["joins that were held"] += bool(request.was_held)
+        if request.was_held and job_of(request) not in may_be_held:
+            yield Violation("P183", "A join of high priority was held.", [request])
     for request in [request for request in history.requests if request.words[0] == "job" and request.reply.get("state") == "running"]:
         name, progress = request.job or request.words[1], request.reply
-        if not any("held back" in warning for warning in progress.get("warnings", [])):
+        if not any(HELD in warning for warning in progress.get("warnings", [])):
             held.pop(name, None)
             continue
         judged["sightings of held joins"] += 1
-        if name not in may_be_held:
-            may_be_held.add(name)
-            yield Violation("P183", "A join of high priority was held.", [request])
         if name not in held or held[name].reply["fraction"] != progress["fraction"]:
             held[name] = request
         elif request.begin - held[name].end > STARVING_SECONDS:

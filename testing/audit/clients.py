@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from cluster import fingerprint
-from data import FILES_OF_A_KIND, LAKE_TABLES, ROWS_AT_MOST, STORE, STORE_TABLES, digest, make_file
+from data import FILES_OF_A_KIND, HELD, LAKE_TABLES, ROWS_AT_MOST, STORE, STORE_TABLES, digest, make_file
 from lake import Lake
 
 HOWS = ["inner", "left", "right", "full", "semi", "anti"]
@@ -95,7 +95,7 @@ class Client:
         reply = last_object(err if is_stream else out)
         if is_stream and reply:
             reply = reply.get("done") or reply.get("error")
-        self.record.add("reply", ask=line, end=end, code=code, json=reply, stderr=err[-500:].decode(errors="replace") if code != 0 else "", **(look(out) if look else {}))
+        self.record.add("reply", ask=line, end=end, code=code, json=reply, was_held=HELD.encode() in err, stderr=err[-500:].decode(errors="replace") if code != 0 else "", **(look(out) if look else {}))
         return code, reply or {}
 
     def table(self, *kinds, to_change=False):

@@ -13,6 +13,7 @@ import pyarrow as pa
 FILES_OF_A_KIND = 24
 ROWS_AT_MOST = {"scans": 30_000, "parcels": 6_000, "depots": 3_000}
 LAKE_TABLES = ("delta0", "iceberg0")
+HELD = "held back"  # In the warning of a join that a more urgent one holds.
 STORE = "store"  # The name of the S3 server among the nodes that a fault troubles.
 STORE_TABLES = {f"{kind}{number}": format for kind in ROWS_AT_MOST for number, format in enumerate(["parquet", "delta", "iceberg"], 7)}  # Inputs in S3.
 

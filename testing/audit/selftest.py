@@ -116,7 +116,7 @@ class Story:
 
     def held(self, priority, *fractions):
         """A join says every 40 s that it is held."""
-        self.add("ask", command="join in an errand", words=["join", "--priority", priority, "--job-id", "h"])
+        self.add("ask", command="join in an errand", words=["join", "--priority", priority, "--job-id", "h"], was_held=True)
         for fraction in fractions:
             self.wait(40).ask("job in an errand", {"state": "running", "fraction": fraction, "warnings": ["the join is held back"]}, words=["job", "h"])
         return self
@@ -226,6 +226,7 @@ STORIES = {
     "P37 an attach is refused by a healthy cluster": lambda s: s.attach("b", **STUCK),
     "an attach is refused while a worker is away": lambda s: s.fault("w7").attach("b", **STUCK),
     "P38 joins wait for a dead worker": lambda s: s.fault("w7").join("k", RESULT, seconds=45),
+    "a held join outlasts a fault": lambda s: s.fault("w7").load("m", SCANS).join("k", RESULT, seconds=45, was_held=True),
     "P38 one join of two waits for a dead worker": lambda s: s.fault("w7").load("m", SCANS).join("k", RESULT, seconds=45),
     "P39 a join hangs": lambda s: s.join("k", RESULT, code=None, seconds=240),
     "P39 a failure has no error": lambda s: s.fault("c0", "c1").ask("status", {"state": "failed"}, code=1),
