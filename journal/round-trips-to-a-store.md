@@ -12,6 +12,9 @@ Through [the realistic store](uploads-under-throttling.md#the-proxy), joins wait
 | Listings are hedged, and reads after 1 s in place of 3 | One request in a thousand hangs, so a step with a thousand reads nearly always waited. |
 | A table's two probes run at once, and a task that only lists files does not first look for its list | Four round trips fewer. |
 
+With wholly separate paces, a join of 420 MB at three writes a second sent 1.04 to 1.075 times its result, in 100 to 136 s. So a refused small write now widens the parts' gap by a fifth: 1.03 to 1.05, in 129 to 160 s.
+Doubling that gap saved little more, and took 180 s. Those runs had a load of about 150, and the runs below were made before this.
+
 Two ways to save the index's write were rejected. In the data's own object, the ETag could not be known. Under another prefix, it would only have suited the proxy's idea of a prefix.
 
 ## At the standard size

@@ -40,6 +40,11 @@ impl Pace {
         self.gap = self.gap.div_f64(1.0 + self.narrowing * f64::from(self.streak));
     }
 
+    /// A small write that `took` so long was refused. That wasted nothing, and the next refusal might.
+    pub fn note_warning(&mut self, took: Duration) {
+        (self.gap, self.streak) = (self.gap.mul_f64(1.2).max(took).min(self.gap_max), 0);
+    }
+
     /// The request began with the gap `began_with`, and `took` so long as one of those `in_flight`.
     pub fn note_throttled(&mut self, began_with: Duration, took: Duration, in_flight: u32) {
         // Requests are further apart than the gap if a link or memory is the limit.

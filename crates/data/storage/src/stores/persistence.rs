@@ -121,6 +121,9 @@ impl Persistent {
                 return Ok(response);
             }
             queue.pace().note_throttled(gap, began_at.elapsed(), in_flight().max(in_flight_before));
+            if Arc::ptr_eq(queue, &self.small_writes) {
+                self.uploads.pace().note_warning(began_at.elapsed());
+            }
             tracing::debug!(%status, tries, gap = ?queue.pace().gap(), "the store throttles");
         }
     }
