@@ -45,10 +45,20 @@ Seeds from 90,000,000 put up to five stages before each join of another family, 
 
 - In 90001690, the task for that key pulled 4.5 MB from two slow senders. It was overdue, so it was raced, again and again, and every rival pulled the same bytes from the same senders. Nothing ended in 270 s.
   A task of over four ordinary ones, in a join with an uncut side, now gets one rival at most.
-- In 90001006, one task and its copy rightly took longer for 125 MB than the oracle allows between two entries of a ledger. For a join with an uncut side it now demands progress of any kind, as it does with slow processors.
+- In 90001006, one task and its copy rightly took longer for 125 MB than the oracle allows between two entries of a ledger. For a join with a hot key on an uncut side it now demands progress of any kind, as it does with slow processors.
 
 Ordinary faults took both copies of a stage's file only 19 times in those 2,000 seeds, so every eighth seed now wipes all disks but one. That gave 29 repeated stages in 600.
 Modelled workers read no objects and make no lookups, so only tests on real processes cover those.
+
+A second review, by a model, found three of the oracle's allowances wider than their reasons. With all three narrowed, the 2,000 seeds still pass, so they had hidden nothing there.
+
+| It allowed | It allows |
+|---|---|
+| long unlogged work beside any join with an uncut side, as most of these queries have | that only if the side has a hot key |
+| any id in the status of a running query | only one that the query gave up after the request was sent |
+| a query to wait for its stages without limit, while other jobs make progress | that only while one of its stages runs |
+
+Two gaps remain. A modelled stage's result has no hot key, so only stages that read the user's tables meet one. And nothing checks that a result which is made again was really lost.
 
 ## Refresh
 

@@ -102,6 +102,11 @@ fn the_task_of_a_whole_hot_key_is_not_starved_by_its_own_rivals() {
 }
 
 #[test]
+fn the_task_of_a_whole_hot_key_may_outlast_the_stall_timeout_while_it_makes_progress() {
+    assert_eq!(run(90_001_006, false).violation, None);
+}
+
+#[test]
 fn a_seed_replays_exactly_and_tracing_changes_nothing() {
     for seed in 0..20 {
         let (traced, plain) = (run(seed, true), run(seed, false));

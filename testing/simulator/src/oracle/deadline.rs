@@ -114,7 +114,7 @@ fn slowest(world: &World, rate: impl Fn(&Hardware) -> f64) -> f64 {
     hardware.map(rate).reduce(f64::min).expect("the cluster has workers")
 }
 
-fn content<'a>(world: &'a World, file: &TableFile) -> Option<&'a Content> {
+pub(super) fn content<'a>(world: &'a World, file: &TableFile) -> Option<&'a Content> {
     match &file.location {
         Location::Store(id) => Some(&world.env.history.written.get(id)?.first()?.value),
         location => {

@@ -65,6 +65,8 @@ pub struct History {
     pub healed_at: Duration,
     pub(super) workload: deadline::Workload,
     pub(super) stage_inputs: super::stages::StageInputs,
+    /// Each id that a query gave up to run a stage again: the query's name, and when.
+    pub(super) former_ids: BTreeMap<JobId, Timed<String>>,
     pub leader_acted_at: Duration,
     /// When a repair that cannot meet the usual limit was last within its own time.
     pub slow_repair_at: Duration,

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::TableFile;
+use lazyjoin_model::{Side, TableFile};
 
 use super::copies::survives;
 use super::{Promise, Violation, deadline, endings, retirements, shortages};
@@ -131,12 +131,20 @@ fn has_lost_most_witnesses(world: &World) -> bool {
 /// One scan, join or transfer may be that slow, one task may have to take all rows of a hot key, and a
 /// job that cannot finish may first do all that it still can.
 fn may_work_unlogged(world: &World) -> bool {
-    let is_uncut = |job: &Job| job.join.iter().any(|it| it.plan.uncut != Default::default());
     let is_slowed = |host: &Host| host.hardware.condition.is_slowed();
     let mut jobs = world.quorum.catalog.jobs().all_running().iter();
     world.env.history.has_slow_cpu
         || world.hosts.iter().any(is_slowed)
-        || jobs.any(|job| is_uncut(job) || !endings::survives_enough(world, job))
+        || jobs.any(|job| has_whole_hot_key(world, job) || !endings::survives_enough(world, job))
+}
+
+fn has_whole_hot_key(world: &World, job: &Job) -> bool {
+    let Some(join) = job.join.as_ref().filter(|_| is_joining(job)) else { return false };
+    let uncut = Side::BOTH.into_iter().filter(|&side| join.plan.uncut[side]);
+    let tables =
+        uncut.filter_map(|side| world.quorum.catalog.tables().table(join.plan.inputs[side]));
+    let files = tables.flat_map(|table| &table.files);
+    files.filter_map(|file| deadline::content(world, file)).any(|it| it.skew.share > 0.0)
 }
 
 fn is_joining(job: &Job) -> bool {
@@ -178,7 +186,10 @@ fn record_giving_way(world: &mut World) {
 /// Finds a join that has been inactive for too long, even though other jobs make progress.
 fn stuck_join(world: &World) -> Option<Violation> {
     let (history, jobs) = (&world.env.history, world.quorum.catalog.jobs().all_running());
-    let stuck = jobs.iter().filter(|job| is_joining(job)).find(|job| {
+    let awaits_stage = |job: &Job| {
+        job.awaits_earlier() && jobs.iter().any(|it| it.stage.is_some_and(|of| of.parent == job.id))
+    };
+    let stuck = jobs.iter().filter(|job| job.join.is_some() && !awaits_stage(job)).find(|job| {
         let job_active_at = history.job_active_at.get(&job.id).copied().unwrap_or_default();
         let idle = world.env.now - job_active_at.max(history.disturbed_at);
         idle > job.request.stall_timeout + UNLOGGED_PROGRESS_MAX

@@ -98,9 +98,9 @@ fn is_true_of_job(world: &World, status: &JobStatus, sent_at: Duration) -> bool 
     let name = &status.request.name;
     let Some((job, logged)) = world.quorum.catalog.jobs().named(name) else { return false };
     let ended = world.env.history.ended.get(name);
-    // A query gets a new id when it runs a stage again.
-    let has_stages = matches!(&job.request.work, Work::Join(it) if !it.query.earlier.is_empty());
-    (job.id == status.id || has_stages && matches!(status.state, JobState::Running(_)))
+    let former = world.env.history.former_ids.get(&status.id);
+    let had_id = former.is_some_and(|it| it.value == *name && it.at >= sent_at);
+    (job.id == status.id || had_id && matches!(status.state, JobState::Running(_)))
         && match &status.state {
             JobState::Running(_) => ended.is_none_or(|end| end.at >= sent_at),
             JobState::Ended(told) => {

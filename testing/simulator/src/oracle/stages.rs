@@ -7,6 +7,7 @@ use lazyjoin_catalog::{Job, StageCommand};
 use lazyjoin_model::{FileStats, JobId, Sides, Table, Work};
 use lazyjoin_refresh::Purpose;
 
+use super::history::Timed;
 use super::{Promise, deadline, results};
 use crate::world::World;
 
@@ -43,7 +44,10 @@ pub(super) fn follow(world: &mut World, command: &StageCommand, ended: Option<&J
                 world.env.violate(promise, detail);
             }
         }
-        (StageCommand::LoseResult { .. }, _) => {
+        (&StageCommand::LoseResult { job, new_id, .. }, _) => {
+            let query = world.quorum.catalog.jobs().running(new_id).expect("it goes on");
+            let name = Timed { value: query.request.name.clone(), at: world.env.now };
+            world.env.history.former_ids.insert(job, name);
             world.env.count("path: a stage was run again".into())
         }
         _ => {}
