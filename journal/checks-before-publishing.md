@@ -38,3 +38,10 @@ So `--max-unmatched` costs more than an incremental refresh is meant to. Counts 
 
 pandas takes two null keys for a repeat, because its nulls match. Ours match nothing and multiply nothing, so they are no repeat unless the key is null-safe. As in pandas, a repeated key counts even if it has no partner.
 With a further condition, a user who writes `m:1` means one partner for each row, and not one row for each key. That would be another check, so the flag is refused there.
+
+## What a second review found
+
+A model that had not written the checks ran 975 commands against DuckDB's counts, with each limit one row to either side of the truth. They had all six joins, either side larger, hot and null keys, predicates, partitions, `sql`, Delta, 16 MiB, and six nights of `--refresh`. Every verdict was right, and no failure published anything.
+
+Reading found one hole. In a query, a check and its join may read the same earlier stage. If that result was lost after one of them had ended, only the other read the new one, which can have other rows where `row_number()` has ties.
+A loss now also discards whatever was made from a stage that must run again. Nothing else shares a stage, so queries without checks repeat no more than before.

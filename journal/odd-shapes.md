@@ -33,6 +33,8 @@ It also shows that the headers add up, as it must: no checksum covers them, and 
 
 Objects are not cut, since each part would download everything. Nor are nested columns, whose pages do not count rows, or row groups of a GiB or more.
 
+A second review, by a model, compared 24 joins of such files with DuckDB, and found no difference. They had 2.2 million rows in one or two groups, pages from 1 KB to a whole chunk, both versions of page, delta encodings, predicates, and deletion vectors with rows beside each cut.
+
 ## Not done
 
 - **Skipping pages by the page index.** It would save only the keys' decoding, since other columns already skip to their hits, and every header must still be read.

@@ -102,6 +102,28 @@ impl Earlier {
         });
     }
 
+    /// Forgets a result that is lost. A stage that runs again may yield other rows, as among ties. So what
+    /// was made of its first rows goes too, or a check would vouch for other rows than the join has read.
+    pub(crate) fn lose(&mut self, at: u32) {
+        (self.results[at as usize], self.is_over) = (None, false);
+        self.losses += 1;
+        while let Some(at) = self.first_outdated() {
+            self.results[at] = None;
+        }
+    }
+
+    /// A result that comes, directly or not, from a stage that is to run again.
+    fn first_outdated(&self) -> Option<usize> {
+        let (missing, mut changing) = (self.missing(), BTreeSet::new());
+        self.stages.iter().zip(0..).position(|(stage, at)| {
+            let is_outdated = stage.reads().any(|name| changing.contains(name));
+            if is_outdated || missing.contains(&at) {
+                changing.insert(&stage.name);
+            }
+            is_outdated && self.results[at as usize].is_some()
+        })
+    }
+
     fn missing(&self) -> Vec<u32> {
         let stages = (0..).zip(self.wanted()).zip(&self.results);
         stages
@@ -160,7 +182,23 @@ mod tests {
         assert_eq!(end(&mut earlier, 1), [vec![2, 3], vec![0, 1]]);
         assert_eq!(end(&mut earlier, 2), [vec![3], vec![2]]);
         assert_eq!(end(&mut earlier, 3), [vec![5], vec![2, 3]]);
-        earlier.results[2] = None;
+        earlier.lose(2);
         assert_eq!(earlier.ready(), [0, 1]);
+    }
+
+    #[test]
+    fn a_check_and_its_join_read_the_same_run_of_a_stage() {
+        const JOIN: u32 = 2;
+        const CHECK: u32 = 4;
+        for (ended, lost) in [(&[CHECK][..], 0), (&[JOIN], 0), (&[CHECK, JOIN], JOIN)] {
+            let mut earlier = query();
+            let stages = Arc::make_mut(&mut earlier.stages);
+            stages[CHECK as usize] =
+                QueryStage { name: Checks::UNIQUE.into(), ..stages[JOIN as usize].clone() };
+            [0, 1, 3].iter().chain(ended).for_each(|&at| _ = end(&mut earlier, at));
+            earlier.lose(lost);
+            earlier.ready().into_iter().for_each(|at| _ = end(&mut earlier, at));
+            assert_eq!(earlier.ready(), [JOIN, CHECK], "{ended:?}");
+        }
     }
 }

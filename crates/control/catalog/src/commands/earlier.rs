@@ -94,9 +94,7 @@ impl Catalog {
         if let Some(history) = self.history_store.get(id) {
             self.history_store.write(new_id, job.request.name.clone(), history.clone().into());
         }
-        let earlier = self.earlier_mut(new_id)?;
-        (earlier.results[at as usize], earlier.is_over) = (None, false);
-        earlier.losses += 1;
+        self.earlier_mut(new_id)?.lose(at);
         self.fill_views(new_id);
         Ok(())
     }
