@@ -123,7 +123,7 @@ CASES = [
     Case("variants", "variants", "more_keys", "left"),
     Case("collated", "more_keys", "collated", "left"),
     Case("collated-key", "collated", "keys", on="city=label", refusal="not by a collation"),
-    Case("collated-predicate", "collated", "keys", flags=("--left-where", "city = 'oslo'"), refusal="allows only IS NULL"),
+    Case("collated-predicate", "collated", "keys", flags=("--left-where", "city = 'oslo'"), refusal="collated text cannot be compared"),
     Case("interval-key-to-number", "spark_types", "keys", on="wait=k", refusal="(interval day to second) to `k` (Int64)"),
     Case("interval-in-some-files", "intervals_and_numbers", "keys", refusal="column `wait` is"),
     Case("arrow-metadata-padded", "more_keys", "arrow_noted", "full", key_from="right"),
