@@ -137,6 +137,7 @@ fn receivers_spread_over_the_senders() {
     let mut asked = BTreeMap::<u32, usize>::new();
     for me in 100..200 {
         let mut script = Script::new(me, JoinType::Inner, 100, 0);
+        script.pulling.met.extend((0..100).map(WorkerId));
         (0..100).for_each(|index| script.source(Side::Left, index, &[index]));
         script.task(1, 100 * MIB);
         script.peers().into_iter().for_each(|peer| *asked.entry(peer).or_default() += 1);
@@ -277,6 +278,7 @@ fn a_pull_from_a_healthy_sender_is_given_up_only_when_that_is_no_longer_listed()
 #[test]
 fn stragglers_give_up_their_slots_but_only_so_many() {
     let mut script = Script::with_peers(40);
+    script.pulling.met.extend((1..=40).map(WorkerId));
     script.task(1, 40 * MIB);
     script.wait(50 * MILLI);
     script.end(script.peers()[0], WHOLE);
