@@ -50,6 +50,9 @@ Those marked *large* apply from 32 workers.
 | The forecast had a slow sender send all of its splits. | It leaves out those that a faster holder can take over. |
 | One round of chance named a shared uplink. | That must last, as for slow processors. |
 
+A review found that the rule for lagging scans counted the extra scans that scarce uplinks call for. Every worker's queue is then twice its part of the unscanned splits, so none would get a shuffled task until the scan had ended.
+The rule is now off while every holder scans. This was found by reading, and its cost was not measured.
+
 ## What each gained
 
 All are single runs with exact results, on machines of one core at 64 Mbit/s. Differences of a few percent are noise.

@@ -38,7 +38,7 @@ The other way would still be needed, for results that have cast, computed or fil
 | What is kept? | The byte ranges that scans fetch, with a checksum for each 8 KiB. | Whole objects would include columns that no refresh reads. Of the result, that is all but the key. |
 | Who scans a split? | The worker that says in its heartbeats that it keeps it. | Hashing names to workers needs no reports. But 640 splits on 20 workers then give the busiest a third more than its share, on a first night that waits for downloads. |
 | How is a file cut? | As the kept parts were. | The size of a split follows the table's, so a file near a boundary would be cut otherwise on some nights. |
-| May a slow link lose its splits? | No. Only slow processors, a slow disk or an overdue scan move a kept one. | The worker sends a hundredth of what another would have to download. |
+| May a slow link lose its splits? | Only if their rows would take longer over it than a download and the same rows take elsewhere. Slow processors, a slow disk or an overdue scan move them too. | On an ordinary night, the worker sends a hundredth of what another would have to download. |
 | When the room is full | New bytes are turned away. | A table that is read in a cycle gets no hit from replacing the oldest. |
 | When does a copy go? | After four passes over its table that did not use it. | By age alone, an hourly refresh would keep 192 dumps of the small table. |
 | Does it outlast a restart? | No. | That needs a stored format. A restart costs one worker's share of one download. |
@@ -47,3 +47,9 @@ The other way would still be needed, for results that have cast, computed or fil
 Shared folders and HDFS are not kept, since a time and a size are all that tell their files' versions apart. Plain joins neither fill the copies nor read them.
 
 **A cluster for one job, or no cluster, gains nothing from this**, and still downloads the big table. [The month's entry](the-month.md) has the figures for one that lasts.
+
+## What a review found
+
+- **A damaged object was kept.** The checksums guard only the worker's disk. A Delta table's file that was bad in the store for one night went on failing refreshes after it was restored, since it has no ETag and each try renewed the copy.
+  A scan that fails on an object's content now drops what is kept of it, and its worker keeps none of it for an hour, since other splits of it may still be downloading. Damage that still decodes stays until the next full refresh.
+- **No link was slow enough to lose a kept split**, even one whose rows are all sent. In a script, a keeper at a twentieth of the rate served all 20 files. The table above has the rule that replaced this. It was not timed on a cluster.

@@ -7,7 +7,7 @@
 //! group of which it scans enough.
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use lazyjoin_model::{Cover, Direction, Plan, Side, Span, WorkerId};
 

@@ -20,11 +20,7 @@ fn table(files: u32) -> Table {
     Table::new(JobId(1), Schema::default(), (0..files).map(file).collect())
 }
 
-/// Scans for a minute, and says whether each cell of the local hot partitions has then been assigned.
-fn assigns_every_local_hot_set(
-    owners: &[(WorkerId, Span)],
-    hangs: impl Fn(WorkerId, SplitId) -> bool,
-) -> bool {
+pub fn planned(owners: &[(WorkerId, Span)]) -> (Plan, Sides<Table>) {
     let tables = Sides { left: table(owners[owners.len() - 1].1.end), right: table(1) };
     let split = |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false };
     let plan = Plan {
@@ -41,6 +37,15 @@ fn assigns_every_local_hot_set(
         stage: None,
         sieve: None,
     };
+    (plan, tables)
+}
+
+/// Scans for a minute, and says whether each cell of the local hot partitions has then been assigned.
+fn assigns_every_local_hot_set(
+    owners: &[(WorkerId, Span)],
+    hangs: impl Fn(WorkerId, SplitId) -> bool,
+) -> bool {
+    let (plan, tables) = planned(owners);
     let (mut fleet, mut roster) = (Fleet::default(), Roster::default());
     for worker in WORKERS {
         let site = Site { machine: worker.to_string(), rack: None, ..Site::default() };

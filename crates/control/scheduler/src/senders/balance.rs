@@ -205,11 +205,12 @@ impl Senders {
     }
 
     /// Whether a large cluster is going to wait for this worker's scans. Scans give way to transfers,
-    /// so a slow machine that went on pulling would hardly scan at all.
+    /// so a slow machine that went on pulling would hardly scan at all. Extra scans would make every worker seem to lag.
     pub fn lags(&self, worker: WorkerId) -> bool {
         let left = self.workers[worker].queue.len() + self.workers[worker].scans as usize;
         let all_left = self.scope.splits().saturating_sub(self.scanned_splits);
         self.live >= LARGE_CLUSTER_WORKERS_MIN
+            && !self.scans_everywhere()
             && all_left > 0
             && (all_left as f64) < (left * self.live) as f64 * SLOW
     }
@@ -251,5 +252,28 @@ impl Senders {
         if let Some(new) = assignee {
             self.workers[new].load += state.bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_model::Span;
+
+    use super::super::everywhere::Scanners;
+    use super::*;
+    use crate::local_hot::tests::planned;
+
+    #[test]
+    fn a_worker_does_not_lag_for_its_extra_scans() {
+        let (plan, tables) = planned(&[(WorkerId(0), Span::new(0, 319))]);
+        let mut senders = Senders::new(plan.inputs.left, &plan, tables.map(|it| it));
+        senders.live = LARGE_CLUSTER_WORKERS_MIN;
+        let mut lags = |scanners, queued| {
+            senders.scanners = scanners;
+            senders.workers[WorkerId(0)].queue = (0..queued).collect();
+            senders.lags(WorkerId(0))
+        };
+        assert!(!lags(Scanners::Assignees, 10) && lags(Scanners::Assignees, 20));
+        assert!(!lags(Scanners::AllHolders, 20));
     }
 }

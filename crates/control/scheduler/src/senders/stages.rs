@@ -1,8 +1,8 @@
 //! Who scans the splits of a refresh's stage, and when its tasks may begin.
 
-use lazyjoin_model::{Plan, Side, StageKind, StagePlan, WorkerId};
+use lazyjoin_model::{Direction, Plan, Side, StageKind, StagePlan, WorkerId};
 
-use super::{Senders, SplitState};
+use super::{Senders, SplitState, split_bytes};
 use crate::homes::Homes;
 use crate::resources::{CRAWLING, Resource};
 use crate::{ByWorker, View, cheapest};
@@ -63,9 +63,19 @@ impl Senders {
 
 impl SplitState {
     /// Whether this worker keeps the split's object. Any other would have to download it, so a slow
-    /// link is no reason to move the split.
+    /// link is a reason to move the split only if sending its rows would take even longer.
     pub(super) fn stays_with(&self, worker: WorkerId, view: View) -> bool {
         let is_sound = |resource| view.fleet.resources().speed_of(worker, resource) >= CRAWLING;
-        self.keeper == Some(worker) && is_sound(Resource::Processors) && is_sound(Resource::Disk)
+        let sends_sooner = || {
+            let is_strike = self.tests_keys && !self.split.only_dirty;
+            let download_bytes = split_bytes(view.tables[self.id.side], self.split) as f64;
+            let link = Resource::Link(Direction::Outbound);
+            let speed = view.fleet.resources().speed_of(worker, link);
+            is_strike || self.bytes <= speed * (download_bytes + self.bytes)
+        };
+        self.keeper == Some(worker)
+            && is_sound(Resource::Processors)
+            && is_sound(Resource::Disk)
+            && sends_sooner()
     }
 }

@@ -68,18 +68,32 @@ fn a_slow_worker_does_not_take_all_of_its_range() {
     assert!(script.partitions_taken(WORKERS[0]).len() < 3);
 }
 
-#[test]
-fn a_split_is_scanned_by_the_worker_that_keeps_its_object_even_if_that_link_crawls() {
+/// The MiB that each worker scans if one keeps all 20 big files. What the second sends to the first crawls.
+fn scanned_with_keeper(kind: StageKind, keeper: WorkerId) -> [u64; 2] {
     let (mut script, mut kept) = (Script::new(Partitioning::plain(0, 4)), Vec::new());
     for file in &mut script.tables.left.files {
         let url = Url::parse(&format!("s3://lake/{}", file.location)).unwrap();
         *file = TableFile::immutable(url, file.stats);
-        let key = stage(StageKind::Strike).kept_key(&file.location, file.stats.bytes).unwrap();
+        let key = stage(kind).kept_key(&file.location, file.stats.bytes).unwrap();
         kept.push((key, vec![Part { index: 0, count: 1 }]));
     }
     script.measure_links(5000);
-    script.fleet.hear(WORKERS[0], &Heartbeat { kept: kept.into(), ..Heartbeat::default() });
-    script.begin(StageKind::Strike);
+    script.fleet.hear(keeper, &Heartbeat { kept: kept.into(), ..Heartbeat::default() });
+    script.begin(kind);
     script.scan_all();
-    script.drive(|it, _, _| assert_eq!(WORKERS.map(|w| it.scanned_bytes(w) / MIB), [20, 1]));
+    let mut scanned = [0; 2];
+    script.drive(|it, _, _| scanned = WORKERS.map(|w| it.scanned_bytes(w) / MIB));
+    scanned
+}
+
+#[test]
+fn a_split_is_scanned_by_the_worker_that_keeps_its_object_even_if_that_link_crawls() {
+    assert_eq!(scanned_with_keeper(StageKind::Strike, WORKERS[0]), [20, 1]);
+    assert!(scanned_with_keeper(StageKind::Strike, WORKERS[1])[1] >= 20);
+}
+
+#[test]
+fn a_keeper_whose_link_crawls_does_not_send_all_the_rows_of_its_objects() {
+    let [_, scanned] = scanned_with_keeper(StageKind::Join(Emits::All), WORKERS[1]);
+    assert!(scanned < 15, "{scanned}");
 }

@@ -21,7 +21,7 @@ use super::{StageSets, Steps};
 use crate::disk::write_fault;
 use crate::node::Node;
 use crate::objects::{DeleteCache, prefetch_vector, resolve_deletes};
-use crate::pool::{Lane, Pool};
+use crate::pool::{Lane, Pool, lock};
 use crate::reader::cancellation;
 use crate::runs::{RunGroup, RunSink, RunSlot};
 use crate::sieve::JobSieve;
@@ -77,10 +77,24 @@ struct Downloaded {
 }
 
 impl ScanWork {
+    /// What is kept of an object that proves bad is dropped, or its repair in the store would go unnoticed.
+    pub fn queue(self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
+        let (stage, shared) = (self.descriptor.stage.as_ref(), node.clone());
+        let key = stage.and_then(|it| it.plan.kept_key(&self.scan.location, self.scan.stats.bytes));
+        self.fetch_and_decode(node).inspect(move |outcome| {
+            use Fault::{Changed, Predicate, Unfit, Unreadable};
+            if let Some(key) = key
+                && let Err(Changed | Predicate(_) | Unfit(_) | Unreadable(_)) = outcome
+            {
+                lock(&shared.objects.kept).refuse(key, Instant::now());
+            }
+        })
+    }
+
     /// A split in object storage is queued for a compute thread only once its first row groups have
     /// been downloaded. So the link stays busy while other splits are decoded, and joins do not
     /// wait behind threads that are waiting for the link.
-    pub fn queue(mut self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
+    fn fetch_and_decode(mut self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
         let sink = self.sink(node);
         // Even the footer of a suspect must first be read in a child process.
         let downloads = !self.is_suspect && matches!(self.scan.location, Location::Object(_));

@@ -90,3 +90,25 @@ fn the_big_table_is_downloaded_again_only_if_its_copy_is_damaged_lost_or_outdate
     assert!(nights.refresh(4) > 0.9);
     wait_until(|| outdated.iter().all(|file| !file.exists()));
 }
+
+/// A Delta table's files have no ETag, so nothing else tells the repaired object from the damaged one.
+#[test]
+fn an_object_that_was_damaged_in_the_store_is_downloaded_again() {
+    let nights = Nights::start();
+    let Nights { s3, shell, .. } = &nights;
+    let convert = "import deltalake\ndeltalake.convert_to_deltalake('s3://lake/scans', storage_options=options)";
+    s3.run_python(&shell.path(""), convert).unwrap();
+    nights.refresh(0);
+
+    nights.kept_files().into_iter().for_each(|file| _ = fs::remove_file(file));
+    let mut bytes = fs::read(shell.path("scans/all.parquet")).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle..middle + middle / 2].fill(255);
+    fs::write(shell.path("damaged"), bytes).unwrap();
+    s3.put(&shell.path("damaged"), "scans/all.parquet").unwrap();
+    nights.set("parcels", "SELECT i AS id, i = 1 AS is_late FROM range(990) t(i)");
+    shell.fails(&format!("{JOIN} --refresh"), 2, &["scans/all.parquet"]);
+
+    s3.put(&shell.path("scans"), "scans").unwrap();
+    nights.refresh(1);
+}

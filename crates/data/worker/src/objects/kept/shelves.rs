@@ -15,6 +15,8 @@ use lazyjoin_model::{JobId, KeptKey, Part};
 const PASSES_KEPT: usize = 4;
 /// Enough for a table that is refreshed weekly.
 const UNUSED_MAX: Duration = Duration::from_secs(8 * 24 * 3600);
+/// Other scans of a bad object may go on until their job has failed.
+const REFUSED_FOR: Duration = Duration::from_secs(3600);
 const CHANGES_PER_HEARTBEAT: usize = 1024;
 
 pub struct Shelves<T> {
@@ -22,6 +24,7 @@ pub struct Shelves<T> {
     objects: BTreeMap<KeptKey, Object<T>>,
     /// The objects whose parts the leader has yet to hear of.
     changed: BTreeSet<KeptKey>,
+    refused_at: BTreeMap<KeptKey, Instant>,
     bytes: u64,
     bytes_max: u64,
     stretches: usize,
@@ -71,7 +74,17 @@ struct Object<T> {
 impl<T> Shelves<T> {
     pub fn new(stretches_max: usize) -> Shelves<T> {
         let (shelves, objects, changed, bytes, bytes_max, stretches) = Default::default();
-        Shelves { shelves, objects, changed, bytes, bytes_max, stretches, stretches_max }
+        let refused_at = BTreeMap::new();
+        Shelves {
+            shelves,
+            objects,
+            changed,
+            refused_at,
+            bytes,
+            bytes_max,
+            stretches,
+            stretches_max,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -132,7 +145,7 @@ impl<T> Shelves<T> {
     }
 
     pub fn insert(&mut self, used: Use, range: Range<u64>, stretch: T) {
-        if self.has_room(range.end - range.start) {
+        if self.has_room(range.end - range.start) && !self.refused_at.contains_key(&used.key) {
             (self.bytes, self.stretches) =
                 (self.bytes + range.end - range.start, self.stretches + 1);
             let Use { shelf, seed, at: used_at, .. } = used;
@@ -149,9 +162,16 @@ impl<T> Shelves<T> {
         self.changed.insert(key);
     }
 
+    /// Drops an object that has proved bad, and keeps none of it for a while.
+    pub fn refuse(&mut self, key: KeptKey, now: Instant) {
+        self.remove(key);
+        self.refused_at.insert(key, now);
+    }
+
     /// Drops what has long been unused, and then the objects that were used longest ago until the rest fit.
     pub fn limit(&mut self, bytes_max: u64, now: Instant) {
         self.bytes_max = bytes_max;
+        self.refused_at.retain(|_, at| now <= *at + REFUSED_FOR);
         self.shelves.retain(|_, it| now <= it.used_at + UNUSED_MAX);
         self.drop_all(|it| now > it.used_at + UNUSED_MAX);
         let candidates = self.objects.iter().take_while(|_| self.bytes > bytes_max);
@@ -225,6 +245,16 @@ mod tests {
         assert_eq!((nights.pass(20..22), nights.shelves.bytes()), (vec![20, 21], 20));
         nights.shelves.limit(1000, nights.now + 9 * DAY);
         assert!(nights.shelves.is_empty() && nights.shelves.bytes() == 0);
+    }
+
+    #[test]
+    fn a_bad_object_is_not_kept_again_at_once() {
+        let mut nights = Nights::with_room(100);
+        nights.pass(0..2);
+        nights.shelves.refuse(KeptKey(1), nights.now);
+        (0..2).for_each(|_| assert_eq!(nights.pass(0..2), [1]));
+        nights.shelves.limit(1000, nights.now);
+        assert_eq!((nights.pass(0..2), nights.pass(0..2)), (vec![1], vec![]));
     }
 
     #[test]
