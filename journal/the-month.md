@@ -48,3 +48,41 @@ In the first, both builds had the coordinator's crates at optimization level 1. 
 and the result was then 1.037 times a fresh one. The second had the same seed, and was checked likewise. The third ran out of time before any night but the first was checked.
 
 [The design](refresh.md#against-the-bars) expected 2.7 s, 340 MB and 31 s. A night's bytes need about 2.3 s of the links, and its CPU 1.8 s of 32 cores. Their sum is less than the night, so my guess is that the stages overlap neither.
+
+## The whole month
+
+This is one run of 0a9a5dfc, after [the night was made faster](a-faster-night.md), over one full join by d6c88c6. It has the standard size, seed 2, and a quiet machine, whose processors are slower than the one above: the full join took 29.5 s, 6,321 MB and 523 CPU seconds.
+Nights 0 and 31 equalled DuckDB's rows, and every night between was incremental.
+
+| On the workers' disks | Seconds | Time | Link bytes | CPU |
+|---|--:|--:|--:|--:|
+| Mean of 30 nights | 3.72 | **0.126** | 0.061 | **0.141** |
+| The bars | | 0.10 | 0.08 | 0.10 |
+| The worst night, which renewed the index (bar 0.5) | 4.77 | 0.16 | 0.090 | 0.16 |
+| The first night (bar 1.5) | 35.6 | 1.21 | 1.24 | 1.01 |
+| The most popular key changes | 5.03 | 0.17 | 0.088 | 0.17 |
+
+After 30 nights the result with its index was 1.18 times a fresh one with its own, against a bar of 1.25. **Time and CPU miss their bars, and the CPU has hardly fallen.** A night's 74 CPU seconds are 2.3 s of the machine's 32 cores.
+
+With all three tables in Delta on S3, the full join took 45.8 s, 7,426 MB and 432 CPU seconds, and the first refresh 1.16 times as long. The run reached its time limit while it checked night 3, so only night 0 was checked.
+
+| Delta in S3 | Seconds | Time | Link bytes | CPU |
+|---|--:|--:|--:|--:|
+| Night 1, which downloads the result's keys and the index | 16.8 | **0.37** | 0.187 | **0.20** |
+| Night 2 | 16.8 | **0.37** | 0.125 | **0.17** |
+| The bars | | 0.20 | 0.20 | 0.15 |
+
+Of night 3's 16 s, 3 passed before the first stage, the tally took 2.9, the join 5.2, and the commit 4.9. So half of it lies outside the stages.
+The likely cause is that one worker reads and writes the log over one link, and each night's commit adds all 2,000 files again with new vectors. Fewer, larger result files are the next thing to try.
+
+These ran at an eighth of the size, on a very busy machine, so their times and CPU are left out unless links set them.
+
+| Case | Result |
+|---|---|
+| Parcels rewritten, 30 nights | 0.061 of the link bytes; 1.20 times a fresh result |
+| Parcels dumped anew, 5 nights | 0.054 of the link bytes, against a bar of 0.15 |
+| A full outer join, 3 nights | 0.072 of the link bytes |
+| Links of 3 Mbit/s, one of 20 at a tenth, rows not checked | 17.8, 20.0 and 16.6 s, against 15.3, 15.8 and 16.2 calm: 1.17, **1.27** and 1.03 times, where the bar is 1.25 |
+
+An earlier try at the last case took 107 s for one night. All links had just slowed a hundredfold, the leader still had their old rates, and so each worker that took the last task seemed to crawl and lost it.
+The leader forgets rates after 30 idle seconds, so the runs above pause for that long before a night. That case itself is not mended.
