@@ -27,6 +27,11 @@ use crate::steps::{counting_steps, step};
 
 /// A signature is good for 15 minutes.
 const THROTTLED_MAX: Duration = Duration::from_secs(300);
+/// For listings and reads of whole objects, which keep no pace.
+const METADATA_THROTTLED_MAX: Duration = Duration::from_secs(10);
+const METADATA_RETRY_GAP: Duration = Duration::from_millis(250);
+/// A store that has accepted nothing for so long is not limiting a rate.
+const OUTAGE_MIN: Duration = Duration::from_secs(2);
 /// A pace narrows only as requests are accepted, so one that has not been kept for so long is forgotten.
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// Bytes that leave again and again only to be refused are no progress, and must not hold off the stall timeout.
@@ -60,6 +65,8 @@ pub(super) struct Persistent {
     small_writes: Arc<Queue>,
     reads: Arc<Queue>,
     credits: AtomicU32,
+    /// When the store last accepted a read or an upload.
+    accepted_at: Mutex<Option<Instant>>,
 }
 
 /// The requests that count against one of the store's rates.
@@ -83,7 +90,7 @@ impl HttpService for Persistent {
         } else if request.method() == Method::GET && request.headers().contains_key(header::RANGE) {
             self.persist(&self.reads, &request).await
         } else if request.method().is_safe() {
-            self.hedged(&request, true).await
+            self.persist_while_others_pass(&request).await
         } else {
             self.client.execute(request).await
         }
@@ -94,8 +101,26 @@ impl Persistent {
     pub fn around(client: HttpClient) -> HttpClient {
         let [uploads, small_writes, reads] =
             [Pace::UPLOADS, Pace::SMALL_WRITES, Pace::READS].map(Queue::new);
-        let credits = CREDITS_MAX.into();
-        HttpClient::new(Persistent { client, uploads, small_writes, reads, credits })
+        let (credits, accepted_at) = (CREDITS_MAX.into(), None.into());
+        HttpClient::new(Persistent { client, uploads, small_writes, reads, credits, accepted_at })
+    }
+
+    fn accepted_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.accepted_at.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// One failed read of a log makes its caller read the whole log again, and so exceed the store's rate again.
+    async fn persist_while_others_pass(&self, request: &HttpRequest) -> Outcome {
+        let first_at = Instant::now();
+        let mut response = self.hedged(request, true).await?;
+        while is_throttling(response.status())
+            && first_at.elapsed() < METADATA_THROTTLED_MAX
+            && self.accepted_at().is_some_and(|it| it.elapsed() < OUTAGE_MIN)
+        {
+            sleep(METADATA_RETRY_GAP).await;
+            response = self.hedged(request, false).await?;
+        }
+        Ok(response)
     }
 
     async fn persist(&self, queue: &Arc<Queue>, request: &HttpRequest) -> Outcome {
@@ -162,7 +187,10 @@ impl Persistent {
             }
         };
         let earn = |credits| (credits < CREDITS_MAX).then_some(credits + 1);
-        response.status().is_success().then(|| self.credits.fetch_update(Relaxed, Relaxed, earn));
+        if response.status().is_success() {
+            self.credits.fetch_update(Relaxed, Relaxed, earn).ok();
+            *self.accepted_at() = Some(Instant::now());
+        }
         Ok(response)
     }
 }
@@ -307,6 +335,21 @@ mod tests {
         assert!(requests.load(Relaxed) > 1000 && start.elapsed().as_secs() < 120);
         is_over.store(1, Relaxed);
         assert!(upload(&client, 6).await < 0.51);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_log_is_read_under_a_rate_limit_but_an_outage_shows_soon() {
+        let entry = || http::Request::get("/entry.json");
+        let (client, _) = store(limit(|_| 10.0));
+        let statuses = stream::iter(0..200).map(|_| ask(&client, entry())).buffered(16);
+        assert!(statuses.all(async |it| it == 200).await);
+
+        for (accepted, requests_max) in [(0, 1), (1, 10)] {
+            let (client, requests) =
+                store(move |nth, _| (0.1, if nth < accepted { 200 } else { 503 }));
+            while ask(&client, entry()).await == 200 {}
+            assert!(requests.load(Relaxed) <= requests_max);
+        }
     }
 
     #[tokio::test(start_paused = true)]
