@@ -1,6 +1,46 @@
-# The audits up to commit d6c88c6
+# The audits
 
 The newest come first, and each section describes the commits that it names. Every auditor and reviewer was a model that had written none of the code in question.
+
+## Commits 8242f422 to 799dd0c0
+
+**No row was wrong, and nothing that was confirmed was lost. One job failed under a store's rate limit, and one neither committed nor failed while the coordinators kept restarting.**
+These are the first runs with statements, refreshes, ephemeral workers, priorities and a rate limit. They used builds for tests, side by side on a machine with a load of 100 to 400, and played 39 of the 68 kinds of round.
+
+| Commit | Seed | S3 | Stable workers | Minutes | Rounds | Requests | Faults | Violations |
+|---|---|---|--:|--:|--:|--:|--:|---|
+| 8242f422 | 9101 | no | 3 | 2.5 | 6 | 2,023 | 32 | none |
+| 8242f422 | 9103 | yes | 3 | 6.0 | 2 | 2,078 | 71 | none |
+| 8242f422 | 9104 | no | 3 | 3.0 | 1 | 1,656 | 45 | none |
+| 8242f422 | 9106 | yes | 5 | 1.1 | 1 | 508 | 12 | none |
+| 8242f422 | 9107 | yes | 4 | 14.4 | 31 | 4,826 | 103 | none |
+| 8242f422 | 9109 | yes | 4 | 13.5 | 12 | 5,261 | 149 | none |
+| 8242f422 | 9110 | no | 5 | 12.7 | 23 | 4,243 | 58 | none |
+| 8242f422 | 9112 | no | 10 | 9.4 | 12 | 7,154 | 77 | none |
+| 8242f422 | 9113 | yes | 5 | 6.7 | 3 | 2,126 | 3 | none |
+| 8242f422 | 9115 | no | 4 | 5.5 | 3 | 2,103 | 52 | 1 of P38 |
+| 8242f422 | 9116 | yes | 3 | 10.1 | 8 | 3,994 | 113 | none |
+| 8242f422 | 9118 | no | 5 | 8.8 | 19 | 5,796 | 73 | none |
+| 8242f422 | 9119 | yes | 5 | 8.1 | 2 | 2,698 | 88 | none |
+| 8242f422 | 9121 | yes | 10 | 7.7 | 5 | 3,646 | 77 | none |
+| e29c1b6c, with the first fix | 9201 | yes | 10 | 17.6 | 5 | 7,442 | 119 | 1 of P39 |
+| e29c1b6c, with the first fix | 9202 | no | 10 | 12.9 | 13 | 7,923 | 54 | none |
+| e29c1b6c, with the first fix | 9203 | no | 3 | 10.8 | 11 | 5,308 | 96 | none |
+| e29c1b6c, with the first fix | 9205 | yes | 3 | 11.0 | 11 | 4,498 | 52 | 1 of P37 |
+| e29c1b6c, with the first fix | 9206 | no | 3 | 11.7 | 25 | 3,895 | 82 | none |
+| all | | | | 173.5 | 193 | 77,178 | 1,356 | 3 |
+
+In all, 772 refreshes of errands committed, 448 of them incrementally, and their readers were compared with DuckDB 3,091 times. So were 9,048 other reads, and 1,210 Delta and Iceberg versions. The errands for Python ran too.
+A quarter of the clients' joins are now statements, and one table is only refreshed. That took a few lines, and puts both under every older round, and under the checks of order and of repeats.
+
+- **P37, in seed 9205: fixed.** Under 40 reads a second, an append failed as stuck before it began, after ten tries to open its Delta table. Ranged reads persisted and took the rate, while a listing or a read of the log had six retries, and one failure started the whole step again.
+  Such a request is now repeated for up to 10 s more on each try, while the store accepts the worker's others. Pacing it with the ranged reads was rejected, since an outage would then go unnamed for minutes. A unit test shows the fault and the fix. The runs met it too seldom to show either.
+- **P39, in seed 9201: open.** The leader was killed about every 13 s for minutes, mostly with all coordinators, while the store refused a fifth of the requests. A join stayed in merging for over 200 s, until it was cancelled. Each leader checked the table again, and none lived to finish the merging.
+  None lived for a stall timeout either, so the job did not fail. Other joins took up to 192 s. Logging each merged file, or giving up on merging after a few leaders, would end that. The round and the check are unchanged.
+- **Ephemeral workers counted in the warnings about racks: fixed.** No check saw this, but the summaries showed it. A pool in one rack brought the advice to pass `--copies-across machines`, which would only have weakened the table.
+- **P38, in seed 9115, is the audit's mistake.** A join was held by urgent ones for 12 s, and then advanced through a cut, but happened to end just after it. The record now says which joins were held, and the check judges the others.
+- **Two older false alarms are mended.** The join of a lost input read a table that a client could drop, and now joins the lost table with itself. The closing check now drops the versions that a struck `recover` restored under an alias.
+- **Five runs were checked from their records afterwards,** because the checker had been edited while they ran, and failed to load.
 
 ## Commit 4ce06fc8
 
