@@ -17,6 +17,10 @@ Clusters had three coordinators and three workers on one machine, and SeaweedFS 
 **Checkpoints.** Writing them ourselves would repeat the kernel's replay of the log. But the kernel copies a checkpoint's protocol and metadata from the log, and takes only its decisions from the snapshot.
 So it is shown a snapshot without five features that concern only rows or older versions. Any other that it does not know still stops it. Spark read three such tables with the earlier commits deleted, found their rules, and appended to them.
 
+**A file written again under its name, at exactly its size.** A refresh of such a Delta input exited with 0 and kept 12,000 old rows. These files have no ETag, since the formats' writers never reuse a name, but a folder of uncompressed `data_0.parquet` files that is converted anew each night does.
+Now a hash of the table's id, and of Delta's `modificationTime` or the id of the Iceberg snapshot that added the file, is part of the file's identity and of the key of its kept copy.
+The snapshot's id serves in every version of Iceberg, whereas version 1 has no sequence numbers. The hash takes the place of the checksum, which was zero for objects, so no stored type changed. A table's digest leaves it out, so a repeated job id is judged as before.
+
 **The current time.** A default of `current_timestamp()` still makes each refresh a full one. Kept rows would have an earlier time than `--replace` gives them, and a refresh promises the same rows.
 
 ## What held
@@ -42,10 +46,6 @@ Expressions were compared with Spark's own values, 168 in the end. No earlier tr
 ## Left as it is
 
 Nested defaults, `size`, `ILIKE`, `div`, and text that meets a number without a cast are refused before work starts. So is a full join of nested keys whose members have different types.
-
-**A refresh misses a data file of a Delta input that is written again under its name, at exactly its size.** It then exits with 0 and keeps the old rows, 12,000 in our trial. At any other size it is seen.
-Such files have no ETag, since the formats' writers never reuse a name, and the guarantees now state that assumption. A folder of uncompressed `data_0.parquet` files that is converted to a table anew each night could break it.
-The fix is to put the `add` action's `modificationTime`, and Iceberg's table id and sequence number, into a file's identity and into the key of its kept copy. That changes stored types, and was not built.
 
 Workers that were restarted with a wrong secret failed the refresh with exit code 2, and the next one was right. Credentials that expire while a worker keeps its copies were not tried.
 

@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Classes, JobId, JoinType, Location, RowChecksum, Schema, Side, Sides, StoreKind};
+use crate::{
+    Classes, FileStats, JobId, JoinType, Location, RowChecksum, Schema, Side, Sides, StoreKind,
+};
 
 /// The first byte of a strike's segment, which makes it a file of deletion vectors as Delta has them.
 pub const VECTORS_HEADER: [u8; 1] = [1];
@@ -111,10 +113,11 @@ impl StagePlan {
     /// `None` unless workers keep what this stage's scans download of the file.
     ///
     /// A full refresh draws another seed, and so trusts nothing that was kept before it.
-    pub fn kept_key(&self, location: &Location, bytes: u64) -> Option<KeptKey> {
+    pub fn kept_key(&self, location: &Location, stats: FileStats) -> Option<KeptKey> {
         let Location::Object(object) = location else { return None };
         let hash = |seed, text: &str| xxh3_64_with_seed(text.as_bytes(), seed);
-        let key = hash(hash(self.classes.seed, object.url.as_str()) ^ bytes, &object.etag);
+        let key = hash(self.classes.seed ^ stats.checksum.0, object.url.as_str());
+        let key = hash(key ^ stats.bytes, &object.etag);
         let is_in_file_system =
             matches!(object.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs);
         (self.kind != StageKind::Keys && !is_in_file_system).then_some(KeptKey(key))

@@ -141,9 +141,15 @@ impl Table {
             if object.is_immutable() { object.url.as_str() } else { &object.etag }
         }
         let digest = |file: &TableFile| {
-            let version = if let Location::Object(it) = &file.location { version(it) } else { "" };
+            // Digests are stored, and those of objects have never covered a checksum.
+            let (version, stats) = match &file.location {
+                Location::Object(it) => {
+                    (version(it), FileStats { checksum: Checksum(0), ..file.stats })
+                }
+                _ => ("", file.stats),
+            };
             // The deletes of a file only ever grow, so their count tells its versions apart.
-            digest_of([(&file.stats, &file.partition_values)]).0.wrapping_add(file.deleted_rows())
+            digest_of([(&stats, &file.partition_values)]).0.wrapping_add(file.deleted_rows())
                 ^ xxh3_64(version.as_bytes())
         };
         let delete_files = self.delete_files.iter().flat_map(|list| &list.files);
@@ -211,8 +217,8 @@ pub enum Location {
     Input(String),
     /// In the worker's own store: part of a result, or a loaded file.
     Store(SegmentId),
-    /// In object storage, where every worker can read it. It has no holders, and no checksum but
-    /// its ETag.
+    /// In object storage, where every worker can read it. It has no holders, and only its ETag
+    /// and size are verified.
     Object(Box<Object>),
 }
 
@@ -247,6 +253,8 @@ pub struct FileStats {
     /// The most splits into which the file can be cut without much repeated reading; at least 1.
     /// For a segment in object storage, it is the number of its pieces.
     pub parts_max: u32,
+    /// An input in object storage has none. For a Delta or Iceberg table's file, a hash of what the
+    /// table says of its addition stands in.
     pub checksum: Checksum,
 }
 

@@ -1,7 +1,7 @@
 //! What the adapter of a table format gives the engine: one version of a table, as a schema and a
 //! list of files. Nothing that takes a [`Snapshot`] knows which format it came from.
 
-use lazyjoin_model::{DeleteFiles, Deletes, PartitionValues, Schema};
+use lazyjoin_model::{Checksum, DeleteFiles, Deletes, PartitionValues, Schema};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct SnapshotFile {
     pub rows: Option<u64>,
     pub partition_values: PartitionValues,
     pub deletes: Vec<Deletes>,
+    /// A hash of what the table says of the file's addition, or zero if it says nothing. It tells the
+    /// file from an earlier one of the same name and size, and stays the same when rows are deleted.
+    pub addition: Checksum,
 }
 
 impl Snapshot {

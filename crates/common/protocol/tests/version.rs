@@ -12,13 +12,13 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 936890216),
+        ("Request", digest::<Request>(), 1687239552),
         ("Response", digest::<Response>(), 1111048561),
         ("Hello", digest::<Hello>(), 626634393),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
         ("Order", digest::<Order>(), 2463537693),
-        ("Event", digest::<Event>(), 1665104964),
+        ("Event", digest::<Event>(), 236834050),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 3180024285),
         // A coordinator refuses a command or a snapshot with a name that it does not know.

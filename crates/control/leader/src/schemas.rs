@@ -137,11 +137,14 @@ fn check_delete_files(snapshot: &Snapshot) -> Result<(), Failure> {
     })
 }
 
-/// Gives a file the partition values and deletes that its table states.
+/// Gives a file the partition values, deletes and addition that its table states.
 fn apply(snapshot: &Snapshot, file: &mut TableFile) {
     let stated = snapshot.file(&file.location.to_string()).expect("the snapshot listed the file");
     (file.partition_values, file.deletes) =
         (stated.partition_values.clone(), stated.deletes.clone());
+    if file.location.url().is_some() {
+        file.stats.checksum = stated.addition;
+    }
     let deleted_rows = file.deletes.iter().map(Deletes::rows).fold(0, u64::saturating_add);
     // A file with no rows is never scanned. If the counts contradict each other, a scan must say so.
     file.stats.rows = file.stats.rows.checked_sub(deleted_rows).unwrap_or(1);

@@ -83,7 +83,8 @@ impl Inputs<'_> {
 }
 
 /// A file on the workers' disks is known by the checksum that its scans verify, whatever its name. An
-/// object is known by its name and the ETag on which its reads are conditional.
+/// object is known by its name and the ETag on which its reads are conditional, or what its table says
+/// of its addition.
 fn identity(table: &Table, file: &TableFile) -> FileIdentity {
     let object = if let Location::Object(it) = &file.location { Some(it) } else { None };
     let bytes = (file.stats.bytes, file.stats.checksum, object);

@@ -90,6 +90,7 @@ pub fn parse_file_list(json: &[u8]) -> Result<(Url, Listed)> {
         });
         let deletes = file.deletion_vector.iter().map(deletes).chain(shared);
         files.push(SnapshotFile {
+            addition: Default::default(),
             path: object.url.to_string(),
             rows: file.rows,
             partition_values,

@@ -243,6 +243,7 @@ fn listed(objects: Vec<ListedObject>, snapshot: Option<Snapshot>) -> Listed {
 fn a_short_list_cannot_give_a_file_billions_of_delete_files() {
     let [data, deletes] = ["t/data", "t/deletes"].map(listed_object);
     let file = SnapshotFile {
+        addition: Default::default(),
         path: data.object.url.to_string(),
         rows: Some(1),
         partition_values: PartitionValues::of_path("key=1/data"),

@@ -74,7 +74,7 @@ impl Draft<'_> {
 
     /// Into how many parts the file was cut, if workers keep those.
     pub(super) fn kept_part_count(&self, file: &TableFile) -> Option<u64> {
-        let key = self.stage.as_ref()?.kept_key(&file.location, file.stats.bytes)?;
+        let key = self.stage.as_ref()?.kept_key(&file.location, file.stats)?;
         self.fleet.kept_parts(key).map(|(_, part)| part.count.into()).next()
     }
 

@@ -33,7 +33,7 @@ impl Senders {
         let mut loads = ByWorker::<f64>::default();
         for state in self.splits.iter_mut().filter(|state| state.owner.is_none()) {
             let file = state.file(view);
-            let key = stage.kept_key(&file.location, file.stats.bytes);
+            let key = stage.kept_key(&file.location, file.stats);
             let kept = key.into_iter().flat_map(|key| view.fleet.kept_parts(key));
             let keepers = kept.filter(|&(_, part)| part == state.split.part).map(|it| it.0);
             if let Some(keeper) = cheapest(keepers, |&it| loads[it]) {

@@ -74,7 +74,7 @@ fn scanned_with_keeper(kind: StageKind, keeper: WorkerId) -> [u64; 2] {
     for file in &mut script.tables.left.files {
         let url = Url::parse(&format!("s3://lake/{}", file.location)).unwrap();
         *file = TableFile::immutable(url, file.stats);
-        let key = stage(kind).kept_key(&file.location, file.stats.bytes).unwrap();
+        let key = stage(kind).kept_key(&file.location, file.stats).unwrap();
         kept.push((key, vec![Part { index: 0, count: 1 }]));
     }
     script.measure_links(5000);

@@ -12,8 +12,8 @@ use delta_kernel::actions::deletion_vector::{DeletionVectorDescriptor, DeletionV
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    DELTA_LOG_FOLDER, Deletes, DeletionVector, Location, Object, Origin, PartitionValues, Schema,
-    StoreKind, Url, split_version,
+    Checksum, DELTA_LOG_FOLDER, Deletes, DeletionVector, Location, Object, Origin, PartitionValues,
+    Schema, StoreKind, Url, split_version,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -22,6 +22,7 @@ use lazyjoin_rows::FileFilter;
 use object_store::{Error, ObjectStoreExt};
 use percent_encoding::percent_decode_str;
 use tokio::sync::mpsc;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
@@ -144,6 +145,10 @@ fn read(
             deletes: Vec::from_iter(
                 deletion_vector.map(|it| deletes(log, table, &it)).transpose()?,
             ),
+            addition: Checksum(xxh3_64_with_seed(
+                log.id().as_bytes(),
+                file.modification_time as u64,
+            )),
         };
         live.blocking_send((object, stated)).map_err(|_| abandoned())
     })?;

@@ -10,11 +10,12 @@ use iceberg::spec::{
     DataContentType, DataFile, DataFileFormat, Literal, MAIN_BRANCH, ManifestContentType,
     ManifestFile, PartitionSpec, PrimitiveType, Schema, SnapshotRef, Transform,
 };
-use lazyjoin_model::{Object, Origin, PartitionValues, Url};
+use lazyjoin_model::{Checksum, Object, Origin, PartitionValues, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
 use lazyjoin_rows::FileFilter;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::columns::Columns;
 use super::deletes::DeleteIndex;
@@ -113,11 +114,14 @@ async fn list(
             }
             check_format(file)?;
             let object = Object::immutable(url(file.file_path())?);
+            // An entry keeps this id when its manifest is rewritten, and version 1 has no sequence numbers.
+            let added_by = entry.snapshot_id.unwrap_or_default() as u64;
             let stated = SnapshotFile {
                 path: object.url.to_string(),
                 rows: Some(file.record_count()),
                 partition_values: identity_values(file, spec, &iceberg_schema, &metadata)?,
                 deletes: deletes.deletes_of(entry, spec)?,
+                addition: Checksum(xxh3_64_with_seed(metadata.table.uuid().as_bytes(), added_by)),
             };
             let object = ListedObject { object, bytes: file.file_size_in_bytes() };
             found.add(object, Some(stated)).await?;

@@ -80,7 +80,7 @@ impl ScanWork {
     /// What is kept of an object that proves bad is dropped, or its repair in the store would go unnoticed.
     pub fn queue(self, node: &Arc<Node>) -> impl Future<Output = ScanOutcome> + use<> {
         let (stage, shared) = (self.descriptor.stage.as_ref(), node.clone());
-        let key = stage.and_then(|it| it.plan.kept_key(&self.scan.location, self.scan.stats.bytes));
+        let key = stage.and_then(|it| it.plan.kept_key(&self.scan.location, self.scan.stats));
         self.fetch_and_decode(node).inspect(move |outcome| {
             use Fault::{Changed, Predicate, Unfit, Unreadable};
             if let Some(key) = key

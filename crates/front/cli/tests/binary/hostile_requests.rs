@@ -246,7 +246,13 @@ async fn a_long_list_whose_files_share_many_delete_files_is_decoded() {
     let client = &mut connect(&cluster, &leader_of(&cluster), Role::Client).await;
     let shared = |start| Deletes::Shared { list: 0, files: Span { start, end: start + 1 } };
     let (deletes, partition_values) = ((0..127).map(shared).collect(), Default::default());
-    let file = SnapshotFile { path: "s3://b/1".into(), rows: None, partition_values, deletes };
+    let file = SnapshotFile {
+        path: "s3://b/1".into(),
+        rows: None,
+        partition_values,
+        deletes,
+        addition: Default::default(),
+    };
     let (schema, delete_files, objects, unseen, version, origin) = Default::default();
     let snapshot = Some(Snapshot { schema, files: vec![file; 5000], delete_files });
     let listed = Listed { objects, snapshot, unseen, version, origin }.into();

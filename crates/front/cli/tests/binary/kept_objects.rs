@@ -14,13 +14,15 @@ struct Nights {
     s3: S3,
     cluster: Cluster,
     shell: Shell,
+    scans: &'static str,
 }
 
 impl Nights {
-    fn start() -> Nights {
+    fn start(scans: &'static str) -> Nights {
         let s3 = S3::start().unwrap();
-        let cluster = Cluster::start(ClusterSpec { env: s3.env(), ..spec(1) }).unwrap();
-        let nights = Nights { shell: Shell::empty().on(&cluster), s3, cluster };
+        let env = [s3.env(), s3.start_catalog().unwrap().into()].concat();
+        let cluster = Cluster::start(ClusterSpec { env, ..spec(1) }).unwrap();
+        let nights = Nights { shell: Shell::empty().on(&cluster), s3, cluster, scans };
         nights.set_scans("first");
         nights
     }
@@ -46,9 +48,10 @@ impl Nights {
             "parcels",
             &format!("SELECT i AS id, i = {night} AS is_late FROM range(990) t(i)"),
         );
+        let join = format!("join {} s3://lake/parcels --on id --into s3://lake/out", self.scans);
         let served_bytes = || self.s3.counts().unwrap().served_bytes;
         let (before, _, after) =
-            (served_bytes(), self.shell.ok(&format!("{JOIN} --refresh")), served_bytes());
+            (served_bytes(), self.shell.ok(&format!("{join} --refresh")), served_bytes());
 
         // This join drops no row, and leaves no deletion vector.
         let copy = "join s3://lake/out s3://lake/parcels --on id --how anti --right-where id<0";
@@ -61,6 +64,10 @@ impl Nights {
         (after - before) as f64 / scans.metadata().unwrap().len() as f64
     }
 
+    fn python(&self, code: &str) {
+        self.s3.run_python(&self.shell.path(""), code).unwrap();
+    }
+
     fn kept_files(&self) -> Vec<PathBuf> {
         let scratch = self.cluster.workers().map(|it| self.cluster.data_dir(it).join("scratch"));
         let is_kept = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("kept-");
@@ -70,7 +77,7 @@ impl Nights {
 
 #[test]
 fn the_big_table_is_downloaded_again_only_if_its_copy_is_damaged_lost_or_outdated() {
-    let nights = Nights::start();
+    let nights = Nights::start("s3://lake/scans");
     assert!(nights.refresh(0) > 0.9);
     assert!(nights.refresh(1) < 0.4);
 
@@ -94,7 +101,7 @@ fn the_big_table_is_downloaded_again_only_if_its_copy_is_damaged_lost_or_outdate
 /// A Delta table's files have no ETag, so nothing else tells the repaired object from the damaged one.
 #[test]
 fn an_object_that_was_damaged_in_the_store_is_downloaded_again() {
-    let nights = Nights::start();
+    let nights = Nights::start("s3://lake/scans");
     let Nights { s3, shell, .. } = &nights;
     let convert = "import deltalake\ndeltalake.convert_to_deltalake('s3://lake/scans', storage_options=options)";
     s3.run_python(&shell.path(""), convert).unwrap();
@@ -111,4 +118,66 @@ fn an_object_that_was_damaged_in_the_store_is_downloaded_again() {
 
     s3.put(&shell.path("scans"), "scans").unwrap();
     nights.refresh(1);
+}
+
+const DELTA: &str = r#"
+import json, os, pyarrow.parquet as pq
+from deltalake import DeltaTable, Schema
+def commit(version, id, time):
+    schema = Schema.from_arrow(pq.read_schema("scans/all.parquet")).to_json()
+    size = os.path.getsize("scans/all.parquet")
+    actions = dict(
+        protocol=dict(minReaderVersion=1, minWriterVersion=2),
+        metaData=dict(id=id, format=dict(provider="parquet", options={}), schemaString=schema, partitionColumns=[], configuration={}),
+        add=dict(path="all.parquet", size=size, partitionValues={}, modificationTime=time, dataChange=True),
+    )
+    os.makedirs("log", exist_ok=True)
+    with open(f"log/{version:020}.json", "w") as file:
+        file.write("\n".join(json.dumps({name: it}) for name, it in actions.items()))
+"#;
+
+#[test]
+fn a_delta_file_that_is_added_again_with_its_name_and_size_is_read_again() {
+    let nights = Nights::start("s3://lake/scans");
+    // The second differs only in the table's id, and the third only in the file's time.
+    for (night, arguments) in (0..).zip(["0, 'a', 1", "0, 'b', 1", "1, 'b', 2"]) {
+        nights.set_scans(&night.to_string());
+        nights.python(&format!("{DELTA}commit({arguments})"));
+        nights.s3.put(&nights.shell.path("log"), "scans/_delta_log").unwrap();
+        assert!(nights.refresh(night) > 0.9);
+    }
+    let table = "DeltaTable('s3://lake/scans', storage_options=options)";
+    nights.python(&format!("{DELTA}{table}.create_checkpoint()"));
+    assert!(nights.refresh(3) < 0.4);
+}
+
+const ICEBERG: &str = r#"
+import pyarrow as pa, pyarrow.parquet as pq
+from pyiceberg.catalog.rest import RestCatalog
+url, schema = options["endpoint_url"], pq.read_schema("scans/all.parquet")
+settings = {"s3.endpoint": url, "s3.access-key-id": "checker", "s3.secret-access-key": "-", "s3.region": "us-east-1"}
+merging = {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "2"}
+catalog = RestCatalog("lake", uri=f"{url}/catalog", token="=checker/", **settings)
+"#;
+
+#[test]
+fn an_iceberg_file_that_is_added_again_with_its_name_and_size_is_read_again() {
+    let nights = Nights::start("iceberg:lake.db.scans");
+    let add = "table.add_files(['s3://lake/scans/all.parquet'])";
+    let create = "catalog.create_table_transaction('db.scans', schema, properties=merging)";
+    nights.python(&format!("{ICEBERG}with {create} as table: {add}"));
+    assert!(nights.refresh(0) > 0.9);
+
+    let change = |code: &str| {
+        nights.python(&format!("{ICEBERG}table = catalog.load_table('db.scans'); {code}"))
+    };
+    change("table.delete()");
+    nights.set_scans("other");
+    change(add);
+    assert!(nights.refresh(1) > 0.9);
+
+    // This row matches nothing, and its commit moves the other file to a new manifest.
+    change("table.append(pa.table([[-1], ['']], schema=schema))");
+    change("assert table.current_snapshot().manifests(table.io)[0].existing_files_count == 1");
+    assert!(nights.refresh(2) < 0.4);
 }

@@ -154,7 +154,7 @@ impl Remote for KeptObject {
 
 fn use_of(job: &JobDescriptor, scan: &Scan) -> Option<Use> {
     let (plan, side) = (&job.stage.as_ref()?.plan, scan.split.side);
-    let key = plan.kept_key(&scan.location, scan.stats.bytes)?;
+    let key = plan.kept_key(&scan.location, scan.stats)?;
     let (role, is_pass) = match plan.kind {
         StageKind::Strike => (Role::Result, true),
         StageKind::Tally if side == Side::Right => (Role::Index, true),
