@@ -2,7 +2,7 @@
 
 The newest come first, and each section describes the commits that it names. Every auditor and reviewer was a model that had written none of the code in question.
 
-## Commits 8242f422 to 799dd0c0
+## Commits 8242f422 to ba6c4033
 
 **No row was wrong, and nothing that was confirmed was lost. One job failed under a store's rate limit, and one neither committed nor failed while the coordinators kept restarting.**
 These are the first runs with statements, refreshes, ephemeral workers, priorities and a rate limit. They used builds for tests, side by side on a machine with a load of 100 to 400, and played 39 of the 68 kinds of round.
@@ -28,9 +28,16 @@ These are the first runs with statements, refreshes, ephemeral workers, prioriti
 | e29c1b6c, with the first fix | 9203 | no | 3 | 10.8 | 11 | 5,308 | 96 | none |
 | e29c1b6c, with the first fix | 9205 | yes | 3 | 11.0 | 11 | 4,498 | 52 | 1 of P37 |
 | e29c1b6c, with the first fix | 9206 | no | 3 | 11.7 | 25 | 3,895 | 82 | none |
-| all | | | | 173.5 | 193 | 77,178 | 1,356 | 3 |
+| 799dd0c0 | 9301 | yes | 4 | 9.2 | 5 | 3,210 | 5 | none |
+| 799dd0c0 | 9302 | yes | 5 | 9.3 | 6 | 3,266 | 112 | none |
+| 799dd0c0 | 9304 | no | 8 | 9.9 | 9 | 5,651 | 79 | none |
+| 799dd0c0 | 9305 | no | 5 | 8.5 | 4 | 6,113 | 93 | none |
+| 799dd0c0, with the second fix | 9403 | yes | 5 | 6.2 | 3 | 2,335 | 3 | none |
+| ba6c4033 | 9502 | no | 3 | 2.0 | 4 | 1,380 | 18 | none |
+| ba6c4033 | 9503 | yes | 4 | 4.2 | 1 | 1,482 | 73 | none |
+| all | | | | 222.8 | 225 | 100,615 | 1,739 | 3 |
 
-In all, 772 refreshes of errands committed, 448 of them incrementally, and their readers were compared with DuckDB 3,091 times. So were 9,048 other reads, and 1,210 Delta and Iceberg versions. The errands for Python ran too.
+In all, 924 refreshes of errands committed, 545 of them incrementally, and their readers were compared with DuckDB 4,069 times. So were 11,338 other reads, and 1,541 Delta and Iceberg versions. The errands for Python ran too.
 A quarter of the clients' joins are now statements, and one table is only refreshed. That took a few lines, and puts both under every older round, and under the checks of order and of repeats.
 
 - **P37, in seed 9205: fixed.** Under 40 reads a second, an append failed as stuck before it began, after ten tries to open its Delta table. Ranged reads persisted and took the rate, while a listing or a read of the log had six retries, and one failure started the whole step again.
