@@ -89,3 +89,9 @@ On Zipf the scan takes 3.5 s against d6c88c6's 4.1, the joins after it 3.8 again
 - TPC-H spends 12% on zstd for the result's text, and no cheaper setting keeps the size.
 - At 16MiB, workers still move 11.6 bytes for each of the input (7.8 read, 3.8 written), where the bar is 6.5. Spills are 2.2 of those, against 1.1 with more memory.
 - `hot-both` on three workers of 20 MB is 1.03, 1.04 and 1.01 times the size that the packed rows' writer gave, at 16, 64 and 320MiB. The earlier 1.09 did not recur there, and nothing was changed for it.
+
+## A profile at the fast size
+
+One run of 7e5cb147, 199 CPU seconds, in percent of the workers' samples. By thread: compute 66, network 14, merges 10, input 4, disk, syncs and checks 6. The kernel has 22 of all that.
+By function: `vectorized::run` 12.7, which hides every loop that is inlined into it; `memmove` and `memset` 11.2; zstd's decoding 5.8 and encoding over 5; xxh3 3.5; AES-GCM 2.6; `Page::gather` 2.5; hashing keys 1.9.
+No single function explains the gap to the bar.

@@ -112,3 +112,5 @@ The projection was 11% too hopeful, so do not tune against it alone. The calm ni
 - An exchange in two levels was not built. It sends every shuffled byte twice, which adds 48% to the bytes of a join whose links are full for most of its time.
 
 Guesses that proved wrong: a longer grace before a link is judged gained nothing, and on 40 machines neither did lifting the limit on early tasks (88.2 s against 84.9).
+
+A calm night of 400 workers on one machine was tried on 7e5cb147 and on d6c88c6. Both ran past the 175 s that we allowed for set-up, join and check together, so there is no figure.

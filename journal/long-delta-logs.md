@@ -32,7 +32,9 @@ So a heavy log is fetched twice by the job that meets it, and not at all afterwa
 
 ## Figures
 
-A development build took 49 s on a machine with a load of 65.
+A release build took **39.4 s and fetched 6.1 GB**, in one run on a contended host of 32 cores. That misses the bar. The 533 s were on two cores, so only the bytes compare directly.
+An earlier development build took 49 s: about 30 s to the first checkpoint, 11 s to the commit, and 8 s for the checkpoint after it. The kernel parses and writes a checkpoint on one thread,
+and 30 MB of it is mostly a week's tombstones. The steps were not timed one by one, and no later job was timed.
 
 ## Wrong guesses
 

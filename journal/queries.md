@@ -63,3 +63,8 @@ DuckDB judges the names, types and rows of the nine nightly statements, of over 
   A lookup now makes a float key with the scan's own code, and a join on a nested key is always an exchange.
 - An alias that is used twice in each of 50 items doubles the text each time, when subqueries hide its size from the evaluator. Every use of a name now counts against a limit.
 - `(SELECT ...) IN (SELECT ...)` crashed the client, because only the outer subquery became a join.
+
+## On a cluster
+
+[The figures](../docs/benchmarks.md#queries) meet every bar that was timed at the standard size, where links are the limit. At the fast size two statements miss, and neither was profiled there.
+Q6 takes 0.76 of the plain join, where one process had suggested 0.50. Q8 keeps 3% of the scans and still takes 0.94 of the plain join, probably because every scan's columns are decoded and shuffled before it is known to match.
