@@ -62,7 +62,7 @@ impl FileLists {
 }
 
 pub fn read(path: &str) -> CliResult<(Url, Listed)> {
-    let json = std::fs::read(path).map_err(|error| error.to_string());
-    let list = json.and_then(|json| lazyjoin_storage::parse_file_list(&json));
+    let json = crate::saved_text::read(path.as_ref());
+    let list = json.and_then(|json| lazyjoin_storage::parse_file_list(json.as_bytes()));
     list.map_err(|why| CliError::bad_input(format!("cannot use the list `{path}`: {why}")))
 }

@@ -35,6 +35,7 @@ mod process;
 mod progress;
 mod reading;
 mod recovery;
+mod saved_text;
 mod scrub;
 mod sql;
 mod stages;

@@ -51,7 +51,7 @@ struct Input {
 pub fn request(args: &SqlArgs) -> CliResult<JoinRequest> {
     let mut join = args.run.request(Default::default(), JoinSpec::new(Vec::new(), JoinType::Inner));
     join.query.sql = match &args.file {
-        Some(path) => std::fs::read_to_string(path).map_err(|error| {
+        Some(path) => crate::saved_text::read(path).map_err(|error| {
             CliError::bad_input(format!("cannot read `{}`: {error}", path.display()))
         })?,
         None => args.statement.clone().unwrap_or_default(),

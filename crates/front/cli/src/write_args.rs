@@ -121,7 +121,7 @@ impl WriteArgs {
         Ok(WriteOptions {
             format: match &self.layout {
                 Some(path) => {
-                    let json = std::fs::read_to_string(path).map_err(|error| error.to_string());
+                    let json = crate::saved_text::read(path);
                     let layout = json.and_then(|json| lazyjoin_storage::parse_layout(&json));
                     let unusable =
                         |why| CliError::bad_input(format!("--layout `{}`: {why}", path.display()));

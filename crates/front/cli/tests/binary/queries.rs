@@ -50,6 +50,24 @@ fn the_dialect_is_duckdbs() {
 }
 
 #[test]
+fn a_file_is_read_as_any_editor_saves_it() {
+    let shell = dialect_tables();
+    let text = "\u{feff}-- Zürich.\r\nFROM odd -- of 40\r\nWHERE mixed < 3;\r\n";
+    let saved = [
+        text.into(),
+        text.replace('\n', "").into_bytes(),
+        text.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+    ];
+    for (at, bytes) in saved.iter().enumerate() {
+        fs::write(shell.path("saved.sql"), bytes).unwrap();
+        assert_eq!(shell.json(&format!("sql --file saved.sql --into out-{at}"))["rows"], 3);
+    }
+    fs::write(shell.path("saved.sql"), b"SELECT 'Z\xfcrich' FROM odd").unwrap();
+    shell.fails("sql --file saved.sql --into latin", 2, &["saved.sql", "save it as UTF-8"]);
+}
+
+#[test]
 fn what_is_not_supported_or_not_valid_is_refused_by_name() {
     let shell = dialect_tables();
     let deep = format!("SELECT {}k{} FROM a", "(".repeat(5000), ")".repeat(5000));
