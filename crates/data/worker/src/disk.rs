@@ -122,9 +122,21 @@ impl Disk {
         })
     }
 
+    /// Makes the data folder and those in it, but none above it. A join with no cluster removes its
+    /// workspace while a thread may still write, and that must not bring the workspace back.
+    pub fn make_folder(&self, folder: &Path) -> io::Result<()> {
+        if folder.is_dir() {
+            return Ok(());
+        }
+        if let Some(parent) = folder.parent().filter(|it| it.starts_with(&self.data)) {
+            self.make_folder(parent)?;
+        }
+        fs::create_dir(folder).or_else(|error| if folder.is_dir() { Ok(()) } else { Err(error) })
+    }
+
     fn new_scratch_path(&self, kind: &str) -> io::Result<PathBuf> {
         let folder = self.scratch_folder();
-        fs::create_dir_all(&folder)?;
+        self.make_folder(&folder)?;
         Ok(folder.join(format!("{kind}-{:016x}{SCRATCH_SUFFIX}", rand::random::<u64>())))
     }
 
@@ -192,7 +204,7 @@ impl Disk {
         let folder = path.parent().expect("the path is inside the data folder");
         let placed = self.watch(|| {
             file.sync_all()?;
-            fs::create_dir_all(folder)?;
+            self.make_folder(folder)?;
             fs::rename(&draft, path)
         });
         placed.inspect_err(|_| self.discard(file, draft))?;
@@ -245,6 +257,15 @@ pub fn read_fault(error: io::Error) -> Fault {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wiped_data_folder_is_made_again_but_a_removed_workspace_is_not() {
+        let workspace = tempfile::tempdir().unwrap();
+        let disk = Disk::new(workspace.path().join("worker"));
+        disk.create("run").unwrap();
+        fs::remove_dir_all(&workspace).unwrap();
+        assert!(disk.create("run").is_err() && !workspace.path().exists());
+    }
 
     #[test]
     fn a_disk_is_stalled_only_while_an_old_operation_is_under_way() {

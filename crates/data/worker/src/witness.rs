@@ -157,9 +157,10 @@ impl Mark {
         let next = self.disk.data.join(name.replace(' ', "-"));
         let placed = self.disk.watch(|| match unless_absent(fs::rename(&*path, &next))? {
             Some(()) => Ok(()),
-            None => {
-                fs::create_dir_all(&self.disk.data).and_then(|()| File::create(&next)?.sync_all())
-            }
+            None => self
+                .disk
+                .make_folder(&self.disk.data)
+                .and_then(|()| File::create(&next)?.sync_all()),
         });
         placed.map_err(write_fault)?;
         *path = next;

@@ -183,6 +183,8 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
+        // A worker's last threads then find no folder to write in.
+        fs::rename(self.workspace(), self.root.join("removed")).ok();
         // An abandoned transfer may still create its file while the folder is being emptied.
         for _ in 0..REMOVE_ATTEMPTS {
             if fs::remove_dir_all(&self.root).is_ok() {

@@ -246,7 +246,7 @@ impl Store {
         let made = self.disk.watch(|| {
             if !folder.is_dir() {
                 self.inventory.unverify_job(job);
-                fs::create_dir_all(&folder)?;
+                self.disk.make_folder(&folder)?;
             }
             Ok(())
         });

@@ -93,7 +93,7 @@ impl DropRecords {
             // These dates have them forgotten before all others, and the earliest first.
             let date = UNIX_EPOCH + Duration::from_secs((room - age) as u64);
             self.disk.watch(|| {
-                fs::create_dir_all(&folder)?;
+                self.disk.make_folder(&folder)?;
                 File::create(path).map(|file| drop(file.set_modified(date)))
             })?;
         }
@@ -174,7 +174,7 @@ impl DropRecords {
             let (folder, mut written) = (self.disk.data.join(kind), Vec::new());
             for &fact in facts.iter().filter(|&&it| names::of_fact(it).0 == kind) {
                 let path = folder.join(names::of_fact(fact).1);
-                let create = || fs::create_dir_all(&folder).and_then(|()| File::create(path));
+                let create = || self.disk.make_folder(&folder).and_then(|()| File::create(path));
                 match self.disk.watch(create) {
                     Ok(_) => written.push(fact),
                     Err(error) => refuse(&[fact], error),
