@@ -292,7 +292,11 @@ impl Finishing {
             Subject::Inspection(races) if races == self.lost_races => {
                 let table = &self.table;
                 match self.inspection.receive(worker, answer, table, cluster.observer()) {
-                    Ok(Some(response)) => self.inspected(response, &mut cluster.proposer()),
+                    Ok(Some(response)) => {
+                        // A slower worker could still write a refresh's lists after the clean-up.
+                        cluster.outbox.cancel_questions(|it| *it == Topic::Job(job, subject));
+                        self.inspected(response, &mut cluster.proposer())
+                    }
                     Ok(None) => {}
                     Err(failure) => self.fail(failure, cluster.fleet.now(), cluster.log),
                 }

@@ -232,6 +232,22 @@ fn the_write_waits_until_workers_have_witnessed_the_intent() {
     script.work_until(publishes);
 }
 
+/// The inspection of a refresh writes lists, and a retry of such a write would outlast the clean-up.
+#[test]
+fn an_inspection_is_withdrawn_once_another_has_answered_or_its_job_has_ended() {
+    for is_overtaken in [true, false] {
+        let (mut script, slow) = Script::inspecting(None);
+        script.witness_and_confirm();
+        let asked = script.questions_of(slow);
+        script.read_slowly(2, 6);
+        match is_overtaken {
+            true => script.answer(1 - slow, inspects, script.inspected(0)),
+            false => script.feed([ask(Request::Cancel("join".into()))]),
+        }
+        assert!(script.cancelled.contains(asked.last().unwrap()));
+    }
+}
+
 #[test]
 fn a_job_waits_its_turn_at_a_table_for_as_long_as_the_job_ahead_reads_it() {
     let (mut script, _) = Script::inspecting(None);

@@ -38,6 +38,8 @@ pub struct Script {
     pub opened: BTreeMap<JobId, Arc<JobDescriptor>>,
     /// The workers that were ordered to close one.
     pub closed: BTreeSet<WorkerId>,
+    /// The numbers of the questions that were withdrawn.
+    pub cancelled: BTreeSet<u64>,
     /// What the workers that connect from now on say of themselves.
     pub task_bytes_max: u64,
     /// The pages of earlier records that workers were sent.
@@ -101,6 +103,7 @@ impl Script {
             pages: Vec::new(),
             opened: BTreeMap::new(),
             closed: BTreeSet::new(),
+            cancelled: BTreeSet::new(),
             task_bytes_max,
         };
         epoch.inspect(|&it| script.leader.begin_in_epoch(it));
@@ -161,6 +164,7 @@ impl Script {
                 Action::Order(_, Order::DeleteJob(job)) => _ = self.deleted.insert(job),
                 Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job, join),
                 Action::Order(worker, Order::Close(_)) => _ = self.closed.insert(worker),
+                Action::Order(_, Order::CancelQuestion(it)) => _ = self.cancelled.insert(it),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }
