@@ -36,6 +36,9 @@ pub struct Writing {
     pub lost_races: u32,
     /// See [`ObjectCommand::LoseRace`](crate::ObjectCommand::LoseRace).
     pub may_yet_land: bool,
+    /// How many leaders have begun since it was sealed.
+    #[serde(default)]
+    pub later_leaders: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +58,7 @@ pub(crate) fn prepare(job: &mut Job, output: Arc<Output>) -> Result<(), Denial> 
         intent: None,
         lost_races: 0,
         may_yet_land: false,
+        later_leaders: 0,
     }));
     Ok(())
 }

@@ -319,6 +319,13 @@ impl Jobs {
         self.running.iter_mut().find(|job| job.id == id).ok_or(Denial::NotRunning)
     }
 
+    pub(crate) fn count_leader(&mut self) {
+        let joins = self.running.iter_mut().filter_map(|job| job.join.as_mut());
+        for writing in joins.filter_map(|it| it.writing.as_mut()).filter(|it| it.sealed.is_some()) {
+            writing.later_leaders = writing.later_leaders.saturating_add(1);
+        }
+    }
+
     pub(crate) fn count_handover(&mut self) {
         for job in &mut self.running {
             job.handovers = job.handovers.saturating_add(1);

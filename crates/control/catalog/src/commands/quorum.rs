@@ -40,7 +40,7 @@ impl Catalog {
     pub(crate) fn apply_to_quorum(&mut self, command: QuorumCommand) {
         use QuorumCommand::*;
         match command {
-            Lead => {}
+            Lead => self.jobs.count_leader(),
             BeginEpoch(epoch) => {
                 // A new epoch may have lost a `Witnessed`.
                 self.unconfirmed = Unconfirmed::unknown();

@@ -243,7 +243,7 @@ impl Compacting {
         running.asked_at = now;
         let merges = running.merges;
         if !merges && self.compaction.small_bytes > 0 && self.unmerged_because.is_none() {
-            let why = || "that took too long, or workers were lost meanwhile".into();
+            let why = || "that took too long, or nodes were lost meanwhile".into();
             self.unmerged_because = Some(self.last_error.clone().unwrap_or_else(why));
         }
         let request = match self.tasks[task as usize].clone() {

@@ -40,6 +40,9 @@ const LOST_RACES_MAX: u32 = 20;
 /// Unless the user has asked for a size, no merge begins once merging has taken as long as the join did, and
 /// at least this long. That is far beyond what it was planned to take.
 const MERGING_TIME_MIN: Duration = Duration::from_secs(60);
+/// A merge ends with its leader's session, and the next leader has a new stall timer. So the leader that is this
+/// many after the sealing one merges no more, or a job could outlast leader after leader.
+const LATER_LEADERS_MAX: u8 = 3;
 /// A shorter join may have waited only for the round trips of small objects, which a merge makes many at a time.
 const LATENCY_BOUND_MAX: Duration = Duration::from_secs(10);
 const SEGMENTS_SAMPLED: usize = 64;
@@ -134,7 +137,7 @@ impl Finishing {
         let Job { request, stage, .. } =
             cluster.catalog().jobs().running(job).expect("it is running");
         let Work::Join(join) = &request.work else { unreachable!("the job is a join") };
-        let (Writing { output, lost_races, .. }, now) =
+        let (Writing { output, lost_races, later_leaders, .. }, now) =
             (writing(job, cluster.catalog()), cluster.fleet.now());
         let Sealed { compaction, lists, .. } = *sealed(job, cluster.catalog());
         let successor = successor(job, sealed(job, cluster.catalog()), cluster.catalog());
@@ -156,6 +159,7 @@ impl Finishing {
         let conditions = conditions(job, &sealed(job, cluster.catalog()).summary, cluster);
         let merging_time = conditions.merging_time(&segments(job, cluster.catalog()), &compaction);
         let merging_until = match request.write.file_bytes {
+            _ if *later_leaders >= LATER_LEADERS_MAX => Duration::ZERO,
             Some(_) => Duration::MAX,
             None => now + conditions.join_time.max(MERGING_TIME_MIN),
         };

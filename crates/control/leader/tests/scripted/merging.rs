@@ -89,6 +89,18 @@ fn a_merge_that_hangs_is_given_up_before_the_stall_timeout() {
 }
 
 #[test]
+fn a_merge_that_outlasts_one_leader_after_another_is_given_up() {
+    let mut script = Script::merging();
+    for _ in 0..3 {
+        assert!(script.asked_of(merges).is_some());
+        script = script.with_next_leader();
+        script.work_until(compacts);
+    }
+    assert!(script.asked_of(merges).is_none());
+    assert!(script.warnings_once_listed().contains("not merged"));
+}
+
+#[test]
 fn the_next_leader_still_warns_that_merging_was_given_up() {
     let mut script = Script::with_two_workers();
     script.attach_table(FileStats { bytes: MIB, ..STATS });
