@@ -13,7 +13,8 @@
 //! | blocks        | a quota, and then scratch   | the task fails with `ScratchFull`   |
 //! | oversized     | one thread at a time        | the file is refused                 |
 //!
-//! Blocks that have filled their scratch borrow what the runs have left of theirs.
+//! Blocks that have filled their scratch borrow what the runs have left of theirs. The buffers of
+//! pulls from many senders borrow up to a quarter of the blocks' memory.
 //!
 //! The size of a read from scratch grows with the square of the runs' memory, because that memory
 //! sets both how few the spilled runs are and how far ahead each can be read. So the other shares

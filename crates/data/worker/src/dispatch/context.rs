@@ -9,6 +9,7 @@ use super::outbox::Outbox;
 use super::spawner::Spawner;
 use crate::node::Node;
 use crate::pulling::{Limits, Pulling};
+use crate::quota::Reservation;
 use crate::transfer::Peer;
 
 pub struct Context {
@@ -17,6 +18,8 @@ pub struct Context {
     pub outbox: Outbox,
     /// Schedules the pulls of all jobs together, since they share one inbound link.
     pub pulling: Pulling,
+    /// For [`Pulling::borrowed_bytes`].
+    pub pull_buffers: Reservation,
     /// Absent until the first session begins.
     pub me: Option<WorkerId>,
     serial: u64,
@@ -33,7 +36,8 @@ impl Context {
             joins: node.budget.workspaces,
         });
         let (spawner, outbox) = Default::default();
-        Context { node, spawner, outbox, pulling, me: None, serial: 0 }
+        let pull_buffers = node.spools.memory.charge(0);
+        Context { node, spawner, outbox, pulling, pull_buffers, me: None, serial: 0 }
     }
 
     pub fn report(&mut self, job: JobId, event: JobEvent) {

@@ -416,6 +416,7 @@ impl Dispatcher {
                 Action::ReadyForTask(job) => context.report(job, JobEvent::ReadyForTask),
             }
         }
+        context.pull_buffers.resize(context.pulling.borrowed_bytes());
     }
 
     fn send_heartbeat(&mut self) {

@@ -124,6 +124,8 @@ struct PullInFlight {
     batch: Batch,
     began: Instant,
     bytes: u64,
+    /// About the most memory that it takes before its blocks reach their task.
+    buffer_bytes: u64,
     is_straggler: bool,
 }
 
@@ -374,6 +376,11 @@ impl Pulling {
         }
     }
 
+    /// What the buffers of the pulls in flight take from the memory for blocks.
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.policy().borrowed_bytes()
+    }
+
     /// How many transfers from the peer have failed in a row.
     pub fn failures(&self, peer: WorkerId) -> u32 {
         self.health.failures(peer)
@@ -440,8 +447,9 @@ impl Pulling {
         let (task, pull) = (fetch.task.id, fetch.request(&batch));
         self.serial += 1;
         let id = PullId(self.serial);
+        let (began, buffer_bytes, is_straggler) = (now, choice.buffer_bytes, false);
         self.pulls
-            .insert(id, PullInFlight { task, batch, began: now, bytes: 0, is_straggler: false });
+            .insert(id, PullInFlight { task, batch, began, bytes: 0, buffer_bytes, is_straggler });
         self.health.note_attempt(choice.from, now);
         if choice.is_small {
             self.small_pull_began = Some(now);

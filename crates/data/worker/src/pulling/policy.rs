@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{JobId, LARGE_CLUSTER_WORKERS_MIN, TINY_PULL_BYTES, WorkerId, are_pulls_tiny};
+use lazyjoin_model::{
+    JobId, KIB, LARGE_CLUSTER_WORKERS_MIN, TINY_PULL_BYTES, WorkerId, are_pulls_tiny,
+};
 
 use super::peer_health::PeerHealth;
 use super::task_fetch::{Batch, TaskFetch};
@@ -26,6 +28,14 @@ const WIDE_PULLS_MAX: usize = 20;
 const WIDE_STRAGGLERS_MAX: usize = 48;
 /// With many senders, so many first pulls may run besides those. A first packet can take a second.
 pub const DIALS_MAX: usize = 64;
+/// What a pull holds in memory: TLS's buffer, and up to so much that is read ahead, in a frame or in a piece.
+const CONNECTION_BYTES: u64 = 32 * KIB;
+const ARRIVING_BYTES_MAX: u64 = 150 * KIB;
+/// The buffers of the usual pulls fit in what a worker may use beyond `--memory`.
+const FREE_BUFFER_BYTES: u64 =
+    (PULLS_IN_FLIGHT + STRAGGLERS_MAX) as u64 * (CONNECTION_BYTES + ARRIVING_BYTES_MAX);
+/// Those of further pulls may borrow one part in so many of the memory for blocks.
+const BORROWED_DIVISOR: u64 = 4;
 /// In a large cluster whose pulls are tiny, the number in flight follows how many have recently
 /// ended, within these bounds.
 const TINY_PULLS_MIN: usize = 3;
@@ -70,6 +80,7 @@ pub struct Choice {
     /// Whether the pull would have been worth delaying, and starts only because the link is idle.
     pub is_small: bool,
     pub weight: f32,
+    pub buffer_bytes: u64,
 }
 
 /// How busy the worker is with pulls from others.
@@ -98,7 +109,9 @@ impl Policy<'_> {
         let local_max = if load.senders == 0 { self.limits.local_pulls } else { 1 };
         let is_gap_over = self.small_pull_began.is_none_or(|began| now - began >= SMALL_PULL_GAP);
         let small_allowed = is_gap_over && load.occupied < PULLS_WHEN_IDLE;
-        let per_peer = if load.occupied < load.slots() { load.per_peer(load.slots()) } else { 0 };
+        let has_slot = load.occupied < load.slots()
+            && self.borrowed_bytes() <= self.limits.block_memory_bytes / BORROWED_DIVISOR;
+        let per_peer = if has_slot { load.per_peer(load.slots()) } else { 0 };
         if per_peer == 0 && self.pulls_from(self.me) >= local_max {
             return None;
         }
@@ -110,6 +123,11 @@ impl Policy<'_> {
             };
             self.best(&load, is_free).filter(|choice| small_allowed || !choice.is_small)
         })
+    }
+
+    pub fn borrowed_bytes(&self) -> u64 {
+        let remote = self.pulls.values().filter(|pull| pull.batch.from != self.me);
+        remote.map(|pull| pull.buffer_bytes).sum::<u64>().saturating_sub(FREE_BUFFER_BYTES)
     }
 
     /// A pull from the oldest task that has a pull worth making, or else the largest of the small pulls.
@@ -130,8 +148,9 @@ impl Policy<'_> {
             let Some(batch) = batch else { continue };
             let (bytes, is_small) =
                 (fetch.expected_bytes(batch), batch.weight < ripe_weight(fetch, load));
-            let choice =
-                Choice { task, from: batch.from, is_small, weight: weight(fetch, batch, load) };
+            let buffer_bytes = CONNECTION_BYTES + 2 * bytes.min(ARRIVING_BYTES_MAX / 2);
+            let weight = weight(fetch, batch, load);
+            let choice = Choice { task, from: batch.from, is_small, weight, buffer_bytes };
             if !is_small {
                 return Some(choice);
             }

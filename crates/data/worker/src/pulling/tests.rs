@@ -342,6 +342,23 @@ fn many_senders_are_dialled_at_once_and_then_pulled_from_as_fast_as_they_deliver
 }
 
 #[test]
+fn a_worker_with_little_memory_pulls_from_fewer_senders_at_once() {
+    let pulls_with = |block_memory_bytes| {
+        let mut script = Script::with_peers(100);
+        script.pulling.limits.block_memory_bytes = block_memory_bytes;
+        script.task(1, 100 * MIB);
+        let (pulls, borrowed_bytes) = (script.peers().len(), script.pulling.borrowed_bytes());
+        assert!(borrowed_bytes.abs_diff(block_memory_bytes / 4) < MIB / 4, "{borrowed_bytes}");
+        while let Some(&peer) = script.peers().first() {
+            script.end(peer, WHOLE);
+        }
+        assert_eq!((script.pulling.borrowed_bytes(), script.fetched), (0, vec![1]));
+        pulls
+    };
+    assert_eq!([4 * MIB, 16 * MIB].map(pulls_with), [20, 37]);
+}
+
+#[test]
 fn the_last_scans_of_many_senders_do_not_stop_the_requests_for_tasks() {
     let requests_with = |scanned| {
         let mut script = with_many_senders(1);
