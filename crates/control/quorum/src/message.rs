@@ -204,7 +204,7 @@ mod tests {
     fn messages_change_only_with_the_protocol_version() {
         assert_eq!(
             (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
-            (13, 1636373290, 1754997846),
+            (14, 1636373290, 1754997846),
             "raise the version unless no release has spoken it, and then pin these anew"
         );
     }
