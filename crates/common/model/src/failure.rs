@@ -149,6 +149,8 @@ pub enum Failure {
     Marked { file: String, mark: String },
     #[error("a check has failed, and nothing was published: {0}")]
     CheckFailed(String),
+    #[error("the job has met a bug in lazyjoin ({0}); report it with the workers' logs")]
+    Bug(String),
 }
 
 /// All that is known of how a job ended long ago.
@@ -173,7 +175,7 @@ impl Failure {
         use Failure::*;
         let texts = match &mut self {
             BadJoin(text) | BadRequest(text) | IncompleteInput(text) | Mismatch(text) => vec![text],
-            CheckFailed(text) => vec![text],
+            CheckFailed(text) | Bug(text) => vec![text],
             PathEscapes(path) | NotParquet(path) | ObjectChanged(path) => vec![path],
             InTable { folder: path, .. } | FileChanged { file: path, .. } => vec![path],
             CopiesDiffer { file: text, .. } | JobOutdated { change: text, .. } => vec![text],
@@ -199,6 +201,7 @@ impl Failure {
                 | Failure::ObjectDamaged(_)
                 | Failure::IncompleteInput(_)
                 | Failure::CheckFailed(_)
+                | Failure::Bug(_)
                 | Cancelled
                 | TooManyJobs(_)
                 | Stuck { .. }

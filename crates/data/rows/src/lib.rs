@@ -77,7 +77,7 @@ pub use folders::{
 pub use footer::{
     check_columns_fit, json_memory_bytes, make_footer_safe, parse_footer, parse_schema,
 };
-pub use guard::{expects_panic, guarded};
+pub use guard::{caught, expects_panic, guarded};
 pub use indexed::{Indexed, index};
 pub use input::{
     Description, DiskFile, FileError, Origin, PREFETCH_BYTES, PageSpiller, Prefetched, RangeSink,

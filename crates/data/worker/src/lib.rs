@@ -17,6 +17,7 @@
 
 mod authorization;
 mod budget;
+mod bugs;
 mod claim;
 mod compute;
 mod config;

@@ -2,7 +2,7 @@
 //!
 //! Threads start on demand and end when idle. Nobody joins them, so one that hangs on a disk delays
 //! neither the async runtime nor a shutdown. Queued work can be withdrawn, and running work is asked
-//! to stop through a flag. A panic in any work aborts the process.
+//! to stop through a flag. A panic aborts the process, unless the work [contains](crate::bugs) it.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -14,15 +14,15 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+use crate::bugs::is_thread_spoilt;
 use crate::usage::Processors;
 
 const IDLE_MAX: Duration = Duration::from_secs(3);
 /// How often work that waits looks whether its queue has moved.
 const LOOK_GAP: Duration = Duration::from_millis(200);
 
-/// A panic ends the worker, so what a poisoned lock guards is only ever dropped.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+    mutex.lock().expect("a panic has left what this lock guards half changed")
 }
 
 #[derive(Clone)]
@@ -144,8 +144,12 @@ impl Pool {
         if state.queue.len() <= state.idle || state.threads == self.0.threads_max {
             return true;
         }
-        let (shared, builder) = (self.0.clone(), std::thread::Builder::new());
-        let thread = builder.name(self.0.name.into()).spawn(move || shared.work());
+        let (pool, builder) = (self.clone(), std::thread::Builder::new());
+        let thread = builder.name(self.0.name.into()).spawn(move || {
+            pool.0.work();
+            // A spoilt thread ends though work may be waiting.
+            pool.retry_thread();
+        });
         state.threads += usize::from(thread.is_ok());
         state.threads > 0
     }
@@ -202,6 +206,10 @@ impl Shared {
             }
             state = lock(&self.state);
             state.in_order_running -= in_order;
+            if is_thread_spoilt() {
+                state.threads -= 1;
+                return;
+            }
         }
     }
 }

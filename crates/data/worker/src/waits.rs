@@ -17,6 +17,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use lazyjoin_protocol::Fault;
 
+use crate::bugs::contained;
 use crate::compute::Steps;
 use crate::folder_pool::Threads;
 use crate::pool::{Lane, Pool};
@@ -141,7 +142,7 @@ impl Yielding {
                 drop(in_line);
                 let (terms, flag) = (own_terms, cancelled.clone());
                 ATTEMPT.set(Some(Attempt { terms, cancelled: flag, abandoned: None }));
-                let outcome = work(cancelled);
+                let outcome = contained(|| work(cancelled));
                 (outcome, ATTEMPT.take().and_then(|it| it.abandoned).map(|read| (read, work)))
             })
         };

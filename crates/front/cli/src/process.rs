@@ -36,14 +36,16 @@ pub fn keep_files_private() {
     lazyjoin_storage::set_umask_of_tables(earlier);
 }
 
-/// Aborts the process on any panic. Tokio would swallow a task's panic, and leave a node that sends
+/// Aborts the process on any panic that is not caught on purpose. Tokio would swallow a task's panic, and leave a node that sends
 /// heartbeats but never finishes its work, whereas the cluster recovers from a crash.
 fn abort_on_bugs() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         let is_left_over =
             IS_TEARING_DOWN.load(SeqCst) && std::thread::current().name() != Some("main");
-        if !lazyjoin_rows::expects_panic() && !is_left_over {
+        if lazyjoin_rows::expects_panic() {
+            tracing::info!(at = panic.location().map(ToString::to_string), "a thread is unwinding");
+        } else if !is_left_over {
             report(panic);
             std::process::abort();
         }

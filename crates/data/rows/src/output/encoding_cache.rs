@@ -5,7 +5,7 @@
 //! pages. The cache affects only how large a result is, and never what it holds.
 
 use std::collections::HashMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard};
 
 use parquet::basic::Encoding;
 
@@ -146,7 +146,7 @@ impl EncodingCache {
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+    mutex.lock().expect("another task of this job has panicked")
 }
 
 #[cfg(test)]

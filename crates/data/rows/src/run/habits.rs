@@ -5,7 +5,7 @@
 //! of runs pay for that memory.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 
 use lazyjoin_model::Side;
 
@@ -128,5 +128,5 @@ impl Habit {
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+    mutex.lock().expect("another task of this job has panicked")
 }

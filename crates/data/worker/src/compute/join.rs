@@ -15,6 +15,7 @@ use lazyjoin_rows::{
 };
 
 use super::{Lookups, SharedSlice, Steps};
+use crate::bugs::contained;
 use crate::disk::write_fault;
 use crate::node::Node;
 use crate::objects::{Destination, upload_pieces};
@@ -74,7 +75,7 @@ impl JoinWork {
             None => 0,
         };
         let joining = node.compute.run_in(Lane::Urgent(self.serial), move |cancelled| {
-            (queued.elapsed(), self.write(&shared, block, cancelled))
+            (queued.elapsed(), contained(|| self.write(&shared, block, cancelled)))
         });
         let (waited, written) = joining.await;
         let (draft, Joined { stats, sums, pieces, input_checksums, matched_rows, classes }) =

@@ -7,6 +7,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{ExecContext, Indexed, StoredBlock, index};
 
 use super::{FilteredOut, JoinWork, join_fault};
+use crate::bugs::contained;
 use crate::node::Node;
 use crate::pool::Lane;
 use crate::spool::{Handle, SpoolWriter};
@@ -72,7 +73,7 @@ impl SharedSlice {
                 let context = ExecContext { memory_bytes, cancelled, steps: &steps };
                 let (mut made, mut rest, mut bytes) = (Vec::new(), &turn[..], 0);
                 while !rest.is_empty() && bytes < TURN_BYTES_MAX {
-                    let next = index(&resolved, rest, context).map_err(join_fault)?;
+                    let next = contained(|| index(&resolved, rest, context).map_err(join_fault))?;
                     rest = &rest[next.blocks_taken..];
                     bytes += next.block.as_ref().map_or(0, |it| it.handle.len());
                     made.push(next);

@@ -19,6 +19,7 @@ use lazyjoin_rows::{KeyFilter, ResolvedJoin, StoredBlock};
 use super::context::Context;
 use super::job::JobInfo;
 use super::spawner::{Done, JobDone, Spawned};
+use crate::bugs::contained;
 use crate::filtering::FilterStats;
 use crate::quota::Reservation;
 use crate::spool::Handle;
@@ -114,6 +115,7 @@ impl Filter {
         context: &mut Context,
     ) -> Filter {
         let label = move |bytes| Done::Job(id.job, JobDone::Filter(id, bytes));
+        let build = || contained(|| Ok(build())).ok().flatten();
         Filter::Building { _spawned: context.spawner.spawn(context.node.merges.run(build), label) }
     }
 

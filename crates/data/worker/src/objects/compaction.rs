@@ -22,6 +22,7 @@ use lazyjoin_storage::{JobFolder, PlannedFile, SourcePiece};
 
 use super::upload::{Stretch, upload};
 use super::{bucket, pay};
+use crate::bugs::contained;
 use crate::compute::{Steps, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 use crate::disk::write_fault;
 use crate::node::Node;
@@ -137,7 +138,7 @@ async fn rewrite(
         let (merge_steps, in_line) = (steps.clone(), watch.join_line());
         let merging = node.compute.run_in(Lane::InOrder, move |cancelled| {
             drop(in_line);
-            downloaded.merge(&shared, &layout, sources, cancelled, &merge_steps)
+            contained(|| downloaded.merge(&shared, &layout, sources, cancelled, &merge_steps))
         });
         let (draft, Merged { stats, columns }) = merging.await?;
         let whole = [Stretch { range: 0..stats.bytes, checksum: stats.checksum }];

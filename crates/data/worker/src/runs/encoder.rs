@@ -15,6 +15,7 @@ use super::outgoing::Outgoing;
 use super::read_ahead::{CachedReader, SpilledRun};
 use super::write_buffer::RunPlace;
 use super::{Runs, SplitRuns};
+use crate::bugs::contained;
 use crate::node::{Node, Notice};
 use crate::pool::{Pending, lock};
 use crate::quota::Reservation;
@@ -120,7 +121,7 @@ impl Encoder {
 
     /// Starts at once, so a caller can send one batch while the next is made.
     pub fn encode(self) -> Pending<Result<Batch, Fault>> {
-        self.node.merges.clone().run(|| self.batch())
+        self.node.merges.clone().run(|| contained(|| self.batch()))
     }
 
     fn batch(mut self) -> Result<Batch, Fault> {
