@@ -170,6 +170,7 @@ static void remember(int file, off_t offset, size_t bytes) {
     if (offset < about.st_size) {
         snprintf(path, sizeof path, "/proc/self/fd/%d", file);
         int readable = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY);
+        if (readable < 0) return;  // The node is out of descriptors, so this write will not be undone.
         undo.old_bytes = syscall(SYS_pread64, readable, old = malloc(bytes), bytes, offset);
         if (undo.old_bytes < 0) abort();
         close(readable);
