@@ -43,6 +43,29 @@ fn slow_links_cost_little_unless_placement_ignores_them() {
     assert!(time("slow-in", "even", calm) > 4 * calm);
 }
 
+/// Links that were idle at that moment still seem fast, and would be given the others' work in turn.
+#[test]
+fn the_last_tasks_are_not_passed_round_when_all_links_slow() {
+    let time = |scenario: &Scenario, seed, at| {
+        let size = "--workers 20 --mbit 100 --gigabytes 0.5 --file-megabytes 4";
+        let setting = Setting::parse(&format!("{size} --seed {seed}")).unwrap();
+        let projection = project(setting, scenario, at, setting.limit());
+        assert!(matches!(projection.outcome, Outcome::Committed(_)), "{projection}");
+        projection.time.saturating_sub(setting.limit().mul_f64(at))
+    };
+    let scenarios = ["calm", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/all-links-slow.toml")];
+    let [calm, slow] = scenarios.map(|name| {
+        let scenario = Scenario::load(name).unwrap();
+        let runs = (1..=4).flat_map(|seed| [0.80, 0.82, 0.84].map(|at| time(&scenario, seed, at)));
+        runs.sum::<Duration>()
+    });
+    let stretch = slow.div_duration_f64(calm);
+    assert!(
+        stretch < 100.0,
+        "at a hundredth of the rate, the rest takes {stretch:.0} times as long"
+    );
+}
+
 /// How many times as long a join takes if 5% of the links slow at the part `at` of its calm time.
 fn stretch_when_links_slow(arguments: &str, at: f64) -> f64 {
     let time = |scenario, calm| {

@@ -26,6 +26,9 @@ const TIMEOUT_GROWTH: f64 = 1.3;
 const TIMEOUTS_COUNTED_MAX: i32 = 30;
 /// A task that is as large as so many ordinary ones gets only one rival.
 const OVERSIZED_TASKS: f64 = 4.0;
+/// The last cells of a join are taken from slow workers only so often. If all links have slowed, only
+/// the one that is at work shows it, and each worker would lose them in its turn. They are still raced.
+const LAST_MOVES_MAX: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Stragglers {
@@ -43,6 +46,10 @@ pub(crate) struct Stragglers {
     /// The cells that were taken for that reason after their pass had ended. That costs a whole scan, and
     /// they may go back to the same worker, so it is done only once for each.
     rescanned: Vec<Cover>,
+    /// Whether every cell of the pass had a task when this review began.
+    is_ending: bool,
+    /// The cells that were taken for that reason at such a time, once for each time.
+    last_moves: Vec<Cover>,
 }
 
 impl Stragglers {
@@ -73,11 +80,11 @@ impl Stragglers {
             && self.may_waste(join)
             && join.senders.are_available()
             && view.fleet.willing().any(|it| !join.receivers[it].is_cut_off && is_fast(join, it));
-        let is_pass_assigned = join.is_pass_assigned();
+        self.is_ending = join.is_pass_assigned();
         for (worker, _) in view.roster.iter() {
             // A pull over a cut takes up to 20 s to fail. Others with nothing to do need not wait for that.
             let is_holding_up = view.fleet.waits_across_cut(worker)
-                && (is_pass_assigned || join.receivers[worker].is_cut_off);
+                && (self.is_ending || join.receivers[worker].is_cut_off);
             join.receivers[worker].is_cut_off = cut_off.contains(&worker) || is_holding_up;
             self.free_stuck_tasks(worker, are_sources_ready, join, view, out);
 
@@ -208,8 +215,28 @@ impl Stragglers {
             join.tasks.of(worker).any(|it| is_pulling(it) && now > it.stage_since + trial);
         if view.fleet.resources().is_inbound_flooded(worker) && must_send && was_tried {
             join.receivers[worker].rests_until = now + 3 * trial;
-            self.revoke(worker, is_pulling, "its link must rest", join, out);
+            for open in Vec::from_iter(join.tasks.of(worker).copied().filter(is_pulling)) {
+                self.take_from_slow(&open, "its link must rest", join, out);
+            }
         }
+    }
+
+    /// Returns false, and leaves the task, if it has been moved too often.
+    fn take_from_slow(
+        &mut self,
+        open: &OpenTask,
+        reason: &str,
+        join: &mut JoinState,
+        out: &mut Vec<Step>,
+    ) -> bool {
+        let earlier = self.last_moves.iter().filter(|it| it.overlaps(open.task.cover));
+        let may_move = earlier.count() < LAST_MOVES_MAX;
+        if may_move {
+            join.revoke(open.task.id, reason, out);
+            self.last_moves.extend(self.is_ending.then_some(open.task.cover));
+            self.moves += 1;
+        }
+        may_move
     }
 
     /// A slow worker keeps the tasks that are nearest their end, as many as it can finish in time.
@@ -231,11 +258,11 @@ impl Stragglers {
         let mut backlog =
             kept.iter().fold(join.fixed_backlog(worker), |sum, open| sum + join.backlog_of(open));
         for open in others {
-            if join.forecast.is_late(worker, backlog + join.backlog_of(&open), open.cost) {
-                join.revoke(open.task.id, "it would end late", out);
+            if join.forecast.is_late(worker, backlog + join.backlog_of(&open), open.cost)
+                && self.take_from_slow(&open, "it would end late", join, out)
+            {
                 self.rescanned.extend(needs_scan(join, open.task.cover).then_some(open.task.cover));
                 self.wasted_bytes += open.cost - open.unfetched_bytes();
-                self.moves += 1;
             } else {
                 backlog = backlog + join.backlog_of(&open);
             }

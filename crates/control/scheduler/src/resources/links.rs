@@ -28,6 +28,8 @@ pub(super) const UNQUEUED_WEIGHT: f64 = 0.2;
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 /// This rank stays with the healthy links even when half of all links are slow.
 const NEAR_BEST: f64 = 0.84;
+/// So few crawling links say nothing of the rest, even if they are most of a small cluster's.
+const CRAWLING_BY_CHANCE_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Links {
@@ -178,8 +180,26 @@ impl Links {
         if !are_thin {
             self.overloads = Overloads::default();
         }
+        if self.have_all_slowed(workers, typical) {
+            for end in self.inbound.of.values_mut().chain(self.outbound.of.values_mut()) {
+                (end.estimate, end.recent_rate) = (Estimate::default(), end.previous.rate());
+            }
+        }
         let ends = self.inbound.of.iter().chain(self.outbound.of.iter());
         self.typical = rank(ends.map(|it| it.1.recent_rate).filter(|&rate| rate > 0.0), NEAR_BEST);
+    }
+
+    /// Whether most links crawl and none does better. Idle ones would keep their old rates, pass for
+    /// typical, and be given the others' work.
+    fn have_all_slowed(&self, workers: usize, typical: f64) -> bool {
+        let directions = [&self.inbound, &self.outbound];
+        let do_most_crawl = |ends: &&Ends| {
+            let crawling = ends.of.iter().filter(|it| it.1.estimate.speed(typical) < CRAWLING);
+            crawling.count() > (workers / 2).max(CRAWLING_BY_CHANCE_MAX)
+        };
+        let rates = directions.iter().flat_map(|it| it.of.iter()).map(|it| it.1.previous.rate());
+        let best = rates.fold(0.0, f64::max);
+        0.0 < best && best < typical * CRAWLING && directions.iter().any(do_most_crawl)
     }
 
     pub fn forget(&mut self, worker: WorkerId) {

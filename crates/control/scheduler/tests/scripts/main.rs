@@ -9,7 +9,7 @@ mod store;
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Arrival, Heartbeat, JobEvent, RetainedJob, Task};
+use lazyjoin_protocol::session::{Arrival, Heartbeat, JobEvent, RetainedJob, Task, Usage};
 
 use crate::script::{JOB, Script, WORKERS, written};
 
@@ -206,6 +206,40 @@ fn work_is_not_passed_round_for_ever_by_disks_that_seem_slow_in_turn() {
     };
     let rounds = (0..100).map(is_taken_back).take_while(|&it| it).count();
     assert!((4..40).contains(&rounds), "it was taken back {rounds} times");
+}
+
+#[test]
+fn the_last_task_is_not_passed_round_for_ever_by_links_that_crawl_once_they_have_it() {
+    let mut script = Script::new(Partitioning::plain(0, 1));
+    let mut task = held_task(&script, 0, 0);
+    let holdings =
+        RetainedJob { job: JOB, pass: script.pass, scanned: vec![], tasks: vec![(task, None)] };
+    script.drive(|schedule, view, out| schedule.adopt(SLOW, Some(holdings), view, out));
+    script.scan_all();
+    let is_passed_on = |round: usize| {
+        let (worker, other) = (WORKERS[round % 2], WORKERS[1 - round % 2]);
+        let interval = std::time::Duration::from_millis(100);
+        for _ in 0..40 {
+            script.fleet.set_now(script.fleet.now() + interval);
+            for (worker, work) in [(worker, 1000), (other, 100_000)] {
+                let downloads = Usage { work, busy: interval };
+                script
+                    .fleet
+                    .hear(worker, &Heartbeat { interval, downloads, ..Heartbeat::default() });
+            }
+            script.fleet.tick();
+        }
+        script.tell(other, JobEvent::ReadyForTask);
+        script.drive(|schedule, view, out| schedule.review(view, out));
+        let mut is_open = false;
+        script.drive(|schedule, _, _| is_open = schedule.is_with(worker, task.id));
+        while let Some(next) = script.take_task(other) {
+            task = next;
+            script.tell(other, JobEvent::ReadyForTask);
+        }
+        !is_open
+    };
+    assert_eq!((0..100).map(is_passed_on).take_while(|&it| it).count(), 2);
 }
 
 #[test]
