@@ -155,12 +155,36 @@ actions = [
 ] + [{'add': {'path': it, 'partitionValues': {}, 'size': 1, 'modificationTime': 0, 'dataChange': True}} for it in files]
 s3.put_object(Bucket='lake', Key=f'out/_delta_log/{0:020}.json', Body='\\n'.join(map(json.dumps, actions)))";
 
+/// The same for an Iceberg table with no catalog, where the snapshot's id follows from the job's.
+const SNAPSHOT_AS_A_COPY: &str = "file = next(it for it in keys('out/') if it.endswith('.parquet'))
+id = int(file.split('lazyjoin-')[1][:16], 16) >> 1
+schema = {'type': 'struct', 'schema-id': 0, 'fields': [{'id': 1, 'name': 'id', 'type': 'long', 'required': False}]}
+snapshot = {'snapshot-id': id, 'sequence-number': 1, 'timestamp-ms': 1, 'manifest-list': 's3://lake/out/metadata/list.avro',
+    'summary': {'operation': 'append', 'lazyjoin.job': 'night'}}
+table = {'format-version': 2, 'table-uuid': f'{1:08}-0000-4000-8000-{1:012}', 'location': 's3://lake/out',
+    'last-sequence-number': 1, 'last-updated-ms': 1, 'last-column-id': 1, 'schemas': [schema], 'current-schema-id': 0,
+    'partition-specs': [{'spec-id': 0, 'fields': []}], 'default-spec-id': 0, 'last-partition-id': 999,
+    'sort-orders': [{'order-id': 0, 'fields': []}], 'default-sort-order-id': 0,
+    'snapshots': [snapshot], 'current-snapshot-id': id}
+s3.put_object(Bucket='lake', Key='out/metadata/v1.metadata.json', Body=json.dumps(table))
+s3.put_object(Bucket='lake', Key='out/metadata/version-hint.text', Body='1')";
+
 #[test]
 fn a_job_that_fails_keeps_the_files_that_a_restored_copy_of_its_cluster_has_committed() {
+    check_that_a_failure_keeps_the_files_of_a_copy("delta", COMMIT_AS_A_COPY);
+}
+
+#[test]
+fn a_job_that_fails_keeps_the_files_of_a_restored_copys_iceberg_snapshot() {
+    check_that_a_failure_keeps_the_files_of_a_copy("iceberg", SNAPSHOT_AS_A_COPY);
+}
+
+fn check_that_a_failure_keeps_the_files_of_a_copy(format: &str, commit: &str) {
     let (lake, _cluster) = Lake::on_cluster();
-    let join = lake.join_up_to(Gate::Inspections, "--job-id night --stall-timeout 10m");
+    let flags = format!("--format {format} --job-id night --stall-timeout 10m");
+    let join = lake.join_up_to(Gate::Inspections, &flags);
     let committed = data_keys(&lake);
-    python(&lake, COMMIT_AS_A_COPY);
+    python(&lake, commit);
     lake.shell.ok("cancel night");
     lake.release(ServerMode::Normal);
     join.exits(1);
