@@ -188,22 +188,26 @@ fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
 
 #[test]
 fn a_retirement_is_not_held_up_by_joins_and_repairs_on_slow_disks_or_uplinks() {
-    for seed in [816_002_814, 837_001_144] {
-        is_known_to_fail("Late retirements", "never retires", seed);
-    }
+    assert_eq!(run(816_002_814, false).violation, None);
+}
+
+/// A rack is lost, and the repairs of another table take minutes over a scarce uplink.
+#[test]
+fn the_files_of_a_retiring_worker_do_not_queue_behind_other_repairs() {
+    assert_eq!(run(837_001_144, false).violation, None);
 }
 
 /// Only one worker is in a rack that can take the copies, and a join uses its slow disk too.
 #[test]
 fn a_retirement_is_not_held_up_by_a_join_on_the_only_worker_that_can_take_its_files() {
-    is_known_to_fail("Late retirements", "never retires", 829_000_415);
+    assert_eq!(run(829_000_415, false).violation, None);
 }
 
 /// In the first, two copies share one slow link with those of a join. In the second, two copies share
-/// a rack's uplink with the fetches of two joins.
+/// a rack's uplink with the fetches of two joins. In the third, two joins fill the target's queue.
 #[test]
 fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
-    for seed in [541_003_758, 841_004_024] {
+    for seed in [541_003_758, 841_004_024, 814_006_933] {
         is_known_to_fail("Late retirements", "never retires", seed);
     }
 }

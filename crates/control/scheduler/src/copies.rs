@@ -47,6 +47,8 @@ struct WantedCopy {
     unable: BTreeSet<WorkerId>,
     /// A holder is turned to only once, since the target may be what is slow.
     has_turned: bool,
+    /// Whether a retirement waits for it.
+    is_urgent: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +106,10 @@ impl Copies {
 
     pub(crate) fn avoid(&mut self, id: SegmentId, workers: Vec<WorkerId>) {
         self.wants.get_mut(&id).expect("the copy is wanted").avoided = workers;
+    }
+
+    pub fn set_urgent(&mut self, id: SegmentId, is_urgent: bool) {
+        self.wants.get_mut(&id).expect("the copy is wanted").is_urgent = is_urgent;
     }
 
     /// Stops wanting a copy. `arrived` names the worker that has just made one, if any has.
@@ -320,6 +326,10 @@ impl Copies {
         if candidates.iter().any(is_near) {
             candidates.retain(is_near);
         }
+        // A worker fetches its copies in order, so a long queue would hold up those of a retirement.
+        if !want.is_urgent && !roster.retiring().is_empty() {
+            candidates.retain(|&to| f64::from(self.targets[to].copies) < FLOWS_PER_LINK);
+        }
         let turn = self.turn % candidates.len().max(1);
         candidates.rotate_left(turn);
 
@@ -453,8 +463,18 @@ impl Target {
 
 impl WantedCopy {
     fn new(stats: FileStats, redundancy: Redundancy, holders: Vec<WorkerId>) -> WantedCopy {
-        let (avoided, attempt, failed, unable, has_turned) = Default::default();
-        WantedCopy { stats, redundancy, holders, avoided, attempt, failed, unable, has_turned }
+        let (avoided, attempt, failed, unable, has_turned, is_urgent) = Default::default();
+        WantedCopy {
+            stats,
+            redundancy,
+            holders,
+            avoided,
+            attempt,
+            failed,
+            unable,
+            has_turned,
+            is_urgent,
+        }
     }
 
     /// A worker that seems to serve nobody is taken only when every other has been tried.

@@ -12,7 +12,11 @@ use super::rules::Attainable;
 use crate::cluster::views::Observer;
 
 /// How many repairs run at once. They are few enough to leave most of each link to running jobs.
+/// As many more may be of retiring workers' files, so that neither kind waits behind the other.
 const REPAIRS_PER_WORKER: usize = 3;
+/// Positions in [`Repairs::queues`].
+const ORDINARY: usize = 0;
+const RETIRING: usize = 1;
 
 #[derive(Default)]
 pub(crate) struct Repairs {
@@ -20,6 +24,12 @@ pub(crate) struct Repairs {
     /// The state in which the last review found no file short of copies. There is no need to go
     /// through all files again until that changes, or a copy is lost.
     all_sound_in: Option<State>,
+    queues: [Queue; 2],
+}
+
+#[derive(Default)]
+struct Queue {
+    running: usize,
     /// The file whose repair began last. Files take turns from here on, so that those whose repairs
     /// keep failing hold up no others.
     begun_last: Option<SegmentId>,
@@ -37,6 +47,7 @@ struct Shortage {
     stats: FileStats,
     redundancy: Redundancy,
     sources: Vec<WorkerId>,
+    queue: usize,
 }
 
 impl Repairs {
@@ -57,37 +68,56 @@ impl Repairs {
         self.all_sound_in = state;
 
         let mut shortages = self.find_shortages(cluster, &mut steps);
+        self.queues.iter_mut().for_each(|queue| queue.running = 0);
         for segment in Vec::from_iter(self.copies.wanted()) {
-            if let Some(Shortage { stats, redundancy, sources }) = shortages.remove(&segment) {
+            if let Some(Shortage { stats, redundancy, sources, queue }) = shortages.remove(&segment)
+            {
                 self.copies.want(segment, stats, redundancy, sources);
+                self.copies.set_urgent(segment, queue == RETIRING);
                 if !self.copies.is_hopeless(segment)
                     && !self.copies.has_nowhere_to_go(segment, fleet, catalog.roster())
                 {
+                    self.queues[queue].running += 1;
                     continue;
                 }
             }
             self.copies.end(segment, None, &mut steps);
         }
-        self.begin(shortages, cluster);
-        self.copies.review(fleet, catalog.roster(), &Shares::new(Policy::Lazy), &mut steps);
+        // A worker fetches its copies in order, and somebody is waiting for a retirement.
+        for queue in [RETIRING, ORDINARY] {
+            self.begin(
+                queue,
+                shortages.extract_if(.., |_, it| it.queue == queue).collect(),
+                cluster,
+            );
+            self.copies.review(fleet, catalog.roster(), &Shares::new(Policy::Lazy), &mut steps);
+        }
         steps
     }
 
     /// Begins as many repairs as there is room for, of the files that have somewhere to go.
-    fn begin(&mut self, mut shortages: BTreeMap<SegmentId, Shortage>, cluster: Observer) {
+    fn begin(
+        &mut self,
+        queue: usize,
+        mut shortages: BTreeMap<SegmentId, Shortage>,
+        cluster: Observer,
+    ) {
         let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
+        let (is_urgent, queue) = (queue == RETIRING, &mut self.queues[queue]);
         let repairs_max = REPAIRS_PER_WORKER * fleet.live().count();
-        let later = self.begun_last.map(|last| shortages.split_off(&last)).unwrap_or_default();
+        let later = queue.begun_last.map(|last| shortages.split_off(&last)).unwrap_or_default();
         let mut has_target = HashMap::new();
-        for (segment, Shortage { stats, redundancy, sources }) in later.into_iter().chain(shortages)
+        for (segment, Shortage { stats, redundancy, sources, .. }) in
+            later.into_iter().chain(shortages)
         {
-            if self.copies.wanted().len() >= repairs_max {
+            if queue.running >= repairs_max {
                 break;
             }
             let look = || Copies::has_target(redundancy, &sources, fleet, roster);
             if *has_target.entry((redundancy, sources.clone())).or_insert_with(look) {
                 self.copies.want(segment, stats, redundancy, sources);
-                self.begun_last = Some(segment);
+                self.copies.set_urgent(segment, is_urgent);
+                (queue.running, queue.begun_last) = (queue.running + 1, Some(segment));
             }
         }
     }
@@ -130,7 +160,9 @@ impl Repairs {
             if let Some(leaver) = holders().find(|&holder| !roster.stays(holder)) {
                 self.copies.turn_to(segment, leaver, fleet, roster, steps);
             }
-            shortages.insert(segment, Shortage { stats: file.stats, redundancy, sources });
+            let is_retiring = file.holders.iter().any(|it| roster.retiring().contains_key(it));
+            let queue = if is_retiring { RETIRING } else { ORDINARY };
+            shortages.insert(segment, Shortage { stats: file.stats, redundancy, sources, queue });
         }
         shortages
     }
