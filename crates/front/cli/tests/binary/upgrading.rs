@@ -261,6 +261,30 @@ fn a_cluster_that_d6c88c6_stopped_starts_whole() {
 }
 
 #[test]
+fn a_cluster_that_48ea14f5_stopped_starts_whole_and_refreshes_its_results() {
+    let mut cluster = Stopped::unpack("48ea14f5-stopped");
+    cluster.start();
+    cluster.await_garbage_gone();
+    cluster.check(&["refreshed"]);
+    cluster.check_keys();
+    let check_above = |id: u32| {
+        let expected = format!("{SCANS} JOIN {PARCELS} USING (id) WHERE id > {id}");
+        cluster
+            .shell
+            .ok("join s3://lake/refreshed/ notes --on id --how left --into copy --replace");
+        for table in ["refreshed", "copy"] {
+            cluster.check_rows(table, "id, scan, city", &expected);
+        }
+    };
+    check_above(0);
+    for into in ["refreshed", "s3://lake/refreshed/"] {
+        let join = "join scans parcels --on id --right-where id>2 --refresh";
+        cluster.shell.ok(&format!("{join} --into {into}"));
+    }
+    check_above(2);
+}
+
+#[test]
 fn a_cluster_of_0_1_that_was_killed_during_jobs_ends_them_explicitly() {
     let mut cluster = Stopped::unpack("7819989-killed");
     cluster.start();
@@ -275,13 +299,22 @@ fn a_cluster_of_0_1_that_was_killed_during_jobs_ends_them_explicitly() {
 
 #[test]
 fn a_cluster_of_d6c88c6_that_was_killed_during_jobs_finishes_them() {
-    let mut cluster = Stopped::unpack("d6c88c6-killed");
+    finish_the_jobs_of("d6c88c6-killed", &["interrupted", "spanned"]);
+}
+
+#[test]
+fn a_cluster_of_48ea14f5_that_was_killed_during_jobs_finishes_them() {
+    finish_the_jobs_of("48ea14f5-killed", &["interrupted", "refreshed", "spanned"]);
+}
+
+fn finish_the_jobs_of(fixture: &str, other_tables: &[&str]) {
+    let mut cluster = Stopped::unpack(fixture);
     cluster.start();
     for name in ["joining", "publishing"] {
         cluster.shell.ok(&format!("{} --job-id {name}", cluster.record.jobs[name].line));
     }
     cluster.await_garbage_gone();
-    cluster.check(&["interrupted", "spanned"]);
+    cluster.check(other_tables);
     cluster.check_keys();
     for (table, how) in [("spanned", "INNER"), ("interrupted", "FULL")] {
         cluster.check_rows(table, "scan, note", &format!("{SCANS} {how} JOIN {NOTES} USING (id)"));
