@@ -2,6 +2,68 @@
 
 The newest come first, and each section describes the commits that it names. Every auditor and reviewer was a model that had written none of the code in question.
 
+## Commit 5fcc8329, which was set aside
+
+**No row was wrong, and nothing that was confirmed was lost. But the record is not clean: the auditor ran too many clusters at once, and the machine had no threads left for about 25 s of each run's second minute.**
+That caused 181 of the 188 violations, and five runs were cut short. The runs used a build for tests, under a load of up to 230. They finished 85 of the 93 kinds of round.
+
+| Seed | S3 | Stable workers | Minutes | Rounds | Requests | Faults | Violations that name the lack of threads | Others |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 420101 | no | 10 | 13.3 | 13 | 5,532 | 19 | 12 | 2 |
+| 420102 | yes | 10 | 16.6 | 11 | 7,400 | 27 | 7 | 0 |
+| 420103 | no | 3 | 13.1 | 29 | 4,036 | 94 | 11 | 0 |
+| 420104 | no | 5 | 13.0 | 18 | 3,156 | 42 | 7 | 1 |
+| 420105 | no | 5 | 13.4 | 14 | 5,109 | 62 | 15 | 0 |
+| 420106 | no | 3 | 13.3 | 28 | 5,511 | 99 | 0 | 0 |
+| 420107 | no | 5 | 15.0 | 1 | 6,048 | 2 | 8 | 0 |
+| 420108 | no | 3 | 3.3 | 1 | 892 | 2 | 9 | 0 |
+| 420109 | yes | 4 | 15.1 | 12 | 4,150 | 102 | 9 | 0 |
+| 420110 | yes | 3 | 14.1 | 20 | 3,682 | 88 | 0 | 0 |
+| 420111 | no | 10 | 14.4 | 9 | 6,020 | 114 | 8 | 0 |
+| 420112 | yes | 5 | 13.9 | 4 | 3,108 | 144 | 2 | 0 |
+| 420113, cut short | no | 3 | 1.1 | 2 | 483 | 6 | 0 | 0 |
+| 420114 | no | 5 | 13.1 | 25 | 4,430 | 42 | 0 | 0 |
+| 420115, cut short | no | 10 | 1.4 | 2 | 589 | 5 | 13 | 0 |
+| 420116 | yes | 4 | 15.0 | 5 | 4,677 | 63 | 5 | 0 |
+| 420117 | no | 40 | 14.7 | 3 | 1,030 | 19 | 1 | 0 |
+| 420118 | no | 5 | 17.0 | 2 | 7,879 | 1 | 7 | 0 |
+| 420119 | no | 3 | 15.0 | 5 | 5,850 | 186 | 11 | 0 |
+| 420120, cut short | no | 4 | 1.4 | 2 | 417 | 9 | 4 | 0 |
+| 420121 | yes | 4 | 16.6 | 2 | 4,142 | 144 | 7 | 3 |
+| 420122 | yes | 5 | 14.8 | 3 | 3,886 | 4 | 6 | 0 |
+| 420123 | no | 4 | 14.8 | 12 | 5,284 | 163 | 6 | 0 |
+| 420124, cut short | no | 5 | 3.8 | 2 | 1,450 | 43 | 16 | 1 |
+| 420125, cut short | no | 3 | 1.4 | 1 | 174 | 3 | 11 | 0 |
+| 420126 | yes | 4 | 16.7 | 5 | 4,220 | 134 | 6 | 0 |
+| all | | | 305.5 | 231 | 99,155 | 1,617 | 181 | 7 |
+
+In all, 12,576 reads, 524 reads of refreshed tables and 1,414 Delta and Iceberg versions were compared with DuckDB. The Spark plugin ran 32 joins, and 8 executors, 8 workers and 12 coordinators were killed inside Spark.
+The 181 were sorted out by their text, and not read one by one. They show that a command which cannot start a thread ends with an undocumented exit code. These are the other seven:
+
+- **P89 and P91, in seed 420101,** are [N4](bug-n4-too-few-witnesses.md).
+- **Three of P179, in seed 420121.** The audit's own reader timed out on its S3 server, and got no rows.
+- **P125, in seed 420104.** The audit's own reader had no thread for an Iceberg version, and could read it later.
+- **P59, in seed 420124.** A Python task's command panicked, during the same 25 s.
+
+Four short runs, with seeds 420201 to 420204, then played seven of the eight missing rounds, and refreshes, with no violation. `two_lost_disks` was not played.
+Seeds 420120, 420121 and 420204 set `LAZYJOIN_TEST_SET_BYTES`, but nothing was checked to show that they took [the path for many changed keys](work-set-aside.md).
+In a short history that ran beside these, a worker panicked in `wire/src/options.rs` while threads were lacking, and a node ended by itself. That was not looked into, and may break P198.
+
+Nineteen more runs, with seeds 430101 to 430119, were killed by mistake after 119 minutes in all, so they lack the closing checks. They show N4 twice, and one violation of P38 that is **not explained**:
+in seed 430118 a join into Iceberg took 22 s, and ended 0.3 s after an ephemeral worker's drain did.
+
+A last set, with seeds from 440101, had 19 runs that reached their report: 164 minutes, 72,828 requests and 7 violations. Two are N4. One, of P40 in seed 440106, is a cut-off load whose error names the client but no machine.
+Two, of P155 and P156 in seed 440116, are **open**: Spark reported an insert into Delta as cancelled, and the table had its rows. The cancellation may have hit a job that Delta runs after its commit. That was not confirmed, nor were the rows compared with the join's.
+
+## Commit 48ea14f5
+
+**No row was wrong, and nothing that was confirmed was lost.** Nine runs, with seeds 410101 to 410109, took 154 minutes and made 65,077 requests. They drew from the kinds of round that are older than statements and refreshes.
+The six violations, three each of P89 and P91, are N4.
+
+- **The rounds that came [from the chaos run](work-set-aside.md) found one bug, since fixed.** An attach with `--min-copies 2` exited with 2 because one worker's disk failed for 3 s.
+- **The last change to the check of P38 was too lax.** It excused any join that said it was held. A more urgent one must now have been running, and a client's is judged instead.
+- **The mending of P39 and P40 is as strict as before. That of P36 was not,** since it dropped an alias without judging it. Each alias must now be a version that was current at the loss.
+
 ## Commits 8242f422 to ba6c4033
 
 **No row was wrong, and nothing that was confirmed was lost. One job failed under a store's rate limit, and one neither committed nor failed while the coordinators kept restarting.**

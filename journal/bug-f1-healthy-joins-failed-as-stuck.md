@@ -216,6 +216,7 @@ The cost is that a commit can be confirmed while a slow keeper has yet to store 
 |---|---|---|---|
 | Seed 812008696: a retirement waited for a join almost to its end. | Whenever a worker had sent a segment, its next new one took that turn at once. Accepted segments that needed another copy were placed only at a review, when no turn was free. | They go first. | `the_segments_of_a_retiring_worker_are_copied_before_new_ones` |
 | By reading: `retire` gave up after its stall timeout while one large file was still being copied. | Only reading for the last check counted as a step. | So does a repair that advances, up to four times over. | `a_retirement_shows_its_client_that_a_copy_advances_unless_that_keeps_breaking` |
+| Seed 837001144: a rack was lost, and a retirement waited for a file of 100 bytes. | Large files of another table took all the repairs that may run at once. And a join had over 20 copies queued at the only target. Too few witnesses were up as well, but that was a wrong guess. | The files of retiring workers have as many repairs of their own, which alone did not mend the seed. While a worker retires, a join and the other repairs also have at most six copies each at one target. | `the_files_of_a_retiring_worker_do_not_queue_behind_other_repairs` |
 | Seed 511001339: the log grew by an entry every 5 s. | A request to retire was logged again each time that it was sent. | It is logged once. The commit in that seed still waits for a second witness, which is N4, and the client is told so. | `a_request_to_retire_that_is_sent_again_is_logged_once` |
 
 The oracle had excused the wait in seed 812008696 for as long as the leader named the join as an obstacle. That ended 0.1 s before the limit, so any small shift in timing decided the seed. The change that shifted it was not identified.
@@ -224,7 +225,7 @@ The first fix delays a join's new segments by the copies of its old ones.
 **One correction of the oracle.** The table above is wrong about seed 812004982, whose request was answered at once, with the witnesses as its obstacle. Seeds 709000981 and 710004688 are the same.
 No job was ever logged in them, so the limit on the whole run was 30 s, while the modelled operator waits for 50 s before calling a retirement off. A run with no job and a retirement now has those 50 s too. No other run's limit changes.
 
-Retirements that share a scarce uplink or one slow target with a join are still late, such as that of seed 816002814, which is now the expected failure. To put their copies first would stop a nightly join for as long as they take, and was not tried.
+Retirements that share a scarce uplink or one slow target with a join can still be late. The rule of six copies mended four of eleven failing seeds, 816002814 among them. It broke 814006933, in which two joins now fill the queue of a new worker. Of 4,000 fresh seeds with departures or limits, none fails with it or without it. To put their copies first would stop a nightly join for as long as they take, and was not tried.
 The fixes in these three sections were [reviewed later](#the-attempt-to-break-the-fixes-for-slow-disks-and-cuts).
 
 With all of them, 50,000 fresh seeds ran, from 26,000,000 past the first of each family. Six failed, as they do without these fixes, and five are [read below](#the-seeds-that-were-left). In 826004379 a join is failed as stuck, in 1026002479 one hangs beside other jobs,

@@ -1,0 +1,10 @@
+# Making CI small
+
+A full run of CI failed with "No space left on device" while it wrote `target/debug/incremental` (K69). On a fresh clone it took 26 GB, of which 8 GB were that folder, and 4 GB more in the temporary folder, where it left 3.4 GB.
+
+- `.ci/run` builds nothing incrementally, since a clone is built once.
+- Each step of `./test` has a temporary folder of its own, which is removed when the step ends. Mending each test that leaves something would not have covered Ray, Spark or pytest.
+- The Python environment of the cases moved from the temporary folder to `.venv`, or every run would install it again.
+- In CI, Cargo's and Maven's downloads go into `target/`, and pip keeps no cache. Only the packages of the operating system are installed outside the clone.
+
+No test was left out.
