@@ -42,6 +42,7 @@ mod resource_use;
 mod roster;
 mod row_checksum;
 mod rules;
+mod secrets;
 mod side;
 mod sieve;
 mod span;
@@ -112,6 +113,7 @@ pub use roster::{
 };
 pub use row_checksum::{RowChecksum, SplitTotals};
 pub use rules::{Identity, Rules};
+pub use secrets::refuse_secrets;
 pub use side::{Side, Sides};
 pub use sieve::{Sieve, SieveTotals};
 pub use span::Span;

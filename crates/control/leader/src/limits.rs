@@ -5,7 +5,7 @@
 
 use lazyjoin_model::{
     Deletes, Failure, FileStats, JobRequest, Location, OutputFormat, PartitionField, QueryStage,
-    Schema, TableFile, Work,
+    Schema, TableFile, Work, refuse_secrets,
 };
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -152,6 +152,8 @@ fn check_listed(listed: &Listed) -> Result<(), Failure> {
     if files.len() > LOADED_FILES_MAX {
         return Err(Failure::TooManyFiles(files.len()));
     }
+    let mut shared = delete_files.iter().flat_map(|list| &list.files);
+    shared.try_for_each(|it| check_name(it.object.url.as_str()))?;
     let urls = listed.objects.iter().map(|it| it.object.url.as_str());
     let is_sorted = files.is_sorted_by(|a, b| a.path < b.path);
     require(is_sorted && urls.eq(files.iter().map(|it| &it.path)), "name each file once")?;
@@ -165,7 +167,7 @@ fn check_listed(listed: &Listed) -> Result<(), Failure> {
         let is_sound = |deletes: &Deletes| match deletes {
             Deletes::Bitmap { .. } => true,
             Deletes::Vector(it) => {
-                matches!(it.file, Location::Object(_))
+                matches!(&it.file, Location::Object(file) if check_name(file.url.as_str()).is_ok())
                     && it.offset.checked_add(it.bytes).is_some_and(|end| end <= it.file_bytes)
             }
             Deletes::Shared { list, files } => {
@@ -181,7 +183,8 @@ fn check_listed(listed: &Listed) -> Result<(), Failure> {
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {
-    at_most(name.len(), NAME_BYTES_MAX, "bytes in a name")
+    at_most(name.len(), NAME_BYTES_MAX, "bytes in a name")?;
+    refuse_secrets(name)
 }
 
 fn at_most(count: usize, limit: usize, what: &str) -> Result<(), Failure> {

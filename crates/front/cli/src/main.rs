@@ -93,7 +93,18 @@ fn main() -> ExitCode {
     }
 }
 
+/// Any error may quote an argument, and schedulers keep errors in their logs. A URL may follow `--flag=` or `NAME=`.
+fn refuse_secrets_in_arguments() -> Result<(), lazyjoin_client::Error> {
+    for argument in std::env::args_os() {
+        let text = argument.to_string_lossy();
+        let before_scheme = text.split(':').next().and_then(|it| it.rfind('='));
+        lazyjoin_model::refuse_secrets(&text[before_scheme.map_or(0, |at| at + 1)..])?;
+    }
+    Ok(())
+}
+
 fn run(command: Command, cluster: &Cluster) -> CliResult {
+    refuse_secrets_in_arguments()?;
     match command {
         Command::Demo { report } => demo::run(report.as_deref()),
         Command::Local(args) => local::run(&args, cluster),

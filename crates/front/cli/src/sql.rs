@@ -193,6 +193,8 @@ impl<'a> Compilation<'a> {
     ) -> Result<Input, Error> {
         // Two clients may submit one job at once, so neither may be able to replace a table of the other.
         let (mut name, mut pruned_by) = (format!("sql-{:016x}", rand::random::<u64>()), None);
+        let (Source::Table(place) | Source::List(place) | Source::Folder(place)) = &source;
+        lazyjoin_model::refuse_secrets(place)?;
         match &source {
             Source::Table(own) => name = self.spelling_of(own).await?,
             Source::List(path) => {

@@ -90,6 +90,7 @@ mod samples;
 mod scrubbing;
 mod selective_joins;
 mod shared_folders;
+mod signed_urls;
 mod spark_types;
 mod spreading;
 mod stall_timeout;
