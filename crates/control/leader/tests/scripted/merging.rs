@@ -101,6 +101,19 @@ fn a_merge_that_outlasts_one_leader_after_another_is_given_up() {
 }
 
 #[test]
+fn a_job_that_cannot_finish_fails_though_no_leader_lasts_a_stall_timeout() {
+    let mut script = Script::merging();
+    let timeout = script.leader.catalog().jobs().all_running()[0].request.stall_timeout;
+    for _ in 0..20 {
+        script.witness_and_confirm();
+        script.read_slowly(2, timeout.as_secs() / 3);
+        script = script.with_next_leader();
+    }
+    let check = || assert!(script.leader.catalog().jobs().all_running().is_empty(), "it runs on");
+    lazyjoin_testbed::known_issue("Short-lived leaders", "it runs on", check);
+}
+
+#[test]
 fn the_next_leader_still_warns_that_merging_was_given_up() {
     let mut script = Script::with_two_workers();
     script.attach_table(FileStats { bytes: MIB, ..STATS });

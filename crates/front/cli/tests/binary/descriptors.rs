@@ -196,3 +196,13 @@ fn nodes_that_can_start_no_thread_do_their_work_once_they_can() {
     outlast(&cluster, &shell, &lines, || fs::remove_file(&flag).unwrap());
     shell.check_table("out", "inner");
 }
+
+#[test]
+fn a_command_that_can_start_no_thread_fails_with_an_error() {
+    let mut shell = Shell::new();
+    shell.env = shell.preload(include_str!("no_threads.c"), "NO_THREADS");
+    fs::write(shell.path("no-threads"), "").unwrap();
+    let output = shell.command("join scans parcels --on id --into out").output().unwrap();
+    let check = || assert_eq!(output.status.code(), Some(1), "it aborts: {output:?}");
+    lazyjoin_testbed::known_issue("K68", "it aborts", check);
+}
