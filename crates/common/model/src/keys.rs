@@ -45,6 +45,13 @@ impl fmt::Display for Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyId(pub u64);
 
+impl KeyId {
+    pub fn parse(text: &str) -> Option<KeyId> {
+        let id = KeyId(u64::from_str_radix(text, 16).ok()?);
+        id.to_string().eq_ignore_ascii_case(text).then_some(id)
+    }
+}
+
 impl fmt::Display for KeyId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
@@ -62,6 +69,16 @@ pub struct KeyInfo {
 }
 
 impl KeyInfo {
+    /// Stands for a key of which only the id is known. It may have any role, and expires at the end of the year 9999.
+    pub fn unseen(id: KeyId) -> KeyInfo {
+        let expires_at = Timestamp(253_402_300_799_000);
+        KeyInfo { id, role: Role::Node, name: "unknown".into(), expires_at }
+    }
+
+    pub fn is_unseen(&self) -> bool {
+        *self == KeyInfo::unseen(self.id)
+    }
+
     /// A certificate is valid to the end of the second that it names, and this must agree with TLS.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         now.since(self.expires_at) >= Duration::from_secs(1)
@@ -84,7 +101,10 @@ impl KeyInfo {
 
 impl fmt::Display for KeyInfo {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the {} key `{}` ({})", self.role, self.name, self.id)
+        match self.is_unseen() {
+            true => write!(f, "the key {}", self.id),
+            false => write!(f, "the {} key `{}` ({})", self.role, self.name, self.id),
+        }
     }
 }
 

@@ -106,9 +106,15 @@ pub fn issue_key(
 
 /// The keys whose certificates lie in a folder, whether or not their secret halves do.
 pub fn keys_in(folder: &Path) -> Vec<KeyInfo> {
-    let read =
-        |role| describe(&CertificateDer::from_pem_file(certificate_file(folder, role)).ok()?);
-    Role::ALL.into_iter().filter_map(read).collect()
+    let paths = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    let certificates = paths.filter(|path| path.extension().is_some_and(|it| it == "crt"));
+    certificates.filter_map(|path| describe(&CertificateDer::from_pem_file(path).ok()?)).collect()
+}
+
+/// Copies the certificate of a key that was issued into the folder `to` back beside its authority, in `from`.
+pub fn record_issued(key: &KeyInfo, from: &Path, to: &Path) -> std::io::Result<()> {
+    let record = from.join(format!("issued-{}.crt", key.id));
+    std::fs::copy(certificate_file(to, key.role), record).map(drop)
 }
 
 /// Parses a certificate without verifying it.

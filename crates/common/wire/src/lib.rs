@@ -36,7 +36,7 @@ pub use connection::Connection;
 pub use decoding::decode_within;
 pub use dial::CONNECT_TIMEOUT;
 pub use error::{KeysError, WireError};
-pub use keys::{derive_keys, issue_key, keygen, keys_in};
+pub use keys::{derive_keys, issue_key, keygen, keys_in, record_issued};
 pub use lazyjoin_model::Role;
 pub use listener::Listener;
 pub use meter::Meter;

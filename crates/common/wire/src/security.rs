@@ -20,12 +20,12 @@ pub struct Security {
 impl Security {
     /// Reads the credentials of `role` from a folder made by [`keygen`](crate::keygen) or
     /// [`issue_key`](crate::issue_key), and follows changes to the folder from then on. A client
-    /// that was given only the reader's credentials uses those.
+    /// that was given only a node's or a reader's credentials uses those.
     pub fn load(folder: impl AsRef<Path>, role: Role) -> Result<Self, KeysError> {
         let folder = folder.as_ref();
-        let holds = |role: Role| key_file(folder, role).exists();
-        let only_reads = role == Role::Client && !holds(Role::Client) && holds(Role::Reader);
-        let role = if only_reads { Role::Reader } else { role };
+        let serves = |held: &Role| role == Role::Client && key_file(folder, *held).exists();
+        let role =
+            [Role::Client, Role::Node, Role::Reader].into_iter().find(serves).unwrap_or(role);
         let (credentials, revoked) = (Credentials::read(folder, role)?, Revoked::default());
         let tls =
             Tls::new(&credentials, role, revoked.clone()).map_err(|it| it.of(folder, role))?;

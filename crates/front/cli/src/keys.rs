@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use chrono::{DateTime, SecondsFormat, Utc};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lazyjoin_client::{Client, Error};
-use lazyjoin_model::{Address, Failure, KeyInfo, KeyRecord, Role};
-use lazyjoin_wire::{WireError, issue_key, keys_in};
+use lazyjoin_model::{Address, Failure, KeyId, KeyInfo, KeyRecord, Role};
+use lazyjoin_wire::{WireError, issue_key, keys_in, record_issued};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -78,6 +78,12 @@ pub fn run(command: KeysCommand, cluster: &Cluster) -> CliResult {
 /// remedy when every node's key has expired.
 fn issue(args: &IssueArgs, folder: &Path, cluster: &Cluster) -> CliResult {
     let key = issue_key(folder, args.role, &args.name, args.valid_for, &args.dir)?;
+    if let Err(error) = record_issued(&key, folder, &args.dir) {
+        let folder = folder.display();
+        console::stderr(format_args!(
+            "warning: keep the key's id, since its name cannot be recorded in {folder}: {error}"
+        ));
+    }
     let registered = cluster.run_as_operator(async |client| {
         client.keys(vec![key.clone()]).await?;
         Ok(Report::stopped())
@@ -95,13 +101,15 @@ fn issue(args: &IssueArgs, folder: &Path, cluster: &Cluster) -> CliResult {
     Ok(Report { text, json })
 }
 
-/// The keys that `keygen` made are listed even if they were never used, since `folder` has them.
+/// The keys that `keygen` and `keys issue` made are listed even if the cluster has not seen them, since `folder` has them.
 async fn list(client: &Client, folder: &Path) -> CliResult {
     let mut records = client.keys(keys_in(folder)).await?;
     records.sort_by_key(|KeyRecord { key, .. }| (key.role, key.name.clone(), key.expires_at));
     let row = |record: &KeyRecord| {
         let KeyInfo { id, role, name, .. } = &record.key;
-        [id.to_string(), role.to_string(), name.clone(), expiry(&record.key), state(record).into()]
+        let known = |text| if record.key.is_unseen() { "-".into() } else { text };
+        let (role, expiry) = (known(role.to_string()), known(expiry(&record.key)));
+        [id.to_string(), role, name.clone(), expiry, state(record).into()]
     };
     let entry = |record: &KeyRecord| {
         let mut json = key_json(&record.key);
@@ -153,6 +161,9 @@ async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> Cl
         }
     }
     client.revoke_key(key.id).await?;
+    if key.is_unseen() {
+        console::stderr("warning: the cluster has no record of this key, so check its id");
+    }
     let mut json = key_json(&key);
     json["state"] = json!("revoked");
     Ok(Report { text: format!("revoked {key}"), json })
@@ -161,7 +172,8 @@ async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> Cl
 /// Finds the key with this id or name. A revoked key matches only if no other does, so that `keys
 /// revoke` can be repeated.
 fn choose(mut records: Vec<KeyRecord>, wanted: &str) -> Result<KeyInfo, Failure> {
-    records.retain(|KeyRecord { key, .. }| key.id.to_string() == wanted || key.name == wanted);
+    let id = KeyId::parse(wanted);
+    records.retain(|KeyRecord { key, .. }| Some(key.id) == id || key.name == wanted);
     let live = Vec::from_iter(records.iter().filter(|it| !it.is_revoked).map(|it| it.key.id));
     if live.len() > 1 {
         let reason =
@@ -169,7 +181,10 @@ fn choose(mut records: Vec<KeyRecord>, wanted: &str) -> Result<KeyInfo, Failure>
         return Err(Failure::CannotRevoke(reason));
     }
     let record = records.into_iter().min_by_key(|record| record.is_revoked);
-    record.map(|record| record.key).ok_or_else(|| Failure::NoSuchKey(wanted.into()))
+    record
+        .map(|record| record.key)
+        .or(id.map(KeyInfo::unseen))
+        .ok_or_else(|| Failure::NoSuchKey(wanted.into()))
 }
 
 fn state(record: &KeyRecord) -> &'static str {
@@ -190,7 +205,8 @@ fn expiry(key: &KeyInfo) -> String {
 
 fn key_json(key: &KeyInfo) -> Value {
     let KeyInfo { id, role, name, .. } = key;
-    json!({ "id": id.to_string(), "role": role.name(), "name": name, "expires_at": expiry(key) })
+    let (role, expiry) = (!key.is_unseen()).then(|| (role.name(), expiry(key))).unzip();
+    json!({ "id": id.to_string(), "role": role, "name": name, "expires_at": expiry })
 }
 
 fn short_list(all: &[impl ToString]) -> String {

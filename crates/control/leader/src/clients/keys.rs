@@ -62,6 +62,7 @@ impl Keys {
     }
 
     pub fn revoke(&mut self, id: KeyId, cluster: &mut Decider) -> Reply {
+        self.register(&KeyInfo::unseen(id), &mut cluster.proposer());
         let record = cluster.catalog().keys().get(id);
         let record = record.ok_or_else(|| Failure::NoSuchKey(id.to_string()))?;
         if !record.is_revoked {

@@ -184,6 +184,39 @@ fn a_revoked_key_stays_refused_after_a_recovery() {
 }
 
 #[test]
+fn a_key_that_a_recovery_has_forgotten_is_revoked_by_its_name_or_its_id() {
+    let (cluster, shell) = cluster_with_tables(2);
+    copy_key_files(&cluster.keys_dir(), &shell.path("elsewhere"));
+    shell.ok("keys issue ada ada --role client");
+    let bob = shell.json("keys issue bob bob --role client --keys elsewhere");
+    let recover = || {
+        crate::recovering::lose_coordinators(&cluster);
+        shell.ok("recover");
+    };
+    let check = || {
+        for name in ["ada", "bob"] {
+            shell.fails(&format!("drop scans --keys {name}"), 2, &["revoked"]);
+        }
+    };
+    recover();
+    shell.ok("keys revoke ada");
+    let revoked = shell.json(&format!("keys revoke {}", bob["id"].as_str().unwrap()));
+    assert_eq!([&revoked["id"], &revoked["role"]], [&bob["id"], &Value::Null]);
+    check();
+    recover();
+    check();
+}
+
+#[test]
+fn a_nodes_key_alone_may_do_what_a_clients_may() {
+    let (_cluster, shell) = cluster(2);
+    shell.ok("keys issue ada ada --role node");
+    for line in ["status", "load scans scans", "head scans", "drop scans"] {
+        shell.ok(&format!("{line} --keys ada"));
+    }
+}
+
+#[test]
 fn an_administrator_locks_out_neither_the_nodes_nor_every_administrator() {
     let (cluster, shell) = cluster(2);
     shell.fails("keys revoke node --force", 2, &["this command is using it"]);
