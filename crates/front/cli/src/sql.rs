@@ -111,7 +111,10 @@ impl<'a> Compilation<'a> {
             match lazyjoin_sql::compile(&written.query.sql, &setting) {
                 Err(SqlError::MissingTable(name)) => {
                     let source = match &name {
-                        TableName::Location(location) => locate(location, false),
+                        TableName::Location(location) => {
+                            lazyjoin_model::refuse_secrets(location).map_err(Error::from)?;
+                            locate(location, false)
+                        }
                         TableName::Identifier(own) => {
                             match written.query.locations.get(&own.to_lowercase()) {
                                 Some(location) => locate(location, false),
@@ -193,8 +196,6 @@ impl<'a> Compilation<'a> {
     ) -> Result<Input, Error> {
         // Two clients may submit one job at once, so neither may be able to replace a table of the other.
         let (mut name, mut pruned_by) = (format!("sql-{:016x}", rand::random::<u64>()), None);
-        let (Source::Table(place) | Source::List(place) | Source::Folder(place)) = &source;
-        lazyjoin_model::refuse_secrets(place)?;
         match &source {
             Source::Table(own) => name = self.spelling_of(own).await?,
             Source::List(path) => {
