@@ -475,16 +475,13 @@ impl Shipped {
         })
     }
 
-    /// If this column has all the leaves of `other` in the same types, so that they need be decoded
+    /// If this column has all the leaves of `other` in the same encoding, so that they need be decoded
     /// only once, returns the index here of the first of them.
     pub fn position_of(&self, other: &Shipped) -> Option<usize> {
         let start = other.first_leaf.checked_sub(self.first_leaf)?;
-        let (ours, theirs) =
-            (self.leaves.get(start..start + other.leaves.len())?.first()?, &other.leaves[0]);
-        let is_alike = self.source.name() == other.source.name()
-            && (theirs.char_length.is_none() || ours.char_length == theirs.char_length)
-            && (self.cast, ours.physical, ours.number)
-                == (other.cast, theirs.physical, theirs.number);
+        let ours = self.leaves.get(start..start + other.leaves.len())?;
+        let is_alike = (self.source.name(), self.cast) == (other.source.name(), other.cast)
+            && ours.iter().zip(&other.leaves).all(|(ours, theirs)| ours.is_encoded_like(theirs));
         is_alike.then_some(start)
     }
 }

@@ -24,7 +24,7 @@ use super::{DAY_NANOS, node};
 use crate::bits::{Cursor, load, put_varint, unzigzag, zigzag};
 use crate::column::{Kind, Values};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Leaf {
     pub physical: Physical,
     /// How to read the value as an integer (for a decimal, the unscaled one), if it is one.
@@ -111,6 +111,13 @@ impl Leaf {
     /// The kind of the in-memory column that holds this leaf.
     pub fn kind(&self) -> Kind {
         if self.is_nested() { Kind::Bytes } else { self.physical.kind() }
+    }
+
+    /// Whether equal values of both have equal bytes in memory. Every field counts, but not whether the
+    /// top-level column is required, which entries do not show.
+    pub fn is_encoded_like(&self, other: &Leaf) -> bool {
+        let below_top = |it: &Leaf| Leaf { path: it.path.iter().skip(1).copied().collect(), ..*it };
+        below_top(self) == below_top(other)
     }
 
     pub fn repetition_max(&self) -> u8 {
