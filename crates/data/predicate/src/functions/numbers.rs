@@ -20,6 +20,9 @@ use crate::expr::{Expr, only};
 use crate::time::{self, Moments};
 use crate::{PredicateError, Result, types};
 
+/// A double holds no higher power of ten exactly.
+const EXACT_PLACES_MAX: i32 = 22;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Rounding {
     Down,
@@ -229,6 +232,9 @@ impl Rounding {
         let finite_or = |rounded: f64, other| if rounded.is_finite() { rounded } else { other };
         match places {
             0 => map_floats(values, whole),
+            1..=EXACT_PLACES_MAX if self == Rounding::Nearest => {
+                map_floats(values, |it| finite_or(rounded_product(it, unit) / unit, it))
+            }
             1.. => map_floats(values, |it| finite_or(whole(it * unit) / unit, it)),
             _ if self == Rounding::Nearest => map_floats(values, |it| {
                 finite_or(whole(it / unit) * unit, if it.is_finite() { 0.0 } else { it })
@@ -236,6 +242,15 @@ impl Rounding {
             _ => map_floats(values, |it| finite_or(whole(it / unit) * unit, it)),
         }
     }
+}
+
+/// The whole number nearest to `value * unit`. The multiplication may itself have rounded up to a half, as
+/// it does for the double 0.015, which is a little less than that. Its exact error tells.
+fn rounded_product(value: f64, unit: f64) -> f64 {
+    let product = value * unit;
+    let is_below_half =
+        product.fract().abs() == 0.5 && value.mul_add(unit, -product) * product < 0.0;
+    if is_below_half { product.trunc() } else { product.round() }
 }
 
 fn map_floats(values: &ArrayRef, map: impl Fn(f64) -> f64) -> ArrayRef {
