@@ -6,11 +6,11 @@
 use std::any::TypeId;
 use std::cell::{Cell, RefCell};
 
-use sqlparser::ast::{DataType, Expr};
+use sqlparser::ast::{DataType, Expr, UnaryOperator};
 use sqlparser::dialect::{Dialect, DuckDbDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 
 /// Supported syntax needs a few visits. With this limit, the time is linear in the text's length.
 const VISITS_MAX: u8 = 64;
@@ -26,6 +26,36 @@ pub struct BoundedDialect {
 impl BoundedDialect {
     pub fn new(tokens: usize) -> BoundedDialect {
         BoundedDialect { visits: vec![0; tokens + 1].into(), is_exhausted: false.into() }
+    }
+
+    /// Refuses text that DuckDB would cut into other tokens.
+    pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, ParserError> {
+        let refuse = |why: &str| Err(ParserError::TokenizerError(why.into()));
+        let has_code_points = text.contains("\\u") || text.contains("\\U");
+        let mut tokens = Tokenizer::new(&BoundedDialect::new(0), text).tokenize_with_location()?;
+        for TokenWithSpan { token, .. } in &mut tokens {
+            match token {
+                // The tokenizer reads these as characters, and DuckDB as letters and digits.
+                Token::EscapedStringLiteral(_) if has_code_points => {
+                    return refuse(
+                        "`\\u` cannot be used with E'…'; write the character, or use chr",
+                    );
+                }
+                Token::EscapedStringLiteral(it) => *token = Token::SingleQuotedString(it.clone()),
+                // DuckDB ends a comment there, and the tokenizer has swallowed the lines after it.
+                Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+                    if comment.trim_end().contains('\r') =>
+                {
+                    return refuse("a `--` comment ends in a lone CR; end lines with LF or CRLF");
+                }
+                _ => {}
+            }
+        }
+        Ok(tokens)
+    }
+
+    fn power_precedence(&self) -> u8 {
+        self.prec_value(Precedence::MulDivModOp) + 1
     }
 
     /// The parser may swallow the error that stopped it, so ask this afterwards.
@@ -66,17 +96,42 @@ impl Dialect for BoundedDialect {
 
     /// DuckDB has PostgreSQL's precedences for these.
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
-        Some(Ok(match parser.peek_token_ref().token {
+        Some(Ok(match &parser.peek_token_ref().token {
             Token::StringConcat | Token::Ampersand | Token::Pipe => {
                 self.prec_value(Precedence::PlusMinus) - 1
             }
-            Token::Caret => self.prec_value(Precedence::MulDivModOp) + 1,
+            Token::Caret => self.power_precedence(),
+            token if is_null_test(token) => self.prec_value(Precedence::Is),
             _ => return None,
         }))
     }
 
+    /// A sign binds more tightly than `^`, and `NOT` binds no more tightly before `EXISTS` than elsewhere.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        self.visit(parser)
+        self.visit(parser).or_else(|| {
+            let (op, precedence) = match parser.peek_tokens_ref().map(|it| &it.token) {
+                [Token::Minus, _] => (UnaryOperator::Minus, self.power_precedence()),
+                [Token::Plus, _] => (UnaryOperator::Plus, self.power_precedence()),
+                [Token::Word(not), Token::Word(next)]
+                    if (not.keyword, next.keyword) == (Keyword::NOT, Keyword::EXISTS) =>
+                {
+                    (UnaryOperator::Not, self.prec_value(Precedence::UnaryNot))
+                }
+                _ => return None,
+            };
+            parser.advance_token();
+            Some(parser.parse_subexpr(precedence).map(|it| Expr::UnaryOp { op, expr: it.into() }))
+        })
+    }
+
+    fn parse_infix(
+        &self,
+        parser: &mut Parser,
+        _: &Expr,
+        _: u8,
+    ) -> Option<Result<Expr, ParserError>> {
+        is_null_test(&parser.peek_token_ref().token)
+            .then(|| Err(ParserError::ParserError("write IS NULL in place of ISNULL".into())))
     }
 
     fn parse_data_type(&self, parser: &mut Parser) -> Option<Result<DataType, ParserError>> {
@@ -85,6 +140,15 @@ impl Dialect for BoundedDialect {
 
     fn supports_select_wildcard_rename(&self) -> bool {
         true
+    }
+
+    fn supports_string_escape_constant(&self) -> bool {
+        true
+    }
+
+    /// Otherwise the second part of a string that goes on in the next line would be taken for an alias.
+    fn supports_string_literal_column_alias(&self, follows_as: bool) -> bool {
+        follows_as
     }
 
     as_in_duckdb!(
@@ -104,6 +168,11 @@ impl Dialect for BoundedDialect {
         supports_select_wildcard_replace,
         supports_trailing_commas
     );
+}
+
+/// The parser lacks this operator, and would take it for an alias.
+fn is_null_test(token: &Token) -> bool {
+    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case("isnull"))
 }
 
 /// In an expression, a query can begin only after a bracket. This turns each keyword that could

@@ -25,6 +25,12 @@ impl Expression {
         Ok(Expression(Bound { root: coerce::storable(bound.root)?, ..bound }))
     }
 
+    /// The type that DuckDB gives the text. Unlike [`Expression::data_type`], it may be a `HUGEINT`.
+    pub fn type_of(text: &str, columns: &Columns) -> Result<DataType> {
+        let declared = bind::bind(&Syntax::parse(text)?.0, columns)?.root.declared;
+        Ok(if declared.is_null() { DataType::Int32 } else { declared })
+    }
+
     /// Lets its values come as dictionary arrays, where that saves repeating a few literals.
     pub fn coded(self) -> Expression {
         Expression(Bound { may_be_coded: true, ..self.0 })

@@ -57,12 +57,14 @@ pub use expression::Expression;
 pub use fold::{Fold, Folding};
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
+pub use parse::is_comparison;
 pub use prune::Bounds;
 pub use statistics::Statistics;
 pub use syntax::Syntax;
 pub use text::padding;
 pub use types::{
-    COLLATED, HUGEINT, JSON, UTC, UUID, character, counted, decimal, instant, opaque, widened,
+    COLLATED, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal, instant, opaque,
+    widened, without_marks,
 };
 
 /// An expression whose names and types have been checked against a table.

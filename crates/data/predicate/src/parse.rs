@@ -10,9 +10,8 @@ use sqlparser::ast::{
     self, AccessExpr, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, Expr, FunctionArg,
     FunctionArgExpr, FunctionArguments, InTarget, Subscript, UnaryOperator,
 };
-use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::Token;
 
 use crate::dialect::{BoundedDialect, hide_queries};
 use crate::functions::{Part, binding, is_volatile};
@@ -37,8 +36,7 @@ pub fn parse(text: &str) -> Result<Term> {
     if text.len() > TEXT_BYTES_MAX {
         return Err(PredicateError::TooLarge);
     }
-    let tokens = Tokenizer::new(&DuckDbDialect, text).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| invalid(error.into()))?;
+    let mut tokens = BoundedDialect::tokenize(text).map_err(invalid)?;
     // These tokens cannot deepen the tree, so they are not counted, and a long `IN` list is
     // allowed.
     let is_inert = |token: &Token| {
@@ -85,16 +83,9 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
             term(inner)?
         }
         Expr::UnaryOp { op: UnaryOperator::Not, expr } => Op::Not.of([term(expr)?]),
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => match &**expr {
-            // DuckDB reads `-a ^ b` as `(-a) ^ b`, and the parser does not.
-            Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right }
-                if !matches!(**left, Expr::BinaryOp { .. }) =>
-            {
-                function("^", vec![function("-", vec![term(left)?])?, term(right)?])?
-            }
-            Expr::BinaryOp { .. } => return Err(unsupported(tree)),
-            _ => signed_number(tree).map_or_else(|| function("-", vec![term(expr)?]), Ok)?,
-        },
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+            signed_number(tree).map_or_else(|| function("-", vec![term(expr)?]), Ok)?
+        }
         Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
             let terms = chain(tree, op).into_iter().map(term).collect::<Result<_>>()?;
             Term::Call(if *op == BinaryOperator::And { Op::And } else { Op::Or }, terms)
@@ -110,7 +101,6 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
         Expr::IsNotFalse(it) => Op::Not.of([is(it, false)?]),
         Expr::IsNotDistinctFrom(a, b) => Op::NullSafeEqual.of([term(a)?, term(b)?]),
         Expr::IsDistinctFrom(a, b) => Op::Not.of([Op::NullSafeEqual.of([term(a)?, term(b)?])]),
-        // DuckDB reads `a = b IN (c)` as `a = (b IN (c))`, and the parser does not.
         Expr::In { expr, .. } | Expr::Between { expr, .. } if is_comparison(expr) => {
             return Err(unsupported(tree));
         }
@@ -222,7 +212,8 @@ fn is_clock(word: &str) -> bool {
     clocks.iter().any(|clock| word.eq_ignore_ascii_case(clock))
 }
 
-fn is_comparison(tree: &Expr) -> bool {
+/// DuckDB reads `a = b IN (c)` as `a = (b IN (c))`, and the parser does not. So such a subject is refused.
+pub fn is_comparison(tree: &Expr) -> bool {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
     matches!(tree, Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, .. })
 }

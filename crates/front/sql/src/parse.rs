@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 
 use lazyjoin_predicate::{BoundedDialect, excerpt};
 use sqlparser::ast::Query;
-use sqlparser::dialect::DuckDbDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::template::HOLE;
 use crate::{Result, SqlError, joined, quote};
@@ -32,13 +31,12 @@ pub fn parse(text: &str) -> Result<Box<Query>> {
     if text.contains(HOLE) {
         return Err(SqlError::Syntax("it has a NUL character".into()));
     }
-    let tokens = Tokenizer::new(&DuckDbDialect, text).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| invalid(error.into()))?;
+    let mut tokens = BoundedDialect::tokenize(text).map_err(invalid)?;
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     while tokens.pop_if(|it| it.token == Token::SemiColon).is_some() {}
     check_size(&tokens)?;
     check_is_one_query(&tokens)?;
-    mark_asof_joins(&mut tokens);
+    replace_keywords(&mut tokens);
     let tokens = with_filter_keywords(&with_select_lists(&tokens));
 
     let dialect = BoundedDialect::new(tokens.len());
@@ -85,13 +83,19 @@ fn check_is_one_query(tokens: &[TokenWithSpan]) -> Result<()> {
 
 /// The parser lacks DuckDB's `ASOF [LEFT] JOIN`. It has ClickHouse's `GLOBAL`, which stands in the same
 /// place, so a join that it calls global is an `ASOF` join.
-fn mark_asof_joins(tokens: &mut [TokenWithSpan]) {
+fn replace_keywords(tokens: &mut [TokenWithSpan]) {
     for token in tokens {
         if let Token::Word(word) = &mut token.token {
             word.keyword = match word.keyword {
                 Keyword::ASOF => Keyword::GLOBAL,
                 // These are plain names in DuckDB.
                 Keyword::GLOBAL | Keyword::TOP => Keyword::NoKeyword,
+                // These mean the clock only where no column has the name.
+                Keyword::CURRENT_DATE
+                | Keyword::CURRENT_TIME
+                | Keyword::CURRENT_TIMESTAMP
+                | Keyword::LOCALTIME
+                | Keyword::LOCALTIMESTAMP => Keyword::NoKeyword,
                 other => other,
             };
         }

@@ -109,11 +109,7 @@ impl Template {
         is_distinct: bool,
         has_filter: bool,
     ) -> Result<Template, PredicateError> {
-        let stored = arguments.iter().map(|it| match it {
-            DataType::Null => DataType::Int32,
-            &HUGEINT => decimal(0),
-            other => other.clone(),
-        });
+        let stored = arguments.iter().map(stored_type);
         let (stored, state_columns) =
             lazyjoin_rows::aggregate_types(function, &Vec::from_iter(stored))?;
         let is_integer = stored == decimal(0) && !matches!(arguments[0], DataType::Decimal128(..));
@@ -148,10 +144,12 @@ impl Template {
             DataType::Binary => "BLOB",
             &UUID => "UUID",
             DataType::Date32 => "DATE",
-            DataType::Time64(_) => "TIME",
+            DataType::Time64(TimeUnit::Microsecond) => "TIME",
+            DataType::Time64(TimeUnit::Nanosecond) => "TIME_NS",
             DataType::Timestamp(TimeUnit::Nanosecond, None) => "TIMESTAMP_NS",
-            DataType::Timestamp(_, None) => "TIMESTAMP",
-            DataType::Timestamp(..) => "TIMESTAMPTZ",
+            DataType::Timestamp(TimeUnit::Microsecond, None) => "TIMESTAMP",
+            DataType::Timestamp(TimeUnit::Nanosecond, Some(_)) => "TIMESTAMPTZ_NS",
+            DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => "TIMESTAMPTZ",
             _ => return None,
         };
         Some(Template::new(&format!("CAST($0 AS {name})"), to.clone()).of_kind(Kind::Strict))
@@ -192,6 +190,15 @@ impl Template {
 
     pub fn equality(&self) -> Option<&Equality> {
         if let Kind::Equal(equality) = &self.kind { Some(equality) } else { None }
+    }
+}
+
+/// The type of the column in which a stage holds values of this type.
+pub fn stored_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Null => DataType::Int32,
+        &HUGEINT => decimal(0),
+        other => other.clone(),
     }
 }
 

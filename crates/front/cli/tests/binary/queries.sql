@@ -152,3 +152,19 @@ SELECT j, count(*) / (SELECT count(*) FROM a) AS share FROM a GROUP BY j HAVING 
 SELECT sum(f - (SELECT min(f) FROM c)) AS x FROM b
 SELECT b.id, c.id FROM b JOIN c ON b.j = c.j AND b.k IN (SELECT id FROM c)
 SELECT id FROM c WHERE (SELECT max(f) FROM b) IN (SELECT f FROM a)
+SELECT id, 3 IN (SELECT j FROM b WHERE b.k = c.k) AS x, 99 NOT IN (SELECT id FROM c) AS y FROM c WHERE j > 30 OR 7 IN (SELECT k FROM a WHERE a.j = c.j)
+
+-- Spellings that the parser would read in another way
+SELECT -j ^ 2 AS x, -(j ^ 2) AS y, -(2 ^ 2) AS z, -2 ^ 2 AS w, 2 ^ +3 ^ 2 AS v, 2 ^ - (j % 4) ^ 2 AS u FROM c
+FROM (SELECT E'a\tb', E'it\'s' || e FROM (SELECT t AS e FROM c)) AS escaped(x, y)
+SELECT id, NOT NOT (SELECT max(j) > 3 FROM b) AS x FROM c WHERE NOT EXISTS (FROM b WHERE b.k = c.k) IS NULL
+SELECT current_date, localtimestamp * 2 AS x, current_time FROM (SELECT d AS "current_date", j AS "localtimestamp", t AS "current_time" FROM c)
+SELECT current_date, CURRENT_TIMESTAMP FROM e
+
+-- Values and types
+SELECT round(id / 100 / 2, 2) AS x, round(-id * 0.0105::DOUBLE, 3) AS y, round(id / 20, 1) AS z FROM a
+SELECT small * hour AS x, small + one AS y, small + unset AS z FROM (SELECT j::SMALLINT AS small, 3600 AS hour, -1 AS one, NULL AS unset FROM c) WHERE small * hour > 0
+SELECT id, d + INTERVAL (j) DAY AS due FROM c WHERE d + INTERVAL (k) HOUR > DATE '2027-01-05'
+SELECT j, total // 2 AS half FROM (SELECT j, coalesce(sum(k), 0) - sum(id) AS total FROM b GROUP BY j UNION ALL SELECT j, k FROM c)
+SELECT j, bit_and(u) AS x, bit_xor(DISTINCT u) AS y, bit_or(h) FILTER (id > 9) AS z, bit_xor(h) AS w FROM (SELECT id, j, (k * 40000000000000001::HUGEINT)::UBIGINT AS u, (k - 99) * 123456789012345678901234567 AS h FROM b) GROUP BY j
+SELECT id, row_number() OVER (PARTITION BY k ORDER BY id) AS r FROM b QUALIFY j = 1 AND k < 200

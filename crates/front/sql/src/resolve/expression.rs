@@ -1,7 +1,7 @@
 //! Turns an expression into calls of templates.
 
 use arrow_schema::DataType;
-use lazyjoin_predicate::{PredicateError, excerpt};
+use lazyjoin_predicate::{PredicateError, excerpt, is_comparison};
 use sqlparser::ast::{
     BinaryOperator, CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
     InTarget, Query, UnaryOperator, Value,
@@ -139,11 +139,14 @@ impl Resolver<'_> {
     /// Returns `None` unless the tree is a subquery, a test of one, or the negation of such a test.
     fn subquery(&mut self, tree: &Expr, is_negated: bool, scope: &Scope) -> Result<Option<Term>> {
         let (query, subjects, is_negated): (&Query, _, _) = match tree {
-            Expr::UnaryOp { op: UnaryOperator::Not, expr } => {
+            Expr::UnaryOp { op: UnaryOperator::Not, expr }
+                if !matches!(bare(expr), Expr::Subquery(_)) =>
+            {
                 return self.subquery(bare(expr), !is_negated, scope);
             }
-            Expr::Subquery(query) if !is_negated => (query, &[][..], false),
+            Expr::Subquery(query) => (query, &[][..], false),
             Expr::Exists { subquery, negated } => (subquery, &[][..], is_negated != *negated),
+            Expr::In { expr, .. } if is_comparison(expr) => return Err(unsupported(tree)),
             Expr::In { expr, target: InTarget::Subquery(query), negated, .. } => {
                 (query, members(expr), is_negated != *negated)
             }
@@ -265,7 +268,11 @@ fn operands(tree: &mut Expr) -> Option<Vec<&mut Expr>> {
         IsTrue(it) | IsNotTrue(it) | IsFalse(it) | IsNotFalse(it) => vec![it],
         UnaryOp { expr, .. } | Cast { expr, .. } | Extract { expr, .. } => vec![expr],
         Ceil { expr, .. } | Floor { expr, .. } => vec![expr],
-        Interval(it) => vec![&mut it.value],
+        // The brackets of `INTERVAL (n) DAY` are part of its syntax.
+        Interval(it) => match &mut *it.value {
+            Nested(amount) => vec![amount],
+            literal => vec![literal],
+        },
         BinaryOp { left, right, .. }
         | IsDistinctFrom(left, right)
         | IsNotDistinctFrom(left, right) => {

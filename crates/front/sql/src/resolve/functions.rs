@@ -1,6 +1,7 @@
 //! The functions that the evaluator does not compute from one row: aggregates, windows and the clock.
 
 use arrow_schema::DataType;
+use lazyjoin_predicate::HUGEINT;
 use sqlparser::ast::{
     DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArguments, NamedWindowExpr, OrderByExpr, OrderByOptions, OrderBySort, WindowSpec,
@@ -12,6 +13,14 @@ use super::term::{Term, explain};
 use super::{Resolver, invalid};
 use crate::template::{Kind, Template};
 use crate::{Result, joined, quote, unsupported};
+
+/// The two halves of an integer of 128 bits, each as a `BIGINT`, and the integers that are made of such.
+const LOW_WORD: &str = "CAST(xor(CAST($0 AS HUGEINT) & 18446744073709551615, 9223372036854775808) \
+    - 9223372036854775808 AS BIGINT)";
+const HIGH_WORD: &str = "CAST(($0 & -18446744073709551616) // 18446744073709551616 AS BIGINT)";
+const OF_ONE_WORD: &str = "CAST(CAST($0 AS HUGEINT) & 18446744073709551615 AS UBIGINT)";
+const OF_TWO_WORDS: &str =
+    "(CAST($0 AS HUGEINT) & 18446744073709551615 | $1 * 18446744073709551616)";
 
 impl Resolver<'_> {
     /// Returns `None` for an ordinary function.
@@ -104,18 +113,36 @@ impl Resolver<'_> {
             terms.push(self.value(&key.expr, scope)?);
         }
         let types = Vec::from_iter(terms.iter().map(Term::data_type));
-        let template = Template::aggregate(&function, &types, is_distinct, call.filter.is_some());
         for member in tuple {
             terms.push(self.value(member, scope)?);
         }
         terms.extend(call.filter.as_ref().map(|it| self.truth(it, scope)).transpose()?);
-        let term =
-            self.call(template.map_err(|error| explain(error, call))?, &Vec::from_iter(&terms));
-        let term =
-            Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() };
-        // Bits are folded in a `BIGINT`.
-        let own_type = types.first().filter(|_| name.starts_with("bit_"));
-        Ok(own_type.and_then(|to| self.cast(&term, to)).unwrap_or(term))
+        let fold = |resolver: &mut Self, types: &[DataType], terms: &[Term]| {
+            let template =
+                Template::aggregate(&function, types, is_distinct, call.filter.is_some());
+            let template = template.map_err(|error| explain(error, call))?;
+            let term = resolver.call(template, &Vec::from_iter(terms));
+            Ok(Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() })
+        };
+        let ([own_type], true) = (&types[..], name.starts_with("bit_")) else {
+            return fold(self, &types, &terms);
+        };
+        // Bits are folded in a `BIGINT`, so a wider integer is taken apart.
+        let (words, whole) = match own_type {
+            DataType::UInt64 => (&[LOW_WORD][..], OF_ONE_WORD),
+            &HUGEINT if is_distinct && name == "bit_xor" => return Err(unsupported(call)),
+            &HUGEINT => (&[LOW_WORD, HIGH_WORD][..], OF_TWO_WORDS),
+            _ => {
+                let bits = fold(self, &types, &terms)?;
+                return Ok(self.cast(&bits, own_type).unwrap_or(bits));
+            }
+        };
+        let (value, mut folded) = (terms[0].clone(), Vec::new());
+        for word in words {
+            terms[0] = self.call(Template::new(word, DataType::Int64), &[&value]);
+            folded.push(fold(self, &[DataType::Int64], &terms)?);
+        }
+        Ok(self.call(Template::new(whole, own_type.clone()), &Vec::from_iter(&folded)))
     }
 
     fn window(&mut self, window: &WindowType, scope: &Scope) -> Result<Term> {

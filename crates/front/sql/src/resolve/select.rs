@@ -109,6 +109,10 @@ impl Resolver<'_> {
         }
         if let Some(condition) = &select.qualify {
             clauses += &self.condition("QUALIFY", condition, &scope)?;
+            // DataFusion looks for a window only in the clause itself.
+            if let Some((_, numbered)) = items.iter().find(|it| it.1.has_window) {
+                clauses += &format!(" AND {}", self.call(Template::test("true"), &[numbered]).sql);
+            }
         }
         let is_ordered = from.is_ordered && groups.is_empty();
         self.finish(

@@ -33,6 +33,7 @@ impl Resolver<'_> {
             Ok((self.set(it, context)?, self.relations - before))
         });
         let (mut branches, sizes): (Vec<_>, Vec<_>) = branches.collect::<Result<_>>()?;
+        let is_ordered = branches.iter().any(|it| it.is_ordered);
 
         use SetQuantifier::{All, AllByName, ByName, Distinct, DistinctByName};
         if matches!(quantifier, ByName | AllByName | DistinctByName) {
@@ -53,7 +54,11 @@ impl Resolver<'_> {
             _ => return Err(unsupported(format!("{operator} {quantifier}"))),
         };
         let all = self.project(&branches[0].columns, &format!("FROM {from}"))?;
-        if matches!(quantifier, All | AllByName) { Ok(all) } else { self.distinct(all) }
+        if matches!(quantifier, All | AllByName) {
+            Ok(Relation { is_ordered, ..all })
+        } else {
+            self.distinct(all)
+        }
     }
 
     fn align_by_name(&mut self, branches: &mut [Relation]) -> Result<()> {

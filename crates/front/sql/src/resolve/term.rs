@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use arrow_schema::DataType;
-use lazyjoin_predicate::{Columns, Expression, PredicateError};
+use lazyjoin_predicate::{Columns, Expression, HUGEINT, PredicateError};
 
 use super::Resolver;
 use crate::template::{Equality, Kind, Template, hole};
@@ -115,7 +115,18 @@ impl Resolver<'_> {
             DataType::Null => self.typed_call(cast.fill(&["NULL"]), Kind::Other, &[]),
             _ => self.typed_call(cast.text, cast.kind, &[term]),
         };
-        term.typed.is_ok().then_some(term)
+        (term.typed.as_ref() == Ok(to)).then_some(term)
+    }
+
+    /// The term as the value of a column, which may be copied into the expressions that read that. A bare
+    /// integer or `NULL` would take the type of its neighbour there.
+    pub(super) fn with_fixed_type(&mut self, term: &Term) -> Term {
+        let own = if term.data_type().is_null() { DataType::Int32 } else { term.data_type() };
+        let is_literal = term.is_constant() && (own.is_integer() || own == HUGEINT);
+        match Template::cast(&own).filter(|_| is_literal) {
+            Some(cast) => self.call(cast, &[term]),
+            None => term.clone(),
+        }
     }
 }
 
@@ -131,7 +142,7 @@ fn type_of(template: &Template, operands: &[&Term]) -> Result<DataType, Predicat
     let text = applied(template, operands);
     let columns = BTreeMap::from_iter(operands.iter().flat_map(|it| &it.operands));
     let columns = Vec::from_iter(columns.into_iter().map(|(id, it)| (id.as_str(), it.clone())));
-    Ok(Expression::bind(&text, &Columns::new(&columns))?.data_type().clone())
+    Expression::type_of(&text, &Columns::new(&columns))
 }
 
 pub fn common_type(terms: &[&Term]) -> Option<DataType> {

@@ -1,0 +1,88 @@
+//! Keys and columns keep their types on the way from a statement to its stages.
+
+use crate::harness::Shell;
+use crate::s3::Lake;
+
+/// A folder with the tables that the Python code makes by calling `write(name, table)`.
+fn written(code: &str) -> Shell {
+    let (s3, shell) = (Lake::alone().s3, Shell::empty());
+    let start = "import json, os, pyarrow as pa, pyarrow.parquet as pq
+def write(name, table):
+    os.mkdir(name)
+    pq.write_table(table, name + '/0.parquet')";
+    s3.run_python(&shell.path(""), &format!("{start}\n{code}")).unwrap();
+    shell
+}
+
+/// Compares the sorted values of the result's column `id`.
+#[track_caller]
+fn check_ids(shell: &Shell, command: &str, expected: &str) {
+    shell.ok(&format!("{command} --into out --replace"));
+    let ids = shell.sql("SELECT id FROM 'out/*.parquet' WHERE id NOTNULL ORDER BY id");
+    assert_eq!(ids.concat().join(" "), expected, "{command}");
+}
+
+#[test]
+fn char_keys_of_two_lengths_are_compared_at_the_greater() {
+    let shell = written(
+        "for name, length, codes in [('a', 5, ['OSL', 'BG', 'X']), ('b', 3, ['OSL', 'BG ', 'Y'])]:
+    marker = {'__CHAR_VARCHAR_TYPE_STRING': f'char({length})'}
+    fields = [dict(name='id', type='long', nullable=True, metadata={}), dict(name='code', type='string', nullable=True, metadata=marker)]
+    footer = {'org.apache.spark.version': '4.1.0', 'org.apache.spark.sql.parquet.row.metadata': json.dumps(dict(type='struct', fields=fields))}
+    write(name, pa.table({'id': [1, 2, 3], 'code': codes}, metadata=footer))",
+    );
+    for (rest, expected) in [
+        ("JOIN b USING (code)", "1 2"),
+        ("JOIN b USING (id) WHERE a.code = b.code", "1 2"),
+        ("FULL JOIN a x USING (id) JOIN b ON b.code = x.code", "1 2"),
+        ("ASOF JOIN b USING (code, id)", "1 2"),
+        ("WHERE NOT EXISTS (FROM b WHERE b.code = a.code)", "3"),
+        ("WHERE id = (SELECT max(id) FROM b WHERE b.code = a.code)", "1 2"),
+    ] {
+        check_ids(&shell, &format!("sql `SELECT a.id FROM a {rest}`"), expected);
+    }
+}
+
+#[test]
+fn no_implicit_cast_rounds_nanoseconds() {
+    let shell = written(
+        "ids = [400, 600]
+write('trades', pa.table({'id': ids, 't': pa.array(ids, pa.timestamp('ns')), 'hour': pa.array([0, 1], pa.time64('us'))}))
+ids = [0, 400, 900]
+write('quotes', pa.table({'id': ids, 't': pa.array(ids, pa.timestamp('ns', 'UTC')), 'hour': pa.array(ids, pa.time64('ns'))}))",
+    );
+    let set = |operator| {
+        format!(
+            "SELECT epoch_ns(t) AS id FROM (SELECT t FROM trades {operator} SELECT t FROM quotes)"
+        )
+    };
+    for (query, expected) in [
+        ("SELECT q.id FROM trades ASOF JOIN quotes q USING (t)", "400 400"),
+        ("SELECT q.id FROM trades ASOF JOIN quotes q USING (hour)", "0 900"),
+        ("SELECT count(*) AS id FROM (SELECT hour FROM trades UNION SELECT hour FROM quotes)", "4"),
+        (&set("UNION ALL"), "0 400 400 600 900"),
+        (&set("EXCEPT"), "600"),
+        (&set("INTERSECT"), "400"),
+    ] {
+        check_ids(&shell, &format!("sql `{query}`"), expected);
+    }
+}
+
+/// A full join ships the left key with one more level than its table has.
+#[test]
+fn a_member_of_a_struct_key_is_read_with_the_levels_of_its_own_table() {
+    let shell = written(
+        "for name, nullable, values in [('l', False, [1, None, 3]), ('r', True, [3, 4])]:
+    inner = pa.struct([('n', pa.int64()), ('list', pa.list_(pa.int64()))])
+    keys = pa.array([{'s': {'n': n, 'list': n and [n]}} for n in values], pa.struct([pa.field('s', inner, nullable)]))
+    write(name, pa.table({'k': keys, 'id' if name == 'l' else 'other': range(len(values))}))",
+    );
+    for (flags, expected) in [
+        ("--on k --left-where `k.s.list IS NULL`", "1"),
+        ("--on k --left-where `k.s.list IS NOT NULL`", "0 2"),
+        ("--on k --left-where `k.s.n < 2`", "0"),
+        ("--on `k,(k.s.n + 1)`", "0 1 2"),
+    ] {
+        check_ids(&shell, &format!("join l r --how full {flags}"), expected);
+    }
+}
