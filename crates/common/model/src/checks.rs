@@ -39,7 +39,12 @@ impl Checks {
 
     /// Whether any is about a join's two tables, and not about the result.
     pub fn need_stages(self) -> bool {
-        self.unique.left || self.unique.right || self.unmatched_max.is_some()
+        self.counted_sides() != Sides::default()
+    }
+
+    /// The sides of which every row matters to some check, even if it has no partner.
+    pub fn counted_sides(self) -> Sides<bool> {
+        Sides { left: self.unique.left || self.unmatched_max.is_some(), ..self.unique }
     }
 
     pub fn check_rows(self, rows: u64) -> Result<(), Failure> {

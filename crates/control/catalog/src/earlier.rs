@@ -103,7 +103,7 @@ impl Earlier {
     }
 
     /// Forgets a result that is lost. A stage that runs again may yield other rows, as among ties. So what
-    /// was made of its first rows goes too, or a check would vouch for other rows than the join has read.
+    /// was made of its first rows goes too, or its readers would have seen different tables.
     pub(crate) fn lose(&mut self, at: u32) {
         (self.results[at as usize], self.is_over) = (None, false);
         self.losses += 1;
@@ -184,6 +184,17 @@ mod tests {
         assert_eq!(end(&mut earlier, 3), [vec![5], vec![2, 3]]);
         earlier.lose(2);
         assert_eq!(earlier.ready(), [0, 1]);
+    }
+
+    #[test]
+    fn two_readers_of_a_stage_both_run_again_if_that_does() {
+        let mut earlier = query();
+        Arc::make_mut(&mut earlier.stages)[3].tables.left = "#1".into();
+        [0, 1, 2].into_iter().for_each(|at| _ = end(&mut earlier, at));
+        assert_eq!(end(&mut earlier, 3), [vec![5], vec![2, 3]]);
+        earlier.lose(2);
+        assert_eq!(end(&mut earlier, 0), [vec![1], vec![0]]);
+        assert_eq!(end(&mut earlier, 1), [vec![2, 3], vec![0, 1]]);
     }
 
     #[test]

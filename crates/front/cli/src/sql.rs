@@ -101,7 +101,8 @@ impl<'a> Compilation<'a> {
             None => self.client.status().await.map_err(&explain)?.lookup_bytes_max,
         };
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
-        let mut setting = Setting { tables: BTreeMap::new(), lookup_bytes_max, now };
+        let checks = written.query.checks;
+        let mut setting = Setting { tables: BTreeMap::new(), lookup_bytes_max, now, checks };
         loop {
             let named = self
                 .inputs

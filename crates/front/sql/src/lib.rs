@@ -19,7 +19,7 @@ mod template;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
-use lazyjoin_model::{JoinRequest, Schema};
+use lazyjoin_model::{Checks, JoinRequest, Schema};
 use lazyjoin_predicate::excerpt;
 
 /// Parsers and planners recurse. The limits in `parse` keep them within this.
@@ -33,6 +33,7 @@ pub struct Setting {
     pub lookup_bytes_max: u64,
     /// The value of `now()`, as `2027-01-01T06:00:00.000000Z`.
     pub now: String,
+    pub checks: Checks,
 }
 
 /// A table as a statement writes it.
@@ -73,8 +74,8 @@ type Result<T, E = SqlError> = std::result::Result<T, E>;
 pub fn compile(sql: &str, setting: &Setting) -> Result<JoinRequest> {
     on_large_stack(|| {
         let resolved = resolve::resolve(&*parse::parse(sql)?, setting)?;
-        let plan = logical::plan(&resolved)?;
-        let mut request = flow::request(&plan, &resolved, setting.lookup_bytes_max)?;
+        let (plan, shared) = logical::plan(&resolved, setting.checks.counted_sides())?;
+        let mut request = flow::request(&plan, &shared, &resolved, setting)?;
         request.query.sql = sql.to_owned();
         Ok(request)
     })

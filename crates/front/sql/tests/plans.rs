@@ -26,6 +26,15 @@ fn columns_that_double_at_each_level_give_a_plan_of_linear_size() {
 }
 
 #[test]
+fn nested_subqueries_that_are_read_twice_give_a_plan_of_linear_size() {
+    for test in ["k NOT IN", "a > 0 OR k IN", "EXISTS"] {
+        let nest = |inner, _| format!("SELECT k FROM a WHERE {test} ({inner})");
+        let request = compile(&(0..10).fold("SELECT k FROM b".into(), nest), &setting()).unwrap();
+        assert!(request.query.earlier.len() < 60, "{test}: {}", request.query.earlier.len());
+    }
+}
+
+#[test]
 fn no_damaged_statement_panics() {
     let setting = setting();
     let statement = "WITH w AS ( SELECT DISTINCT ON ( k ) * FROM a ORDER BY a DESC ) \
@@ -51,5 +60,10 @@ fn setting() -> Setting {
         (TableName::Identifier(name.into()), Table { name: name.into(), schema, bytes })
     };
     let tables = [("a", 10), ("b", 1000)].map(table).into();
-    Setting { tables, lookup_bytes_max: 100, now: "2027-01-01T06:00:00.000000Z".into() }
+    Setting {
+        tables,
+        lookup_bytes_max: 100,
+        now: "2027-01-01T06:00:00.000000Z".into(),
+        checks: Default::default(),
+    }
 }

@@ -63,8 +63,16 @@ pub fn side_firsts(
     Sides::try_from_fn(|side| {
         let Some(firsts) = &steps.firsts[side] else { return Ok(None) };
         let (fields, leaves): (Vec<_>, Vec<_>) = columns[side].iter().cloned().unzip();
-        let (kept, leaves) =
+        let (mut kept, leaves) =
             (resolve_firsts(firsts, &fields)?, Vec::from_iter(leaves.into_iter().flatten()));
+        // The rows of a hot key may go to several tasks, which must all keep the same ones.
+        if !steps.has_one_table {
+            for (leaf, collation) in fields.iter().flat_map(Collation::of).enumerate() {
+                if !kept.within.has(leaf) && !kept.order.has(leaf) && kept.number != Some(leaf) {
+                    kept.order.terms.push(Term::ascending(leaf, collation));
+                }
+            }
+        }
         let shipped = |it: Order| {
             it.terms.into_iter().map(|it| Term { leaf: leaves[it.leaf], ..it }).collect()
         };

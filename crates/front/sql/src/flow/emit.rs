@@ -2,18 +2,20 @@
 //! a later one reads. Every stage is resolved as the cluster will resolve it, so errors come before any work.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use lazyjoin_model as model;
 use lazyjoin_model::{
     AggregateMode, JoinRequest, JoinSpec, JoinType, KeyPair, Named, Policy, QueryStage, Schema,
     Side, Sides, Step,
 };
+use lazyjoin_predicate::without_marks;
 use lazyjoin_rows::ResolvedJoin;
 
 use super::scalar::all_of;
 use super::{Column, Firsts, Flow, Key, Operation, Scalar, Start, Value};
-use crate::template::{identifier, is_word};
-use crate::{Result, SqlError};
+use crate::template::{identifier, is_word, stored_type};
+use crate::{Result, SqlError, quote};
 
 /// Columns, under the names that a stage's result gives them.
 pub(super) type Wanted = [(String, Column)];
@@ -22,6 +24,17 @@ pub(super) type Wanted = [(String, Column)];
 struct Emitter {
     earlier: Vec<QueryStage>,
     results: usize,
+    shared: BTreeMap<*const Flow, SharedStage>,
+    /// Whether a shared stage has been written twice, because a later reader needed further columns.
+    has_repeats: bool,
+}
+
+#[derive(Default)]
+struct SharedStage {
+    /// What all its readers so far need.
+    columns: BTreeSet<Column>,
+    /// The name and the schema of its result, once it has been written.
+    result: Option<(String, Schema)>,
 }
 
 /// What the scans of one table do.
@@ -36,7 +49,15 @@ struct Scan {
 
 pub(super) fn request(flow: &Flow, result: &Wanted) -> Result<JoinRequest> {
     let mut emitter = Emitter::default();
-    let (QueryStage { tables, lookups, spec, .. }, schema) = emitter.stage(flow, result)?;
+    let mut last = emitter.stage(flow, result)?;
+    if emitter.has_repeats {
+        // Now it is known what all readers need.
+        emitter = Emitter { shared: emitter.shared, ..Emitter::default() };
+        emitter.shared.values_mut().for_each(|it| it.result = None);
+        last = emitter.stage(flow, result)?;
+        assert!(!emitter.has_repeats, "a shared relation is computed once");
+    }
+    let (QueryStage { tables, lookups, spec, .. }, schema) = last;
     let spec = super::plain::as_plain_join(flow, result, &spec, &schema).unwrap_or(spec);
     let mut request = JoinRequest::new(tables, spec, Policy::Lazy);
     (request.query.lookups, request.query.earlier) = (lookups, emitter.earlier);
@@ -85,6 +106,7 @@ impl Emitter {
         let resolved = ResolvedJoin::new(&scans.map(|it| it.schema.clone()), &spec);
         let schema =
             resolved.map_err(|error| SqlError::Invalid(error.to_string()))?.result_schema();
+        check_types(wanted, &schema)?;
         Ok((
             QueryStage {
                 name: String::new(),
@@ -193,7 +215,7 @@ impl Emitter {
         let values = Vec::from_iter(needed.iter().map(|it| inline(&it.into(), &computed)));
         let read = keys.iter().chain(&values).chain(&filters).flat_map(Scalar::columns).collect();
         let (table, schema) = self.source(start, read)?;
-        let text = if let Start::Table(..) = start { Scalar::stored_text } else { Scalar::text };
+        let text = if let Start::Stages(_) = start { Scalar::text } else { Scalar::stored_text };
         let key = |key: &Scalar| match text(key) {
             // A key must read a column.
             constant if key.columns().is_empty() => {
@@ -214,11 +236,33 @@ impl Emitter {
 
     /// The name and the schema of what a scan reads.
     fn source(&mut self, start: &Start, read: BTreeSet<Column>) -> Result<(String, Schema)> {
-        let flows = match start {
-            Start::Table(table, _) => return Ok((table.name.clone(), table.schema.clone())),
-            Start::Stages(flows) => flows,
+        match start {
+            Start::Table(table, _) => Ok((table.name.clone(), table.schema.clone())),
+            Start::Stages(flows) => self.earlier_stages(flows, read),
+            Start::Shared(flow, originals) => {
+                let mut stage = self.shared.remove(&Rc::as_ptr(flow)).unwrap_or_default();
+                for column in read {
+                    if stage.columns.insert(originals[&column].clone()) {
+                        self.has_repeats |= stage.result.take().is_some();
+                    }
+                }
+                let write =
+                    || self.earlier_stages(std::slice::from_ref(flow), stage.columns.clone());
+                let result = stage.result.clone().map_or_else(write, Ok)?;
+                stage.result = Some(result.clone());
+                self.shared.insert(Rc::as_ptr(flow), stage);
+                Ok(result)
+            }
             Start::Exchange(_) => unreachable!("it is a scan"),
-        };
+        }
+    }
+
+    /// Writes a stage for each flow. Returns the name that they share, and their schema.
+    fn earlier_stages(
+        &mut self,
+        flows: &[Flow],
+        read: BTreeSet<Column>,
+    ) -> Result<(String, Schema)> {
         let wanted = Vec::from_iter(read.into_iter().map(|it| (it.name.clone(), it)));
         let stages = flows.iter().map(|it| self.stage(it, &wanted));
         let (mut stages, schemas): (Vec<_>, Vec<_>) = stages.collect::<Result<_>>()?;
@@ -228,6 +272,21 @@ impl Emitter {
         self.earlier.extend(stages.into_iter().map(|it| QueryStage { name: name.clone(), ..it }));
         Ok((name, schema))
     }
+}
+
+/// Expressions travel as text, from which the stage derives their types anew. If the text has lost a type, the
+/// values may be wrong as well.
+fn check_types(wanted: &Wanted, schema: &Schema) -> Result<()> {
+    let found = lazyjoin_rows::column_types(schema).expect("it has been resolved");
+    for ((name, column), (_, found)) in wanted.iter().zip(found) {
+        // The planner knows no type for a bare `NULL`, or for the state of an aggregate.
+        let [planned, found] = [stored_type(&column.data_type), found].map(|it| without_marks(&it));
+        if !column.data_type.is_null() && planned != found {
+            let why = format!("{}, which would change from {planned} to {found},", quote(name));
+            return Err(SqlError::Unsupported(why));
+        }
+    }
+    Ok(())
 }
 
 /// Gives the branches of a union one schema. Columns of one type may be stored differently, as timestamps are

@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use arrow_schema::DataType;
 use lazyjoin_model::{JoinType, Side, Sides};
+use lazyjoin_predicate::{char_length, without_marks};
 
 use super::lower::Planner;
 use super::{Column, Exchange, Flow, Input, Key, On, Operation, Scalar, Size, Start};
@@ -72,8 +73,12 @@ impl Planner<'_> {
             ControlFlow::Continue(unchanged) => unchanged,
         };
         let columns = &left.columns | &right.columns;
+        // A check must read the very rows that are joined, so a stage of its own chooses those.
+        let input = |flow: Flow, side| {
+            if self.is_checked { flow.into_scan() } else { flow }.into_input(side, &on)
+        };
         let ((left, mut after), (right, others)) =
-            (left.into_input(Side::Left, &on), right.into_input(Side::Right, &on));
+            (input(left, Side::Left), input(right, Side::Right));
         after.extend(others);
         let keeps_keys_whole = left.firsts.is_some() || right.firsts.is_some();
         Flow {
@@ -173,10 +178,13 @@ impl Key {
         let Scalar::Call(template, operands) = conjunct else { return None };
         let &Equality { is_null_safe, is_alike, ref compared_as } = template.equality()?;
         let is_nested = matches!(compared_as, DataType::Struct(_));
+        // `=` ignores the padding of two `CHAR`s, but not that of a function's value.
+        let are_padded = operands.iter().all(|it| char_length(it.data_type()).is_some());
+        let text = if are_padded { "rtrim($0, ' ')" } else { "coalesce($0)" };
         let side = |side: Side| {
             let operand = operands.iter().find(|it| flows[side].has(it))?.clone();
             // Two stored columns meet only if their types are of one family, and expressions as in `=`.
-            let expression = Template::new("coalesce($0)", operand.data_type().clone());
+            let expression = Template::new(text, without_marks(operand.data_type()));
             Some(if is_alike || is_nested { operand } else { Scalar::call(expression, [operand]) })
         };
         let sides = Sides { left: side(Side::Left)?, right: side(Side::Right)? };

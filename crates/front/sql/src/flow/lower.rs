@@ -11,14 +11,19 @@ use lazyjoin_predicate::HUGEINT;
 
 use super::scalar::ColumnInfo;
 use super::{Column, Firsts, Flow, Nearest, On, Operation, Scalar, Size, SortKey, Start, Value};
-use crate::Result;
-use crate::logical::{as_call, scan_named, ungrouped};
+use crate::logical::{Shared, as_call, scan_named, ungrouped};
 use crate::resolve::{Resolved, Scan, Unique};
 use crate::template::{Ceiling, Kind, Template};
+use crate::{Result, Setting};
 
 pub(super) struct Planner<'a> {
     resolved: &'a Resolved,
+    shared: &'a Shared,
+    /// The flow and the row of each shared relation that has been read so far, by its position.
+    results: HashMap<usize, (Rc<Flow>, Row)>,
     pub lookup_bytes_max: u64,
+    /// Whether a check repeats the join, with its scans but without its later steps.
+    pub is_checked: bool,
     names: Unique,
     count: usize,
     /// What the user calls the values that DataFusion names after their expressions.
@@ -30,11 +35,14 @@ type Row = HashMap<String, Column>;
 
 pub fn request(
     plan: &LogicalPlan,
+    shared: &Shared,
     resolved: &Resolved,
-    lookup_bytes_max: u64,
+    setting: &Setting,
 ) -> Result<JoinRequest> {
-    let (names, hints) = Default::default();
-    let mut planner = Planner { resolved, lookup_bytes_max, names, count: 0, hints };
+    let (results, names, hints) = Default::default();
+    let (lookup_bytes_max, is_checked) = (setting.lookup_bytes_max, setting.checks.need_stages());
+    let mut planner =
+        Planner { resolved, shared, results, lookup_bytes_max, is_checked, names, count: 0, hints };
     let (flow, row) = planner.lower(plan)?;
     let result = Vec::from_iter(
         resolved.names.iter().cloned().zip(names_of(plan).map(|it| row[it].clone())),
@@ -46,7 +54,10 @@ impl Planner<'_> {
     fn lower(&mut self, plan: &LogicalPlan) -> Result<(Flow, Row)> {
         match plan {
             LogicalPlan::TableScan(it) => {
-                let (mut flow, row) = self.scan(scan_named(self.resolved, &it.table_name));
+                let (mut flow, row) = match self.shared.named(&it.table_name) {
+                    Some((at, plan)) => self.scan_shared(at, plan)?,
+                    None => self.scan(scan_named(self.resolved, &it.table_name)),
+                };
                 flow.after
                     .extend(self.scalars(&it.filters, &row)?.into_iter().map(Operation::Filter));
                 Ok((flow, row))
@@ -105,6 +116,31 @@ impl Planner<'_> {
         let (columns, size) =
             (all.iter().cloned().collect(), Size { bytes: table.bytes, is_bound: true });
         (Flow { start: Start::Table(table.clone(), all), after: Vec::new(), columns, size }, row)
+    }
+
+    /// Each reader gets columns of its own, as for a table, so that two of them can be joined.
+    fn scan_shared(&mut self, at: usize, plan: &LogicalPlan) -> Result<(Flow, Row)> {
+        let (source, stored) = self
+            .results
+            .get(&at)
+            .cloned()
+            .map_or_else(|| self.lower(plan).map(|(flow, row)| (Rc::new(flow), row)), Ok)?;
+        let column = |name: &String| {
+            // Only `Kind::NoGroup` is missing, which nothing reads.
+            let Some(it) = stored.get(name) else {
+                return (name.clone(), self.new_column(name, &DataType::Null));
+            };
+            let info =
+                ColumnInfo { stored_name: it.name.clone(), ..self.describe(name, &it.data_type) };
+            (name.clone(), Rc::new(info))
+        };
+        let row = Row::from_iter(names_of(plan).map(column));
+        let (columns, size) = (row.values().cloned().collect(), source.size);
+        let originals =
+            stored.iter().filter_map(|(name, it)| Some((row.get(name)?.clone(), it.clone())));
+        let start = Start::Shared(source.clone(), originals.collect());
+        self.results.insert(at, (source, stored));
+        Ok((Flow { start, after: Vec::new(), columns, size }, row))
     }
 
     /// What a `SELECT` with no `FROM` reads. Every stage reads a table, so it is a count of no rows of one.

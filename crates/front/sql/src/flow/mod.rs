@@ -11,7 +11,8 @@ mod plain;
 mod rotation;
 mod scalar;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
 
@@ -39,6 +40,8 @@ enum Start {
     Table(Table, Vec<Column>),
     /// The rows of all these.
     Stages(Vec<Flow>),
+    /// The result of a stage that others read too, with that stage's column for each of this flow's.
+    Shared(Rc<Flow>, BTreeMap<Column, Column>),
     Exchange(Box<Exchange>),
 }
 

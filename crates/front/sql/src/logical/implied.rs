@@ -1,6 +1,7 @@
 //! Carries a filter on one side's key over to the other side, so that both skip the same partitions.
 //!
 //! Only a comparison with constants is carried, since anything else could fail on a key that has no match.
+//! None is carried to a side that a check counts, since the rows that it drops are those that have no partner.
 
 use std::sync::Arc;
 
@@ -8,11 +9,17 @@ use datafusion_common::tree_node::Transformed;
 use datafusion_common::{Column, Result};
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{Expr, Filter, JoinType, LogicalPlan};
+use lazyjoin_model::Sides;
 
+use super::Shared;
 use super::opaque::{as_call, call};
 use crate::template::{Kind, Template};
 
-pub fn add_filters(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub fn add_filters(
+    plan: LogicalPlan,
+    shared: &Shared,
+    checked: Sides<bool>,
+) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Join(mut join) = plan else { return Ok(Transformed::no(plan)) };
     let mut is_changed = false;
     for (template, operands) in join.filter.iter().flat_map(split_conjunction).filter_map(as_call) {
@@ -23,12 +30,14 @@ pub fn add_filters(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         for (from, to) in [(a, b), (b, a)] {
             use JoinType::{Inner, Left, LeftAnti, LeftSemi, Right};
             let (source, target) = match (join.left.schema().has_column(to), join.join_type) {
-                (true, Inner | Right | LeftSemi) => (&join.right, &mut join.left),
-                (false, Inner | Left | LeftSemi | LeftAnti) => (&join.left, &mut join.right),
+                (true, Inner | Right | LeftSemi) if !checked.left => (&join.right, &mut join.left),
+                (false, Inner | Left | LeftSemi | LeftAnti) if !checked.right => {
+                    (&join.left, &mut join.right)
+                }
                 _ => continue,
             };
-            for bound in bounds(source, from) {
-                if !bounds(target, to).contains(&bound) {
+            for bound in bounds(source, from, shared) {
+                if !bounds(target, to, shared).contains(&bound) {
                     let test = call(Template::clone(&bound), [Expr::Column(to.clone())]);
                     *target = LogicalPlan::Filter(Filter::try_new(test, target.clone())?).into();
                     is_changed = true;
@@ -40,12 +49,14 @@ pub fn add_filters(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 }
 
 /// Comparisons that are true of the column in every row.
-fn bounds(plan: &LogicalPlan, column: &Column) -> Vec<Arc<Template>> {
+fn bounds(plan: &LogicalPlan, column: &Column, shared: &Shared) -> Vec<Arc<Template>> {
+    let bounds = |plan: &LogicalPlan, column: &Column| bounds(plan, column, shared);
     let Some(at) = plan.schema().maybe_index_of_column(column) else { return Vec::new() };
-    let below = |input, source: Option<&Expr>| match source.cloned().map(Expr::unalias) {
-        Some(Expr::Column(source)) => bounds(input, &source),
-        _ => Vec::new(),
-    };
+    let below =
+        |input: &LogicalPlan, source: Option<&Expr>| match source.cloned().map(Expr::unalias) {
+            Some(Expr::Column(source)) => bounds(input, &source),
+            _ => Vec::new(),
+        };
     let among = |conjuncts: Vec<&Expr>| {
         let own = conjuncts.into_iter().filter_map(as_call).filter(|(template, operands)| {
             matches!(template.kind, Kind::Bound(_)) && operands[0].try_as_col() == Some(column)
@@ -53,7 +64,12 @@ fn bounds(plan: &LogicalPlan, column: &Column) -> Vec<Arc<Template>> {
         Vec::from_iter(own.map(|it| it.0.clone()))
     };
     match plan {
-        LogicalPlan::TableScan(it) => among(it.filters.iter().collect()),
+        LogicalPlan::TableScan(it) => {
+            let inner = shared
+                .named(&it.table_name)
+                .map(|(_, plan)| bounds(plan, &plan.schema().qualified_field(at).into()));
+            [among(it.filters.iter().collect()), inner.unwrap_or_default()].concat()
+        }
         LogicalPlan::Filter(it) => {
             [among(split_conjunction(&it.predicate)), bounds(&it.input, column)].concat()
         }

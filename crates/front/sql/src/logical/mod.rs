@@ -4,6 +4,7 @@
 
 mod implied;
 mod opaque;
+mod shared;
 mod subqueries;
 
 use std::sync::Arc;
@@ -17,17 +18,20 @@ use datafusion_optimizer::{Optimizer, OptimizerContext};
 use datafusion_sql::planner::SqlToRel;
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
+use lazyjoin_model::Sides;
 
 use crate::resolve::Resolved;
 use crate::template::Kind;
 use crate::{Result, SqlError, quote};
 pub use opaque::{as_call, scan_named};
+pub use shared::Shared;
 
 const PARSER_DEPTH_MAX: usize = 2000;
 /// How many joins a filter can cross, from key to key.
 const IMPLICATIONS_MAX: usize = 8;
 
-pub fn plan(resolved: &Resolved) -> Result<LogicalPlan> {
+/// A check counts the rows of the `checked` sides of the join.
+pub fn plan(resolved: &Resolved, checked: Sides<bool>) -> Result<(LogicalPlan, Shared)> {
     let parser = Parser::new(&GenericDialect).with_recursion_limit(PARSER_DEPTH_MAX);
     let statement = match parser.try_with_sql(&resolved.sql).and_then(|mut it| it.parse_statement())
     {
@@ -37,11 +41,15 @@ pub fn plan(resolved: &Resolved) -> Result<LogicalPlan> {
     let provider = opaque::Provider(resolved, Default::default());
     let plan = SqlToRel::new(&provider)
         .sql_statement_to_plan(statement)
-        .and_then(|it| optimize(it, resolved));
+        .and_then(|it| optimize(it, resolved, checked));
     plan.map_err(|error| explain(&error, resolved))
 }
 
-fn optimize(plan: LogicalPlan, resolved: &Resolved) -> Result<LogicalPlan, DataFusionError> {
+fn optimize(
+    plan: LogicalPlan,
+    resolved: &Resolved,
+    checked: Sides<bool>,
+) -> Result<(LogicalPlan, Shared), DataFusionError> {
     let mut rules = Optimizer::with_rules(vec![Arc::new(PushDownFilter::new())]);
     // This rule copies expressions past any fence, which can take exponential memory.
     if !resolved.templates.values().any(|it| it.kind == Kind::Fence) {
@@ -49,15 +57,21 @@ fn optimize(plan: LogicalPlan, resolved: &Resolved) -> Result<LogicalPlan, DataF
     }
     let push_down =
         |plan| rules.optimize(plan, &OptimizerContext::new().with_max_passes(8), |_, _| {});
-    let mut plan = push_down(subqueries::into_joins(plan)?.transform_up(guard_total)?.data)?;
-    for _ in 0..IMPLICATIONS_MAX {
-        let implied = plan.transform_up(implied::add_filters)?;
-        if !implied.transformed {
-            return Ok(implied.data);
+    let move_filters = |plan: LogicalPlan, shared: &Shared| {
+        let mut plan = push_down(plan.transform_up(guard_total)?.data)?;
+        for _ in 0..IMPLICATIONS_MAX {
+            let implied = plan.transform_up(|it| implied::add_filters(it, shared, checked))?;
+            if !implied.transformed {
+                return Ok(implied.data);
+            }
+            plan = push_down(implied.data)?;
         }
-        plan = push_down(implied.data)?;
-    }
-    Ok(plan)
+        Ok(plan)
+    };
+    let (plan, mut shared) = subqueries::into_joins(plan, resolved)?;
+    let plan = move_filters(plan, &shared)?;
+    shared.optimize(&plan, move_filters)?;
+    Ok((plan, shared))
 }
 
 /// DataFusion would push a filter that reads no column below an aggregate with no groups, which yields its

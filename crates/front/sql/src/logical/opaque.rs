@@ -48,6 +48,11 @@ pub fn scan_named<'a>(resolved: &'a Resolved, name: &TableReference) -> &'a Scan
     &resolved.scans[name.table()[1..].parse::<usize>().expect("the resolver has numbered it")]
 }
 
+pub fn table_of<'a>(columns: impl Iterator<Item = &'a String>) -> Arc<dyn TableSource> {
+    let fields = Vec::from_iter(columns.map(|name| Field::new(name, DataType::Boolean, true)));
+    Arc::new(LogicalTableSource::new(Schema::new(fields).into()))
+}
+
 impl Opaque {
     fn of(template: Template) -> Opaque {
         Opaque { name: template.name(), template: template.into() }
@@ -111,9 +116,7 @@ impl Provider<'_> {
 
 impl ContextProvider for Provider<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let columns = scan_named(self.0, &name).columns.iter();
-        let fields = Vec::from_iter(columns.map(|(id, _)| Field::new(id, DataType::Boolean, true)));
-        Ok(Arc::new(LogicalTableSource::new(Schema::new(fields).into())))
+        Ok(table_of(scan_named(self.0, &name).columns.iter().map(|(id, _)| id)))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

@@ -12,20 +12,26 @@ use datafusion_expr::utils::{conjunction, split_conjunction, split_conjunction_o
 use datafusion_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, col};
 
 use super::opaque::{as_call, call};
+use super::shared::{Identity, Shared};
 use crate::SqlError;
+use crate::resolve::Resolved;
 use crate::template::{Kind, Template, Use};
 
-pub fn into_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
-    Rewriter { names: 0 }.plan(plan)
+pub fn into_joins(plan: LogicalPlan, resolved: &Resolved) -> Result<(LogicalPlan, Shared)> {
+    let mut rewriter = Rewriter { resolved, shared: Shared::default(), names: 0 };
+    Ok((rewriter.plan(plan)?, rewriter.shared))
 }
 
-struct Rewriter {
+struct Rewriter<'a> {
+    resolved: &'a Resolved,
+    shared: Shared,
     names: usize,
 }
 
 struct Subquery<'a> {
     kind: &'a Use,
     is_negated: bool,
+    number: usize,
     data_type: &'a DataType,
     subjects: &'a [Expr],
     plan: &'a LogicalPlan,
@@ -43,9 +49,26 @@ struct Pulled {
     is_total: bool,
 }
 
-impl Rewriter {
+impl Rewriter<'_> {
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        plan.transform_up(|node| self.node(node).map(Transformed::yes)).data()
+        let rewrite = |node: LogicalPlan| {
+            let first = node
+                .schema()
+                .fields()
+                .first()
+                .filter(|_| matches!(node, LogicalPlan::Projection(_)));
+            let with = first.and_then(|it| self.resolved.repeats.with_of(it.name()));
+            let node = self.node(node)?;
+            match with {
+                // A correlated one cannot be read twice, since `pull` refuses that.
+                Some(number) if !is_correlated(&node)? => {
+                    self.shared.reader(Identity::With(number), node)
+                }
+                _ => Ok(node),
+            }
+            .map(Transformed::yes)
+        };
+        plan.transform_up(rewrite).data()
     }
 
     fn node(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
@@ -95,7 +118,7 @@ impl Rewriter {
 
     /// Applies a test as a semi or anti join. Returns what must be true of a row besides.
     fn sift(&mut self, test: &Subquery, input: &mut LogicalPlan) -> Result<Option<Expr>> {
-        let pulled = self.pull_up(test, input)?;
+        let pulled = self.pull_up(test, test.is_negated, input)?;
         let (mut equalities, mut rest) = (test.equalities(&pulled), None);
         // `NOT IN` also drops a row that is compared with a null. Counting the nulls spares a test of each pair.
         let can_count = correlated_keys(&mut pulled.conditions.clone()).is_ok()
@@ -110,7 +133,7 @@ impl Rewriter {
         }
         let how = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
         match [pulled.conditions.clone(), equalities].concat() {
-            none if none.is_empty() => return self.value(test, input).map(Some),
+            none if none.is_empty() => return self.truth(test, pulled, input).map(Some),
             conditions => join(input, pulled.plan, how, conditions)?,
         }
         Ok(rest)
@@ -145,10 +168,19 @@ impl Rewriter {
 
     /// Joins to `input` what it takes to compute the subquery's value, and returns that.
     fn value(&mut self, subquery: &Subquery, input: &mut LogicalPlan) -> Result<Expr> {
-        let pulled = self.pull_up(subquery, input)?;
-        if *subquery.kind == Use::Scalar {
-            return self.scalar(pulled, subquery.data_type, input);
+        let pulled = self.pull_up(subquery, true, input)?;
+        match subquery.kind {
+            Use::Scalar => self.scalar(pulled, subquery.data_type, input),
+            _ => self.truth(subquery, pulled, input),
         }
+    }
+
+    fn truth(
+        &mut self,
+        subquery: &Subquery,
+        pulled: Pulled,
+        input: &mut LogicalPlan,
+    ) -> Result<Expr> {
         let conditions = [pulled.conditions.clone(), subquery.equalities(&pulled)].concat();
         let matches = self.has_match(Pulled { conditions, ..pulled.clone() }, input)?;
         let truth = match subquery.subjects {
@@ -241,9 +273,15 @@ impl Rewriter {
         Ok(summary.values.try_into().expect("each call has a value"))
     }
 
-    fn pull_up(&mut self, subquery: &Subquery, input: &LogicalPlan) -> Result<Pulled> {
+    /// An `IN` reads its subquery a second time if it `minds_nulls`.
+    fn pull_up(
+        &mut self,
+        subquery: &Subquery,
+        minds_nulls: bool,
+        input: &LogicalPlan,
+    ) -> Result<Pulled> {
         let plan = self.plan(subquery.plan.clone())?;
-        let pulled = self.pull(&plan)?;
+        let mut pulled = self.pull(&plan)?;
         let is_distant = |it: &Expr| {
             Ok(matches!(it, Expr::OuterReferenceColumn(_, it) if !input.schema().has_column(it)))
         };
@@ -257,17 +295,22 @@ impl Rewriter {
         if pulled.is_total && !pulled.conditions.is_empty() && *subquery.kind != Use::Scalar {
             return refuse("`EXISTS` or `IN` of a correlated aggregate with no GROUP BY");
         }
+        if (minds_nulls && !subquery.subjects.is_empty())
+            || self.resolved.repeats.has_subquery(subquery.number)
+        {
+            pulled.plan = self.shared.reader(Identity::Subquery(subquery.number), pulled.plan)?;
+        }
         Ok(pulled)
     }
 
     fn pull(&mut self, plan: &LogicalPlan) -> Result<Pulled> {
-        if !plan.exists(|node| Ok(node.contains_outer_reference()))? {
+        if !is_correlated(plan)? {
             let values = plan.schema().columns().into_iter().map(Expr::Column).collect();
             return Ok(Pulled {
                 plan: plan.clone(),
                 values,
                 conditions: Vec::new(),
-                is_total: is_total(plan),
+                is_total: is_total(plan, &self.shared),
             });
         }
         let [input] = plan.inputs()[..] else {
@@ -349,13 +392,13 @@ impl Rewriter {
 impl<'a> Subquery<'a> {
     fn of(expr: &'a Expr) -> Option<Subquery<'a>> {
         let (template, operands) = as_call(expr)?;
-        let (Kind::Subquery { kind, is_negated, .. }, [subjects @ .., Expr::Exists(last)]) =
+        let (Kind::Subquery { kind, is_negated, number }, [subjects @ .., Expr::Exists(last)]) =
             (&template.kind, operands)
         else {
             return None;
         };
         let (data_type, plan) = (&template.data_type, &last.subquery.subquery);
-        Some(Subquery { kind, is_negated: *is_negated, data_type, subjects, plan })
+        Some(Subquery { kind, is_negated: *is_negated, number: *number, data_type, subjects, plan })
     }
 
     /// Those of `IN`, written as conditions within the subquery.
@@ -385,7 +428,8 @@ fn correlated_keys(conditions: &mut [Expr]) -> Result<Vec<&mut Expr>> {
             _ => &mut [],
         };
         let has_outer_side = operands.iter().any(|it| !it.any_column_refs());
-        let is_key = |it: &&mut Expr| has_outer_side && !it.contains_outer();
+        let is_key =
+            |it: &&mut Expr| has_outer_side && it.any_column_refs() && !it.contains_outer();
         let Some(key) = operands.iter_mut().find(is_key) else {
             return refuse(
                 "a subquery that is correlated by other than `=`, and is grouped or used as a value,",
@@ -403,9 +447,16 @@ fn inner_only(exprs: Vec<Expr>) -> Result<Vec<Expr>> {
     }
 }
 
-fn is_total(plan: &LogicalPlan) -> bool {
+fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| Ok(node.contains_outer_reference()))
+}
+
+fn is_total(plan: &LogicalPlan, shared: &Shared) -> bool {
     match plan {
-        LogicalPlan::Projection(it) => is_total(&it.input),
+        LogicalPlan::Projection(it) => is_total(&it.input, shared),
+        LogicalPlan::TableScan(it) => {
+            shared.named(&it.table_name).is_some_and(|(_, plan)| is_total(plan, shared))
+        }
         LogicalPlan::Aggregate(it) => it.group_expr.is_empty(),
         _ => false,
     }
@@ -433,14 +484,14 @@ fn join(
     Ok(())
 }
 
-fn filtered(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
+pub fn filtered(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
     match conjunction(conjuncts) {
         Some(predicate) => LogicalPlanBuilder::from(plan).filter(predicate)?.build(),
         None => Ok(plan),
     }
 }
 
-fn substitute(expr: &Expr, columns: &[Column], values: &[Expr]) -> Expr {
+pub fn substitute(expr: &Expr, columns: &[Column], values: &[Expr]) -> Expr {
     replace_columns(expr, |column| {
         values[columns.iter().position(|it| it.name == column.name).expect("the input has it")]
             .clone()

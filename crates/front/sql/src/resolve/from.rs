@@ -5,6 +5,7 @@ use sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Join, JoinConstraint, JoinOperator,
     ObjectName, TableAlias, TableFactor, TableFunctionArgs, TableWithJoins,
 };
+use sqlparser::tokenizer::Span;
 
 use super::expression::{bare, chain};
 use super::scope::{Column, Scope, unqualified};
@@ -74,7 +75,7 @@ impl Resolver<'_> {
                     }
                     _ => parts(name).pop().map(|it| it.value),
                 };
-                named(self.table(table, context)?, own_name, alias.as_ref())
+                named(self.table(table, parts(name)[0].span, context)?, own_name, alias.as_ref())
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 let relation = self.query(subquery, context)?;
@@ -97,13 +98,15 @@ impl Resolver<'_> {
         }
     }
 
-    fn table(&mut self, name: TableName, context: &Context) -> Result<Relation> {
+    fn table(&mut self, name: TableName, place: Span, context: &Context) -> Result<Relation> {
         let mut with = &context.with;
         while let (Some(With(table, context)), TableName::Identifier(name)) =
             (with.as_deref(), &name)
         {
             if table.alias.name.value.eq_ignore_ascii_case(name) {
                 let relation = renamed(self.query(&table.query, context)?, &table.alias)?;
+                let first_column = &relation.columns[0].1.sql;
+                self.resolved.repeats.add_copy(table.alias.name.span, place, first_column);
                 return Ok(Relation { sql: format!("({})", relation.sql), ..relation });
             }
             with = &context.with;

@@ -8,6 +8,7 @@ mod expression;
 mod from;
 mod functions;
 mod naming;
+mod repeats;
 mod scope;
 mod select;
 mod sets;
@@ -23,10 +24,11 @@ use sqlparser::ast::{Cte, Query};
 use crate::template::{Kind, Template};
 use crate::{Result, Setting, SqlError, Table};
 pub use naming::Unique;
+use repeats::Repeats;
 use scope::Scope;
 use term::Term;
 
-/// Every use of a `WITH` counts, since each is planned by itself.
+/// Every use of a `WITH` counts, since each is resolved by itself.
 const RELATIONS_MAX: usize = 256;
 const COLUMNS_MAX: usize = 50_000;
 const SQL_BYTES_MAX: usize = 4 << 20;
@@ -43,6 +45,7 @@ pub struct Resolved {
     pub templates: HashMap<String, Template>,
     /// What the user calls each column.
     pub user_names: HashMap<String, String>,
+    pub repeats: Repeats,
 }
 
 pub struct Scan {
@@ -88,7 +91,9 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
     }
     let mut unique = Unique::default();
     let names = columns.iter().map(|(name, _)| unique.name(name)).collect();
-    Ok(Resolved { sql, names, ..resolver.resolved })
+    let mut resolved = resolver.resolved;
+    resolved.repeats.add_subqueries(&sql, &resolved.templates);
+    Ok(Resolved { sql, names, ..resolved })
 }
 
 impl Resolver<'_> {
@@ -117,7 +122,7 @@ impl Resolver<'_> {
                     let fence = Template::new("$0", data_type.clone()).of_kind(Kind::Fence);
                     (self.call(fence, &[term]).sql, 0)
                 }
-                _ => (term.sql.clone(), term.inherited_weight + term.weight),
+                _ => (self.with_fixed_type(term).sql, term.inherited_weight + term.weight),
             };
             let column = self.column(name, data_type, weight)?;
             sql +=

@@ -1,0 +1,76 @@
+//! Rows that a plan reads twice are the same rows both times, even where ties or the order of a sum decide them.
+
+use crate::harness::{Shell, cluster};
+
+const LATEST: &str =
+    "FROM scans QUALIFY row_number() OVER (PARTITION BY parcel ORDER BY t DESC) = 1";
+
+/// Each parcel has several scans at its latest time, and no sum of their weights is exact.
+fn scans() -> Shell {
+    let shell = Shell::empty();
+    shell.write_query_table(
+        "scans",
+        "SELECT i AS id, i % 9000 AS parcel, (hash(i, 1) % 2)::INT AS t, hash(i, 2) % 2 = 0 AS done,
+           hash(i, 3) % 100000 / 7 AS weight FROM range(180000) AS r(i)",
+    );
+    shell
+}
+
+/// Each has one right answer, whichever rows are chosen.
+fn statements() -> Vec<String> {
+    let chosen = [
+        LATEST,
+        "SELECT parcel, arg_max(id, t) AS id FROM scans GROUP BY parcel",
+        "FROM scans LIMIT 1000",
+        "SELECT b.id FROM (FROM scans WHERE id < 9000) a ASOF JOIN scans b USING (parcel, t)",
+    ];
+    let uses = [
+        "SELECT count(*) AS n FROM (FROM w WHERE id % 7 < 3 UNION ALL FROM w WHERE id % 7 >= 3)",
+        "SELECT count(*) AS n FROM w x JOIN w y USING (id)",
+    ];
+    let others = [
+        "WITH hubs AS (SELECT parcel % 5 AS hub, sum(weight) AS total FROM scans GROUP BY 1)
+         SELECT hub FROM hubs WHERE total = (SELECT max(total) FROM hubs)".into(),
+        format!("WITH w AS ({LATEST}), v AS (FROM w WHERE done) SELECT id FROM v EXCEPT SELECT id FROM v"),
+        format!("SELECT DISTINCT id IN (SELECT id {LATEST}) AS is_latest FROM scans WHERE is_latest"),
+        // The one value of each subquery is either the subject or null, so the test is never false.
+        format!(
+            "SELECT count(*) AS n FROM scans s
+             WHERE parcel NOT IN (SELECT if(done, parcel, NULL) FROM ({LATEST}) l WHERE l.parcel = s.parcel)"
+        ),
+    ];
+    let pairs = chosen.iter().flat_map(|with| uses.map(|it| format!("WITH w AS ({with}) {it}")));
+    pairs.chain(others).collect()
+}
+
+#[test]
+fn a_relation_that_is_read_twice_is_one_table() {
+    let statements = statements();
+    scans().check_queries(&Vec::from_iter(statements.iter().map(|it| (&**it, ""))), &["scans"]);
+}
+
+#[test]
+fn a_shared_relation_is_one_stage_with_only_the_rows_and_columns_that_some_reader_wants() {
+    let (cluster, _) = cluster(2);
+    let shell = scans().on(&cluster);
+    shell.ok("load scans scans");
+    let query = "WITH w AS (SELECT parcel, max(id) AS id, min(t) AS t, sum(weight) FROM scans GROUP BY 1)
+        SELECT x.id, y.t FROM w x JOIN w y ON x.parcel + 8000 = y.parcel WHERE x.parcel < 9 AND y.parcel > 8002";
+    let plan = shell.json(&format!("sql `{query}` --into out --dry-run"))["stages"].to_string();
+    let plan = plan.replace("\\\"", "");
+    assert_eq!(plan.matches("`scans`").count(), 1, "{plan}");
+    assert!(plan.contains("`scans` where (parcel < 9) OR (parcel > 8002)"), "{plan}");
+    assert!(!plan.contains("weight"), "{plan}");
+    shell.check_queries(&[(query, ""), (query, "--lookup-size 0")], &["scans"]);
+}
+
+#[test]
+fn all_tasks_of_a_hot_key_choose_the_same_row_of_the_other_table() {
+    let shell = Shell::empty();
+    let hot = "SELECT if(i % 2 = 0, i % 8, i % 999) AS k, i // 4 AS scan, md5(i::TEXT) AS t FROM range(400000) AS r(i)";
+    shell.write_query_table("a", hot);
+    shell.write_query_table("b", "SELECT i % 900 AS k, i AS j FROM range(90000) AS r(i)");
+    let query = "SELECT j % 900 AS k, count(DISTINCT j) AS versions, max(t) AS t
+        FROM (SELECT DISTINCT ON (k, scan) * FROM a ORDER BY t) JOIN (SELECT DISTINCT ON (k) * FROM b) USING (k) GROUP BY ALL";
+    shell.check_queries(&[(query, "--lookup-size 0")], &["a", "b"]);
+}

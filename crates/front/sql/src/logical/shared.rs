@@ -1,0 +1,137 @@
+//! Relations that a statement reads more than once: a `WITH`, a subquery whose alias is used again, and the
+//! subquery of an `IN` whose nulls must also be counted.
+//!
+//! All readers must see the same rows. Two runs of one plan may not give those, since ties and the order of
+//! a sum depend on timing. Such a relation gets a plan of its own, and each reader scans its result.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion_common::{Column, Result, TableReference};
+use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
+use sqlparser::tokenizer::Span;
+
+use super::opaque::{as_call, call, table_of};
+use super::subqueries::{filtered, substitute};
+use crate::joined;
+use crate::template::{Kind, Template, hole};
+
+const PREFIX: &str = "shared";
+/// The readers' filters are joined into one expression, which must stay well within the evaluator's limits.
+const FILTER_TEXT_BYTES_MAX: usize = 2 << 10;
+
+/// Each plan reads only tables, and the results of plans before it.
+#[derive(Default)]
+pub struct Shared(Vec<(Identity, LogicalPlan)>);
+
+/// What all copies of a relation have in common.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Identity {
+    With(Span),
+    Subquery(usize),
+}
+
+impl Shared {
+    /// The position and the plan of the relation that a scan reads, unless it reads one of the user's tables.
+    pub fn named(&self, name: &TableReference) -> Option<(usize, &LogicalPlan)> {
+        let at: usize = name.table().strip_prefix(PREFIX)?.parse().ok()?;
+        Some((at, &self.0[at].1))
+    }
+
+    /// A plan with the columns of `copy`, which gives the same rows wherever it is used.
+    pub(super) fn reader(&mut self, identity: Identity, copy: LogicalPlan) -> Result<LogicalPlan> {
+        if !copy.exists(|node| Ok(may_vary(node)))? {
+            return Ok(copy);
+        }
+        let (exprs, input) = match copy {
+            // Each reader computes its own columns, and only for the rows that it wants.
+            LogicalPlan::Projection(Projection { expr, input, .. }) => {
+                (expr, self.reader(identity, Arc::unwrap_or_clone(input))?)
+            }
+            _ => {
+                let own = copy.schema().columns();
+                let known = self.0.iter().position(|it| it.0 == identity);
+                let at = known.unwrap_or(self.0.len());
+                self.0.extend(known.is_none().then_some((identity, copy)));
+                let table = table_of(self.0[at].1.schema().fields().iter().map(|it| it.name()));
+                let scan =
+                    LogicalPlanBuilder::scan(format!("{PREFIX}{at}"), table, None)?.build()?;
+                let renamed = scan.schema().columns().into_iter().zip(own).map(|(stored, own)| {
+                    Expr::Column(stored).alias_qualified(own.relation, own.name)
+                });
+                (renamed.collect(), scan)
+            }
+        };
+        Projection::try_new(exprs, input.into()).map(LogicalPlan::Projection)
+    }
+
+    /// Optimizes each plan after all that read it, so that it can leave out the rows which none of them wants.
+    pub(super) fn optimize(
+        &mut self,
+        last: &LogicalPlan,
+        optimize: impl Fn(LogicalPlan, &Shared) -> Result<LogicalPlan>,
+    ) -> Result<()> {
+        for at in (0..self.0.len()).rev() {
+            let (plan, mut filters) = (self.0[at].1.clone(), Vec::new());
+            let columns = plan.schema().columns();
+            let values = Vec::from_iter(columns.iter().cloned().map(Expr::Column));
+            for reader in self.0[at + 1..].iter().map(|it| &it.1).chain([last]) {
+                reader.apply(|node| {
+                    if let LogicalPlan::TableScan(scan) = node
+                        && self.named(&scan.table_name).is_some_and(|it| it.0 == at)
+                    {
+                        let own = scan.filters.iter().map(|it| substitute(it, &columns, &values));
+                        filters.push(Vec::from_iter(own));
+                    }
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+            }
+            self.0[at].1 = optimize(filtered(plan, true_of_any(&filters))?, self)?;
+        }
+        Ok(())
+    }
+}
+
+/// It names what is known to give the same rows each time, so that a new kind of node is safe by default.
+fn may_vary(node: &LogicalPlan) -> bool {
+    use LogicalPlan::{EmptyRelation, Filter, Join, Projection, TableScan, Union};
+    !matches!(
+        node,
+        EmptyRelation(_) | Filter(_) | Join(_) | Projection(_) | TableScan(_) | Union(_)
+    )
+}
+
+/// Tests that are true of any row which passes all conjuncts of one reader. Those of single columns come
+/// first, since only they can go on down through the groups of an aggregate.
+fn true_of_any(readers: &[Vec<Expr>]) -> Vec<Expr> {
+    let any = |counts: &dyn Fn(&Expr) -> bool| {
+        let each = readers
+            .iter()
+            .map(|it| linked(it.iter().filter(|it| counts(it)).cloned().collect(), " AND "));
+        linked(each.collect::<Option<_>>()?, " OR ")
+    };
+    let columns = BTreeSet::from_iter(readers.iter().flatten().filter_map(bounded_column));
+    let bounds = columns.into_iter().map(|column| any(&|it| bounded_column(it) == Some(column)));
+    let mut room = FILTER_TEXT_BYTES_MAX;
+    let fits = |test: &Expr| room.checked_sub(text_bytes(test)).map(|rest| room = rest).is_some();
+    bounds.chain([any(&|_| true)]).flatten().filter(fits).collect()
+}
+
+fn bounded_column(conjunct: &Expr) -> Option<&Column> {
+    let (template, operands) = as_call(conjunct)?;
+    operands.first()?.try_as_col().filter(|_| matches!(template.kind, Kind::Bound(_)))
+}
+
+fn linked(mut tests: Vec<Expr>, link: &str) -> Option<Expr> {
+    tests.dedup();
+    match tests.len() {
+        0 | 1 => tests.pop(),
+        count => Some(call(Template::test(&joined((0..count).map(hole), link)), tests)),
+    }
+}
+
+fn text_bytes(expr: &Expr) -> usize {
+    as_call(expr)
+        .map_or(0, |(it, operands)| it.text.len() + operands.iter().map(text_bytes).sum::<usize>())
+}
