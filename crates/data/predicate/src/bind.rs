@@ -13,7 +13,7 @@ use arrow_select::concat::concat;
 use crate::coerce::{self, convert, expect, expect_all, unify};
 use crate::evaluate::comparable;
 use crate::expr::{Expr, Node, VALUE_BYTES_MAX, call, only};
-use crate::syntax::{Arithmetic, Comparison, Op, Term};
+use crate::syntax::{AS_STORED, Arithmetic, Comparison, Op, Term};
 use crate::{Columns, Names, PredicateError, Result, Unresolved, arithmetic, excerpt, types};
 
 /// `BETWEEN`, `nullif`, `IN` and `CASE x` repeat an operand, so each level of them can double a
@@ -210,7 +210,7 @@ pub fn common_unit(operands: &[Expr]) -> Result<Option<Arc<str>>> {
 fn keeps_unit(op: &Op) -> bool {
     use Arithmetic::{Add, Subtract};
     match op {
-        Op::Named(name, _) => matches!(&**name, "abs" | "greatest" | "least"),
+        Op::Named(name, _) => matches!(&**name, "abs" | "greatest" | "least" | AS_STORED),
         _ => matches!(op, Op::Case | Op::Coalesce | Op::Arithmetic(Add | Subtract)),
     }
 }

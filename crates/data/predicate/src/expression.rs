@@ -25,10 +25,9 @@ impl Expression {
         Ok(Expression(Bound { root: coerce::storable(bound.root)?, ..bound }))
     }
 
-    /// The type that DuckDB gives the text. Unlike [`Expression::data_type`], it may be a `HUGEINT`.
+    /// The type that DuckDB gives the text. Unlike [`Expression::data_type`], it may be `HUGEINT` or `Null`.
     pub fn type_of(text: &str, columns: &Columns) -> Result<DataType> {
-        let declared = bind::bind(&Syntax::parse(text)?.0, columns)?.root.declared;
-        Ok(if declared.is_null() { DataType::Int32 } else { declared })
+        Ok(bind::bind(&Syntax::parse(text)?.0, columns)?.root.declared)
     }
 
     /// Lets its values come as dictionary arrays, where that saves repeating a few literals.

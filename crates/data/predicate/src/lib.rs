@@ -60,7 +60,7 @@ pub use names::{Columns, Names, Unresolved};
 pub use parse::is_comparison;
 pub use prune::Bounds;
 pub use statistics::Statistics;
-pub use syntax::Syntax;
+pub use syntax::{AS_STORED, Syntax};
 pub use text::padding;
 pub use types::{
     COLLATED, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal, instant, opaque,

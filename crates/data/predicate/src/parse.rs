@@ -14,10 +14,11 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 use crate::dialect::{BoundedDialect, hide_queries};
+use crate::expr::only;
 use crate::functions::{Part, binding, is_volatile};
 use crate::like::{PATTERN_CHARS_MAX, Pattern};
 use crate::literals::{constant, interval_words, literal, null, quoted, signed_number, text};
-use crate::syntax::{Arithmetic, Comparison, Op, Term};
+use crate::syntax::{AS_STORED, Arithmetic, Comparison, Op, Term};
 use crate::{PredicateError, Result, excerpt, types};
 
 /// The text is limited because it goes into the Raft log, and to every worker.
@@ -286,6 +287,7 @@ fn call(name: &str, terms: Vec<Term>) -> Option<Term> {
             });
             Op::Case.of([Op::Compare(Comparison::Equal).of(plain), null(), value])
         }
+        (AS_STORED, [_]) => Op::Named(name.into(), |it| Ok(only(it))).of(terms),
         ("if", [_, _, _]) => Op::Case.of(terms),
         ("mod", [_, _]) => Op::Arithmetic(Arithmetic::Remainder).of(terms),
         ("date_add", [_, _]) => Op::Arithmetic(Arithmetic::Add).of(terms),

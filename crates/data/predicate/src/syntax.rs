@@ -4,12 +4,16 @@ use std::collections::HashSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow_array::ArrayRef;
+use arrow_array::{ArrayRef, Int64Array};
 use arrow_schema::DataType;
 
 use crate::Result;
 use crate::functions::{Binding, Function};
 use crate::like::Pattern;
+use crate::literals::literal;
+
+/// The planner's name for a function that returns its argument. See [`Syntax::as_choice`].
+pub const AS_STORED: &str = "as_stored";
 
 /// A parsed expression that uses only supported syntax. Its column names and types have not been
 /// checked yet.
@@ -32,6 +36,32 @@ impl Syntax {
             Term::Column(path) if path.len() == 1 => Some(&path[0]),
             _ => None,
         }
+    }
+
+    /// Takes apart `as_stored(...)` of a `coalesce` or a `CASE` that yields one of some top-level columns, or
+    /// fails. Returns those columns, and an expression for the position of the one that is chosen.
+    pub fn as_choice(&self) -> Option<(Vec<&str>, Syntax)> {
+        let Term::Call(Op::Named(name, _), inner) = &self.0 else { return None };
+        let (AS_STORED, [Term::Call(op, terms)]) = (&**name, &**inner) else { return None };
+        let (mut columns, mut branches) = (Vec::new(), Vec::new());
+        for (at, term) in terms.iter().enumerate() {
+            let is_last = at + 1 == terms.len();
+            match (op, term) {
+                (Op::Case, _) if at % 2 == 0 && !is_last => branches.push(term.clone()),
+                (Op::Case, Term::Call(Op::Named(name, _), _)) if &**name == "error" => {
+                    branches.push(term.clone())
+                }
+                (Op::Case | Op::Coalesce, Term::Column(path)) if path.len() == 1 => {
+                    if matches!(op, Op::Coalesce) && !is_last {
+                        branches.push(Op::Not.of([Op::IsNull.of([term.clone()])]));
+                    }
+                    branches.push(literal(Int64Array::from(vec![columns.len() as i64])));
+                    columns.push(path[0].as_str());
+                }
+                _ => return None,
+            }
+        }
+        Some((columns, Syntax(Op::Case.of(branches))))
     }
 
     /// The names of the top-level columns that it reads, with repetitions.

@@ -103,6 +103,10 @@ impl Template {
         Template::new(text, DataType::Boolean)
     }
 
+    pub fn null() -> Template {
+        Template::new("NULL", DataType::Null)
+    }
+
     pub fn aggregate(
         function: &str,
         arguments: &[DataType],

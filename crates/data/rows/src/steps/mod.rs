@@ -9,6 +9,7 @@
 
 mod aggregate;
 mod bridge;
+mod choice;
 mod filter;
 mod firsts;
 mod lookup;

@@ -6,8 +6,11 @@ use lazyjoin_model::Named;
 use lazyjoin_predicate::TextNeed;
 
 use super::bridge::{RowExpression, admit};
+use super::choice::Choice;
 use super::repeats::Repeats;
-use super::{Next, Operator, ResolvedStep, RowScope, Rows, StepContext, append_array};
+use super::{
+    Next, Operator, ResolvedStep, RowScope, Rows, StepContext, append_array, computed_field,
+};
 use crate::column::Column;
 use crate::output::Selection;
 use crate::oversized::COPIES;
@@ -25,7 +28,8 @@ pub struct Project {
 #[derive(Debug)]
 enum Source {
     Leaves(Range<usize>),
-    Computed(Box<RowExpression>, Leaf),
+    /// With a choice, the expression only says which column each row takes.
+    Computed(Box<RowExpression>, Leaf, Option<Choice>),
 }
 
 struct Projecting<'a> {
@@ -39,22 +43,33 @@ struct Projecting<'a> {
 impl Project {
     pub fn resolve(columns: &[Named], input: &[Field]) -> Result<Project, AnalysisError> {
         let row = RowScope::new(input);
-        let (fields, selected) = row.scope.select(columns)?;
-        let source = |((selected, named), field): ((_, &Named), &Field)| match selected {
-            Selected::Column(at) => Source::Leaves(row.leaves_of(at..at + 1)),
-            Selected::Computed(expression) => {
-                let expression = row.expression(&named.expression, *expression);
-                Source::Computed(expression.into(), field.leaves().remove(0))
-            }
-        };
-        let sources = selected.into_iter().zip(columns).zip(&fields).map(source).collect();
+        let ((mut fields, selected), mut sources) = (row.scope.select(columns)?, Vec::new());
+        for ((selected, named), field) in selected.into_iter().zip(columns).zip(&mut fields) {
+            let computed = |expression, field: &Field, choice| {
+                let expression = row.expression(&named.expression, expression);
+                Source::Computed(expression.into(), field.leaves().remove(0), choice)
+            };
+            sources.push(match selected {
+                Selected::Column(at) => Source::Leaves(row.leaves_of(at..at + 1)),
+                Selected::Computed(_)
+                    if let Some((choice, own, position)) = Choice::resolve(named, &row) =>
+                {
+                    *field = own;
+                    let numbers = computed_field(&named.name, position.data_type())?;
+                    computed(position, &numbers, Some(choice))
+                }
+                Selected::Computed(expression) => computed(*expression, field, None),
+            });
+        }
         Ok(Project { fields, sources, input_leaves: row.leaves_of(0..input.len()).end })
     }
 
-    fn computed(&self) -> impl Iterator<Item = (&RowExpression, &Leaf)> {
+    fn computed(&self) -> impl Iterator<Item = (&RowExpression, &Leaf, Option<&Choice>)> {
         self.sources.iter().filter_map(|source| match source {
             Source::Leaves(_) => None,
-            Source::Computed(expression, leaf) => Some((&**expression, leaf)),
+            Source::Computed(expression, leaf, choice) => {
+                Some((&**expression, leaf, choice.as_ref()))
+            }
         })
     }
 }
@@ -65,7 +80,7 @@ impl ResolvedStep for Project {
     }
 
     fn weight(&self) -> usize {
-        self.computed().map(|(expression, _)| expression.weight()).sum()
+        self.computed().map(|(expression, ..)| expression.weight()).sum()
     }
 
     fn passes_on(&self, leaf: usize) -> Option<usize> {
@@ -84,7 +99,9 @@ impl ResolvedStep for Project {
 
 impl Operator for Projecting<'_> {
     fn push(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError> {
-        let bytes = |(it, _): (&RowExpression, _)| it.value_bytes_max(&it.operands(rows));
+        let bytes = |(it, _, choice): (&RowExpression, _, Option<&Choice>)| {
+            it.value_bytes_max(&it.operands(rows)) + choice.map_or(0, |it| it.value_bytes_max(rows))
+        };
         let row_bytes: usize = self.project.computed().map(bytes).sum();
         rows.chunks(self.context.memory_bytes / (row_bytes + size_of::<u32>()))
             .try_for_each(|rows| self.project(&rows, next))
@@ -95,15 +112,18 @@ impl Projecting<'_> {
     fn project(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError> {
         self.in_order.extend(self.in_order.len() as u32..rows.count as u32);
         let (mut computed, mut value_bytes) = (Vec::new(), 0);
-        for (expression, leaf) in self.project.computed() {
+        for (expression, leaf, choice) in self.project.computed() {
             let (operands, mut column) = (expression.operands(rows), Column::new(leaf.kind()));
-            let repeats = Repeats::find(&operands);
+            let repeats = if choice.is_none() { Repeats::find(&operands) } else { None };
             let distinct = repeats.as_ref().map(|it| operands.taken(&it.firsts));
             let operands = distinct.as_ref().map_or(operands, |it| it.rows());
             column.values.words.reserve_exact(operands.count);
             column.nulls.reserve_exact(operands.count);
             let append = |values| append_array(&values, leaf, &mut column);
             expression.evaluate(&operands, self.context, append)?;
+            if let Some(choice) = choice {
+                column = choice.gather(rows, &column);
+            }
             // Only a row that comes alone can exceed the budget, and then in all its columns together.
             if rows.count == 1 {
                 value_bytes += column.values.string_bytes();

@@ -90,6 +90,7 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("SELECT E'\\u0041' FROM (SELECT t AS e FROM a)", "use chr"),
         ("FROM a -- the first\rWHERE k = 1", "lone CR"),
         ("SELECT (j > 3) < (k > 1) IN (SELECT k > 9 FROM b) FROM a", "not supported"),
+        ("SELECT j BETWEEN k AND 2 = ANY (SELECT false) FROM a", "not supported"),
         ("SELECT 1", "reads no table"),
         ("FROM nowhere", "--table nowhere=LOCATION"),
         ("SELECT x.nothing FROM a AS x", "`x.nothing`; use one of x.id"),

@@ -168,3 +168,9 @@ SELECT id, d + INTERVAL (j) DAY AS due FROM c WHERE d + INTERVAL (k) HOUR > DATE
 SELECT j, total // 2 AS half FROM (SELECT j, coalesce(sum(k), 0) - sum(id) AS total FROM b GROUP BY j UNION ALL SELECT j, k FROM c)
 SELECT j, bit_and(u) AS x, bit_xor(DISTINCT u) AS y, bit_or(h) FILTER (id > 9) AS z, bit_xor(h) AS w FROM (SELECT id, j, (k * 40000000000000001::HUGEINT)::UBIGINT AS u, (k - 99) * 123456789012345678901234567 AS h FROM b) GROUP BY j
 SELECT id, row_number() OVER (PARTITION BY k ORDER BY id) AS r FROM b QUALIFY j = 1 AND k < 200
+SELECT j FROM b FULL JOIN c USING (j) LEFT JOIN (SELECT k AS j FROM c) USING (j)
+SELECT j FROM c JOIN (SELECT k AS j FROM c) USING (j) FULL JOIN b USING (j)
+
+-- Guards
+SELECT id FROM b WHERE j > (SELECT min(j) FROM b) AND k % j = 0
+SELECT id FROM (SELECT id, j, if(j = 3, k::TEXT, 'none') AS s FROM a) WHERE j IN (SELECT j FROM b WHERE j = 3) AND s::INTEGER > 5 AND id < 2000

@@ -86,3 +86,23 @@ fn a_member_of_a_struct_key_is_read_with_the_levels_of_its_own_table() {
         check_ids(&shell, &format!("join l r --how full {flags}"), expected);
     }
 }
+
+#[test]
+fn a_merged_key_and_a_scalar_subquery_keep_their_zone_and_unit() {
+    let shell = written(
+        "for name, ids in [('a', [1, 2]), ('b', [2, 3])]:
+    types = {'id': pa.int64(), 'seen': pa.timestamp('ms', 'Asia/Tokyo'), 'wait': pa.duration('s')}
+    write(name, pa.table({column: pa.array(ids, it) for column, it in types.items()}))",
+    );
+    let columns =
+        |query| shell.json(&format!("sql `{query}` --into new --dry-run"))["columns"].clone();
+    for query in [
+        "FROM a FULL JOIN b USING (id, seen, wait)",
+        "FROM a FULL JOIN b USING (id, seen, wait) FULL JOIN a c USING (id, seen, wait)",
+        "SELECT id, (SELECT seen FROM b WHERE b.id = a.id) AS seen, (SELECT wait FROM b WHERE id = 3) AS wait FROM a",
+    ] {
+        assert_eq!(columns(query), columns("FROM a"), "{query}");
+    }
+    let values = "SELECT epoch_ms(seen) * wait AS id FROM (SELECT DISTINCT seen, wait FROM a FULL JOIN b USING (seen, wait))";
+    check_ids(&shell, &format!("sql `{values}`"), "1 4 9");
+}

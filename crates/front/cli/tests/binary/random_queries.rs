@@ -21,6 +21,37 @@ fn random_queries_agree_with_duckdb() {
     assert_within_memory(&cluster);
 }
 
+/// A `WITH` takes the place of `b`. If ties or a sum of floats leave its rows open, two copies of the statement
+/// must still agree with each other.
+#[test]
+fn random_queries_over_a_shared_relation_agree_with_duckdb() {
+    const DETERMINED: [&str; 3] = [
+        "FROM b QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) <= 2",
+        "SELECT DISTINCT * REPLACE (k::UINTEGER AS k, j::SMALLINT AS j) FROM b",
+        "SELECT id, sum(k) AS k, min(j) AS j, max(t) AS t, sum(f) AS f FROM b GROUP BY id",
+    ];
+    const OPEN: [&str; 3] = [
+        "SELECT DISTINCT ON (k) * FROM a ORDER BY d",
+        "FROM b LIMIT 200",
+        "SELECT min(id) AS id, k, any_value(j) AS j, first(t) AS t, floor(sum(f / 7) * 2 ^ 48 % 8) AS f FROM a GROUP BY k",
+    ];
+    let shell = Shell::empty();
+    shell.write_query_tables(1);
+    let cases = Vec::from_iter(seeds(200, 18).map(|seed| {
+        let mut all = (0..).map(|draw| case(&shell, seed + (draw << 32)));
+        let (query, flags) = all.find(|it| it.0.contains(" b ")).unwrap();
+        let query = match (seed as usize / 2 % 3, seed % 2) {
+            (at, 0) => format!(
+                "WITH b AS ({}) ({query}) UNION ALL SELECT k, j, t, f FROM b",
+                DETERMINED[at]
+            ),
+            (at, _) => format!("WITH b AS MATERIALIZED ({}) ({query}) EXCEPT ({query})", OPEN[at]),
+        };
+        (format!("/* LAZYJOIN_SEED={seed} */ {query}"), flags)
+    }));
+    shell.check_queries(&Vec::from_iter(cases.iter().map(|it| (&*it.0, it.1))), &NAMES);
+}
+
 /// The seed says after how many stages the fault strikes.
 #[test]
 fn random_queries_agree_with_duckdb_when_nodes_crash() {

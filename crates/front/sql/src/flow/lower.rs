@@ -361,12 +361,14 @@ impl Planner<'_> {
             }
             _ => {
                 let (template, operands) = as_call(expr).expect("the resolver writes nothing else");
-                // A `HUGEINT` is stored as a decimal, whose arithmetic differs.
-                let typed =
-                    |it: Scalar| match it.as_column().is_some_and(|it| it.data_type == HUGEINT) {
-                        true => Scalar::call(Template::new("CAST($0 AS HUGEINT)", HUGEINT), [it]),
-                        false => it,
-                    };
+                // These two are stored as other types, whose arithmetic differs.
+                let typed = |it: Scalar| match it.as_column().map(|it| &it.data_type) {
+                    Some(&HUGEINT) => {
+                        Scalar::call(Template::new("CAST($0 AS HUGEINT)", HUGEINT), [it])
+                    }
+                    Some(DataType::Null) => Scalar::call(Template::null(), []),
+                    _ => it,
+                };
                 Ok(Scalar::Call(
                     template.clone(),
                     self.scalars(operands, row)?.into_iter().map(typed).collect(),

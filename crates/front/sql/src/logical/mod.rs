@@ -2,6 +2,7 @@
 //!
 //! The plan then has only scans, projections, filters, joins, aggregates, `row_number()` and unions.
 
+mod guards;
 mod implied;
 mod opaque;
 mod shared;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use datafusion_common::DataFusionError;
 use datafusion_common::tree_node::{Transformed, TreeNode};
-use datafusion_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion_expr::LogicalPlan;
 use datafusion_optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion_optimizer::push_down_filter::PushDownFilter;
 use datafusion_optimizer::{Optimizer, OptimizerContext};
@@ -75,11 +76,11 @@ fn optimize(
 }
 
 /// DataFusion would push a filter that reads no column below an aggregate with no groups, which yields its
-/// row all the same. It pushes nothing below a limit.
+/// row all the same.
 fn guard_total(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>, DataFusionError> {
     match &plan {
         LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => {
-            LogicalPlanBuilder::from(plan).limit(0, Some(1))?.build().map(Transformed::yes)
+            guards::barrier(plan).map(Transformed::yes)
         }
         _ => Ok(Transformed::no(plan)),
     }

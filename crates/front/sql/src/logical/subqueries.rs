@@ -10,7 +10,9 @@ use datafusion_common::{Column, Result};
 use datafusion_expr::expr_rewriter::{NamePreserver, strip_outer_reference};
 use datafusion_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, col};
+use lazyjoin_predicate::AS_STORED;
 
+use super::guards::{self, has_subquery};
 use super::opaque::{as_call, call};
 use super::shared::{Identity, Shared};
 use crate::SqlError;
@@ -102,9 +104,21 @@ impl Rewriter<'_> {
         }
     }
 
-    fn filter(&mut self, mut input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
+    fn filter(&mut self, input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
+        let mut conjuncts = split_conjunction_owned(predicate);
+        let guarded = guards::take_guarded(&mut conjuncts, &input, self.resolved);
+        let plan = self.apply(input, conjuncts)?;
+        match conjunction(guarded) {
+            None => Ok(plan),
+            // Its references to the outer query have yet to be pulled up.
+            Some(rest) if is_correlated(&plan)? => self.filter(plan, rest),
+            Some(rest) => self.filter(guards::barrier(plan)?, rest),
+        }
+    }
+
+    fn apply(&mut self, mut input: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
         let mut rest = Vec::new();
-        for conjunct in split_conjunction_owned(predicate) {
+        for conjunct in conjuncts {
             let conjunct = conjunct
                 .map_children(|it| self.values_in(it, &mut input).map(Transformed::yes))
                 .data()?;
@@ -237,15 +251,14 @@ impl Rewriter<'_> {
             join(input, right, JoinType::Left, conditions.collect())?;
             return Ok(strip_outer_reference(substitute(&value, &columns, &renamed)));
         }
-        let data_type = if data_type.is_null() { DataType::Int32 } else { data_type.clone() };
         let first =
-            call(Template::plain_aggregate("first", std::slice::from_ref(&data_type)), [value]);
-        let text =
-            "CASE WHEN $0 > 1 THEN error('a scalar subquery has more than one row') ELSE $1 END";
-        Ok(call(
-            Template::new(text, data_type),
-            self.summarize(&pulled, [count(None), first], input)?,
-        ))
+            call(Template::plain_aggregate("first", std::slice::from_ref(data_type)), [value]);
+        let text = &format!(
+            "{AS_STORED}(CASE WHEN $0 > 1 THEN error('a scalar subquery has more than one row') ELSE $1 END)"
+        );
+        let [rows, first] = self.summarize(&pulled, [count(None), first], input)?;
+        let first = if data_type.is_null() { call(Template::null(), []) } else { first };
+        Ok(call(Template::new(text, data_type.clone()), [rows, first]))
     }
 
     /// Whether `subject IN (subquery)` is false, and not null, if it has no match.
@@ -460,10 +473,6 @@ fn is_total(plan: &LogicalPlan, shared: &Shared) -> bool {
         LogicalPlan::Aggregate(it) => it.group_expr.is_empty(),
         _ => false,
     }
-}
-
-fn has_subquery(expr: &Expr) -> bool {
-    expr.exists(|it| Ok(matches!(it, Expr::Exists(_)))).expect("the test cannot fail")
 }
 
 fn count(operand: Option<&Expr>) -> Expr {

@@ -58,7 +58,7 @@ impl Resolver<'_> {
         }
         let (text, trees) = match tree {
             Expr::Value(it) if it.value == Value::Null => {
-                return Ok(self.call(Template::new("NULL", DataType::Null), &[]));
+                return Ok(self.call(Template::null(), &[]));
             }
             Expr::Function(call) if let Some(term) = self.special_call(call, scope)? => {
                 return Ok(term);
@@ -86,6 +86,9 @@ impl Resolver<'_> {
             _ => text.to_lowercase(),
         };
         let text = Template { text, ..Template::test("") }.fill(&fillings);
+        if !operands.is_empty() && can_fail(tree, &terms) {
+            self.resolved.fallible.insert(text.clone());
+        }
         let mut term = self.typed_call(text.clone(), kind(tree, &terms), &operands);
         if let Ok(data_type) = &term.typed {
             let all = joined(terms.iter().map(|it| &it.sql), ", ");
@@ -154,6 +157,15 @@ impl Resolver<'_> {
             | Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
                 if let Expr::Subquery(query) = bare(right) =>
             {
+                // In DuckDB, `= ANY` binds more tightly than these.
+                if is_comparison(left)
+                    || matches!(
+                        **left,
+                        Expr::Between { .. } | Expr::AnyOp { .. } | Expr::AllOp { .. }
+                    )
+                {
+                    return Err(unsupported(tree));
+                }
                 (query, members(left), is_negated != matches!(tree, Expr::AllOp { .. }))
             }
             _ => return Ok(None),
@@ -314,6 +326,25 @@ fn operands(tree: &mut Expr) -> Option<Vec<&mut Expr>> {
         }
         _ => return None,
     })
+}
+
+/// Whether the tree's root fails on everyday values. Tests of dates and the like are not counted, since they
+/// must reach the scans to skip partitions.
+fn can_fail(tree: &Expr, terms: &[Term]) -> bool {
+    use BinaryOperator::{DuckIntegerDivide, Modulo, Multiply};
+    const FUNCTIONS: &str =
+        "chr error make_date make_time make_timestamp mod strptime to_timestamp";
+    let converts = || terms.iter().any(|it| !it.data_type().is_temporal());
+    match tree {
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => converts(),
+        Expr::BinaryOp { op: DuckIntegerDivide | Modulo, .. } => !terms[1].is_constant(),
+        Expr::BinaryOp { op: Multiply, .. } => true,
+        Expr::Function(call) => match &*call.name.to_string().to_lowercase() {
+            "date" => converts(),
+            name => FUNCTIONS.split(' ').any(|it| it == name),
+        },
+        _ => false,
+    }
 }
 
 fn kind(tree: &Expr, terms: &[Term]) -> Kind {

@@ -1,6 +1,7 @@
 //! Resolves the tables and joins of a `FROM` clause.
 
 use lazyjoin_model::{JoinType, Sides};
+use lazyjoin_predicate::{AS_STORED, char_length};
 use sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, Join, JoinConstraint, JoinOperator,
     ObjectName, TableAlias, TableFactor, TableFunctionArgs, TableWithJoins,
@@ -12,7 +13,7 @@ use super::scope::{Column, Scope, unqualified};
 use super::stars::parts;
 use super::term::{Term, common_type, equal};
 use super::{Context, Relation, Resolver, Scan, Unique, With, invalid};
-use crate::template::{AsOf, Kind, Template};
+use crate::template::{AsOf, Kind, Template, hole};
 use crate::{Result, SqlError, TableName, joined, quote, unsupported};
 
 const READERS: [&str; 4] = ["read_parquet", "parquet_scan", "delta_scan", "iceberg_scan"];
@@ -192,10 +193,26 @@ impl Resolver<'_> {
         how: JoinType,
     ) -> Result<()> {
         let mut merged = Column::clone(if how == JoinType::Right { key.right } else { key.left });
-        if how == JoinType::Full {
-            let text = Template::test("coalesce($0, $1)").text;
-            let term = self.typed_call(text, Kind::MergedKey, &[&key.left.term, &key.right.term]);
-            merged.term = term.checked(&merged.name)?;
+        let members = |it: &Column| {
+            if it.members.is_empty() { vec![it.term.clone()] } else { it.members.clone() }
+        };
+        merged.members = [members(key.left), members(key.right)].concat();
+        // Once a full join has merged it, DuckDB takes it from all tables of the chain, in their common type.
+        if how == JoinType::Full || !merged.term.is_column() {
+            let members = Vec::from_iter(&merged.members);
+            let text =
+                format!("{AS_STORED}(coalesce({}))", joined((0..members.len()).map(hole), ", "));
+            let own = members[0].data_type();
+            let mut term =
+                self.typed_call(text, Kind::MergedKey, &members).checked(&merged.name)?;
+            // It still counts what they all count, as of a duration.
+            if members.iter().all(|it| it.data_type() == own)
+                && own.is_nested()
+                && char_length(&own).is_none()
+            {
+                term.typed = Ok(own);
+            }
+            merged.term = term;
         }
         let is_key = |it: &Column| {
             !it.is_merged && [key.left, key.right].iter().any(|key| key.term.sql == it.term.sql)
@@ -324,6 +341,7 @@ fn named(
         name: unique.name(&name),
         term,
         is_merged: false,
+        members: Vec::new(),
     };
     Ok(Tables { sql, columns: columns.into_iter().map(column).collect(), is_ordered })
 }

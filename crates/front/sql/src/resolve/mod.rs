@@ -15,7 +15,7 @@ mod sets;
 mod stars;
 mod term;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use arrow_schema::DataType;
@@ -46,6 +46,8 @@ pub struct Resolved {
     /// What the user calls each column.
     pub user_names: HashMap<String, String>,
     pub repeats: Repeats,
+    /// The texts of the templates that fail on some values, against which a statement may guard them.
+    pub fallible: HashSet<String>,
 }
 
 pub struct Scan {

@@ -16,6 +16,8 @@ pub struct Column {
     pub term: Term,
     /// Whether `USING` has put another in its place, so that only its table's name reaches it.
     pub is_merged: bool,
+    /// If `USING` has made it, the tables' columns that it stands for.
+    pub members: Vec<Term>,
 }
 
 #[derive(Clone)]

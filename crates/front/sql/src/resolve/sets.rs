@@ -62,7 +62,7 @@ impl Resolver<'_> {
     }
 
     fn align_by_name(&mut self, branches: &mut [Relation]) -> Result<()> {
-        let (null, mut names) = (self.call(Template::new("NULL", DataType::Null), &[]), Vec::new());
+        let (null, mut names) = (self.call(Template::null(), &[]), Vec::new());
         for (name, _) in branches.iter().flat_map(|it| &it.columns) {
             if !names.iter().any(|it: &String| it.eq_ignore_ascii_case(name)) {
                 names.push(name.clone());

@@ -28,12 +28,10 @@ pub struct Term {
 
 impl Term {
     pub fn column(id: String, data_type: DataType, inherited_weight: usize) -> Term {
-        // Only a set operation sees that a column is a bare `NULL`.
-        let stored = if data_type.is_null() { DataType::Int32 } else { data_type.clone() };
         Term {
             sql: id.clone(),
             text: id.clone(),
-            operands: [(id, stored)].into(),
+            operands: [(id, data_type.clone())].into(),
             typed: Ok(data_type),
             has_aggregate: false,
             has_window: false,
@@ -101,7 +99,9 @@ impl Resolver<'_> {
     /// A call whose type the evaluator gives.
     pub(super) fn typed_call(&mut self, text: String, kind: Kind, operands: &[&Term]) -> Term {
         let template = Template { text, data_type: DataType::Null, kind };
-        let typed = type_of(&template, operands);
+        // A value of no type is known to be `NULL`, and is never evaluated. So a call cannot be one.
+        let typed =
+            type_of(&template, operands).map(|it| if it.is_null() { DataType::Int32 } else { it });
         let data_type = typed.clone().unwrap_or(DataType::Null);
         Term { typed, ..self.call(Template { data_type, ..template }, operands) }
     }
@@ -119,11 +119,18 @@ impl Resolver<'_> {
     }
 
     /// The term as the value of a column, which may be copied into the expressions that read that. A bare
-    /// integer or `NULL` would take the type of its neighbour there.
+    /// integer, or a `CASE` of only nulls, would take the type of its neighbour there.
     pub(super) fn with_fixed_type(&mut self, term: &Term) -> Term {
-        let own = if term.data_type().is_null() { DataType::Int32 } else { term.data_type() };
-        let is_literal = term.is_constant() && (own.is_integer() || own == HUGEINT);
-        match Template::cast(&own).filter(|_| is_literal) {
+        let own = term.data_type();
+        let is_loose = match term.is_constant() {
+            true => own.is_integer() || own == HUGEINT,
+            false => {
+                own == DataType::Int32
+                    && !term.is_column()
+                    && type_of(&Template::test("$0"), &[term]) == Ok(DataType::Null)
+            }
+        };
+        match Template::cast(&own).filter(|_| is_loose) {
             Some(cast) => self.call(cast, &[term]),
             None => term.clone(),
         }
