@@ -68,11 +68,14 @@ fn a_shared_relation_is_one_stage_with_only_the_rows_and_columns_that_some_reade
 
 #[test]
 fn all_tasks_of_a_hot_key_choose_the_same_row_of_the_other_table() {
-    let shell = Shell::empty();
-    let hot = "SELECT if(i % 2 = 0, i % 8, i % 999) AS k, i // 4 AS scan, md5(i::TEXT) AS t FROM range(400000) AS r(i)";
+    let (cluster, shell) = (cluster(3).0, Shell::empty());
+    let hot = "SELECT if(i % 2 = 0, 7, i % 999) AS k, i // 4 AS scan, md5(i::TEXT) AS t FROM range(400000) AS r(i)";
     shell.write_query_table("a", hot);
-    shell.write_query_table("b", "SELECT i % 900 AS k, i AS j FROM range(90000) AS r(i)");
-    let query = "SELECT j % 900 AS k, count(DISTINCT j) AS versions, max(t) AS t
-        FROM (SELECT DISTINCT ON (k, scan) * FROM a ORDER BY t) JOIN (SELECT DISTINCT ON (k) * FROM b) USING (k) GROUP BY ALL";
-    shell.check_queries(&[(query, "--lookup-size 0")], &["a", "b"]);
+    let versions = "SELECT i % 900 AS k, i AS j, i // 900 % 12 AS file FROM range(27000) AS r(i)";
+    shell.sql(&format!("COPY ({versions}) TO 'b' (FORMAT parquet, PARTITION_BY file)"));
+    let shell = shell.on(&cluster);
+    ["a", "b"].iter().for_each(|it| drop(shell.ok(&format!("load {it} {it}"))));
+    let query = "SELECT j, max(t) FROM (SELECT DISTINCT ON (k, scan) * FROM a ORDER BY t)
+        JOIN (SELECT DISTINCT ON (k) * FROM b) USING (k) GROUP BY j";
+    assert_eq!(shell.json(&format!("sql `{query}` --lookup-size 0 --into out"))["rows"], 900);
 }
