@@ -3,17 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use delta_kernel::table_configuration::TableConfiguration;
-use delta_kernel::{Snapshot, SnapshotRef};
+use delta_kernel::SnapshotRef;
 use delta_kernel_default_engine::executor::tokio::TokioMultiThreadExecutor;
 use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{list_bytes_max, oversized_reserve};
-use serde_json::{from_value, to_value};
 
-use super::definition::Definition;
 use super::log::{Log, guarded};
 use super::outline::Outlines;
+use super::properties::restated;
 use super::rules::CONSTRAINT_PREFIX;
 use crate::{Bucket, Result, blocking};
 
@@ -42,16 +40,10 @@ impl Log {
     /// The kernel checkpoints no table whose rules it could not enforce on rows, so it is shown this one.
     /// A checkpoint's actions are copied from the log, and keep the table's own protocol and metadata.
     fn without_rules(&self) -> Result<SnapshotRef> {
-        let (Definition { protocol, mut metadata, .. }, own) = (self.definition()?, &self.snapshot);
-        if let Some(properties) = metadata["configuration"].as_object_mut() {
-            properties.retain(|key, _| !key.to_lowercase().starts_with(CONSTRAINT_PREFIX));
-        }
-        guarded(|| {
-            let protocol = from_value(to_value(protocol.for_checkpoint())?)?;
-            let (metadata, root) = (from_value(metadata)?, own.table_root().clone());
-            let configuration =
-                TableConfiguration::try_new(metadata, protocol, root, own.version())?;
-            Snapshot::new(own.log_segment().clone(), configuration).map(Arc::new)
+        restated(&self.snapshot, self.definition()?.protocol.for_checkpoint(), |properties| {
+            if let Some(properties) = properties.as_object_mut() {
+                properties.retain(|key, _| !key.to_lowercase().starts_with(CONSTRAINT_PREFIX));
+            }
         })
     }
 

@@ -11,6 +11,7 @@ use delta_kernel::commit_range::{CommitRange, DeltaAction};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
 use lazyjoin_model::JobId;
+use lazyjoin_protocol::Fault;
 use serde_json::Value;
 
 use super::commit::{
@@ -23,12 +24,13 @@ use crate::output::{Matches, Receipt};
 
 impl Log {
     pub fn definition(&self) -> Result<Definition> {
-        let stated = self.snapshot.table_configuration();
+        let stated = self.stated.table_configuration();
+        let mode = self.snapshot.table_configuration().column_mapping_mode();
         let protocol = serde_json::to_value(stated.protocol()).and_then(serde_json::from_value);
         Ok(Definition {
             protocol: protocol.map_err(unreadable)?,
             metadata: serde_json::to_value(stated.metadata()).map_err(unreadable)?,
-            has_column_mapping: stated.column_mapping_mode() != ColumnMappingMode::None,
+            has_column_mapping: mode != ColumnMappingMode::None,
         })
     }
 
@@ -98,9 +100,13 @@ impl Log {
         Ok(None)
     }
 
-    /// `None` unless the table has in-commit timestamps.
+    /// `None` unless the table has in-commit timestamps. It is 0 if the last commit lacks its own,
+    /// so that the next one mends the table.
     pub fn in_commit_timestamp(&self) -> Result<Option<i64>> {
-        guarded(|| self.snapshot.get_in_commit_timestamp(&*self.engine))
+        match guarded(|| self.snapshot.get_in_commit_timestamp(&*self.engine)) {
+            Err(Fault::Unreadable(_)) => Ok(Some(0)),
+            found => found,
+        }
     }
 
     pub fn last_row_id(&self) -> Result<i64> {

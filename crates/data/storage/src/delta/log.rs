@@ -28,6 +28,7 @@ use super::bounded::{self, BoundedEngine, Slice};
 use super::executor::Executor;
 use super::guards::Guarded;
 use super::outline::Outlines;
+use super::properties::respelt;
 use super::verified::VerifiedStore;
 use crate::fault::{fault, fault_in_text};
 use crate::formats::without_links;
@@ -46,6 +47,8 @@ const NAME_EXPANSION_MAX: u64 = 8;
 pub(super) struct Log {
     pub engine: Arc<BoundedEngine>,
     pub snapshot: SnapshotRef,
+    /// The same with its properties as they were spelt, which a commit must keep.
+    pub stated: SnapshotRef,
     pub outlines: Arc<Outlines>,
 }
 
@@ -108,7 +111,8 @@ impl Log {
         lazyjoin_rows::make_room_for_metadata();
         let engine = Arc::new(BoundedEngine::new(engine(whole), engine(outlined).json_handler()));
         let builder = delta_kernel::Snapshot::builder_for(url).at_version(version);
-        Ok(Log { snapshot: guarded(|| builder.build(&*engine))?, engine, outlines })
+        let stated = guarded(|| builder.build(&*engine))?;
+        Ok(Log { snapshot: respelt(&stated)?, stated, engine, outlines })
     }
 
     pub fn id(&self) -> &str {

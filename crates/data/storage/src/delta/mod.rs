@@ -19,6 +19,7 @@ mod log;
 mod obligations;
 mod opened;
 mod outline;
+mod properties;
 mod pruning;
 mod rivals;
 mod rules;

@@ -23,6 +23,7 @@ mod credentials;
 mod cuts;
 mod data_folders;
 mod delta_inputs;
+mod delta_properties;
 mod delta_tables;
 mod descriptors;
 mod disks;
