@@ -74,6 +74,11 @@ pub fn is_lack_of_descriptors(error: &str) -> bool {
     error.contains("Too many open files")
 }
 
+/// Whether this is the text of `EIO`, which a failing device gives.
+pub fn is_io_error(error: &str) -> bool {
+    error.contains("(os error 5)")
+}
+
 impl From<Failure> for Fault {
     fn from(failure: Failure) -> Fault {
         Fault::FailsJob(failure.into())

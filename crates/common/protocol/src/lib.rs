@@ -24,4 +24,4 @@ pub mod sizes;
 pub mod snapshot;
 mod sources;
 
-pub use fault::{Fault, is_lack_of_descriptors};
+pub use fault::{Fault, is_io_error, is_lack_of_descriptors};

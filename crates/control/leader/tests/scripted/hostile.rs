@@ -77,6 +77,24 @@ fn an_attach_waits_for_an_input_that_answers_and_leaves_out_a_hung_one_only_if_i
 }
 
 #[test]
+fn an_attach_leaves_out_a_failing_disk_only_if_its_files_have_copies() {
+    let [alone, copied] = [1, 2].map(|copies| {
+        let mut script = Script::with_two_workers();
+        let options = AttachOptions { min_copies: Some(copies), ..AttachOptions::default() };
+        script.feed([submit("t", Work::Attach { folder: "t".into(), options })]);
+        let describes = |it: &Question| matches!(it, Question::Describe { .. });
+        let fault = Fault::Disk(std::io::Error::from_raw_os_error(5).to_string());
+        script.answer(0, describes, one_file(schema()));
+        script.answer(1, describes, Answer::Failed { file: Some("t/0.parquet".into()), fault });
+        script.read_slowly(2, 1);
+        script
+    });
+    assert!(copied.commands().any(|it| matches!(it, Command::Job(JobCommand::Publish { .. }))));
+    let failure = failure(&alone);
+    assert!(failure.contains("the disk of m1:1 fails to read `t/0.parquet`"), "{failure}");
+}
+
+#[test]
 fn the_leader_works_on_while_a_join_is_analyzed_and_plans_it_for_the_table_as_it_then_is() {
     let mut script = Script::with_two_workers();
     attach(&mut script, "first", one_file(schema()));

@@ -39,6 +39,8 @@ pub enum Gap {
     Down(Address),
     /// The worker's `--input` has not answered for the whole stall timeout.
     Hung(Address),
+    /// The worker's disk gave an I/O error for this file, which says nothing of the file's other copies.
+    DiskError(Address, String),
     /// The worker's `--input` is not as it was before. The text is from
     /// [`lazyjoin_model::InputHistory::fault`].
     Input(Address, String),
@@ -142,6 +144,9 @@ pub fn describe(gaps: &[Gap]) -> Vec<String> {
     let clause = |gap: &Gap| match gap {
         Gap::Down(worker) => Some(format!("{worker} is down")),
         Gap::Hung(worker) => Some(format!("{worker} gets no answer from its --input or its disk")),
+        Gap::DiskError(worker, file) => {
+            Some(format!("the disk of {worker} fails to read `{file}`"))
+        }
         Gap::Input(worker, fault) => Some(format!("{worker} {fault}")),
         Gap::Refused { address, path } => Some(format!(
             "the worker with the --input {path} was refused, since another advertises {address}"
@@ -170,7 +175,9 @@ fn advice(gaps: &[Gap]) -> String {
         (any(|it| matches!(it, Gap::NeverStarted)), "start the other workers"),
         (any(|it| matches!(it, Gap::Refused { .. })), "give each worker its own --advertise"),
         (
-            any(|it| matches!(it, Gap::Input(..) | Gap::Empty(_) | Gap::Hung(_))),
+            any(|it| {
+                matches!(it, Gap::Input(..) | Gap::Empty(_) | Gap::Hung(_) | Gap::DiskError(..))
+            }),
             "restore each --input",
         ),
         (

@@ -13,7 +13,7 @@ use lazyjoin_model::{
     Summary, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
-use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
+use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
 
 use self::evidence::{Evidence, FileCount, Gap};
@@ -184,6 +184,12 @@ impl Attach {
         let outcome = match answer {
             Answer::Described(described) => {
                 self.merge(worker, described, progress, &mut cluster.proposer())
+            }
+            Answer::Failed { file, fault: Fault::Disk(reason) } if is_io_error(&reason) => {
+                let file = file.unwrap_or_else(|| self.folder.clone());
+                self.answered.insert(worker);
+                self.evidence.gaps.push(Gap::DiskError(cluster.address(worker), file));
+                Ok(())
             }
             Answer::Failed { file, fault } => {
                 let file = file.unwrap_or_else(|| self.folder.clone());
