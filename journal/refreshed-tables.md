@@ -23,7 +23,7 @@ The manifest of 2,466 files was 1.1 MB with its record. That projects to 46 MB f
 | Choice | Why |
 |---|---|
 | New names start at a random serial | A job can adopt twice with other files, after a new leader or a start-over. A worker keeps its `verified` mark by serial, and a sweep spares any file whose serial is in the table. |
-| A verified file is not read again | Reading both copies of the result is 10 GB a night at the standard size. The mark is carried over only if the new name has the inode and the time of change that the old one was verified with. |
+| A verified file is not read again ([since reversed](bug-w12-a-refresh-keeps-a-rotten-copy.md)) | Reading both copies of the result is 10 GB a night at the standard size. The mark is carried over only if the new name has the inode and the time of change that the old one was verified with. |
 | Damage under one name makes all files with that checksum suspect | Silent damage changes no time. The other name stayed trusted, and was confirmed again after the damage had been found. |
 | A worker that cannot link copies the file locally | The plan copied from the other holder. But workers usually have the same file system, so neither would have had the new name to copy from. |
 | Adoption makes its own copies for a lost holder | It could wait for the repair of the pinned version, and link that. But repairs begin only once a worker is down, and make three copies a worker each half second. |

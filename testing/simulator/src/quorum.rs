@@ -97,8 +97,11 @@ impl Term {
         self.inbox.push((env.now + env.message_delay(), input));
     }
 
-    fn handle(&mut self, input: Input, now: Duration) {
-        self.leader.handle_and_analyze(now - self.started_at, input);
+    fn handle(&mut self, input: Input, env: &mut Environment) {
+        let before = self.leader.catalog().sequence();
+        self.leader.handle_and_analyze(env.now - self.started_at, input);
+        let is_connected = |worker| self.sessions.contains_key(&worker);
+        oracle::check_new_holders(self.leader.catalog(), before, is_connected, env);
     }
 }
 
@@ -194,21 +197,21 @@ fn deliver_inputs(world: &mut World, at: usize) {
             }
             let Some(report) = report else {
                 term.sessions.remove(&session.worker);
-                term.handle(Input::SessionEnded(session.worker), now);
+                term.handle(Input::SessionEnded(session.worker), env);
                 break;
             };
             let input = match report {
                 Report::RetainedWork(retained) => Input::RetainedWork(session.worker, retained),
                 Report::Event(event) => Input::Event(session.worker, event),
             };
-            term.handle(input, now);
+            term.handle(input, env);
         }
     }
     for (_, input) in Vec::from_iter(term.inbox.extract_if(.., |(at, _)| *at <= now)) {
-        term.handle(input, now);
+        term.handle(input, env);
     }
     if term.tick_at <= now {
-        term.handle(Input::Tick, now);
+        term.handle(Input::Tick, env);
         term.tick_at = now + term.leader.tick_interval();
     }
 }

@@ -31,8 +31,8 @@ use serde::{Deserialize, Serialize};
 
 use commands::Witnessing;
 pub use commands::{
-    Batch, Command, Denial, JobCommand, KeyCommand, ObjectCommand, QuorumCommand, RecoveryCommand,
-    StageCommand, Suspect, TableCommand, WorkerCommand,
+    Batch, Command, Denial, Incarnations, JobCommand, KeyCommand, ObjectCommand, QuorumCommand,
+    RecoveryCommand, StageCommand, Suspect, TableCommand, WorkerCommand,
 };
 pub use drops::Drops;
 pub use earlier::{Earlier, Sources};

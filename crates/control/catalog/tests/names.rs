@@ -26,7 +26,9 @@ impl Jobs {
 
     fn commit(&mut self, request: JobRequest) {
         let table = Table::new(self.start(request).unwrap(), Schema::default(), Vec::new());
-        self.0.apply(JobCommand::Publish { table, summary: Box::default() }).unwrap();
+        self.0
+            .apply(JobCommand::Publish { table, summary: Box::default(), confirmations: None })
+            .unwrap();
     }
 
     fn fail(&mut self, request: JobRequest) {

@@ -43,7 +43,7 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
 
 fn publish(job: u64) -> Command {
     let table = Table::new(JobId(job), Schema::default(), Vec::new());
-    Command::Job(JobCommand::Publish { table, summary: Box::default() })
+    Command::Job(JobCommand::Publish { table, summary: Box::default(), confirmations: None })
 }
 
 fn cancel(job: u64) -> Command {

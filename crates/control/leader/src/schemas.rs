@@ -1,6 +1,8 @@
 //! Gives attached files one schema, and takes their partition columns from their paths. If a table
 //! format has listed the files, its snapshot states both instead.
 
+use std::collections::BTreeSet;
+
 use lazyjoin_model::{Deletes, Failure, JobId, PartitionValues, Schema, Table, TableFile};
 use lazyjoin_protocol::sizes::encoded_bytes;
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
@@ -17,6 +19,7 @@ const DELETE_FILES_BYTES_MAX: usize = 16 << 20;
 #[derive(Default)]
 pub(crate) struct Schemas {
     variants: Vec<Variant>,
+    variants_added: usize,
     /// How many of the variants have been unified, in the order of their files, and the outcome.
     unified: Option<(usize, Result<Schema, Failure>)>,
     /// If this is present, the files' own schemas do not matter.
@@ -24,17 +27,29 @@ pub(crate) struct Schemas {
 }
 
 struct Variant {
+    number: usize,
     schema: Schema,
     /// The first file that was found to have it, to be named in an error.
     file: String,
 }
 
 impl Schemas {
-    pub fn add(&mut self, schema: &Schema, file: &str) {
-        if self.variants.iter().all(|known| known.schema != *schema) {
-            self.variants.push(Variant { schema: schema.clone(), file: file.into() });
-            self.unified = None;
+    /// Returns a number that stands for this schema.
+    pub fn add(&mut self, schema: &Schema, file: &str) -> usize {
+        if let Some(known) = self.variants.iter().find(|known| known.schema == *schema) {
+            return known.number;
         }
+        self.variants_added += 1;
+        let number = self.variants_added;
+        self.variants.push(Variant { number, schema: schema.clone(), file: file.into() });
+        self.unified = None;
+        number
+    }
+
+    /// Keeps only the schemas with these numbers.
+    pub fn retain(&mut self, numbers: &BTreeSet<usize>) {
+        self.variants.retain(|variant| numbers.contains(&variant.number));
+        self.unified = None;
     }
 
     /// Takes one turn at unifying the schemas, and returns whether that is done. All of it at once could

@@ -104,7 +104,8 @@ impl Copies {
         })
     }
 
-    pub(crate) fn avoid(&mut self, id: SegmentId, workers: Vec<WorkerId>) {
+    /// Keeps a wanted copy from going to these workers.
+    pub fn avoid(&mut self, id: SegmentId, workers: Vec<WorkerId>) {
         self.wants.get_mut(&id).expect("the copy is wanted").avoided = workers;
     }
 

@@ -54,6 +54,10 @@ pub enum Move {
         confirmers: u8,
         renames: bool,
     },
+    /// The refresh ends with no commit. A worker that lacks a file is offered with a stale confirmation.
+    LeaveUnchanged {
+        refresh: usize,
+    },
     /// A tombstone reaches the workers.
     Delete(JobId),
     /// A file gets a third copy, and another is trimmed.
@@ -113,7 +117,11 @@ impl State {
         let files = vec![file(own_file(BASE), HOLDERS[1])];
         let setup = [
             state.submission(INPUT, "in", None),
-            JobCommand::Publish { table: table(INPUT, Vec::new()), summary: Box::default() },
+            JobCommand::Publish {
+                table: table(INPUT, Vec::new()),
+                summary: Box::default(),
+                confirmations: None,
+            },
             state.submission(BASE, TABLE, Some(plan())),
             adoption(table(BASE, files), HOLDERS[1].map(|worker| (worker, 0))),
         ];
@@ -136,6 +144,7 @@ impl State {
             Move::Commit { refresh, confirmers, renames } => {
                 return self.commit(refresh, confirmers, renames);
             }
+            Move::LeaveUnchanged { refresh } => return self.leave_unchanged(refresh),
             Move::Delete(job) if self.needed().contains(&job) => {
                 return Err("a file was deleted while a table or a refresh needed it");
             }
@@ -161,7 +170,11 @@ impl State {
             Move::Replace => {
                 let (table, summary) = (table(RIVAL, Vec::new()), Box::default());
                 self.log(self.submission(RIVAL, TABLE, None));
-                return Ok(self.change(JobCommand::Publish { table, summary }));
+                return Ok(self.change(JobCommand::Publish {
+                    table,
+                    summary,
+                    confirmations: None,
+                }));
             }
             Move::NewEpoch => _ = self.change(QuorumCommand::BeginEpoch(self.catalog.epoch() + 1)),
         }
@@ -261,6 +274,29 @@ impl State {
         match self.named().is_some_and(|it| it.job == job && it.all_files().all(is_safe)) {
             true => Ok(true),
             false => Err("a committed file was not synced under its own name in two places"),
+        }
+    }
+
+    fn leave_unchanged(&mut self, refresh: usize) -> Result<bool, &'static str> {
+        let files = self.named_files();
+        let has = |worker: usize, file| {
+            self.workers[worker].names.get(file).is_some_and(|it| it.is_synced)
+        };
+        let confirmation = |worker| {
+            let mut credited =
+                files.iter().filter(|&&it| self.catalog.credits(worker_id(worker), it));
+            let is_stale = !credited.all(|file| has(worker, file));
+            let incarnation = self.workers[worker].incarnation.wrapping_sub(is_stale.into());
+            (worker_id(worker), Incarnation(incarnation.into()))
+        };
+        let confirmations = Some((0..3).map(confirmation).collect());
+        let is_safe = files.iter().all(|file| {
+            is_spread(&Vec::from_iter((0..3).filter(|&it| has(it, file)).map(worker_id)))
+        });
+        let (job, summary) = (PARENTS[refresh], Box::default());
+        match self.log(StageCommand::LeaveUnchanged { job, summary, confirmations }) {
+            true if !is_safe => Err("a table with too few copies was reported as unchanged"),
+            has_ended => Ok(has_ended),
         }
     }
 
@@ -371,7 +407,7 @@ impl Model for State {
             } else if self.is_running(STAGES[refresh]) {
                 moves.push(Move::EndStage { refresh });
             } else if is_running {
-                moves.push(Move::RunStage { refresh });
+                moves.extend([Move::RunStage { refresh }, Move::LeaveUnchanged { refresh }]);
             }
         }
         for (worker, it) in self.workers.iter().enumerate() {

@@ -82,7 +82,11 @@ impl State {
                 redundancy,
                 plan: None,
             }),
-            Command::Job(JobCommand::Publish { table, summary: Box::default() }),
+            Command::Job(JobCommand::Publish {
+                table,
+                summary: Box::default(),
+                confirmations: None,
+            }),
             Command::Job(JobCommand::Submit {
                 sources: Default::default(),
                 job: JOIN,

@@ -48,6 +48,25 @@ pub(super) fn check_rule(world: &mut World, request: &JobRequest, rule: Redundan
     }
 }
 
+/// Called as a leader decides, with its catalog's sequence from before. A load, an attach, a join or a
+/// stage that has just succeeded must name no holder whose connection that leader has seen end.
+pub fn check_new_holders(
+    catalog: &Catalog,
+    before: u64,
+    is_connected: impl Fn(WorkerId) -> bool,
+    env: &mut Environment,
+) {
+    if catalog.sequence() == before {
+        return;
+    }
+    let new = catalog.tables().versions().filter(|version| version.order.sequence > before);
+    for file in new.flat_map(|version| version.table.all_files()) {
+        if let Some(holder) = file.holders.iter().find(|&&holder| !is_connected(holder)) {
+            env.violate(Promise::Durable, format!("{} counts on the lost {holder}", file.location));
+        }
+    }
+}
+
 /// Called just before a trim is applied. Enough other copies must have been read in full. They
 /// need not still exist, since a fault can destroy one just after it was read.
 pub(super) fn check_trim(world: &mut World, segment: SegmentId, surplus: WorkerId) {

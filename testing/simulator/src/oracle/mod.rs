@@ -23,7 +23,7 @@ use lazyjoin_catalog::{
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{DataLoss, JobId, Outcome, ResourceUse, SegmentId, Work, WorkerId};
 
-pub use self::copies::check_trimming;
+pub use self::copies::{check_new_holders, check_trimming};
 use self::history::Timed;
 pub use self::history::{ComputeUnit, History};
 use crate::env::{Environment, Milestone, trace, variant};

@@ -81,12 +81,17 @@ impl Catalog {
 
     pub(super) fn lose_result(&mut self, id: JobId, at: u32, new_id: JobId) -> Result<(), Denial> {
         let job = self.jobs.revocable(id)?;
-        // The id names its folder in object storage, and a commit in a lost part of the log.
-        if job.earlier.is_none() || job.past != Past::Known || job.request.destination().is_some() {
+        // The id names its folder in object storage.
+        if job.earlier.is_none() || job.request.destination().is_some() {
             return Err(Denial::WrongStage);
         }
+        let past = job.past;
         self.discard_stages(id);
-        self.tables.add_tombstone(id);
+        match past {
+            Past::Known => self.tables.add_tombstone(id),
+            // It may have committed under the old id, in a part of the log that is lost.
+            Past::CarriedOver | Past::Unchecked => self.tables.add_doubtful_tombstone(id),
+        }
         let job = self.jobs.revocable(id)?;
         let plan = Arc::unwrap_or_clone(job.join.take().expect("a query is a join").plan);
         (job.id, job.join) = (new_id, Some(Join::new(plan, job.redundancy)));

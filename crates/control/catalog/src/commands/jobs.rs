@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lazyjoin_history::JobHistory;
 use lazyjoin_ledger::{Accepted, Confirmations, Entry};
 use lazyjoin_model::{
-    CommitOrder, Failure, Incarnation, JobId, JobRequest, Outcome, Plan, Record, Redundancy, Sides,
-    Summary, Table, TableFile, Work, WorkerId,
+    CommitOrder, Failure, Incarnation, JobId, JobRequest, Location, Outcome, Plan, Record,
+    Redundancy, Sides, Summary, Table, TableFile, Work, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,9 @@ use crate::recipe::Recipe;
 use crate::{
     Catalog, Denial, Earlier, Job, Refresh, Sources, Version, intents, is_recoverable, with_totals,
 };
+
+/// The incarnation in which each holder has confirmed its copies. It counts only if that is its present one.
+pub type Incarnations = BTreeMap<WorkerId, Incarnation>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobCommand {
@@ -35,19 +38,19 @@ pub enum JobCommand {
     /// Publishes a join's manifest, if its ledger yields one.
     Commit { job: JobId, confirmations: Confirmations, summary: Box<Summary> },
     /// Publishes the files of a load or an attach.
-    Publish { table: Table, summary: Box<Summary> },
+    Publish {
+        table: Table,
+        summary: Box<Summary>,
+        /// Absent in the commands of earlier releases, in which every holder counts.
+        #[serde(default)]
+        confirmations: Option<Incarnations>,
+    },
     /// Ends a job or a stage. If its past is known, this is also the tombstone of whatever it has stored.
     Fail(JobId, Failure),
     /// The history of a join so far, for the next leader and for people.
     JobHistory { job: JobId, name: String, job_history: Arc<JobHistory> },
-    /// Publishes the files that a refresh has linked or copied under its own names. A holder counts only
-    /// if the incarnation that confirmed its copies is its present one.
-    Adopt {
-        table: Table,
-        record: Arc<Record>,
-        confirmations: BTreeMap<WorkerId, Incarnation>,
-        summary: Box<Summary>,
-    },
+    /// Publishes the files that a refresh has linked or copied under its own names.
+    Adopt { table: Table, record: Arc<Record>, confirmations: Incarnations, summary: Box<Summary> },
 }
 
 impl Subject for JobCommand {
@@ -100,9 +103,14 @@ impl Catalog {
             }
             Enter(job, entry) => self.enter(job, entry)?,
             Commit { job, confirmations, summary } => self.commit(job, &confirmations, *summary)?,
-            Publish { table, summary } => self.publish(table, None, *summary)?,
+            Publish { table, summary, confirmations: None } => {
+                self.publish(table, None, *summary)?
+            }
+            Publish { table, summary, confirmations: Some(confirmations) } => {
+                self.publish(self.as_confirmed(table, &confirmations)?, None, *summary)?
+            }
             Adopt { table, record, confirmations, summary } => {
-                self.publish(self.as_confirmed(table, &confirmations), Some(record), *summary)?
+                self.publish(self.as_confirmed(table, &confirmations)?, Some(record), *summary)?
             }
             Fail(job, failure) => self.fail(job, failure)?,
             JobHistory { job, name, job_history } => {
@@ -176,14 +184,20 @@ impl Catalog {
 
     /// Takes away the holders that do not count. A name of another job counts on none, since that job's
     /// tombstone would delete it.
-    fn as_confirmed(&self, mut table: Table, by: &BTreeMap<WorkerId, Incarnation>) -> Table {
+    fn as_confirmed(&self, mut table: Table, by: &Incarnations) -> Result<Table, Failure> {
         let job = table.job;
         for TableFile { location, holders, .. } in table.all_files_mut() {
-            let is_own = location.segment().is_some_and(|it| it.job == job);
-            let present = |holder| self.roster.get(holder).map(|it| &it.incarnation);
-            holders.retain(|&it| is_own && by.get(&it) == present(it));
+            let is_own = location.segment().is_none_or(|it| it.job == job);
+            holders.retain(|&it| is_own && self.has_confirmed(it, by));
+            if let (Location::Input(path), []) = (location, &holders[..]) {
+                return Err(Failure::IncompleteInput(format!("no worker has `{path}` any more")));
+            }
         }
-        table
+        Ok(table)
+    }
+
+    pub(super) fn has_confirmed(&self, holder: WorkerId, by: &Incarnations) -> bool {
+        self.roster.get(holder).is_some_and(|it| by.get(&holder) == Some(&it.incarnation))
     }
 
     /// Makes a job's table appear, whole, and ends the job.

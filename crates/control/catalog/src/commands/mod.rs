@@ -17,7 +17,7 @@ use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{Failure, JobId};
 use serde::{Deserialize, Serialize};
 
-pub use jobs::JobCommand;
+pub use jobs::{Incarnations, JobCommand};
 pub use keys::KeyCommand;
 pub use objects::ObjectCommand;
 pub use quorum::QuorumCommand;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_ledger::Confirmations;
+use lazyjoin_ledger::{Confirmations, Rejection};
 use lazyjoin_model::{
     Change, CommitOrder, JobId, Outcome, Plan, Reason, Record, Redundancy, SegmentId, Summary,
     Table, TableFile,
@@ -10,7 +10,7 @@ use lazyjoin_model::{
 use lazyjoin_refresh::{Course, Finished, Purpose};
 use serde::{Deserialize, Serialize};
 
-use super::{Subject, Witnessing};
+use super::{Incarnations, Subject, Witnessing};
 use crate::{Catalog, Denial, FinishedStage, Job, Join, Refresh, StageOf, Version, with_totals};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,8 +29,14 @@ pub enum StageCommand {
     FindBase { job: JobId, base: Result<(Arc<Record>, Table), Reason> },
     /// Fixes what a refresh is to do. A full course discards all stages so far.
     SetCourse { job: JobId, course: Arc<Course> },
-    /// Ends a refresh whose base is right as it is.
-    LeaveUnchanged { job: JobId, summary: Box<Summary> },
+    /// Ends a refresh whose base is right as it is, if each of its stored files has enough confirmed copies.
+    LeaveUnchanged {
+        job: JobId,
+        summary: Box<Summary>,
+        /// Absent in the commands of earlier releases, which checked no copies.
+        #[serde(default)]
+        confirmations: Option<Incarnations>,
+    },
     /// Gives a query the plan of its own join, once its earlier stages have ended.
     PlanLast { job: JobId, plan: Box<Plan> },
     /// Gives up the result of a query's earlier stage, so that it is made again, and stops all that runs. The
@@ -66,7 +72,9 @@ impl Catalog {
                     self.discard_stages(job);
                 }
             }
-            LeaveUnchanged { job, summary } => self.leave_unchanged(job, *summary)?,
+            LeaveUnchanged { job, summary, confirmations } => {
+                self.leave_unchanged(job, *summary, confirmations)?
+            }
             PlanLast { job, plan } => self.plan_last(job, *plan)?,
             LoseResult { job, stage, new_id } => self.lose_result(job, stage, new_id)?,
         }
@@ -149,10 +157,25 @@ impl Catalog {
         Ok(Version::new(job.request.into.clone(), order, table, job.redundancy, &self.roster)?)
     }
 
-    fn leave_unchanged(&mut self, job: JobId, summary: Summary) -> Result<(), Denial> {
+    fn leave_unchanged(
+        &mut self,
+        job: JobId,
+        summary: Summary,
+        confirmations: Option<Incarnations>,
+    ) -> Result<(), Denial> {
         let running = self.jobs.revocable(job)?;
         let (redundancy, checks) = (running.redundancy, running.request.checks());
         let Some(Ok((base, true))) = self.base_of(job) else { return Err(Denial::WrongStage) };
+        if let Some(by) = &confirmations {
+            for TableFile { location, holders, .. } in base.table.all_files() {
+                let confirmed = holders.iter().copied().filter(|&it| self.has_confirmed(it, by));
+                if let Some(segment) = location.segment()
+                    && !self.roster.spreads(redundancy, confirmed)
+                {
+                    return Err(Rejection::TooFewCopies(segment).into());
+                }
+            }
+        }
         let mut summary =
             with_totals(summary, &base.table.files, base.redundancy.or(Some(redundancy)));
         // Only a scan can count what Iceberg's delete files remove.

@@ -21,7 +21,7 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
         Some(Runner::Staging) if job.stages.finished.iter().all(|it| !it.purpose.makes_rows()) => {
             Progress { phase: Phase::Scanning, ..Progress::default() }
         }
-        Some(Runner::Staging | Runner::Adoption(_)) => {
+        Some(Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_)) => {
             Progress { phase: Phase::Committing, fraction: 1.0, ..Progress::default() }
         }
         Some(Runner::Finishing(it)) => it.progress(cluster.fleet.now()),

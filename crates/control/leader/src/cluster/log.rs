@@ -536,7 +536,8 @@ mod tests {
         let mut noise = vec![0; UNMEASURED_BYTES_MAX];
         rand::rng().fill_bytes(&mut noise);
         let table = Table::new(JobId(1), Schema(noise), Vec::new());
-        let command = JobCommand::Publish { table, summary: Box::default() }.into();
+        let command =
+            JobCommand::Publish { table, summary: Box::default(), confirmations: None }.into();
         assert!(logged_bytes(&command) > encoded_bytes(&command));
     }
 }

@@ -22,6 +22,9 @@ pub(crate) struct Outbox {
     /// The questions that wait for their turns behind an open one.
     sequels: BTreeMap<(WorkerId, u64), VecDeque<Question>>,
     questions_asked: u64,
+    /// A number for each session that no other has had in this term.
+    session_numbers: BTreeMap<WorkerId, u64>,
+    sessions_begun: u64,
 }
 
 /// Why a question was asked, which decides the part of the leader that gets the answer.
@@ -61,8 +64,10 @@ pub(crate) enum Topic {
 /// What a running job has asked about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject {
-    /// The files of an attach or a load.
+    /// The files of an attach, or the links of a refresh.
     Files,
+    /// The copies of a load or a refresh.
+    ReadBack,
     /// A join's copies, as of this revision of its ledger.
     Copies(Revision),
     /// This batch of the objects of an attach.
@@ -211,17 +216,25 @@ impl Outbox {
 
     pub fn begin_session(&mut self, worker: WorkerId) {
         self.sessions.insert(worker, BTreeMap::new());
+        self.sessions_begun += 1;
+        self.session_numbers.insert(worker, self.sessions_begun);
         self.forget_closed_questions();
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
         self.sessions.remove(&worker);
+        self.session_numbers.remove(&worker);
         self.forget_closed_questions();
         self.actions.retain(|action| !matches!(action, Action::Order(to, _) if *to == worker));
     }
 
     pub fn is_in_session(&self, worker: WorkerId) -> bool {
         self.sessions.contains_key(&worker)
+    }
+
+    /// The number of the worker's present session.
+    pub fn session_of(&self, worker: WorkerId) -> Option<u64> {
+        self.session_numbers.get(&worker).copied()
     }
 
     pub fn sessions(&self) -> Vec<WorkerId> {

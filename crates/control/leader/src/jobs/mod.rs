@@ -3,7 +3,7 @@
 //! ```text
 //! Unlogged --> Attach, Listing or Load
 //!    |-------> Join                                (it waits while four others run, or see `heavy`)
-//!    |-------> Staging --> Adoption                (a refresh, whose stages are Joins of their own)
+//!    |-------> Staging --> Adoption or Unchanged   (a refresh, whose stages are Joins of their own)
 //!    |-------> Staging --> Join                    (a query with earlier stages)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
 //! ```
@@ -18,11 +18,15 @@ mod earlier;
 mod heavy;
 mod kept_work;
 mod load;
+mod patience;
 mod precedence;
 mod recopying;
 pub mod refresh;
+mod runner;
+mod securing;
 mod sharing;
 mod stage_plan;
+mod unchanged;
 
 use std::collections::BTreeMap;
 
@@ -38,15 +42,18 @@ use self::attach::Attach;
 use self::kept_work::KeptWork;
 use self::load::Load;
 use self::refresh::Step;
-use self::sharing::{AtTable, Sharing, contender};
+use self::runner::Contention;
+pub(crate) use self::runner::Runner;
+use self::securing::Securing;
+use self::sharing::{AtTable, contender};
+use self::unchanged::Unchanged;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
 use crate::objects::{
-    Finishing, Indexes, Listing, Preflight, PublishTurns, Publishing, Rechecking, seal_refresh,
+    Finishing, Indexes, Listing, Preflight, Publishing, Rechecking, seal_refresh,
 };
 use crate::progress::history::note_end;
-use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
 
 /// A runner for each running job.
@@ -58,117 +65,6 @@ pub(crate) struct Jobs {
     kept: KeptWork,
     /// Those of each join into object storage, until it is `Finishing`.
     indexes: BTreeMap<JobId, Indexes>,
-}
-
-/// What running jobs know of each other. Each runner is lent only the part that concerns it.
-#[derive(Default)]
-struct Contention {
-    progress: RecentProgress,
-    turns: PublishTurns,
-    sharing: Sharing,
-}
-
-/// The state machine that takes a job through its present stage.
-pub(crate) enum Runner {
-    /// Workers store nothing for a job until it is logged, since only a job that the quorum knows
-    /// can get a tombstone.
-    Unlogged {
-        sequence: u64,
-    },
-    /// It starts as soon as there is room for it.
-    Queued,
-    Join(Box<Join>),
-    Attach(Attach),
-    Load(Load),
-    /// A parent that waits for one of its stages to end or to lose a file, and is then `Queued` again.
-    Staging,
-    /// A refresh on the cluster whose stages have ended.
-    Adoption(Box<Adoption>),
-    /// An attach of a folder in object storage.
-    Listing(Listing),
-    /// A join into object storage whose destination is being checked.
-    Preflight(Preflight),
-    /// A join into object storage that comes from an earlier epoch, and may have committed.
-    Rechecking(Rechecking),
-    /// A join into object storage whose files are being merged and checked.
-    Finishing(Box<Finishing>),
-    /// A join into object storage whose result is being added to the Delta log.
-    Publishing(Publishing),
-}
-
-impl Runner {
-    fn as_join(&mut self) -> Option<&mut Join> {
-        if let Runner::Join(join) = self { Some(join) } else { None }
-    }
-
-    fn answer(
-        &mut self,
-        worker: WorkerId,
-        subject: Subject,
-        answer: Answer,
-        contention: &mut Contention,
-        cluster: &mut Director,
-    ) {
-        match (self, subject) {
-            (Runner::Join(join), Subject::Copies(at)) => {
-                join.confirmed(worker, at, answer, &mut contention.progress, cluster)
-            }
-            (Runner::Attach(attach), Subject::Files) => {
-                attach.described(worker, answer, &mut contention.progress, &mut cluster.decider())
-            }
-            (Runner::Load(load), Subject::Files) => load.confirmed(worker, answer, cluster),
-            (Runner::Adoption(it), Subject::Files) => it.answer(worker, answer, cluster),
-            (Runner::Listing(listing), _) => {
-                listing.answer(worker, subject, answer, &mut cluster.decider())
-            }
-            (Runner::Preflight(preflight), Subject::Preflight) => {
-                preflight.answer(worker, answer, &mut cluster.proposer())
-            }
-            (Runner::Rechecking(it), Subject::Recheck) => {
-                it.answer(worker, answer, &mut cluster.proposer())
-            }
-            (Runner::Finishing(it), _) => {
-                it.answer(worker, subject, answer, &mut contention.turns, cluster)
-            }
-            (Runner::Publishing(it), _) => {
-                it.answer(worker, subject, answer, &mut cluster.proposer())
-            }
-            // Another worker was quicker, and the job has moved on.
-            (_, Subject::Preflight | Subject::Recheck) => {}
-            _ => unreachable!("a job asks only its own kind of question"),
-        }
-    }
-
-    /// The timer of a stage whose work is the answering of questions.
-    fn question_timer(&mut self) -> Option<&mut StallTimer> {
-        match self {
-            Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
-            Runner::Staging | Runner::Adoption(_) => None,
-            Runner::Attach(it) => Some(&mut it.timer),
-            Runner::Listing(it) => Some(&mut it.timer),
-            Runner::Preflight(it) => Some(&mut it.timer),
-            Runner::Rechecking(it) => Some(&mut it.timer),
-            Runner::Finishing(it) => Some(&mut it.timer),
-            Runner::Publishing(it) => Some(&mut it.timer),
-        }
-    }
-
-    fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
-        match self {
-            Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}
-            Runner::Join(join) => join.review(&mut contention.progress, cluster),
-            Runner::Attach(attach) => attach.review(&mut cluster.decider()),
-            Runner::Load(load) => load.review(cluster),
-            Runner::Adoption(adoption) => adoption.review(cluster),
-            Runner::Listing(listing) => listing.review(&mut cluster.decider()),
-            Runner::Preflight(preflight) => preflight.review(&mut cluster.decider()),
-            Runner::Rechecking(rechecking) => rechecking.review(&mut cluster.decider()),
-            Runner::Finishing(finishing) => {
-                finishing.review(&mut contention.turns, &mut cluster.decider())
-            }
-            Runner::Publishing(publishing) => publishing.review(&mut cluster.decider()),
-        }
-    }
 }
 
 impl Jobs {
@@ -236,14 +132,7 @@ impl Jobs {
             }
         }
         for runner in self.runners.values_mut() {
-            match runner {
-                Runner::Join(join) => {
-                    join.hear(worker, heartbeat, &mut self.contention.progress, cluster)
-                }
-                Runner::Load(load) => load.hear(worker, heartbeat, cluster),
-                Runner::Adoption(adoption) => adoption.hear(worker, heartbeat, cluster),
-                _ => {}
-            }
+            runner.hear(worker, heartbeat, &mut self.contention, cluster);
         }
     }
 
@@ -274,9 +163,9 @@ impl Jobs {
         }
     }
 
-    /// Whether the job's runner looks after the copies of its segments, and so must hear of them.
+    /// Whether the job has segments of its own that its runner looks after.
     pub fn is_storing(&self, job: JobId) -> bool {
-        matches!(self.get(job), Some(Runner::Join(_) | Runner::Load(_) | Runner::Adoption(_)))
+        self.get(job).is_some_and(Runner::is_storing)
     }
 
     pub fn copied(
@@ -286,32 +175,20 @@ impl Jobs {
         result: Result<(), Fault>,
         cluster: &mut Director,
     ) {
-        let progress = &mut self.contention.progress;
-        match self.runners.get_mut(&segment.job) {
-            Some(Runner::Join(join)) => join.copied(worker, segment, result, progress, cluster),
-            Some(Runner::Load(load)) => load.copied(worker, segment, result, cluster),
-            Some(Runner::Adoption(adoption)) => adoption.copied(worker, segment, result, cluster),
-            _ => {}
+        for runner in self.runners.values_mut() {
+            runner.copied(worker, segment, &result, &mut self.contention, cluster);
         }
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Director) {
-        let progress = &mut self.contention.progress;
-        match self.runners.get_mut(&segment.job) {
-            Some(Runner::Join(join)) => join.lost(worker, segment, progress, cluster),
-            Some(Runner::Load(load)) => load.lost(worker, &[segment]),
-            Some(Runner::Adoption(adoption)) => adoption.lost(worker, segment),
-            _ => {}
+        for runner in self.runners.values_mut() {
+            runner.lost(worker, segment, &mut self.contention, cluster);
         }
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
         self.kept.forget(worker);
-        for runner in self.runners.values_mut() {
-            if let Runner::Adoption(adoption) = runner {
-                adoption.forget(worker);
-            }
-        }
+        self.runners.values_mut().for_each(|runner| runner.end_session(worker));
     }
 
     /// Stops the jobs that have ended in the catalog, and returns them.
@@ -330,7 +207,7 @@ impl Jobs {
         self.indexes.remove(&job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
-            matches!(topic, Topic::Job(of, Subject::Files | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
+            matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
         });
         if let Runner::Join(join) = &mut runner {
             join.close(cluster);
@@ -344,7 +221,7 @@ impl Jobs {
         note_end(job, &mut cluster.proposer());
     }
 
-    /// Takes each join into object storage from one stage to the next.
+    /// Takes each refresh, and each join into object storage, from one stage to the next.
     fn advance_storage_stages(&mut self, cluster: &mut Decider) {
         for (&job, runner) in &mut self.runners {
             let is_over = match runner {
@@ -355,7 +232,12 @@ impl Jobs {
                 }
                 Runner::Finishing(finishing) => !finishing.is_current(cluster.catalog()),
                 Runner::Publishing(publishing) => !publishing.is_current(cluster.catalog()),
-                Runner::Adoption(adoption) => adoption.is_abandoned,
+                _ if runner.is_abandoned() => {
+                    cluster
+                        .outbox
+                        .cancel_questions(|it| matches!(it, Topic::Job(of, _) if *of == job));
+                    true
+                }
                 _ => false,
             };
             if is_over && let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
@@ -430,7 +312,10 @@ impl Jobs {
             Work::Attach { folder, options } => {
                 Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer))
             }
-            Work::Load { .. } => Runner::Load(Load::new(job, timer, cluster.log)),
+            Work::Load { .. } => {
+                let securing = Securing::new(job, running.redundancy, timer);
+                Runner::Load(Load::new(job, securing, cluster.log).into())
+            }
         })
     }
 
@@ -444,6 +329,7 @@ impl Jobs {
         if cluster.is_awaiting_workers() && !cluster.arrivals.has_ended() {
             return None;
         }
+        let securing = Securing::new(job, cluster.catalog().jobs().running(job)?.redundancy, timer);
         Some(match refresh::advance(job, &mut cluster.decider()) {
             Step::Wait(started) => {
                 started.into_iter().for_each(|stage| self.add(stage, cluster.catalog()));
@@ -456,8 +342,11 @@ impl Jobs {
             Step::Commit(change, summary) => {
                 let schema = cluster.catalog().jobs().join(job)?.plan.result.clone();
                 Runner::Adoption(
-                    Adoption::new(job, schema, change.record, *summary, timer, cluster).into(),
+                    Adoption::new(job, schema, change.record, *summary, securing, cluster).into(),
                 )
+            }
+            Step::Unchanged(summary) => {
+                Runner::Unchanged(Unchanged::new(job, summary, securing).into())
             }
         })
     }

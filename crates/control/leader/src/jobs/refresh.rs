@@ -3,12 +3,13 @@
 
 use lazyjoin_catalog::{Job, StageCommand, StageOf, Version};
 use lazyjoin_model::{
-    Change, Failure, JobId, JobRequest, Location, Plan, Reason, Record, Redundancy, Refreshed,
-    StagePlan, Summary, Table, TableFile, Work, WorkerId, WorkerState,
+    Change, Failure, JobId, JobRequest, Plan, Reason, Record, Redundancy, Refreshed, StagePlan,
+    Summary, Table, TableFile, Work,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
 use rand::Rng;
 
+use super::patience::Patience;
 use super::stage_plan::plan_stage;
 use crate::cluster::views::{Decider, Observer};
 use crate::objects::prepare_stage;
@@ -17,6 +18,8 @@ pub(super) enum Step {
     /// These stages have just been submitted. Advance again when any stage has ended.
     Wait(Vec<JobId>),
     Commit(Box<Change>, Box<Summary>),
+    /// The table is on the cluster and has the right rows, so only its copies are left to check.
+    Unchanged(Box<Summary>),
 }
 
 /// The job must know its base. It may have ended when this returns.
@@ -53,7 +56,13 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
             }
             Ok((Next::Unchanged, refreshed)) => {
                 let summary = summary(job, refreshed, cluster.observer());
-                cluster.log.conclude(id, StageCommand::LeaveUnchanged { job: id, summary });
+                if job.request.destination().is_none() {
+                    return Step::Unchanged(summary);
+                }
+                let confirmations = Some(Default::default());
+                cluster
+                    .log
+                    .conclude(id, StageCommand::LeaveUnchanged { job: id, summary, confirmations });
             }
             Ok((Next::Commit(change), refreshed)) => {
                 return Step::Commit(change, summary(job, refreshed, cluster.observer()));
@@ -67,14 +76,24 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
     Step::Wait(Vec::new())
 }
 
+/// Has a running refresh join in full, because it has lost a file that it meant to keep.
+pub(super) fn start_over(id: JobId, cluster: &mut Decider) {
+    let job = cluster.catalog().jobs().running(id).expect("it is running");
+    let plan = &job.join.as_ref().expect("it is a join").plan;
+    let course = Course::in_full(Reason::Damaged, &inputs(&job.request, plan, cluster.observer()));
+    tracing::warn!(job = %id, "a refresh has lost a file, and joins in full");
+    cluster.log.conclude(id, StageCommand::SetCourse { job: id, course: course.into() });
+}
+
 /// What a refresh of this base would do, if it were submitted now with this plan.
 pub(crate) fn forecast(
     request: &JobRequest,
     plan: &Plan,
     base: Result<BaseParts, Reason>,
+    rule: Redundancy,
     cluster: Observer,
 ) -> Refreshed {
-    with_base(base, cluster, |base| {
+    with_base(base, Patience::new(rule, request.stall_timeout, cluster), cluster, |base| {
         Course::new(base, &inputs(request, plan, cluster)).describe(base)
     })
 }
@@ -93,7 +112,7 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
     let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
     let base = cluster.catalog().base_of(job.id).expect("it knows its base");
     let base = base.map(|(version, is_named)| parts_of(version, is_named, job.redundancy));
-    with_base(base, cluster, |base| {
+    with_base(base, Patience::of(job, cluster), cluster, |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
                 base,
@@ -108,7 +127,9 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
         };
         let starts_over = match &next {
             Next::Run(_) => waits_in_vain(job, cluster),
-            Next::Commit(it) => may_start_over(job) && has_lost_file(it.record.clone(), cluster),
+            Next::Commit(it) => {
+                may_start_over(job) && has_lost_file(job, it.record.clone(), cluster)
+            }
             _ => false,
         };
         let next = match starts_over {
@@ -134,10 +155,10 @@ fn may_get_further(
         return reads_base;
     }
     let results = cluster.catalog().finished_stages(job).0.into_iter().map(|it| it.table);
-    !results
+    results
         .chain(reads_base.then_some(base.table))
         .flat_map(Table::all_files)
-        .all(base.is_reachable)
+        .any(has_given_up(job, true, cluster))
 }
 
 /// Whether a running stage needs a file of the base, or of another stage, of which no copy is left. A
@@ -155,14 +176,17 @@ fn is_full(job: &Job) -> bool {
     job.refresh.iter().flat_map(|it| &it.course).any(|it| it.full.is_some())
 }
 
-/// Tells whether a file can be read, or is worth waiting for.
-pub(super) fn reachability(cluster: Observer<'_>) -> impl Fn(&TableFile) -> bool {
-    let fleet = cluster.fleet;
-    // When most workers are away, waiting for them is better than joining everything again.
-    let stable = || cluster.catalog().roster().stable();
-    let is_outage = 2 * stable().filter(|&it| fleet.is_live(it)).count() < stable().count();
-    let may_serve = move |&holder: &WorkerId| is_outage || fleet.state(holder) != WorkerState::Down;
-    move |file| matches!(file.location, Location::Object(_)) || file.holders.iter().any(may_serve)
+/// Tells whether the job should do without a file. It is less patient once its stall timeout `has_expired`.
+pub(super) fn has_given_up<'a>(
+    job: &Job,
+    has_expired: bool,
+    cluster: Observer<'a>,
+) -> impl Fn(&TableFile) -> bool + use<'a> {
+    let patience = Patience::of(job, cluster);
+    move |file| match has_expired {
+        true => patience.is_worth_remaking(file),
+        false => !patience.is_worth_waiting_for(file),
+    }
 }
 
 /// Whether the loss of a file would start a full join. That happens once, so that the job ends.
@@ -170,20 +194,21 @@ pub(super) fn may_start_over(job: &Job) -> bool {
     job.refresh.iter().flat_map(|it| &it.course).all(|it| it.full != Some(Reason::Damaged))
 }
 
-fn has_lost_file(mut record: Record, cluster: Observer) -> bool {
-    let (tables, is_reachable) = (cluster.catalog().tables(), reachability(cluster));
+fn has_lost_file(job: &Job, mut record: Record, cluster: Observer) -> bool {
+    let tables = cluster.catalog().tables();
     let mut files =
         record.locations_mut().filter_map(|it| tables.version(it.segment()?.job)?.file_at(it));
-    !files.all(is_reachable)
+    files.any(has_given_up(job, false, cluster))
 }
 
 fn with_base<T>(
     base: Result<BaseParts, Reason>,
+    patience: Patience,
     cluster: Observer,
     then: impl FnOnce(&Result<Base, Reason>) -> T,
 ) -> T {
     let fleet = cluster.fleet;
-    let is_reachable = reachability(cluster);
+    let is_reachable = |file: &TableFile| patience.is_worth_waiting_for(file);
     let room = fleet.live().filter_map(|it| fleet.capacity(it)).map(|it| it.task_bytes_max).min();
     let set_max = room.map_or(u64::MAX, |bytes| bytes / StagePlan::set_bytes(1));
     then(&base.map(|(record, table, is_current)| Base {

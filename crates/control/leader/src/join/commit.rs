@@ -13,16 +13,9 @@ use lazyjoin_scheduler::{Schedule, View};
 
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Asker, Observer};
-use crate::tables::verification::{CommitVerification, reading_time};
+use crate::tables::confirmers::Confirmers;
+use crate::tables::verification::{CommitVerification, REPLACE_AFTER, time_to_answer};
 
-/// How long a holder may take to confirm its copies before they are made again, beyond the time
-/// that reading them takes.
-const REPLACE_AFTER: Duration = Duration::from_secs(3);
-/// A holder whose confirmation is older than this when the last one comes is asked again, since the
-/// wait for another holder or for a copy may have been long.
-const FRESH_FOR: Duration = Duration::from_millis(500);
-/// Holders that always answer far apart must not put the commit off for ever.
-const REFRESHES_MAX: u32 = 2;
 /// The least time between two attempts, because going through the ledger for every answer would be
 /// quadratic in a large cluster.
 const ATTEMPT_GAP: Duration = Duration::from_millis(50);
@@ -30,9 +23,7 @@ const ATTEMPT_GAP_PER_SEGMENT: Duration = Duration::from_micros(10);
 
 pub(super) struct Committer {
     job: JobId,
-    pub confirmations: Confirmations,
-    confirmed_at: BTreeMap<WorkerId, Duration>,
-    refreshes: u32,
+    confirmers: Confirmers<Revision>,
     pub verification: CommitVerification,
     /// The holders that owe an answer, and by when.
     asked: BTreeMap<WorkerId, Duration>,
@@ -48,32 +39,36 @@ pub(super) enum Verdict {
 
 impl Committer {
     pub fn new(job: JobId) -> Committer {
-        let (confirmations, confirmed_at, refreshes, verification, asked) = Default::default();
-        Committer {
-            job,
-            confirmations,
-            confirmed_at,
-            refreshes,
-            verification,
-            asked,
-            attempted_at: None,
-        }
+        let (confirmers, verification, asked, attempted_at) = Default::default();
+        Committer { job, confirmers, verification, asked, attempted_at }
     }
 
-    /// Drops a worker's confirmation when it begins a new session.
+    /// The worker has begun a new session, and so owes no answer.
     pub fn forget(&mut self, worker: WorkerId) {
-        self.confirmations.remove(&worker);
         self.asked.remove(&worker);
     }
 
+    /// Those that still count.
+    pub fn confirmations(&self, cluster: Observer) -> Confirmations {
+        let roster = cluster.catalog().roster();
+        let confirmation = |(holder, &revision): (WorkerId, _)| {
+            (holder, Confirmation { incarnation: roster[holder].incarnation, revision })
+        };
+        self.confirmers.all_counted(cluster).map(confirmation).collect()
+    }
+
     /// For each live holder that has some unconfirmed copy, all of its copies.
-    fn to_confirm(&self, view: View) -> BTreeMap<WorkerId, Vec<(SegmentId, FileStats)>> {
+    fn to_confirm(
+        &self,
+        view: View,
+        cluster: Observer,
+    ) -> BTreeMap<WorkerId, Vec<(SegmentId, FileStats)>> {
+        let confirmations = self.confirmations(cluster);
         let mut copies: BTreeMap<_, (bool, Vec<_>)> = BTreeMap::new();
         for accepted in view.ledger.segments() {
             for holder in accepted.holders().filter(|&holder| view.fleet.is_live(holder)) {
                 let (is_due, list) = copies.entry(holder).or_default();
-                *is_due |=
-                    !view.ledger.is_confirmed(accepted, holder, &self.confirmations, view.roster);
+                *is_due |= !view.ledger.is_confirmed(accepted, holder, &confirmations, view.roster);
                 list.push((accepted.segment.id, accepted.segment.stats));
             }
         }
@@ -93,8 +88,10 @@ impl Committer {
         }
         self.attempted_at = Some(now);
 
-        match view.ledger.manifest(&self.confirmations, view.roster) {
-            Ok(_) if self.drop_stale_confirmations(view) => self.ask_holders(schedule, cluster),
+        match view.ledger.manifest(&self.confirmations(cluster.observer()), view.roster) {
+            Ok(_) if self.drop_stale_confirmations(view, cluster.observer()) => {
+                self.ask_holders(schedule, cluster)
+            }
             Ok(_) => return Some(Verdict::Complete),
             Err(Rejection::Mismatch(mismatch)) => return Some(Verdict::Mismatch(mismatch)),
             Err(Rejection::TooFewCopies(_)) => self.ask_holders(schedule, cluster),
@@ -106,27 +103,18 @@ impl Committer {
     }
 
     /// Returns whether the ledger now lacks some confirmation.
-    fn drop_stale_confirmations(&mut self, view: View) -> bool {
-        let (now, count) = (view.fleet.now(), self.confirmations.len());
-        if self.refreshes < REFRESHES_MAX {
-            self.confirmations.retain(|holder, _| now <= self.confirmed_at[holder] + FRESH_FOR);
-        }
-        let has_dropped = self.confirmations.len() < count;
-        self.refreshes += u32::from(has_dropped);
-        has_dropped && view.ledger.manifest(&self.confirmations, view.roster).is_err()
+    fn drop_stale_confirmations(&mut self, view: View, cluster: Observer) -> bool {
+        self.confirmers.drop_stale(cluster)
+            && view.ledger.manifest(&self.confirmations(cluster), view.roster).is_err()
     }
 
     fn ask_holders(&mut self, schedule: &mut Schedule, cluster: &mut Asker) {
         let (view, now) = (cluster.view(self.job).expect("it is running"), cluster.fleet.now());
         let topic = Topic::Job(self.job, Subject::Copies(view.ledger.revision()));
-        for (holder, copies) in self.to_confirm(view) {
+        for (holder, copies) in self.to_confirm(view, cluster.observer()) {
             if !cluster.outbox.is_asking_about(holder, self.job) {
                 let question = self.verification.question(holder, copies, now);
-                let reading = match &question {
-                    Question::Verify(copies) => reading_time(copies),
-                    _ => Duration::ZERO,
-                };
-                self.asked.entry(holder).or_insert(now + REPLACE_AFTER + reading);
+                self.asked.entry(holder).or_insert(now + time_to_answer(&question));
                 cluster.outbox.ask(holder, question, topic.clone());
             }
             let due_at = *self.asked.entry(holder).or_insert(now + REPLACE_AFTER);
@@ -138,9 +126,10 @@ impl Committer {
     pub fn read_on(&mut self, holder: WorkerId, revision: Revision, cluster: &mut Asker) {
         let now = cluster.fleet.now();
         if let Some(copies) = self.verification.next_batch(holder, now) {
-            self.asked.insert(holder, now + REPLACE_AFTER + reading_time(&copies));
+            let question = Question::Verify(copies);
+            self.asked.insert(holder, now + time_to_answer(&question));
             let topic = Topic::Job(self.job, Subject::Copies(revision));
-            cluster.outbox.ask(holder, Question::Verify(copies), topic);
+            cluster.outbox.ask(holder, question, topic);
         }
     }
 
@@ -156,10 +145,7 @@ impl Committer {
         self.asked.remove(&holder);
         let is_complete = self.verification.answered(holder, cluster.fleet.now());
         if has_all && is_complete {
-            // The question ends with its session, so the answer is from the present incarnation.
-            let incarnation = cluster.catalog().roster()[holder].incarnation;
-            self.confirmations.insert(holder, Confirmation { incarnation, revision });
-            self.confirmed_at.insert(holder, cluster.fleet.now());
+            self.confirmers.confirm(holder, revision, cluster);
         }
         !is_complete
     }

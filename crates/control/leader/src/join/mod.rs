@@ -353,8 +353,10 @@ impl Join {
                 seal(job, *self.summary(cluster.observer()), &mut cluster.decider())
             }
             (Some(Verdict::Complete), None) => {
-                let (confirmations, summary) =
-                    (self.committer.confirmations.clone(), self.summary(cluster.observer()));
+                let (confirmations, summary) = (
+                    self.committer.confirmations(cluster.observer()),
+                    self.summary(cluster.observer()),
+                );
                 if cluster.catalog().jobs().running(job).is_some_and(|it| it.stage.is_some()) {
                     let objects = Vec::new();
                     let end = StageCommand::EndStage { job, confirmations, objects, summary };

@@ -17,7 +17,7 @@ use crate::clients::overview::Reporter;
 use crate::clients::polls::Polls;
 use crate::clients::{dropping, status};
 use crate::cluster::announcements::members;
-use crate::cluster::outbox::Topic;
+use crate::cluster::outbox::{Subject, Topic};
 use crate::handover::{self, Handover};
 use crate::interface::{Action, Settings, Ticket};
 use crate::jobs::Jobs;
@@ -323,10 +323,12 @@ impl Leader {
             }
             Event::Job(job, event) => jobs.handle(worker, job, event, cluster),
             Event::Indexed(segment, index) => jobs.note_index(segment, index),
-            Event::Copied(segment, result) if jobs.is_storing(segment.job) => {
-                jobs.copied(worker, segment, result, cluster)
+            Event::Copied(segment, result) => {
+                if !jobs.is_storing(segment.job) {
+                    maintenance.copied(worker, segment, result.clone(), cluster);
+                }
+                jobs.copied(worker, segment, result, cluster);
             }
-            Event::Copied(segment, result) => maintenance.copied(worker, segment, result, cluster),
             Event::Input(state) => note_input_state(worker, &state, cluster.log),
             Event::InputHistory(history) => {
                 recovery::recall_input(worker, history, &self.sessions, cluster.log, cluster.outbox)
@@ -390,7 +392,12 @@ impl Leader {
                 self.lost(worker, missing);
             }
             Topic::Probe(job) => jobs.probed(worker, job, answer, cluster.fleet),
-            Topic::Job(job, subject) => jobs.answer(worker, (job, subject), answer, cluster),
+            Topic::Job(job, subject) => {
+                if let (Subject::ReadBack, Answer::MissingCopies(missing)) = (subject, &answer) {
+                    self.lost(worker, missing.iter().copied());
+                }
+                self.jobs.answer(worker, (job, subject), answer, &mut self.cluster.director());
+            }
         }
     }
 
@@ -401,10 +408,10 @@ impl Leader {
             if self.cluster.catalog().credits(worker, segment) {
                 tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
             }
-            match self.jobs.is_storing(segment.job) {
-                true => self.jobs.lost(worker, segment, &mut self.cluster.director()),
-                false => self.maintenance.lost(worker, segment, &mut self.cluster.log),
+            if !self.jobs.is_storing(segment.job) {
+                self.maintenance.lost(worker, segment, &mut self.cluster.log);
             }
+            self.jobs.lost(worker, segment, &mut self.cluster.director());
         }
     }
 

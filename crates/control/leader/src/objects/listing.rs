@@ -200,9 +200,14 @@ impl Listing {
                 self.warnings.extend(evolution_warning(&table));
                 let (warnings, table_version) = (self.warnings.clone(), self.version);
                 let summary = Summary { warnings, table_version, ..Summary::default() };
-                cluster
-                    .log
-                    .conclude(self.job, JobCommand::Publish { table, summary: summary.into() })
+                cluster.log.conclude(
+                    self.job,
+                    JobCommand::Publish {
+                        table,
+                        summary: summary.into(),
+                        confirmations: Some(Default::default()),
+                    },
+                )
             }
             Err(failure) => cluster.log.fail(self.job, failure),
         }

@@ -292,7 +292,8 @@ impl Submission {
                 .base_named(&request.into)
                 .map(|it| refresh::parts_of(it, true, redundancy)),
         };
-        let verdict = || refresh::forecast(request, &planned.plan, base, cluster.observer());
+        let verdict =
+            || refresh::forecast(request, &planned.plan, base, redundancy, cluster.observer());
         let refresh = request.is_refresh().then(verdict);
         Ok(Response::Forecast(
             forecast(request, planned, refresh, redundancy, cluster.observer()).into(),

@@ -1,6 +1,7 @@
 //! Looks after published tables: their files' copies, their manifests, and who may read them.
 
 pub mod authorization;
+pub mod confirmers;
 pub mod keepers;
 pub mod maintenance;
 mod repairs;

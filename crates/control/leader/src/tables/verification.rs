@@ -11,6 +11,8 @@ use lazyjoin_protocol::session::{Heartbeat, Question};
 
 use crate::cluster::outbox::Outbox;
 
+/// How long a holder may owe an answer, and take no step towards it, before its copies are made again.
+pub(crate) const REPLACE_AFTER: Duration = Duration::from_secs(3);
 const BATCH_BYTES_MAX: u64 = 256 * MIB;
 /// Opening a file takes about as long as reading this much.
 const BYTES_PER_FILE: u64 = 64 * KIB;
@@ -29,6 +31,14 @@ pub(crate) fn batch<T>(files: impl IntoIterator<Item = (T, FileStats)>) -> Vec<(
         had_room
     };
     files.into_iter().take_while(has_room).collect()
+}
+
+/// How long a holder may take over this question before its copies are made again.
+pub(crate) fn time_to_answer(question: &Question) -> Duration {
+    match question {
+        Question::Verify(copies) => REPLACE_AFTER + reading_time(copies),
+        _ => REPLACE_AFTER,
+    }
 }
 
 /// How long a slow disk takes to read these files.

@@ -190,7 +190,7 @@ fn a_worker_that_lists_nothing_retires_only_by_force_while_a_file_has_no_copy() 
 }
 
 /// A load and a join, each of whose holders are reading for its commit.
-fn committing() -> [Script; 2] {
+pub fn committing() -> [Script; 2] {
     let mut join = Script::joining("out", None);
     join.work_until(verifies);
     [uploaded().0, join]

@@ -3,6 +3,7 @@
 mod copies;
 mod heavy_joins;
 mod hostile;
+mod lapses;
 mod merging;
 mod objects;
 mod records;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand};
+use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand, StageCommand};
 use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::client::{Reply, Request};
@@ -250,7 +250,8 @@ impl Script {
 
     pub fn last_job(&self) -> JobId {
         let jobs = self.commands().filter_map(|command| match command {
-            Command::Job(JobCommand::Submit { job, .. }) => Some(*job),
+            Command::Job(JobCommand::Submit { job, .. })
+            | Command::Stage(StageCommand::StartStage { job, .. }) => Some(*job),
             _ => None,
         });
         jobs.last().expect("a job was submitted")

@@ -78,6 +78,7 @@ mod random_tables;
 mod reading;
 mod records_of_drops;
 mod recovering;
+mod refresh_copies;
 mod refresh_races;
 mod refreshed_tables;
 mod refreshing;

@@ -100,6 +100,15 @@ impl Evidence {
         }
     }
 
+    /// Removes what this worker's answer has said of its input.
+    pub fn forget(&mut self, worker: &Address) {
+        self.gaps.retain(
+            |gap| !matches!(gap, Gap::Input(it, _) | Gap::DiskError(it, _) if it == worker),
+        );
+        self.empty.retain(|it| it != worker);
+        self.without_files.retain(|it| it != worker);
+    }
+
     /// Objects to files that were seen only once, unless the user has stated a number of copies.
     pub fn single_copies(&self, options: &AttachOptions) -> Option<Objection> {
         let FileCount { files, example } =

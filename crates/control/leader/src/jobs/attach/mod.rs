@@ -1,11 +1,13 @@
 //! Makes a table of the files that lie under one folder of the workers' `--input`.
 //!
 //! It publishes only once every worker has listed its files or is down, and [`evidence`] finds that
-//! no file can have been missed, unless the user has accepted that some may be.
+//! no file can have been missed, unless the user has accepted that some may be. A worker that is lost
+//! after it has answered counts as if it had been lost before.
 
 mod evidence;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use lazyjoin_catalog::{JobCommand, WorkerCommand};
 use lazyjoin_model::{
@@ -23,13 +25,21 @@ use crate::cluster::views::{Decider, Observer, Proposer};
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
 use crate::schemas::{Schemas, evolution_warning};
+use crate::tables::confirmers::Confirmers;
 
 pub(crate) struct Attach {
     job: JobId,
     folder: String,
     options: AttachOptions,
     pub timer: StallTimer,
+    /// The workers whose answers are in `files` and `evidence`.
     answered: BTreeSet<WorkerId>,
+    /// Each with the numbers of its files' schemas.
+    confirmers: Confirmers<BTreeSet<usize>>,
+    /// The workers that have had an answer taken back. To answer again is no progress.
+    lapsed: BTreeSet<WorkerId>,
+    /// Since when there has been nothing to wait for, but a sign of life from those that have answered.
+    ready_at: Option<Duration>,
     /// The workers that were down at some time, and so may be retired without having answered.
     missed: BTreeSet<Address>,
     /// By path.
@@ -41,14 +51,29 @@ pub(crate) struct Attach {
 
 impl Attach {
     pub fn new(job: JobId, folder: String, options: AttachOptions, timer: StallTimer) -> Attach {
-        let (answered, missed, files, evidence, schemas) = Default::default();
-        Attach { job, folder, options, timer, answered, missed, files, evidence, schemas }
+        let (answered, confirmers, lapsed, ready_at, missed, files, evidence, schemas) =
+            Default::default();
+        Attach {
+            job,
+            folder,
+            options,
+            timer,
+            answered,
+            confirmers,
+            lapsed,
+            ready_at,
+            missed,
+            files,
+            evidence,
+            schemas,
+        }
     }
 
     pub fn review(&mut self, cluster: &mut Decider) {
         if cluster.catalog().jobs().running(self.job).is_none() {
             return;
         }
+        self.take_back_lapsed_answers(cluster.observer());
         let roster = cluster.catalog().roster();
         if roster.stable().count() == 0 && roster.iter().len() > 0 {
             let reason = "every worker is ephemeral, and so has no --input; attach a URL instead";
@@ -64,6 +89,7 @@ impl Attach {
             return self.conclude(&down, &awaited, &mut cluster.proposer());
         }
 
+        self.ready_at = None;
         for &worker in &awaited {
             if !cluster.outbox.is_asking_about(worker, self.job) {
                 let question =
@@ -71,6 +97,33 @@ impl Attach {
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
             }
         }
+    }
+
+    /// Listing can take hours, so the answer of a worker that is only silent is kept until the time is up.
+    fn take_back_lapsed_answers(&mut self, cluster: Observer) {
+        let is_time_up = self.timer.has_expired(cluster.fleet.now());
+        let has_lapsed = |&worker: &WorkerId| match is_time_up {
+            true => self.confirmers.counted(worker, cluster).is_none(),
+            false => self.confirmers.in_session(worker, cluster).is_none(),
+        };
+        let lapsed = BTreeSet::from_iter(self.answered.extract_if(.., has_lapsed));
+        if !lapsed.is_empty() || !self.answered.iter().all(|&it| cluster.fleet.is_live(it)) {
+            self.ready_at = None;
+        }
+        if lapsed.is_empty() {
+            return;
+        }
+        for &worker in &lapsed {
+            self.confirmers.withdraw(worker);
+            self.evidence.forget(&cluster.address(worker));
+        }
+        self.files.retain(|_, file| {
+            file.holders.retain(|holder| !lapsed.contains(holder));
+            !file.holders.is_empty()
+        });
+        let listed = self.answered.iter().filter_map(|&it| self.confirmers.in_session(it, cluster));
+        self.schemas.retain(&listed.flatten().copied().collect());
+        self.lapsed.extend(lapsed);
     }
 
     /// Whether the table may come to name this worker as a holder.
@@ -133,6 +186,10 @@ impl Attach {
         if !self.schemas.unify_some() || self.timer.awaits_witnesses(cluster) {
             return;
         }
+        let ready_at = *self.ready_at.get_or_insert(cluster.fleet.now());
+        if !self.confirmers.are_all_heard_since(ready_at, cluster.observer()) {
+            return;
+        }
         let files = std::mem::take(&mut self.files).into_values().collect();
         let table = match self.schemas.table(self.job, &self.folder, files) {
             Ok(table) => table,
@@ -158,7 +215,9 @@ impl Attach {
         }
         let counts = evidence.copies.iter().map(|(&copies, it)| (copies as u32, it.files));
         let summary = Summary { warnings, files_by_copies: counts.collect(), ..Summary::default() };
-        cluster.log.conclude(self.job, JobCommand::Publish { table, summary: summary.into() });
+        let (summary, confirmations) =
+            (summary.into(), Some(self.confirmers.incarnations(cluster.observer())));
+        cluster.log.conclude(self.job, JobCommand::Publish { table, summary, confirmations });
     }
 
     /// Checks what a worker saw against the history of its input.
@@ -188,6 +247,7 @@ impl Attach {
             Answer::Failed { file, fault: Fault::Disk(reason) } if is_io_error(&reason) => {
                 let file = file.unwrap_or_else(|| self.folder.clone());
                 self.answered.insert(worker);
+                self.confirmers.confirm(worker, BTreeSet::new(), cluster.observer());
                 self.evidence.gaps.push(Gap::DiskError(cluster.address(worker), file));
                 Ok(())
             }
@@ -230,14 +290,17 @@ impl Attach {
         cluster: &mut Proposer,
     ) -> Result<(), Failure> {
         self.answered.insert(worker);
-        self.timer.note_progress(progress, cluster.fleet.now());
+        if !self.lapsed.contains(&worker) {
+            self.timer.note_progress(progress, cluster.fleet.now());
+        }
         self.note_input(worker, &described, cluster);
         self.evidence
             .without_files
             .extend(described.files.is_empty().then(|| cluster.address(worker)));
+        let mut schemas = BTreeSet::new();
         for DescribedFile { path: file, stats, schema_index } in described.files {
             if let Some(schema) = described.schemas.get(schema_index as usize) {
-                self.schemas.add(schema, &file);
+                schemas.insert(self.schemas.add(schema, &file));
             }
             let (location, (partition_values, deletes, holders)) =
                 (Location::Input(file.clone()), Default::default());
@@ -249,6 +312,7 @@ impl Attach {
             }
             known.holders.push(worker);
         }
+        self.confirmers.confirm(worker, schemas, cluster.observer());
         Ok(())
     }
 }

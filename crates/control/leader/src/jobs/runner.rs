@@ -1,0 +1,239 @@
+//! Passes each event to the state machine of a job's present stage.
+//!
+//! The matches for events have no wildcards, so a new runner does not compile until it says what it does
+//! when a worker is heard, gains or loses a copy, or leaves.
+
+use lazyjoin_model::{SegmentId, WorkerId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Answer, Heartbeat};
+
+use super::adoption::Adoption;
+use super::attach::Attach;
+use super::load::Load;
+use super::securing::Securing;
+use super::sharing::Sharing;
+use super::unchanged::Unchanged;
+use crate::cluster::outbox::Subject;
+use crate::cluster::views::{Director, Observer};
+use crate::join::Join;
+use crate::objects::{Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking};
+use crate::progress::recent::RecentProgress;
+use crate::progress::stall_timer::StallTimer;
+
+/// What running jobs know of each other. Each runner is lent only the part that concerns it.
+#[derive(Default)]
+pub(super) struct Contention {
+    pub progress: RecentProgress,
+    pub turns: PublishTurns,
+    pub sharing: Sharing,
+}
+
+/// The state machine that takes a job through its present stage.
+pub(crate) enum Runner {
+    /// Workers store nothing for a job until it is logged, since only a job that the quorum knows
+    /// can get a tombstone.
+    Unlogged {
+        sequence: u64,
+    },
+    /// It starts as soon as there is room for it.
+    Queued,
+    Join(Box<Join>),
+    Attach(Attach),
+    Load(Box<Load>),
+    /// A parent that waits for one of its stages to end or to lose a file, and is then `Queued` again.
+    Staging,
+    /// A refresh on the cluster whose stages have ended.
+    Adoption(Box<Adoption>),
+    /// A refresh on the cluster that has nothing to join.
+    Unchanged(Box<Unchanged>),
+    /// An attach of a folder in object storage.
+    Listing(Listing),
+    /// A join into object storage whose destination is being checked.
+    Preflight(Preflight),
+    /// A join into object storage that comes from an earlier epoch, and may have committed.
+    Rechecking(Rechecking),
+    /// A join into object storage whose files are being merged and checked.
+    Finishing(Box<Finishing>),
+    /// A join into object storage whose result is being added to the Delta log.
+    Publishing(Publishing),
+}
+
+/// The runners that count on no worker's disk: they wait, or their files are in object storage.
+macro_rules! without_holders {
+    () => {
+        Runner::Unlogged { .. }
+            | Runner::Queued
+            | Runner::Staging
+            | Runner::Listing(_)
+            | Runner::Preflight(_)
+            | Runner::Rechecking(_)
+            | Runner::Finishing(_)
+            | Runner::Publishing(_)
+    };
+}
+
+impl Runner {
+    pub(super) fn as_join(&mut self) -> Option<&mut Join> {
+        if let Runner::Join(join) = self { Some(join) } else { None }
+    }
+
+    pub(super) fn answer(
+        &mut self,
+        worker: WorkerId,
+        subject: Subject,
+        answer: Answer,
+        contention: &mut Contention,
+        cluster: &mut Director,
+    ) {
+        match (self, subject) {
+            (Runner::Join(join), Subject::Copies(at)) => {
+                join.confirmed(worker, at, answer, &mut contention.progress, cluster)
+            }
+            (Runner::Attach(attach), Subject::Files) => {
+                attach.described(worker, answer, &mut contention.progress, &mut cluster.decider())
+            }
+            (Runner::Adoption(it), Subject::Files) => it.linked(worker, answer, cluster),
+            (runner, Subject::ReadBack) => {
+                let securing = runner.securing().expect("a job asks only its own kind of question");
+                if securing.answer(worker, &answer, cluster) {
+                    runner.review(contention, cluster);
+                }
+            }
+            (Runner::Listing(listing), _) => {
+                listing.answer(worker, subject, answer, &mut cluster.decider())
+            }
+            (Runner::Preflight(preflight), Subject::Preflight) => {
+                preflight.answer(worker, answer, &mut cluster.proposer())
+            }
+            (Runner::Rechecking(it), Subject::Recheck) => {
+                it.answer(worker, answer, &mut cluster.proposer())
+            }
+            (Runner::Finishing(it), _) => {
+                it.answer(worker, subject, answer, &mut contention.turns, cluster)
+            }
+            (Runner::Publishing(it), _) => {
+                it.answer(worker, subject, answer, &mut cluster.proposer())
+            }
+            // Another worker was quicker, and the job has moved on.
+            (_, Subject::Preflight | Subject::Recheck) => {}
+            _ => unreachable!("a job asks only its own kind of question"),
+        }
+    }
+
+    fn securing(&mut self) -> Option<&mut Securing> {
+        match self {
+            Runner::Load(it) => Some(&mut it.securing),
+            Runner::Adoption(it) => Some(&mut it.securing),
+            Runner::Unchanged(it) => Some(&mut it.securing),
+            Runner::Join(_) | Runner::Attach(_) | without_holders!() => None,
+        }
+    }
+
+    /// Whether it has segments under its job's own name.
+    pub(super) fn is_storing(&self) -> bool {
+        match self {
+            Runner::Join(_) | Runner::Load(_) | Runner::Adoption(_) => true,
+            Runner::Unchanged(_) | Runner::Attach(_) | without_holders!() => false,
+        }
+    }
+
+    /// Whether a refresh must decide again what to do.
+    pub(super) fn is_abandoned(&self) -> bool {
+        match self {
+            Runner::Adoption(it) => it.is_abandoned,
+            Runner::Unchanged(it) => it.is_abandoned,
+            Runner::Join(_) | Runner::Load(_) | Runner::Attach(_) | without_holders!() => false,
+        }
+    }
+
+    pub(super) fn hear(
+        &mut self,
+        worker: WorkerId,
+        heartbeat: &Heartbeat,
+        contention: &mut Contention,
+        cluster: Observer,
+    ) {
+        match self {
+            Runner::Join(join) => join.hear(worker, heartbeat, &mut contention.progress, cluster),
+            Runner::Load(it) => it.securing.hear(worker, heartbeat, cluster),
+            Runner::Adoption(it) => it.hear(worker, heartbeat, cluster),
+            Runner::Unchanged(it) => it.securing.hear(worker, heartbeat, cluster),
+            Runner::Attach(_) | without_holders!() => {}
+        }
+    }
+
+    /// The segment may be any job's.
+    pub(super) fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: &Result<(), Fault>,
+        contention: &mut Contention,
+        cluster: &mut Director,
+    ) {
+        if let Some(securing) = self.securing() {
+            securing.copied(worker, segment, result.clone(), cluster);
+        } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
+            join.copied(worker, segment, result.clone(), &mut contention.progress, cluster);
+        }
+    }
+
+    /// The segment may be any job's.
+    pub(super) fn lost(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        contention: &mut Contention,
+        cluster: &mut Director,
+    ) {
+        if let Some(securing) = self.securing() {
+            securing.lost(worker, segment);
+        } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
+            join.lost(worker, segment, &mut contention.progress, cluster);
+        }
+    }
+
+    /// The worker's confirmations lapse by themselves. This ends what else rests on its session.
+    pub(super) fn end_session(&mut self, worker: WorkerId) {
+        match self {
+            Runner::Load(it) => it.securing.end_session(worker),
+            Runner::Adoption(it) => it.end_session(worker),
+            Runner::Unchanged(it) => it.securing.end_session(worker),
+            // These look at the sessions in each review.
+            Runner::Join(_) | Runner::Attach(_) => {}
+            without_holders!() => {}
+        }
+    }
+
+    /// The timer of a stage whose work is the answering of questions.
+    pub(super) fn question_timer(&mut self) -> Option<&mut StallTimer> {
+        match self {
+            Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
+            Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_) => None,
+            Runner::Attach(it) => Some(&mut it.timer),
+            Runner::Listing(it) => Some(&mut it.timer),
+            Runner::Preflight(it) => Some(&mut it.timer),
+            Runner::Rechecking(it) => Some(&mut it.timer),
+            Runner::Finishing(it) => Some(&mut it.timer),
+            Runner::Publishing(it) => Some(&mut it.timer),
+        }
+    }
+
+    pub(super) fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
+        match self {
+            Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}
+            Runner::Join(join) => join.review(&mut contention.progress, cluster),
+            Runner::Attach(attach) => attach.review(&mut cluster.decider()),
+            Runner::Load(load) => load.review(cluster),
+            Runner::Adoption(adoption) => adoption.review(cluster),
+            Runner::Unchanged(unchanged) => unchanged.review(cluster),
+            Runner::Listing(listing) => listing.review(&mut cluster.decider()),
+            Runner::Preflight(preflight) => preflight.review(&mut cluster.decider()),
+            Runner::Rechecking(rechecking) => rechecking.review(&mut cluster.decider()),
+            Runner::Finishing(finishing) => {
+                finishing.review(&mut contention.turns, &mut cluster.decider())
+            }
+            Runner::Publishing(publishing) => publishing.review(&mut cluster.decider()),
+        }
+    }
+}
