@@ -39,6 +39,7 @@ pub struct Buckets {
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) multipart: Arc<dyn ObjectStore>,
     pub(crate) levels: Levels,
     root: Url,
     pub(crate) environment: Arc<Environment>,
@@ -85,8 +86,10 @@ impl Buckets {
         if let Some(bucket) = &*slot {
             return Ok(bucket.clone());
         }
-        let stores::Client { store, levels } = stores::connect(&root, &self.environment)?;
-        let bucket = Bucket { store, levels, root, environment: self.environment.clone() };
+        let stores::Client { store, multipart, levels } =
+            stores::connect(&root, &self.environment)?;
+        let bucket =
+            Bucket { store, multipart, levels, root, environment: self.environment.clone() };
         Ok(slot.insert(bucket).clone())
     }
 }

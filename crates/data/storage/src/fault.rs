@@ -128,8 +128,9 @@ fn classify(text: &str, cause: &str) -> Fault {
     // A part that was sent twice is invalid if the copy whose answer was not awaited has landed last.
     let is_transient =
         matches!(code, Some("RequestTimeout" | "NoSuchUpload" | "InvalidPart" | "ExpiredToken"));
+    let was_cut = matches!(code, Some("BadDigest" | "IncompleteBody"));
     match number {
-        Some(400..=407 | 501) if !is_transient => Fault::StorageRefused(reason),
+        Some(400..=407 | 501) if !is_transient && !was_cut => Fault::StorageRefused(reason),
         _ => Fault::StorageUnavailable(reason),
     }
 }

@@ -200,7 +200,7 @@ impl Bucket {
             return self.put_once(url, whole).await.inspect(|_| step());
         }
         let options = PutMultipartOptions::default().with_retry_policy(Arc::new(PartRetries));
-        let begun = self.store.put_multipart_opts(&path, options).await.map_err(fault)?;
+        let begun = self.multipart.put_multipart_opts(&path, options).await.map_err(fault)?;
         let mut open = Unfinished(Some(begun));
         let upload = open.0.as_mut().expect("it was just begun");
         let mut sending = FuturesUnordered::new();
@@ -234,8 +234,8 @@ impl Bucket {
 
     /// Writes an object whose name is never given other bytes. There is no ETag if an earlier try wrote it.
     ///
-    /// SeaweedFS stores a request that is dropped after its headers, as the loser of a hedge may be, as an
-    /// empty object. So a write to S3 has a condition, which keeps that from replacing the whole one.
+    /// The loser of a hedge is dropped, and a server that checks no checksum may store that as an empty
+    /// object. So a write to S3 has a condition, which keeps it from replacing the whole one.
     pub(crate) async fn put_once(&self, url: &Url, bytes: Vec<u8>) -> Result<Option<String>> {
         let (path, size, payload) = (path(url)?, bytes.len() as u64, payload(bytes));
         if url.store() == StoreKind::S3 {

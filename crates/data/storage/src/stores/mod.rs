@@ -60,13 +60,19 @@ pub(crate) struct Environment {
 
 pub(crate) struct Client {
     pub store: Arc<dyn ObjectStore>,
+    /// For uploads in parts. It differs from `store` only where those need other settings.
+    pub multipart: Arc<dyn ObjectStore>,
     pub levels: Levels,
 }
 
 impl Client {
+    fn new(store: Arc<dyn ObjectStore>, levels: Levels) -> Client {
+        Client { multipart: store.clone(), store, levels }
+    }
+
     fn paged(store: impl ObjectStore + PaginatedListStore) -> Client {
         let store = Arc::new(store);
-        Client { store: store.clone(), levels: Levels::Objects(store) }
+        Client::new(store.clone(), Levels::Objects(store))
     }
 }
 
@@ -100,7 +106,7 @@ fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result
         .filter(|(_, value)| !value.is_empty())
         .collect();
     Ok(match url.store() {
-        StoreKind::S3 => Client::paged(s3::connect(url.bucket(), variables)?),
+        StoreKind::S3 => s3::connect(url.bucket(), variables)?,
         StoreKind::Gcs => Client::paged(gcs::connect(url.bucket(), &variables)?),
         StoreKind::Azure => Client::paged(azure::connect(url.bucket(), variables)?),
         StoreKind::Hdfs => {
@@ -111,14 +117,11 @@ fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result
                 name_node => ClientBuilder::new().with_url(format!("hdfs://{name_node}")),
             };
             let client = builder.build().map_err(misconfigured("HADOOP_CONF_DIR"))?;
-            Client {
-                store: Arc::new(HdfsObjectStore::new(client.clone())),
-                levels: Levels::Hdfs(client),
-            }
+            Client::new(Arc::new(HdfsObjectStore::new(client.clone())), Levels::Hdfs(client))
         }
         StoreKind::SharedFolder => {
             let folders = SharedFolders::new(shared);
-            Client { store: Arc::new(folders.clone()), levels: Levels::Shared(folders) }
+            Client::new(Arc::new(folders.clone()), Levels::Shared(folders))
         }
     })
 }

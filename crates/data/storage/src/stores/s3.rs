@@ -1,14 +1,16 @@
 //! The client for S3 and its look-alikes. Variables come first, then the profile in `~/.aws`, and
 //! then the role of the pod, the task or the machine, as in Amazon's own tools.
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
+use std::sync::Arc;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 
 use super::aws_profile::Profile;
 use super::pages::WholeListings;
-use super::{Variables, client_options, misconfigured, retries, settings};
+use super::{Client, Variables, client_options, misconfigured, retries, settings};
 use crate::Result;
 
-pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<AmazonS3> {
+pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<Client> {
     crate::iceberg::add_s3_settings(bucket, &mut variables);
     let mut builder = AmazonS3Builder::new().with_http_connector(WholeListings);
     if let Some(credentials) = Profile::read(&variables)?.apply_to(&mut variables) {
@@ -22,51 +24,56 @@ pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<AmazonS3
     let needs_tls = !is_plain || variables.contains_key("AWS_ROLE_ARN");
     builder =
         builder.with_client_options(client_options(is_plain, needs_tls)).with_retry(retries());
-    builder = with_amazons_defaults(builder, bucket, &variables);
+    builder = builder.with_s3_express(is_directory_bucket(bucket, &variables));
+    let checksum = take_checksum(&mut variables);
     for (key, value) in settings(&variables, "AWS_") {
         builder = builder.with_config(key, value);
     }
-    let built = builder.with_bucket_name(bucket).build();
-    built.map_err(misconfigured("the AWS_* variables, and the CA certificates"))
+    let build = |builder: AmazonS3Builder| {
+        let built = builder.with_bucket_name(bucket).build();
+        built.map_err(misconfigured("the AWS_* variables, and the CA certificates"))
+    };
+    let Some(checksum) = checksum else { return build(builder).map(Client::paged) };
+    let store = build(builder.clone().with_config(Key::Checksum, checksum))?;
+    if variables.get("AWS_SERVER_SIDE_ENCRYPTION").is_none_or(|it| it != "sse-c") {
+        return Ok(Client::paged(store));
+    }
+    // To complete an upload with checksums, S3 demands the customer's key, which the library does not send then.
+    let multipart = Arc::new(build(builder.with_credentials(store.credentials().clone()))?);
+    Ok(Client { multipart, ..Client::paged(store) })
 }
 
-/// Look-alikes may know neither setting, so these are only for a client that has no endpoint of its own.
-fn with_amazons_defaults(
-    builder: AmazonS3Builder,
-    bucket: &str,
-    variables: &Variables,
-) -> AmazonS3Builder {
+/// The kind of checksum that each write carries. Without one, SeaweedFS stores a request that is cut after
+/// its headers as an empty object, and a bucket with Object Lock refuses the write. The default costs
+/// nothing, since the signature needs it anyway.
+fn take_checksum(variables: &mut Variables) -> Option<String> {
+    let chosen = variables.remove("AWS_CHECKSUM_ALGORITHM").unwrap_or_else(|| "sha256".into());
+    (!chosen.eq_ignore_ascii_case("none")).then_some(chosen)
+}
+
+/// Only Amazon has those.
+fn is_directory_bucket(bucket: &str, variables: &Variables) -> bool {
     let endpoints = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"];
-    if endpoints.iter().any(|it| variables.contains_key(*it)) {
-        return builder;
-    }
-    let builder = builder.with_s3_express(bucket.ends_with("--x-s3"));
-    match variables.get("AWS_SERVER_SIDE_ENCRYPTION").map(String::as_str) {
-        // To complete an upload with checksums, S3 demands the customer's key, which the library does not send then.
-        Some("sse-c") => builder,
-        // A bucket with Object Lock refuses a write with no checksum. The signature needs this one anyway.
-        _ => builder.with_checksum_algorithm(Checksum::SHA256),
-    }
+    bucket.ends_with("--x-s3") && !endpoints.iter().any(|it| variables.contains_key(*it))
 }
 
 #[cfg(test)]
 mod tests {
-    use object_store::aws::AmazonS3ConfigKey as Key;
-
     use super::*;
 
     #[test]
-    fn only_amazons_own_buckets_get_checksums_and_only_its_directory_buckets_get_sessions() {
+    fn every_bucket_gets_checksums_and_only_amazons_directory_buckets_get_sessions() {
         let defaults = |bucket, variables: &Variables| {
-            let builder = with_amazons_defaults(AmazonS3Builder::new(), bucket, variables);
-            let value = |key| builder.get_config_value(&key);
-            (value(Key::Checksum).is_some(), value(Key::S3Express).is_some_and(|it| it == "true"))
+            (
+                take_checksum(&mut variables.clone()).is_some(),
+                is_directory_bucket(bucket, variables),
+            )
         };
         let other = Variables::from([("AWS_ENDPOINT_URL".into(), "http://127.0.0.1:1".into())]);
         assert_eq!(defaults("lake", &Variables::new()), (true, false));
         assert_eq!(defaults("lake--use1-az4--x-s3", &Variables::new()), (true, true));
-        assert_eq!(defaults("lake--use1-az4--x-s3", &other), (false, false));
-        let own_key = Variables::from([("AWS_SERVER_SIDE_ENCRYPTION".into(), "sse-c".into())]);
-        assert_eq!(defaults("lake", &own_key), (false, false));
+        assert_eq!(defaults("lake--use1-az4--x-s3", &other), (true, false));
+        let unchecked = Variables::from([("AWS_CHECKSUM_ALGORITHM".into(), "none".into())]);
+        assert_eq!(defaults("lake", &unchecked), (false, false));
     }
 }
