@@ -51,7 +51,7 @@ impl Author {
         match info["txnId"].as_str() {
             Some(job) if engine == Some(ENGINE) => Author::Lazyjoin {
                 job: job.to_owned(),
-                replaces_all: parameters["mode"] != "Append"
+                replaces_all: parameters["mode"] == "Overwrite"
                     && parameters["partitionOverwriteMode"].is_null(),
                 name_in_0_1: info["userMetadata"]
                     .as_str()

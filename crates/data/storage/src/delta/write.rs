@@ -28,7 +28,8 @@ use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
 use super::{Newest, blocking, checkpoint, version_url};
 use crate::bucket::Entry;
 use crate::output::{
-    Edit, Found, Matches, Named, Notes, Receipt, Standing, intent_for, read_version, refuse_rival,
+    Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
+    read_version, refuse_rival,
 };
 use crate::{Bucket, Result};
 
@@ -155,6 +156,9 @@ pub(crate) async fn intend(
         if !(may_win && matches!(other, Author::Lazyjoin { replaces_all: true, .. })) {
             return Err(conflict(write, version, "it changed rows that this job would remove"));
         }
+    }
+    if let Some(latest) = latest {
+        check_refreshable(write, refresh).map_err(|why| conflict(write, latest, why))?;
     }
     let empty = Some(Scalar::Text(String::new()));
     for (at, (_, field)) in partition_keys.iter().enumerate() {

@@ -77,8 +77,7 @@ impl Buckets {
                 Found::Ready(found) => found,
                 Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),
             };
-        let is_foreign = standing.as_ref().is_some_and(|it| it.last_refresh.is_none());
-        if is_foreign && write.refreshes == Some(Refreshable::OwnTable) {
+        if standing.as_ref().is_some_and(|it| check_refreshable(write, it.last_refresh).is_err()) {
             return Err(Failure::TableExists(write.table.to_string()).into());
         }
         ResolvedLayout::new(&output.layout)
@@ -235,6 +234,20 @@ impl Bucket {
 fn temporary(prefix: &Url) -> Result<Url> {
     let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     Ok(Url::of_object(&format!("{prefix}-{nanos}"))?)
+}
+
+/// Says why `write` may not replace a table that exists, and whose rows are from `last_refresh`. It must hold
+/// when the job starts, and of the version that its commit follows.
+pub(crate) fn check_refreshable(
+    write: &TableWrite,
+    last_refresh: Option<JobId>,
+) -> std::result::Result<(), &'static str> {
+    match (write.refreshes, last_refresh) {
+        (Some(Refreshable::OwnTable), None) => {
+            Err("no refresh made those rows, and --replace was not given")
+        }
+        _ => Ok(()),
+    }
 }
 
 /// An intent to write this version now, with no token.

@@ -26,7 +26,7 @@ use super::{
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::unreadable;
-use crate::output::{Edit, Found, Matches, Notes, Receipt, fingerprint};
+use crate::output::{Edit, Found, Matches, Notes, Receipt, check_refreshable, fingerprint};
 use crate::{Buckets, Result};
 
 /// A long manifest is written again as several, each of so many of the parts in which it is read.
@@ -103,6 +103,8 @@ pub(crate) async fn intend(
                 "it changed rows that this job would remove",
             ));
         }
+        check_refreshable(write, last_refresh(&metadata.table))
+            .map_err(|why| conflict(write, &metadata.table, why))?;
         check_right_to_commit(&table).await?;
         let losses = rivals::check(buckets, write, &table, metadata).await?;
         warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
