@@ -126,6 +126,14 @@ fn within_shared(mut folders: Vec<Url>, shared: &[PathBuf]) -> Vec<Url> {
     folders
 }
 
+/// Tells the refusal of a new table's folder from a store's failure to answer.
+pub(crate) fn is_free(checked: Result<()>) -> Result<bool> {
+    match checked {
+        Err(Fault::FailsJob(_) | Fault::Unreadable(_)) => Ok(false),
+        outcome => outcome.map(|()| true),
+    }
+}
+
 pub(crate) fn check_names(url: &Url) -> Result<()> {
     recognise(url).map_or(Ok(()), |table| Err(not_plain(table)))
 }

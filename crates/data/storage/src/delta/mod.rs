@@ -12,6 +12,7 @@ mod commit;
 mod definition;
 mod executor;
 mod features;
+mod founding;
 mod guards;
 mod history;
 mod input;

@@ -7,13 +7,11 @@
 //! of the other writers' versions.
 
 use std::collections::HashSet;
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use lazyjoin_model::{
-    Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, HIDDEN_FOLDER, Intent, JOB_FOLDER_PREFIX,
-    Origin, Output, Scalar, TableIdentity, Url, WriteMode,
+    Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, Origin, Output,
+    Scalar, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageResponse, TableWrite};
@@ -22,11 +20,11 @@ use serde::{Deserialize, Serialize};
 use super::authors::{Author, author};
 use super::commit::{self, OldJob, Replaced};
 use super::definition::Target;
+use super::founding::{announce, check_site, check_vacant, delete_announcements};
 use super::log::{self, Log};
 use super::opened::{Opened, open};
 use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
 use super::{Newest, blocking, checkpoint, version_url};
-use crate::bucket::Entry;
 use crate::output::{
     Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
     read_version, refuse_rival,
@@ -120,6 +118,8 @@ pub(crate) async fn intend(
         && author(bucket, &write.table, first).await? == Author::Nobody
     {
         return Err(conflict(write, first, "its log no longer shows which rows that changed"));
+    } else if latest.is_none() {
+        check_site(bucket, &write.table).await?;
     }
     if let Some(latest) = latest.filter(|_| can_be_overwritten(&write.table)) {
         // The last version that the job has seen may have been overwritten since.
@@ -237,9 +237,18 @@ pub(crate) async fn publish(
         let opened = Opened::at(bucket, write, version.checked_sub(1));
         let (would_be_due, commit) = opened.read(build).await?;
         opened.close().await?;
+        if version == 0 && !announce(bucket, table).await? {
+            // The next intent says what is in the way.
+            return Ok(StorageResponse::LostRace { is_reversible: true });
+        }
         is_due = bucket.create(&version_url(table, version), commit).await? && would_be_due;
     }
-    let Some(committed) = committed_version(bucket, write, intent).await? else {
+    let committed = committed_version(bucket, write, intent).await?;
+    if version == 0 {
+        // They do no harm now, and a writer need not be allowed to delete.
+        delete_announcements(bucket, table).await.ok();
+    }
+    let Some(committed) = committed else {
         return Ok(StorageResponse::LostRace { is_reversible: false });
     };
     secure(bucket, table, &write.job_name, committed).await?;
@@ -455,22 +464,6 @@ async fn unrecorded_jobs_of_0_1(opened: &Opened<'_>, mut jobs: Vec<OldJob>) -> R
     let mut seen = HashSet::new();
     jobs.retain(|it| seen.len() < OLD_JOBS_MAX && seen.insert(it.name.clone()));
     Ok(jobs)
-}
-
-/// Fails if the folder holds anything but a log and jobs' files. A Delta log over someone's plain
-/// files would hide them from some readers and not from others.
-async fn check_vacant(bucket: &Bucket, table: &Url) -> Result<()> {
-    let mut entries = pin!(bucket.entries(table)?);
-    while let Some(Entry { relative, .. }) = entries.try_next().await? {
-        if !relative.split_once('/').is_some_and(|(it, _)| {
-            [DELTA_LOG_FOLDER, HIDDEN_FOLDER].contains(&it) || lazyjoin_model::is_job_folder(it)
-        }) {
-            return Err(Fault::Unreadable(format!(
-                "it holds `{relative}`, and is not a Delta table; choose an empty folder"
-            )));
-        }
-    }
-    Ok(())
 }
 
 fn next(latest: Option<u64>) -> u64 {

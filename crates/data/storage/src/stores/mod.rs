@@ -93,6 +93,11 @@ pub(crate) fn connect(url: &Url, environment: &Environment) -> Result<Client> {
     })
 }
 
+/// Whether this is the name that a file has in a file system until it is whole.
+pub(crate) fn is_being_written(name: &str) -> bool {
+    name.starts_with('.') && name.contains(".tmp")
+}
+
 /// Fails if the process cannot open the few files at once that making a client takes.
 fn check_descriptors() -> Result<()> {
     let files = [(); 3].map(|()| std::fs::File::open("/dev/null"));

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use super::conflicts::{Overlap, Replaced};
 use super::deletes::describe_deletes;
 use super::manifests::{ManifestsWriter, describe};
-use super::prepare::{check_right_to_commit, destination};
+use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
 use super::{
     Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, REPLACES_TABLE, check_defaults,
@@ -59,6 +59,11 @@ pub(crate) async fn intend(
     let current = metadata.as_ref().map(|it| &it.table);
     check_definition(write, &base, current)?;
     current.map(|it| check_defaults(write, it)).transpose()?;
+    match (&base.existing, &metadata) {
+        (None, None) => check_site(buckets, write, &table, &output.folder, &base).await?,
+        (None, Some(it)) => check_created_meanwhile(buckets, write, &table, it).await?,
+        (Some(_), _) => {}
+    }
     let receipt = Receipt {
         job: write.job,
         fingerprint: fingerprint(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH))),

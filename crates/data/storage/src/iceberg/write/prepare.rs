@@ -6,7 +6,8 @@ use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema};
 use lazyjoin_model::{
-    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, Url, WriteMode,
+    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
+    Url, WriteMode,
 };
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
@@ -19,13 +20,17 @@ use super::{
 };
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
-use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, parse_loaded, version_hint};
+use crate::iceberg::table::{
+    Table, VERSION_HINT, is_metadata_file, latest_file, parse_loaded, version_hint,
+};
 use crate::iceberg::{file_bytes_max, parse, url};
 use crate::output::{Found, Standing, read_version};
+use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
 /// As many as Iceberg lists by default.
 const EARLIER_FILES_MAX: usize = 100;
+const MANAGED: &str = "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE";
 
 pub(crate) async fn prepare(
     buckets: &Buckets,
@@ -42,8 +47,7 @@ pub(crate) async fn prepare(
                 }
                 return Ok(Found::CommittedEarlier(commit));
             } else if is_managed {
-                let why = "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE";
-                return Err(refused(write, why));
+                return Err(refused(write, MANAGED));
             }
             super::check_defaults(write, &metadata.table)?;
             let base = existing_table(write, &metadata)?;
@@ -64,11 +68,7 @@ pub(crate) async fn prepare(
         None => (new_table(buckets, write, &table).await?, None),
     };
     let folder = data_folder(&base.location, data_path)?;
-    let own = url(base.location.trim_end_matches('/'))?;
-    warnings.extend(buckets.of(&folder)?.check_outside_tables(&folder, &own).await?);
-    if folder.relative_to(&own).is_none() {
-        warnings.extend(buckets.of(&own)?.check_outside_tables(&own, &own).await?);
-    }
+    warnings.extend(check_outside_tables(buckets, &folder, &base).await?);
     let layout = Layout {
         schema: Columns::for_writing().declare(base.schema.as_struct().fields())?,
         partition_by: definition::partition_fields(&base.spec, &base.schema)
@@ -78,6 +78,45 @@ pub(crate) async fn prepare(
         rules: Rules { constants: defaults(write, &base.schema)?, ..Rules::default() }.into(),
     };
     Ok(Found::Ready((Output::new(folder, layout, encode(&base), warnings), standing)))
+}
+
+/// Makes those checks of an existing table that `prepare` could not, since it found none.
+pub(super) async fn check_created_meanwhile(
+    buckets: &Buckets,
+    write: &TableWrite,
+    table: &Table,
+    metadata: &Metadata,
+) -> Result<()> {
+    if is_managed(buckets, table, metadata).await? {
+        return Err(refused(write, MANAGED));
+    }
+    rivals::check_hint(buckets, write, table).await
+}
+
+/// Fails unless the table may be created, with its data files in `folder`. Other jobs know it by its
+/// manifests, so if this holds after those were written, no job creates a table around it or inside it.
+pub(super) async fn check_site(
+    buckets: &Buckets,
+    write: &TableWrite,
+    table: &Table,
+    folder: &Url,
+    base: &Base,
+) -> Result<()> {
+    if let Table::InFolder(own) = table {
+        check_vacant(buckets, write, own).await?;
+    }
+    check_outside_tables(buckets, folder, base).await.map(drop)
+}
+
+/// Returns the warnings of what could not be checked.
+async fn check_outside_tables(buckets: &Buckets, folder: &Url, base: &Base) -> Result<Vec<String>> {
+    let own = url(base.location.trim_end_matches('/'))?;
+    let mut warnings =
+        Vec::from_iter(buckets.of(folder)?.check_outside_tables(folder, &own).await?);
+    if folder.relative_to(&own).is_none() {
+        warnings.extend(buckets.of(&own)?.check_outside_tables(&own, &own).await?);
+    }
+    Ok(warnings)
 }
 
 /// Where a table's data files go. `data_path` is its property `write.data.path`.
@@ -299,8 +338,17 @@ async fn check_vacant(buckets: &Buckets, write: &TableWrite, folder: &Url) -> Re
             .contains(&&*entry.relative)
             || entry.relative.starts_with(STAGED_HINT)
             || entry.relative.starts_with(&format!("metadata/{HIDDEN_FOLDER}/"));
-        if !is_first_commit && !entry.relative.contains(lazyjoin_model::JOB_FOLDER_PREFIX) {
-            let name = entry.relative;
+        let name = entry.relative;
+        let is_of_a_job = is_first_commit
+            || name.contains(lazyjoin_model::JOB_FOLDER_PREFIX)
+            || name.strip_prefix("metadata/").is_some_and(is_being_written);
+        let is_of_another_table =
+            TableFormat::recognise(&name).is_some_and(|it| it != (TableFormat::Iceberg, ""));
+        if is_of_another_table || !is_of_a_job {
+            // Another writer may have created this very table just now.
+            if latest_file(buckets, folder).await?.is_some() {
+                break;
+            }
             return Err(refused(
                 write,
                 format!(

@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::prepare::destination;
+use super::prepare::{check_site, destination};
 use super::{Base, decode, encode, receipt, secure, snapshot_id};
+use crate::formats::is_free;
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
@@ -58,6 +59,13 @@ pub(crate) async fn publish(
         (table.load(buckets).await?, None, false);
     if is_due(metadata.as_ref())? {
         edit.await?;
+        let base = decode(&output.base)?;
+        if metadata.is_none()
+            && !is_free(check_site(buckets, write, &table, &output.folder, &base).await)?
+        {
+            // The next intent says what is in the way.
+            return Ok(StorageResponse::LostRace { is_reversible: true });
+        }
         match &table {
             Table::InCatalog { catalog, namespace, name } => {
                 // The answer has all the metadata again.
@@ -75,7 +83,7 @@ pub(crate) async fn publish(
                 }
             }
             Table::InFolder(folder) | Table::MetadataFile(folder) => {
-                proposal.write_next_file(buckets, folder, metadata, &decode(&output.base)?).await?;
+                proposal.write_next_file(buckets, folder, metadata, &base).await?;
             }
         }
         metadata = table.load(buckets).await?;
