@@ -1,5 +1,6 @@
-//! Finds the [rivals](crate::output::CommitRecords) that a Delta log in S3 shows, and the commits that they have
-//! overwritten. In the other stores, every writer that is known here commits on a condition.
+//! Finds the [rivals](crate::output::CommitRecords) that a Delta log in S3 shows, and the commits that were
+//! overwritten in any store. In a shared folder, a rival's commit can be [waited for](Bucket::outlast_drafts).
+//! In the other stores, every writer that is known here commits on a condition.
 
 use std::collections::HashSet;
 use std::pin::pin;
@@ -101,8 +102,24 @@ pub(super) fn can_be_overwritten(table: &Url) -> bool {
     table.store() == StoreKind::S3
 }
 
-pub(super) fn records(bucket: &Bucket, table: &Url) -> Option<CommitRecords> {
-    can_be_overwritten(table).then(|| CommitRecords::new(bucket, &table.join(DELTA_LOG_FOLDER)))
+pub(super) fn records(bucket: &Bucket, table: &Url) -> CommitRecords {
+    CommitRecords::new(bucket, &table.join(DELTA_LOG_FOLDER))
+}
+
+/// The latest version, once no rename can replace it or an earlier one. A job confirms or builds on no other.
+pub(super) async fn final_version(bucket: &Bucket, table: &Url) -> Result<Option<u64>> {
+    let Some(latest) = bucket.latest_version(table).await? else { return Ok(None) };
+    outlast_drafts(bucket, table, latest).await.map(|()| Some(latest))
+}
+
+/// For the versions up to `last`. Spark calls a draft `.VERSION.json.UUID.tmp`.
+pub(super) async fn outlast_drafts(bucket: &Bucket, table: &Url, last: u64) -> Result<()> {
+    let is_draft = |name: &str| {
+        let rest =
+            name.strip_prefix('.').filter(|it| it.contains(".json.") && it.ends_with(".tmp"));
+        rest.and_then(version_of).is_some_and(|it| it <= last)
+    };
+    bucket.outlast_drafts(&table.join(DELTA_LOG_FOLDER), is_draft).await
 }
 
 /// The name that a rival has given itself in this `commitInfo`, unless it is from no known rival.

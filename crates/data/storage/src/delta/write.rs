@@ -23,7 +23,9 @@ use super::definition::Target;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
 use super::log::{self, Log};
 use super::opened::{Opened, open};
-use super::rivals::{RECENT_VERSIONS, Survey, can_be_overwritten, records};
+use super::rivals::{
+    RECENT_VERSIONS, Survey, can_be_overwritten, final_version, outlast_drafts, records,
+};
 use super::{Newest, blocking, checkpoint, version_url};
 use crate::output::{
     Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
@@ -53,7 +55,11 @@ pub(crate) async fn prepare(
     bucket: &Bucket,
     write: &Arc<TableWrite>,
 ) -> Result<Found<(Output, Option<Standing>)>> {
-    let (table, latest) = (&write.table, bucket.latest_version(&write.table).await?);
+    let table = &write.table;
+    let latest = match write.is_dry_run {
+        true => bucket.latest_version(table).await?,
+        false => final_version(bucket, table).await?,
+    };
     let opened = Opened::at(bucket, write, latest);
     if let Some(commit) = earlier_run(&opened).await? {
         return Ok(Found::CommittedEarlier(commit));
@@ -102,7 +108,7 @@ pub(crate) async fn intend(
     edit: &Arc<Edit>,
     Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
-    let latest = bucket.latest_version(&write.table).await?;
+    let latest = final_version(bucket, &write.table).await?;
     let opened = Opened::at(bucket, write, latest);
     if let Some(commit) = earlier_run(&opened).await? {
         return Ok(Found::CommittedEarlier(commit));
@@ -241,6 +247,8 @@ pub(crate) async fn publish(
             // The next intent says what is in the way.
             return Ok(StorageResponse::LostRace { is_reversible: true });
         }
+        // Readers should not see a version that is about to be replaced.
+        outlast_drafts(bucket, table, version).await?;
         is_due = bucket.create(&version_url(table, version), commit).await? && would_be_due;
     }
     let committed = committed_version(bucket, write, intent).await?;
@@ -269,6 +277,7 @@ async fn committed_version(
     intent: &Intent,
 ) -> Result<Option<u64>> {
     let intended = intent.version;
+    outlast_drafts(bucket, &write.table, intended).await?;
     let author = author(bucket, &write.table, intended).await?;
     let Newest { version: latest, checkpoint } = bucket.newest_in_log(&write.table).await?;
     if latest < Some(intended) {
@@ -334,7 +343,7 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
 }
 
 pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Commit>> {
-    let Some(latest) = bucket.latest_version(&write.table).await? else { return Ok(None) };
+    let Some(latest) = final_version(bucket, &write.table).await? else { return Ok(None) };
     let (log, own) = (open(bucket, &write.table, latest).await?, write.clone());
     let found = blocking(move || {
         let commit = log.receipt(&own.job_name)?.and_then(|it| it.commit_of(&own));
@@ -360,8 +369,8 @@ async fn is_by_0_1(bucket: &Bucket, write: &ForgottenWrite, version: u64) -> Res
             Ok(name_in_0_1.is_some() && job == write.job.to_string())
         }
         Author::Other { .. } | Author::Unnamed => Ok(false),
-        Author::Nobody | Author::Unclear => match records(bucket, &write.table) {
-            Some(records) if records.versions().await?.contains(&version) => Ok(false),
+        Author::Nobody | Author::Unclear => match records(bucket, &write.table).versions().await? {
+            recorded if recorded.contains(&version) => Ok(false),
             _ => Err(Fault::Unreadable(format!(
                 "its log no longer shows who wrote version {version}"
             ))),
@@ -371,10 +380,8 @@ async fn is_by_0_1(bucket: &Bucket, write: &ForgottenWrite, version: u64) -> Res
 
 /// Makes a commit that was seen in the log durable, and records it. Whoever reports one calls this first.
 async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> Result<()> {
-    match records(bucket, table) {
-        Some(records) => records.add(version, job_name).await,
-        None => bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await,
-    }
+    bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await?;
+    records(bucket, table).add(version, job_name).await
 }
 
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
@@ -422,9 +429,7 @@ async fn survey(
     latest: u64,
 ) -> Result<(Survey, Vec<String>)> {
     let Opened { bucket, write, .. } = *opened;
-    let Some(records) = records(bucket, &write.table) else {
-        return Ok((Survey::of(bucket, &write.table, versions, &[]).await?, Vec::new()));
-    };
+    let records = records(bucket, &write.table);
     let mut recorded = records.versions().await?;
     // Another job may have committed since the log was listed.
     recorded.retain(|&it| it <= latest);

@@ -15,6 +15,7 @@ mod flags;
 mod job_folder;
 mod receipt;
 mod refresh;
+mod renames;
 mod rivals;
 mod slice;
 mod unnamed;

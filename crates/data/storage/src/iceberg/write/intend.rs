@@ -49,7 +49,7 @@ pub(crate) async fn intend(
     Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
     let (base, table): (Base, _) = (decode(&output.base)?, destination(write).await?);
-    let metadata = table.load(buckets).await?;
+    let metadata = rivals::load_final(buckets, &table).await?;
     if let Some(commit) =
         metadata.as_ref().map(|it| committed_earlier(write, it)).transpose()?.flatten()
     {

@@ -9,6 +9,7 @@ use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
 use lazyjoin_protocol::objects::ForgottenWrite;
 
 use super::prepare::{data_folder, has_every_snapshot};
+use super::rivals::load_final;
 use super::{commit_in, receipt, secure, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
@@ -85,7 +86,9 @@ async fn table_of(write: &ForgottenWrite) -> Result<Table> {
 }
 
 async fn load(buckets: &Buckets, write: &ForgottenWrite) -> Result<Option<(Metadata, Url)>> {
-    let Some(metadata) = table_of(write).await?.load(buckets).await? else { return Ok(None) };
+    let Some(metadata) = load_final(buckets, &table_of(write).await?).await? else {
+        return Ok(None);
+    };
     let data_path = metadata.table.properties().get("write.data.path").cloned();
     let folder = data_folder(metadata.table.location(), data_path)?;
     Ok(Some((metadata, folder)))

@@ -38,7 +38,11 @@ pub(crate) async fn prepare(
 ) -> Result<Found<(Output, Option<Standing>)>> {
     let table = destination(write).await?;
     let (mut warnings, mut spreads_files, mut standing) = (Vec::new(), false, None);
-    let (base, data_path) = match table.load(buckets).await? {
+    let metadata = match write.is_dry_run {
+        true => table.load(buckets).await?,
+        false => rivals::load_final(buckets, &table).await?,
+    };
+    let (base, data_path) = match metadata {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {

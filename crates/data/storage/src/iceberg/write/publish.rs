@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::prepare::{check_site, destination};
+use super::rivals::load_final;
 use super::{Base, decode, encode, receipt, secure, snapshot_id};
 use crate::formats::is_free;
 use crate::iceberg::manifest::{self, ColumnTypes};
@@ -56,7 +57,7 @@ pub(crate) async fn publish(
         _ => proposal.is_applicable(&table, metadata),
     };
     let (mut metadata, mut failure, mut may_be_under_way) =
-        (table.load(buckets).await?, None, false);
+        (load_final(buckets, &table).await?, None, false);
     if is_due(metadata.as_ref())? {
         edit.await?;
         let base = decode(&output.base)?;
@@ -86,7 +87,7 @@ pub(crate) async fn publish(
                 proposal.write_next_file(buckets, folder, metadata, &base).await?;
             }
         }
-        metadata = table.load(buckets).await?;
+        metadata = load_final(buckets, &table).await?;
     }
     let failure =
         failure.unwrap_or(Fault::StorageUnavailable("the commit is not visible yet".into()));

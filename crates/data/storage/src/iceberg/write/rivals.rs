@@ -10,7 +10,7 @@ use lazyjoin_protocol::objects::TableWrite;
 use super::prepare::has_every_snapshot;
 use super::{JOB_NAME, summary};
 use crate::iceberg::metadata::Metadata;
-use crate::iceberg::table::{Table, file_number};
+use crate::iceberg::table::{Table, file_number, latest_file, load_file};
 use crate::output::{CommitRecords, has_no_copy, refuse_rival};
 use crate::{Buckets, Result};
 
@@ -31,7 +31,7 @@ pub(super) async fn check(
         lost = table.load(buckets).await?.map(|it| lost_from(&it, &lost)).unwrap_or_default();
     }
     let losses = records.review(write, &versions, &lost).await?;
-    if !write.is_sole_writer && has_other_writers(metadata) {
+    if exposed_folder(table).is_some() && !write.is_sole_writer && has_other_writers(metadata) {
         let danger = "another program has committed to it, and with no catalog, two programs that \
                       commit at once can erase or hide each other's commits";
         return Err(refuse_rival(write, danger, REMEDY, &losses));
@@ -54,8 +54,22 @@ pub(super) async fn check_hint(buckets: &Buckets, write: &TableWrite, table: &Ta
 }
 
 pub(super) fn records(buckets: &Buckets, table: &Table) -> Result<Option<CommitRecords>> {
-    let of = |folder: &Url| Ok(CommitRecords::new(&buckets.of(folder)?, &folder.join("metadata")));
-    exposed_folder(table).map(of).transpose()
+    let Table::InFolder(folder) = table else { return Ok(None) };
+    Ok(Some(CommitRecords::new(&buckets.of(folder)?, &folder.join("metadata"))))
+}
+
+/// The table's current metadata, once no rename can replace it. A job confirms or builds on no other.
+pub(super) async fn load_final(buckets: &Buckets, table: &Table) -> Result<Option<Metadata>> {
+    let Table::InFolder(folder) = table else { return table.load(buckets).await };
+    let Some((_, latest)) = latest_file(buckets, folder).await? else { return Ok(None) };
+    buckets.of(folder)?.outlast_drafts(&folder.join("metadata"), is_draft).await?;
+    load_file(buckets, &latest).await
+}
+
+/// Iceberg's library calls a draft `UUID.metadata.json`, whatever version it is for.
+fn is_draft(name: &str) -> bool {
+    let stem = name.strip_suffix(".metadata.json").map(|it| it.trim_end_matches(".gz"));
+    stem.is_some_and(|it| uuid::Uuid::try_parse(it).is_ok())
 }
 
 fn exposed_folder(table: &Table) -> Option<&Url> {
