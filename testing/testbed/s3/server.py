@@ -43,7 +43,7 @@ class Server:
         self.largest_read_bytes, self.withheld, self.hint_writes = 0, [], 0
         # A job also lists its output folder before it starts. Only a listing that follows an upload is held.
         self.has_segments, self.written = False, set()
-        self.notices, self.deleted_notices = set(), set()
+        self.notices, self.deleted_notices, self.cut = set(), set(), set()
         self.changed = threading.Condition()
         # moto checks a condition and then writes in two steps, so only this lock makes a conditional write atomic.
         self.backend = threading.Lock()
@@ -84,6 +84,8 @@ class Server:
             request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
             self.refused += 1
             return refuse(respond, "503 Slow Down", "SlowDown")
+        if self.mode == "cutting" and request["REQUEST_METHOD"] == "PUT" and request["PATH_INFO"] not in self.cut:
+            return self.cut_write(request, respond)
         step = step_of(request)
         if step == "notice":
             self.notices.update(NOTICE.findall(request["PATH_INFO"]))
@@ -127,6 +129,13 @@ class Server:
         if step == "commit":
             self.wait_at("answer")
         return hang_up(request, lambda *_: None) if self.mode == "down" else body
+
+    def cut_write(self, request, respond):
+        self.cut.add(request["PATH_INFO"])
+        request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+        if "HTTP_X_AMZ_CHECKSUM_SHA256" not in request:
+            self.pass_on(request | {"CONTENT_LENGTH": "0", "wsgi.input": BytesIO()}, lambda *_: None)
+        return refuse(respond, "502 Bad Gateway", "BadGateway")
 
     def answer_as_gateway(self, respond):
         self.refused += 1

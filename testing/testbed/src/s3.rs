@@ -67,6 +67,9 @@ pub enum ServerMode {
     Tokenless,
     /// It has two keys on a page, and answers for any page but the first with an error under status 200.
     Breaking,
+    /// A gateway cuts the first write of each object after its headers, and answers with status 502. Like
+    /// SeaweedFS, the server then stores an empty object, unless the request has a checksum.
+    Cutting,
 }
 
 /// A step of a job at which the server can hold requests back, so that a test can inject a fault at exactly that step.

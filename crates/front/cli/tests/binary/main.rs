@@ -16,6 +16,7 @@ mod busy;
 mod checks;
 mod columns;
 mod commands;
+mod commit_safety;
 mod compatibility;
 mod computed_columns;
 mod copies;
