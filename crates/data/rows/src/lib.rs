@@ -89,8 +89,9 @@ pub use join::{
     partition_bytes_max,
 };
 pub use layout::{
-    MergeSource, Merged, NewScratch, Piece, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES, Scratch,
-    StoredLeaf, encodings_of, is_mergeable, merge_files, plain_layout, scratch_in_memory,
+    MergeSource, Merged, NewScratch, PartitionKeys, Piece, PieceFormat, ResolvedLayout,
+    SMALL_FILE_BYTES, Scratch, StoredLeaf, encodings_of, is_mergeable, merge_files, plain_layout,
+    scratch_in_memory,
 };
 pub use merge::{Merge, MergeError, MergedCells, ReadAt, RunSource, StoredRun};
 pub use output::is_result_file;

@@ -15,6 +15,7 @@
 mod conform;
 mod long_rows;
 mod merge;
+mod partition_keys;
 mod partitioner;
 mod pieces;
 mod rules;
@@ -32,6 +33,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use self::conform::Conformer;
 pub(crate) use self::conform::NestedKey;
 pub use self::merge::{MergeSource, Merged, encodings_of, is_mergeable, merge_files};
+pub use self::partition_keys::PartitionKeys;
 use self::partitioner::PartitionColumn;
 pub(crate) use self::pieces::damaged;
 pub use self::pieces::{

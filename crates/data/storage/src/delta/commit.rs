@@ -1,9 +1,8 @@
 //! Builds the log entry that commits a job's files. It depends only on the job, its intent and the
 //! previous version, so any worker can write it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
-use delta_kernel::schema::DataType;
 use lazyjoin_model::{DataFile, Intent, JobId, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::ResolvedLayout;
@@ -14,7 +13,8 @@ use serde_json::{Value, json};
 use super::definition::{Definition, Target};
 use super::features::is_enabled;
 use super::input::resolve;
-use super::log::{Log, unreadable};
+use super::log::Log;
+use super::replaced::Replaced;
 use super::rules::raise_mark;
 use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json, widened};
 use super::vectors::descriptor;
@@ -42,18 +42,6 @@ const ESCAPED: &AsciiSet =
 pub(super) struct OldJob {
     pub version: u64,
     pub name: String,
-}
-
-/// The files of a table that a job replaces.
-pub(super) enum Replaced {
-    Nothing,
-    Everything,
-    /// Every file but those of [`Edit::kept`].
-    AllButKept,
-    Partitions {
-        columns: Vec<(String, DataType)>,
-        keys: HashSet<String>,
-    },
 }
 
 /// What precedes a job's [`Receipt`] in the `appId` of a `txn` action. Unlike the commit itself, that
@@ -110,7 +98,7 @@ pub(super) fn build(
         );
     }
 
-    let replaced = Replaced::by(write.mode, &definition, edit)?;
+    let replaced = Replaced::by(write.mode, &layout, edit)?;
     if let Some(log) = earlier.filter(|_| !matches!(replaced, Replaced::Nothing)) {
         log.visit_files(!edit.kept.is_empty(), |file| {
             let url = resolve(&write.table, file["path"].as_str().unwrap_or_default());
@@ -241,51 +229,4 @@ fn indexed_columns(metadata: &Value) -> usize {
         Some(count) => count.parse().unwrap_or(usize::MAX),
         None => INDEXED_COLUMNS,
     }
-}
-
-impl Replaced {
-    pub fn by(mode: WriteMode, definition: &Definition, edit: &Edit) -> Result<Replaced> {
-        if !edit.kept.is_empty() {
-            return Ok(Replaced::AllButKept);
-        } else if mode != WriteMode::ReplacePartitions {
-            return Ok(if mode.replaces_all() { Replaced::Everything } else { Replaced::Nothing });
-        }
-        let column = |(key, field): (String, Value)| {
-            serde_json::from_value(field["type"].clone()).map(|it| (key, it)).map_err(unreadable)
-        };
-        let columns: Vec<_> =
-            definition.partition_keys()?.into_iter().map(column).collect::<Result<_>>()?;
-        let key =
-            |file: &DataFile| partition_key(&columns, |at| partition_text(&file.partition[at]));
-        let keys = edit.added.iter().map(key).collect::<Result<_>>()?;
-        Ok(Replaced::Partitions { columns, keys })
-    }
-
-    /// Whether a file with these `partitionValues` is replaced. One that states none may be.
-    pub fn has(&self, values: &Value) -> Result<bool> {
-        match self {
-            Replaced::Nothing => Ok(false),
-            Replaced::Partitions { columns, keys } if values.is_object() => {
-                let text = |at: usize| values[&columns[at].0].as_str().map(str::to_owned);
-                Ok(keys.contains(&partition_key(columns, text)?))
-            }
-            _ => Ok(true),
-        }
-    }
-}
-
-/// Equal for equal values, however writers have spelled them: `1.5` or `1.50`, with a `T` or a space.
-fn partition_key(
-    columns: &[(String, DataType)],
-    text: impl Fn(usize) -> Option<String>,
-) -> Result<String> {
-    let value = |(at, (name, data_type)): (usize, &(String, DataType))| {
-        let DataType::Primitive(primitive) = data_type else {
-            return Err(unreadable(format!("its partition column `{name}` is nested")));
-        };
-        let text = text(at).filter(|text| !text.is_empty());
-        text.map(|text| primitive.parse_scalar(&text).map_err(unreadable)).transpose()
-    };
-    let values: Vec<_> = columns.iter().enumerate().map(value).collect::<Result<_>>()?;
-    Ok(format!("{values:?}"))
 }

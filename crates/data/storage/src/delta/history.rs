@@ -14,11 +14,10 @@ use lazyjoin_model::JobId;
 use lazyjoin_protocol::Fault;
 use serde_json::Value;
 
-use super::commit::{
-    ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, Replaced, receipt_prefix,
-};
+use super::commit::{ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, receipt_prefix};
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
+use super::replaced::Replaced;
 use crate::Result;
 use crate::output::{Matches, Receipt};
 

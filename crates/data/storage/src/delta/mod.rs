@@ -22,6 +22,7 @@ mod opened;
 mod outline;
 mod properties;
 mod pruning;
+mod replaced;
 mod rivals;
 mod rules;
 mod spark_sql;

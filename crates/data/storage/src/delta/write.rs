@@ -18,11 +18,12 @@ use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageResponse, T
 use serde::{Deserialize, Serialize};
 
 use super::authors::{Author, author};
-use super::commit::{self, OldJob, Replaced};
+use super::commit::{self, OldJob};
 use super::definition::Target;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
 use super::log::{self, Log};
 use super::opened::{Opened, open};
+use super::replaced::Replaced;
 use super::rivals::{
     RECENT_VERSIONS, Survey, can_be_overwritten, final_version, outlast_drafts, records,
 };
@@ -143,7 +144,7 @@ pub(crate) async fn intend(
             return Err(conflict(write, first, "it turned deletion vectors off"));
         }
         commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches)?;
-        let replaced = Replaced::by(write.mode, &target.definition, &own_edit)?;
+        let replaced = Replaced::by(write.mode, &target.layout, &own_edit)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
         let refresh = commit::replaced_refresh(write, log)?;

@@ -444,6 +444,35 @@ def define(name, columns, protocol, properties={}, partitions=()):
     open(f"{name}/_delta_log/{0:020}.json", "w").write("\n".join(map(json.dumps, lines)))
 
 
+def add_files(name, values):
+    """Commits one row for each of these spellings of the partition `p`. The ids count from 10."""
+    adds = []
+    for id, value in enumerate(values, 10):
+        pq.write_table(pa.table({"id": [id]}), f"{name}/{id}.parquet")
+        adds.append({"add": {"path": f"{id}.parquet", "partitionValues": {"p": value}, "modificationTime": 1,
+                             "size": os.path.getsize(f"{name}/{id}.parquet"), "dataChange": True}})
+    open(f"{name}/_delta_log/{1:020}.json", "w").write("\n".join(map(json.dumps, adds)))
+
+
+def partition_spellings():
+    protocol = {"minReaderVersion": 3, "readerFeatures": ["timestampNtz"], "writerFeatures": ["timestampNtz"]}
+    text = lambda kind: ("string", {"__CHAR_VARCHAR_TYPE_STRING": kind})
+    for at, (column, value, same, others) in enumerate([
+        (text("char(5)"), "ab", ["ab", "ab ", "ab   "], [" ab", "abc", None]),
+        (text("varchar(5)"), "ab", ["ab"], ["ab "]),
+        (("string", {}), "A", ["A"], ["A ", "%41"]),
+        (("timestamp_ntz", {}), dt.datetime(2020, 1, 1), ["2020-01-01", "2020-01-01 00:00:00"], ["2020-01-02"]),
+        (("decimal(12,2)", {}), Decimal("7.00"), ["7", "7.0", "7.00"], ["70", "0.07"]),
+        (("decimal(30,8)", {}), Decimal("0.00"), ["0", "0E-8"], ["1E-8", None]),
+        (("double", {}), 1e20, ["1.0E20", "100000000000000000000"], ["NaN", "-Infinity"]),
+    ]):
+        define(f"t{at}", {"p": column}, protocol, partitions=["p"])
+        add_files(f"t{at}", same + others)
+        copy(pa.table({"id": [1], "p": [value]}), f"t{at}", "--replace-partitions")
+        removed = [it["partitionValues"]["p"] for it in actions(f"t{at}", "remove")]
+        assert sorted(removed) == sorted(same), (column, removed)
+
+
 def checkpoints_with_rules():
     mapped = {"delta.columnMapping.id": 1, "delta.columnMapping.physicalName": "c1"}
     for name, (columns, protocol, properties) in {

@@ -38,6 +38,11 @@ fn partition_values_of_every_type_read_back_and_match_another_writers() {
 }
 
 #[test]
+fn a_partition_is_replaced_however_the_log_spells_its_value() {
+    case("partition_spellings");
+}
+
+#[test]
 fn statistics_enclose_every_value_and_let_readers_skip_files() {
     case("statistics");
 }
