@@ -55,6 +55,7 @@ pub use dialect::BoundedDialect;
 pub use evaluate::rows_where;
 pub use expression::Expression;
 pub use fold::{Fold, Folding};
+pub use functions::Zone;
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use parse::is_comparison;

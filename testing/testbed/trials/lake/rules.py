@@ -11,6 +11,19 @@ ROWS = [
     "2, -7S, 'NaN', 0.5, 'a', TIMESTAMP '1969-03-01 00:00:00', named_struct('x', NULL)",
     "3, NULL, NULL, NULL, NULL, NULL, NULL",
 ]
+ZONES = ["America/Los_Angeles", "America/Havana", "Australia/Lord_Howe", "UTC"]
+# Most are at a change of those zones' clocks, or a day before one.
+TIMES = [
+    "2026-03-07 10:30:00",
+    "2026-03-08 10:30:00",
+    "2026-04-04 15:10:00",
+    "2026-10-03 15:45:00",
+    "2026-10-31 08:30:00",
+    "2026-11-01 08:30:00",
+    "2026-11-01 09:30:00",
+    "2500-07-01 07:30:00",
+]
+ROWS += [f"{id}, 1S, 0F, 0, '', TIMESTAMP '{it}Z', NULL" for id, it in enumerate(TIMES, 4)]
 GENERATED = {
     "INT": [
         "n * 1000",
@@ -31,7 +44,21 @@ GENERATED = {
     "DOUBLE": ["n / 8", "f * 3.5", "greatest(f, 0.1)", "round(n / 100)"],
     "BIGINT": ["CAST(floor(d) AS INT) * 10L + ceil(n / 8)"],
     "DATE": ["CAST(t AS DATE)", "to_date(t)", "trunc(t, 'MM')", "date_add(t, n)"],
-    "TIMESTAMP": ["date_trunc('MONTH', t)", "date_trunc('YY', t)"],
+    "TIMESTAMP": [
+        "date_trunc('MONTH', t)",
+        "date_trunc('YY', t)",
+        "date_trunc('DAY', t)",
+        "date_trunc('HOUR', t)",
+        "date_trunc('SECOND', t)",
+        "CAST(CAST(t AS DATE) AS TIMESTAMP)",
+        "CAST(date_format(t, 'yyyy-MM-dd HH:mm:ss') AS TIMESTAMP)",
+        "t + INTERVAL 1 DAY",
+        "INTERVAL 25 HOURS + t",
+        "t - INTERVAL 49 HOURS",
+        "t - INTERVAL 1 MONTH",
+        "to_date(t) + INTERVAL 3 HOURS",
+        "coalesce(t, DATE '2026-01-01')",
+    ],
     "STRING": [
         "date_format(t, 'yyyy-MM-dd-HH')",
         "substring(s, 2, 2)",
@@ -44,6 +71,8 @@ GENERATED = {
     ],
     "BOOLEAN": [
         "f > 0.1",
+        "t >= '2026-11-01 01:45:00'",
+        "t BETWEEN DATE '2026-03-08' AND TIMESTAMP '2026-11-01 10:00:00+01:00'",
         "n IN (300, NULL)",
         "n <=> NULL",
         "s LIKE '%\\\\%%'",
@@ -113,6 +142,7 @@ def build(trial, folder, columns, more, partitions=()):
         builder.addColumn(
             finish(tables.columnBuilder(spark._jsparkSession, name).dataType(kind)).build()
         )
+    builder.property("lazyjoin.timeZone", spark.conf.get("spark.sql.session.timeZone"))
     builder.partitionedBy(spark._jvm.PythonUtils.toSeq(list(partitions))).execute()
 
 
@@ -126,13 +156,19 @@ def row(values):
 
 
 def generated_columns(trial):
+    for at, zone in enumerate(ZONES):
+        trial.spark.conf.set("spark.sql.session.timeZone", zone)
+        generated_columns_of(trial, f"generated{at}")
+
+
+def generated_columns_of(trial, name):
     texts = [(kind, text) for kind, some in GENERATED.items() for text in some]
     more = [
         (f"g{at}", kind, lambda it, text=text: it.generatedAlwaysAs(text))
         for at, (kind, text) in enumerate(texts)
     ]
     day = f"g{texts.index(('DATE', 'CAST(t AS DATE)'))}"
-    pair = Pair(trial, "generated", lambda folder: build(trial, folder, COLUMNS, more, [day]))
+    pair = Pair(trial, name, lambda folder: build(trial, folder, COLUMNS, more, [day]))
     assert pair.append(" UNION ALL ".join(map(row, ROWS)))
     assert pair.append(f"SELECT *, 300000 AS g0 FROM ({row(ROWS[0])})")
     assert not pair.append(f"SELECT *, 5 AS g0 FROM ({row(ROWS[0])})")

@@ -7,6 +7,7 @@ mod library;
 mod numbers;
 mod patterns;
 mod strings;
+mod zones;
 
 use std::fmt;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use datafusion_expr::ScalarUDF;
 use datafusion_functions::core;
 pub use dates::Part;
 pub use numbers::with_one_nan;
+pub use zones::Zone;
 
 use crate::coerce::{expect_all, unify};
 use crate::cost::Growth;
@@ -68,7 +70,14 @@ pub struct Arguments<'a> {
 
 /// Finds the function that has this name, in lower case, and so many arguments.
 pub fn binding(name: &str, count: usize) -> Option<Binding> {
-    let families = [general, numbers::binding, strings::binding, patterns::binding, dates::binding];
+    let families = [
+        general,
+        numbers::binding,
+        strings::binding,
+        patterns::binding,
+        dates::binding,
+        zones::binding,
+    ];
     families.iter().find_map(|family| family(name, count)).or(intervals::binding(name, count))
 }
 

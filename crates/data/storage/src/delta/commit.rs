@@ -98,7 +98,7 @@ pub(super) fn build(
         );
     }
 
-    let replaced = Replaced::by(write.mode, &layout, edit)?;
+    let replaced = Replaced::by(write.mode, &definition, &layout, edit)?;
     if let Some(log) = earlier.filter(|_| !matches!(replaced, Replaced::Nothing)) {
         log.visit_files(!edit.kept.is_empty(), |file| {
             let url = resolve(&write.table, file["path"].as_str().unwrap_or_default());

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use delta_kernel::actions::deletion_vector::{DeletionVectorDescriptor, DeletionVectorStorageType};
+use delta_kernel::schema::DataType;
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
@@ -26,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
+use super::zone::{self, ZONE_PROPERTY, with_zone};
 use super::{columns, obligations, opened, unsupported};
 use crate::bucket::path;
 use crate::deletion_vector::FRAME_BYTES;
@@ -121,6 +123,8 @@ fn read(
     let partition_columns = partition_columns.collect::<Result<Vec<_>>>()?;
     let filter = filter.and_then(|text| FileFilter::bind(&schema, &text));
     let pruning = filter.map(|it| Pruning::new(it, &delta_schema, &partition_columns, mode));
+    let zone = configuration.metadata().configuration().get(ZONE_PROPERTY);
+    let zone = zone::stated(zone.map(String::as_str))?;
 
     log.visit_adds(|add| {
         if pruning.as_ref().is_some_and(|it| !it.keeps(&add)) {
@@ -130,8 +134,11 @@ fn read(
         let values = partition_columns.iter().map(|field| {
             // The protocol makes an empty string null, whatever the column's type.
             let value = file.partition_values.get(field.physical_name(mode));
-            (field.name().as_str(), value.map(String::as_str).filter(|it| !it.is_empty()))
+            let zone = zone.filter(|_| *field.data_type() == DataType::TIMESTAMP);
+            (field.name(), value.filter(|it| !it.is_empty()).map(|it| with_zone(it, zone)))
         });
+        let values = Vec::from_iter(values);
+        let values = values.iter().map(|(name, value)| (name.as_str(), value.as_deref()));
         let partition_values = PartitionValues::of_values(values)
             .map_err(|name| unsupported(&format!("a partition column named `{name}`")))?;
         let object = ListedObject {

@@ -30,6 +30,7 @@ mod statistics;
 mod vectors;
 mod verified;
 mod write;
+mod zone;
 
 use futures::TryStreamExt;
 use lazyjoin_model::{DELTA_LOG_FOLDER, Url};

@@ -8,6 +8,7 @@ use serde_json::Value;
 use super::log::unreadable;
 use super::spark_sql::{Translator, quoted};
 use super::unsupported;
+use super::zone::{self, ZONE_PROPERTY};
 use crate::Result;
 
 pub(super) const CONSTRAINT_PREFIX: &str = "delta.constraints.";
@@ -20,9 +21,14 @@ pub(super) fn of(
     is_written: &dyn Fn(&str) -> bool,
     time_millis: u64,
 ) -> Result<Rules> {
-    let translator = Translator::new(layout, time_millis).map_err(unreadable)?;
-    let translate = |what: &str, text: &str| {
-        translator.translate(text).map_err(|part| unsupported(&format!("`{part}` in {what}")))
+    let zone_name = properties[ZONE_PROPERTY].as_str();
+    let has_zone = zone::stated(zone_name)?.is_some();
+    let translator =
+        Translator::new(layout, time_millis, zone_name.unwrap_or("UTC")).map_err(unreadable)?;
+    let translate = |what: &str, text: &str| match translator.translate(text) {
+        Err(part) => Err(unsupported(&format!("`{part}` in {what}"))),
+        Ok(_) if translator.uses_zone() && !has_zone => Err(zone::unstated(what)),
+        Ok(translated) => Ok(translated),
     };
     let (mut rules, mut generated, mut checks) = (Rules::default(), Vec::new(), Vec::new());
     for field in schema["fields"].as_array().into_iter().flatten() {

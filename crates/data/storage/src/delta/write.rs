@@ -144,7 +144,7 @@ pub(crate) async fn intend(
             return Err(conflict(write, first, "it turned deletion vectors off"));
         }
         commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches)?;
-        let replaced = Replaced::by(write.mode, &target.layout, &own_edit)?;
+        let replaced = Replaced::by(write.mode, &target.definition, &target.layout, &own_edit)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
         let refresh = commit::replaced_refresh(write, log)?;

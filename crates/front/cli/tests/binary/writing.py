@@ -505,6 +505,46 @@ def rules_of_stored_values():
     check(query("t"), pa.table({"id": [0, 1], "hub": [None, "é"], "short": [None, "é"], "padded": [None, "é  "]}), "stored")
 
 
+LOS_ANGELES = {"lazyjoin.timeZone": "America/Los_Angeles"}
+
+
+def rules_in_a_zone():
+    utc = lambda *parts: dt.datetime(*parts, tzinfo=UTC)
+    # The clocks show 01:30 for the second time at 09:30 UTC on 2026-11-01, and skip 02:30 on 2026-03-08.
+    for at, (kind, text, time, expected) in enumerate([
+        ("date", "CAST(t AS DATE)", utc(2027, 1, 2, 2), dt.date(2027, 1, 1)),
+        ("integer", "hour(t)", utc(2500, 7, 1, 12), 5),
+        ("string", "date_format(t, 'yyyy-MM')", utc(2027, 1, 1, 2), "2026-12"),
+        ("timestamp", "date_trunc('HOUR', t)", utc(2026, 11, 1, 9, 30), utc(2026, 11, 1, 9)),
+        ("timestamp", "t + INTERVAL 1 DAY", utc(2026, 3, 7, 11, 30), utc(2026, 3, 8, 10, 30)),
+        ("boolean", "t < '2027-01-01'", utc(2027, 1, 1, 2), True),
+        ("boolean", "t = TIMESTAMP '2026-03-08 02:30:00'", utc(2026, 3, 8, 10, 30), True),
+    ]):
+        columns, rows = {"t": ("timestamp", {}), "g": (kind, {"delta.generationExpression": text})}, pa.table({"id": [1], "t": [time]})
+        define(f"unstated{at}", columns, {"minWriterVersion": 4})
+        copy(rows, f"unstated{at}", "--append", code=2, says="lazyjoin.timeZone")
+        define(f"stated{at}", columns, {"minWriterVersion": 4}, LOS_ANGELES)
+        copy(rows, f"stated{at}", "--append")
+        check(query(f"stated{at}", "SELECT g FROM t"), [{"g": expected}], text)
+
+    checks = ["t + INTERVAL 1 HOUR > t", "t > TIMESTAMP '2020-01-01 00:00:00Z'", "date_trunc('SECOND', t) <= t",
+              "date_format(d, 'yyyy') = '2027'", "trunc(d, 'MM') <= d", "year(d) = 2027"]
+    columns = {"t": ("timestamp", {}), "d": ("date", {})}
+    define("free", columns, {"minWriterVersion": 4}, {f"delta.constraints.c{at}": it for at, it in enumerate(checks)})
+    copy(rows.append_column("d", [[dt.date(2027, 1, 2)]]), "free", "--append")
+    define("unknown", columns, {"minWriterVersion": 4}, {"lazyjoin.timeZone": "it's late"})
+    copy(rows, "unknown", "--append", code=2, says="not a time zone")
+
+
+def partitions_in_a_zone():
+    define("t", {"p": ("timestamp", {})}, {"minWriterVersion": 2}, LOS_ANGELES, ["p"])
+    add_files("t", ["2027-01-01 18:00:00", "2027-01-02T02:00:00.000000Z", "2027-01-02 02:00:00"])
+    times = [dt.datetime(2027, 1, 2, hour, tzinfo=UTC) for hour in [2, 10]]
+    copy(pa.table({"id": [1], "p": times[:1]}), "t", "--replace-partitions")
+    join("t", "t", "--on=id", "--how=semi", "--into=back")
+    check(pq.read_table("back"), pa.table({"id": [1, 12], "p": times}), "replaced")
+
+
 def refreshed_identities():
     protocol = {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors", "identityColumns"]}
     columns = {"n": ("long", {"delta.identity.start": 1}), "is_late": ("boolean", {})}

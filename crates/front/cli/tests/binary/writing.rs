@@ -83,6 +83,16 @@ fn rules_hold_of_computed_text_and_of_empty_partition_values() {
 }
 
 #[test]
+fn a_rule_that_depends_on_a_time_zone_takes_the_one_that_the_table_states() {
+    case("rules_in_a_zone");
+}
+
+#[test]
+fn a_timestamp_partition_with_no_zone_is_in_the_one_that_the_table_states() {
+    case("partitions_in_a_zone");
+}
+
+#[test]
 fn a_table_with_an_identity_column_is_refreshed_incrementally() {
     case("refreshed_identities");
 }

@@ -1,5 +1,7 @@
 //! Translates an expression of a Delta table, which is in Spark's dialect, into one with the same
-//! meaning in DuckDB's. It knows only constructs whose meaning it can keep. The time zone is UTC.
+//! meaning in DuckDB's. It knows only constructs whose meaning it can keep.
+
+mod times;
 
 use std::cell::Cell;
 
@@ -46,6 +48,9 @@ pub(super) struct Translator {
     partitions: Vec<String>,
     time_millis: u64,
     uses_time: Cell<bool>,
+    /// The name of the session's time zone.
+    zone: String,
+    uses_zone: Cell<bool>,
     depth: Cell<usize>,
 }
 
@@ -54,7 +59,11 @@ pub(super) fn quoted(name: &str) -> String {
 }
 
 impl Translator {
-    pub fn new(table: &Layout, time_millis: u64) -> std::result::Result<Translator, SchemaError> {
+    pub fn new(
+        table: &Layout,
+        time_millis: u64,
+        zone: &str,
+    ) -> std::result::Result<Translator, SchemaError> {
         let types = column_types(&table.schema)?;
         let columns =
             Columns::new(&Vec::from_iter(types.iter().map(|it| (it.0.as_str(), it.1.clone()))));
@@ -65,6 +74,8 @@ impl Translator {
             partitions,
             time_millis,
             uses_time: false.into(),
+            zone: zone.into(),
+            uses_zone: false.into(),
             depth: 0.into(),
         })
     }
@@ -72,6 +83,11 @@ impl Translator {
     /// The time that stands for `current_timestamp`, or zero if nothing has asked for it.
     pub fn used_time(&self) -> u64 {
         if self.uses_time.get() { self.time_millis } else { 0 }
+    }
+
+    /// Whether anything that was translated would have another meaning in another zone.
+    pub fn uses_zone(&self) -> bool {
+        self.uses_zone.get()
     }
 
     pub fn translate(&self, text: &str) -> Result {
@@ -98,9 +114,13 @@ impl Translator {
         Expression::bind(text, &self.columns).map_or(DataType::Null, |it| it.data_type().clone())
     }
 
+    fn texts<'e>(&self, operands: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<String>> {
+        operands.into_iter().map(|it| self.text(it)).collect()
+    }
+
     /// Operands that meet. Beside any other number a float becomes a double in Spark, and stays one in DuckDB.
     fn meeting<'e>(&self, operands: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<String>> {
-        let texts = operands.into_iter().map(|it| self.text(it)).collect::<Result<Vec<_>>>()?;
+        let texts = self.meeting_times(self.texts(operands)?);
         let floats = Vec::from_iter(texts.iter().map(|it| self.kind(it) == DataType::Float32));
         let is_mixed = floats.contains(&false);
         let widened = |(text, is_float)| {
@@ -158,9 +178,8 @@ impl Translator {
                     format!("CAST({left} AS DOUBLE) / nullif(CAST({right} AS DOUBLE), 0)")
                 }
                 Op::Spaceship => infix(left, " IS NOT DISTINCT FROM ", right)?,
-                Op::Plus
-                | Op::Minus
-                | Op::Multiply
+                Op::Plus | Op::Minus => return self.sum(left, op, right),
+                Op::Multiply
                 | Op::Modulo
                 | Op::And
                 | Op::Or
@@ -181,7 +200,12 @@ impl Translator {
             Expr::IsFalse(it) => format!("{} IS FALSE", self.text(it)?),
             Expr::IsNotTrue(it) => format!("{} IS NOT TRUE", self.text(it)?),
             Expr::IsNotFalse(it) => format!("{} IS NOT FALSE", self.text(it)?),
-            Expr::Interval(_) => return Ok(interval(&expr.to_string())),
+            Expr::Interval(_) => {
+                let Some((count, unit)) = interval_parts(&expr.to_string()) else {
+                    return Ok(None);
+                };
+                format!("INTERVAL '{count} {unit}'")
+            }
             Expr::Floor {
                 expr,
                 field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime),
@@ -252,32 +276,53 @@ impl Translator {
     }
 
     fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
-        let texts = self.meeting(arguments.iter().copied())?;
+        let texts = match name {
+            "date_trunc" | "trunc" | "date_format" | "datediff" => {
+                self.texts(arguments.iter().copied())?
+            }
+            _ => self.meeting(arguments.iter().copied())?,
+        };
         let is_natural = |it: &&Expr| it.to_string().parse::<u32>().is_ok();
         let as_text = |it: &String| self.cast(it.clone(), "string");
-        let as_time = |it: &String| self.cast(it.clone(), "timestamp");
+        // Text may have a zone of its own.
+        let as_clock_time = |it: &String| match self.kind(it) {
+            DataType::Utf8 => self.instant(it).map(|it| self.clock_time(&it)),
+            _ => self.cast(it.clone(), "timestamp_ntz"),
+        };
         let as_date = |it: &String| self.cast(it.clone(), "date");
         let is_integer = |it: &String| self.kind(it).is_integer();
-        let cut = |it, unit: &Expr, units: &[&[&str]]| {
+        let unit = |unit: &Expr, units: &[&[&'static str]]| {
             let Expr::Value(unit) = unit else { return None };
             let unit = unit.value.clone().into_string()?.to_lowercase();
-            let unit = units.iter().find(|names| names.contains(&unit.as_str()))?[0];
-            Some(format!("date_trunc('{unit}', {})", as_time(it)?))
+            Some(units.iter().find(|names| names.contains(&unit.as_str()))?[0])
         };
+        let cut = |unit: &str, it: &str| format!("date_trunc('{unit}', {it})");
         Ok(match (name, &texts[..]) {
             ("current_timestamp" | "now", []) => Some(self.now()),
             ("current_date", []) => self.cast(self.now(), "date"),
             ("to_date" | "date", [it]) => as_date(it),
+            ("abs", [it]) => Some(format!("abs({it})")),
             (
-                "year" | "quarter" | "month" | "day" | "hour" | "minute" | "second" | "dayofyear"
-                | "abs",
+                "year" | "quarter" | "month" | "day" | "hour" | "minute" | "second" | "dayofyear",
                 [it],
-            ) => Some(format!("{name}({it})")),
-            ("dayofmonth", [it]) => Some(format!("day({it})")),
-            ("dayofweek", [it]) => Some(format!("dayofweek({it}) + 1")),
-            ("weekofyear", [it]) => Some(format!("week({it})")),
-            ("date_trunc", [_, it]) => cut(it, arguments[0], &UNITS),
-            ("trunc", [it, _]) => cut(it, arguments[1], &UNITS[..4]).and_then(|it| as_date(&it)),
+            ) => Some(format!("{name}({})", self.clock_time(it))),
+            ("dayofmonth", [it]) => Some(format!("day({})", self.clock_time(it))),
+            ("dayofweek", [it]) => Some(format!("dayofweek({}) + 1", self.clock_time(it))),
+            ("weekofyear", [it]) => Some(format!("week({})", self.clock_time(it))),
+            ("date_trunc", [_, it]) => {
+                unit(arguments[0], &UNITS).zip(self.instant(it)).and_then(|(unit, it)| match unit {
+                    "second" | "millisecond" | "microsecond" => Some(cut(unit, &it)),
+                    "day" | "hour" | "minute" => {
+                        Some(self.instant_like(&cut(unit, &self.clock_time(&it)), &it))
+                    }
+                    _ => self.instant(&cut(unit, &self.clock_time(&it))),
+                })
+            }
+            ("trunc", [it, _]) => {
+                let found = unit(arguments[1], &UNITS[..4]).zip(as_date(it));
+                found
+                    .and_then(|(unit, it)| as_date(&cut(unit, &format!("CAST({it} AS TIMESTAMP)"))))
+            }
             ("date_add", [it, days]) if is_integer(days) => {
                 as_date(it).map(|it| format!("{it} + {days}"))
             }
@@ -310,7 +355,9 @@ impl Translator {
             }
             ("date_format", [it, _]) => {
                 let pattern = date_pattern(&arguments[1].to_string());
-                as_time(it).zip(pattern).map(|(it, pattern)| format!("strftime({it}, '{pattern}')"))
+                as_clock_time(it)
+                    .zip(pattern)
+                    .map(|(it, pattern)| format!("strftime({it}, '{pattern}')"))
             }
             ("length" | "char_length" | "character_length", [it]) => {
                 as_text(it).map(|it| format!("length({it})"))
@@ -357,6 +404,14 @@ impl Translator {
 
     /// `name` is Spark's or Delta's for the type.
     fn cast(&self, text: String, name: &str) -> Option<String> {
+        match name.to_lowercase().as_str() {
+            "timestamp" => self.instant(&text),
+            "date" | "timestamp_ntz" => self.cast_in_utc(self.clock_time(&text), name),
+            _ => self.cast_in_utc(text, name),
+        }
+    }
+
+    fn cast_in_utc(&self, text: String, name: &str) -> Option<String> {
         let (from, name) = (self.kind(&text), name.to_lowercase());
         let is_constant = || {
             Expression::bind(&text, &self.columns).is_ok_and(|it| it.operand_paths().count() == 0)
@@ -442,11 +497,11 @@ fn typed_number(word: &str) -> Option<String> {
 }
 
 /// From a whole number of one unit, such as `INTERVAL '3' DAYS`.
-fn interval(text: &str) -> Option<String> {
+fn interval_parts(text: &str) -> Option<(u64, &'static str)> {
     let text = text.replace('\'', "").to_lowercase();
     let [_, count, unit] = Vec::from_iter(text.split_whitespace())[..] else { return None };
     let (count, unit) = (count.parse::<u32>().ok()?, unit.trim_end_matches('s'));
-    UNITS.iter().any(|it| it[0] == unit).then(|| format!("INTERVAL '{count} {unit}'"))
+    UNITS.iter().find(|it| it[0] == unit).map(|it| (count.into(), it[0]))
 }
 
 /// `value`, except that a row fails if its `text` `is_odd`.
