@@ -71,6 +71,7 @@ pub(super) fn of(
         }
     }
     rules.computed.extend(generated);
+    collect_required_members(schema, &[], &mut rules.checks);
     collect_invariants(schema, &mut checks)?;
     for (key, text) in properties.as_object().into_iter().flatten() {
         if let Some(name) = key.to_lowercase().strip_prefix(CONSTRAINT_PREFIX) {
@@ -85,6 +86,25 @@ pub(super) fn of(
         rules.checks.push(Named { name, expression: translate(&what, &text)? });
     }
     Ok(Rules { time_millis: translator.used_time(), ..rules })
+}
+
+/// For Delta, a member of a null struct is null. So a struct that has a NOT NULL member, at any depth, may
+/// not be null itself. Appends that check for each struct within this type, and returns whether it has such a member.
+fn collect_required_members(kind: &Value, path: &[&str], checks: &mut Vec<Named>) -> bool {
+    let mut has_one = false;
+    for field in kind["fields"].as_array().into_iter().flatten() {
+        let path = [path, &[field["name"].as_str().unwrap_or_default()]].concat();
+        if collect_required_members(&field["type"], &path, checks) {
+            has_one = true;
+            let operand = Vec::from_iter(path.iter().map(|it| quoted(it))).join(".");
+            checks.push(Named {
+                name: format!("the NOT NULL constraint of a member of `{}`", path.join(".")),
+                expression: format!("{operand} IS NOT NULL"),
+            });
+        }
+        has_one |= field["nullable"] == false;
+    }
+    has_one
 }
 
 /// Appends what each invariant within this type is, and its expression.

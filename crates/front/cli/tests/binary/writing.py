@@ -194,7 +194,7 @@ def fitting_a_table():
         "id": pa.array([1, 2, 3], pa.int32()),
         "m": pa.array([[("k", 0.5), ("n", None)], [], None], pa.map_(pa.string(), pa.float32())),
         "l": pa.array([[{"n": 1}, None, {"n": None}], [], None], pa.list_(pa.struct({"n": pa.int16()}))),
-        "s": pa.array([{"X": -1}, None, {"X": 3}], pa.struct({"X": pa.int32()})),
+        "s": pa.array([{"X": -1}, {"X": 2}, {"X": 3}], pa.struct({"X": pa.int32()})),
         "price": pa.array([Decimal("-1.25"), None, Decimal("0")], pa.decimal128(5, 2)),
         "real": pa.array([0.5, None, -2], pa.float32()),
         "note": ["a", None, "c"],
@@ -202,7 +202,7 @@ def fitting_a_table():
     copy(rows, "t", "--append")
     expected = [
         {"Note": "a", "id": 1, "real": 0.5, "price": Decimal("-1.25"), "s": {"x": -1}, "l": [{"n": 1}, None, {}], "m": [("k", 0.5), ("n", None)]},
-        {"id": 2, "l": [], "m": []},
+        {"id": 2, "s": {"x": 2}, "l": [], "m": []},
         {"Note": "c", "id": 3, "real": -2.0, "price": Decimal("0"), "s": {"x": 3}},
     ]
     after = DeltaTable("t")
@@ -503,6 +503,20 @@ def rules_of_stored_values():
     copy(pa.table({"id": [1], "hub": [""]}), "t", "--append", code=2, says="the CHECK constraint `known`")
     copy(pa.table({"id": [0, 1], "hub": ["", "é"]}), "t", "--append")
     check(query("t"), pa.table({"id": [0, 1], "hub": [None, "é"], "short": [None, "é"], "padded": [None, "é  "]}), "stored")
+
+
+def rules_that_spark_enforces():
+    struct = lambda name, kind, nullable: {"type": "struct", "fields": [{"name": name, "type": kind, "nullable": nullable, "metadata": {}}]}
+    define("nested", {"s": (struct("in", struct("x", "long", False), True), {})}, {"minWriterVersion": 2})
+    rows = pa.table({"id": [1, 2, 3], "s": [{"in": {"x": 1}}, {"in": None}, None]})
+    for refused in [rows.slice(1, 1), rows.slice(2), rows.select(["id"])]:
+        copy(refused, "nested", "--append", code=2, says="NOT NULL")
+    copy(rows.slice(0, 1), "nested", "--append")
+
+    define("divided", {"a": ("long", {}), "q": ("double", {"delta.generationExpression": "a / id"})}, {"minWriterVersion": 4})
+    copy(pa.table({"id": [0], "a": [1]}), "divided", "--append", code=2, says="division by zero")
+    copy(pa.table({"id": [0, 2], "a": [None, 1]}), "divided", "--append")
+    check(query("divided", "SELECT q FROM t"), [{"q": None}, {"q": 0.5}], "quotients")
 
 
 LOS_ANGELES = {"lazyjoin.timeZone": "America/Los_Angeles"}

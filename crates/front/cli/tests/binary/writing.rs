@@ -83,6 +83,11 @@ fn rules_hold_of_computed_text_and_of_empty_partition_values() {
 }
 
 #[test]
+fn a_null_struct_with_a_required_member_and_a_division_by_zero_are_refused_as_in_spark() {
+    case("rules_that_spark_enforces");
+}
+
+#[test]
 fn a_rule_that_depends_on_a_time_zone_takes_the_one_that_the_table_states() {
     case("rules_in_a_zone");
 }

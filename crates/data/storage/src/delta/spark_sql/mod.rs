@@ -167,7 +167,7 @@ impl Translator {
             }
             Expr::BinaryOp { left, op, right } => match op {
                 Op::Divide => {
-                    // Spark rounds a quotient of decimals, and by a zero it never gives an infinity.
+                    // Spark rounds a quotient of decimals. By a zero it fails, unless its ANSI mode is off.
                     let [left, right] = [self.text(left)?, self.text(right)?];
                     let kinds = [self.kind(&left), self.kind(&right)];
                     if kinds.iter().any(DataType::is_decimal)
@@ -175,7 +175,11 @@ impl Translator {
                     {
                         return Ok(None);
                     }
-                    format!("CAST({left} AS DOUBLE) / nullif(CAST({right} AS DOUBLE), 0)")
+                    let [left, right] = [left, right].map(|it| format!("CAST({it} AS DOUBLE)"));
+                    format!(
+                        "CASE WHEN {right} = 0 AND {left} IS NOT NULL THEN error('division by zero') \
+                         ELSE {left} / {right} END"
+                    )
                 }
                 Op::Spaceship => infix(left, " IS NOT DISTINCT FROM ", right)?,
                 Op::Plus | Op::Minus => return self.sum(left, op, right),
