@@ -53,6 +53,8 @@ async fn list(
 ) -> Result<Listed> {
     let missing = || Fault::Unreadable("there is no such Iceberg table; check its name".into());
     let metadata = table.load_for(Purpose::Scan, buckets).await?.ok_or_else(missing)?;
+    let schema_id = metadata.choose(wanted)?.1.schema_id();
+    let metadata = metadata.read_by(schema_id);
     let (mut snapshot, iceberg_schema) = metadata.choose(wanted)?;
     let branch = wanted.unwrap_or(MAIN_BRANCH);
     let is_branch =

@@ -43,6 +43,8 @@ pub(super) struct Metadata {
     pub location: String,
     /// The branches and tags. The crate does not tell which is which, and drops those of version 1.
     pub refs: HashMap<String, SnapshotReference>,
+    /// The id of the schema by which the table is read.
+    schema_id: i32,
     /// Each field as the first of the [schemas](Metadata::schemas) has it.
     fields: HashMap<i32, NestedFieldRef>,
     /// The manifests of each snapshot that names them itself, as version 1 allows, and so has no list.
@@ -151,13 +153,14 @@ impl Metadata {
             has_defaults |= has_initial_default(&schema);
             check_types(&schema, "")
         })?;
-        let mut last_partition_id = NO_PARTITION_ID;
+        let (mut last_partition_id, mut has_void) = (NO_PARTITION_ID, false);
         json.visit("partition-specs", "partition-spec", |spec| {
             let fields = spec.get("fields").unwrap_or(&spec).as_array();
             let fields = fields.map_or(&[][..], Vec::as_slice);
             if fields.len() > PARTITION_FIELDS_MAX {
                 return Err(unsupported(format!("over {PARTITION_FIELDS_MAX} partition fields")));
             }
+            has_void |= fields.iter().any(|it| it["transform"] == "void");
             let ids = fields.iter().filter_map(|it| it["field-id"].as_i64());
             last_partition_id = ids.fold(last_partition_id, i64::max);
             match fields.iter().any(|it| it["source-id"].is_null()) {
@@ -175,21 +178,39 @@ impl Metadata {
         if purpose == Purpose::Scan && version == "1" {
             restated.extend(with_lists(&json, &mut named_manifests)?.map(|it| ("snapshots", it)));
         }
+        // Version 1 keeps a dropped partition field as `void`, and the crate refuses a default spec whose column
+        // has been dropped too. A scan has no use for the default.
+        if purpose == Purpose::Scan
+            && has_void
+            && let Some(mut specs) = json.get::<Option<Vec<Value>>>("partition-specs")?
+        {
+            specs.push(json!({ "spec-id": i32::MAX, "fields": [] }));
+            restated
+                .extend([("partition-specs", specs.into()), ("default-spec-id", json!(i32::MAX))]);
+        }
         // pyiceberg gives defaults to the columns of version 2, which is otherwise read as version 3 is.
         if purpose == Purpose::Scan && version == "2" && has_defaults {
             restated.extend([("format-version", json!(3)), ("next-row-id", json!(0))]);
         }
         let restated = (!restated.is_empty()).then(|| json.with(restated));
         drop(json);
-        let table =
+        let table: TableMetadata =
             serde_json::from_slice(restated.as_deref().unwrap_or(text)).map_err(unreadable)?;
         lazyjoin_rows::make_room_for_metadata();
-        let metadata = Metadata { table, location, refs, fields: HashMap::new(), named_manifests };
+        let (schema_id, fields) = (table.current_schema_id(), HashMap::new());
+        Ok(Metadata { table, location, refs, schema_id, fields, named_manifests }
+            .read_by(schema_id))
+    }
+
+    /// Has manifests decoded by the types of this schema. A table that is replaced keeps the ids of its
+    /// fields, and may give them any other type.
+    pub fn read_by(self, schema_id: i32) -> Metadata {
+        let metadata = Metadata { schema_id, ..self };
         let mut fields = HashMap::new();
         for (&id, field) in metadata.schemas().into_iter().flat_map(|it| it.field_id_to_fields()) {
             fields.entry(id).or_insert_with(|| field.clone());
         }
-        Ok(Metadata { fields, ..metadata })
+        Metadata { fields, ..metadata }
     }
 
     /// The snapshot that `wanted` names, or else the current one, with the schema to read it by. As
@@ -231,13 +252,11 @@ impl Metadata {
         spec.ok_or_else(|| unreadable(format!("`{}` lacks the partition spec {id}", self.location)))
     }
 
-    /// Every schema that the table has had, the newest first. A field keeps its id for ever, and its
-    /// type only widens, so the first that has a field can hold all of its values.
+    /// Every schema that the table has had, first the one by which it is read, and then the newest.
+    /// Between two replacements a field's type only widens, so the first that has a field can hold its values.
     pub fn schemas(&self) -> Vec<&SchemaRef> {
         let mut schemas = Vec::from_iter(self.table.schemas_iter());
-        schemas.sort_by_key(|it| {
-            (it.schema_id() != self.table.current_schema_id(), -i64::from(it.schema_id()))
-        });
+        schemas.sort_by_key(|it| (it.schema_id() != self.schema_id, -i64::from(it.schema_id())));
         schemas
     }
 

@@ -1,5 +1,6 @@
 """The cases of `writing.rs`. Each runs in an empty folder, where `lazyjoin` writes and other libraries read back."""
 
+import contextlib
 import datetime as dt
 import glob
 import json
@@ -591,3 +592,48 @@ def iceberg_defaults():
     copy(pa.table({"id": [2], "place": [{"depot": 5}]}), "t", *flags, code=2, says="lacks `place.zone`")
     copy(pa.table({"id": [2]}), "t", *flags)
     check(pq.read_table(glob.glob("t/data/*/*.parquet")), [first, {**first, "id": 2, "place": None}], "defaults")
+
+
+@contextlib.contextmanager
+def edited_metadata(name):
+    """Changes an Iceberg table's latest metadata file in place."""
+    path = max(glob.glob(f"{name}/metadata/v*.metadata.json"))
+    metadata = json.load(open(path))
+    yield metadata
+    open(path, "w").write(json.dumps(metadata))
+
+
+def iceberg_upgraded():
+    append = lambda name: copy(pa.table({"id": [1]}), name, "--format=iceberg", "--append", "--sole-writer")
+    # The snapshot that is left was made before the upgrade from version 1, or after it.
+    for name, number, has_parent in [("before", 0, True), ("after", 1, True), ("orphaned", 1, False)]:
+        append(name), append(name)
+        with edited_metadata(name) as table:
+            del table["snapshots"][0], table["snapshot-log"][0]
+            table["last-sequence-number"] = table["snapshots"][0]["sequence-number"] = number
+            if not has_parent:
+                del table["snapshots"][0]["parent-snapshot-id"]
+        assert append(name)["warnings"] == [], name
+
+
+def iceberg_dropped_partition():
+    copy(pa.table({"id": [1, 2], "p": [3, 4]}), "t", "--format=iceberg", "--partition-by=p")
+    with edited_metadata("t") as table:
+        [schema], [spec] = table["schemas"], table["partition-specs"]
+        table["schemas"].append({**schema, "schema-id": 1, "fields": schema["fields"][:1]})
+        table["partition-specs"].append({"spec-id": 1, "fields": [{**spec["fields"][0], "transform": "void"}]})
+        table.update({"current-schema-id": 1, "default-spec-id": 1})
+    join("t", "ids.parquet", "--on=id", "--into=back")
+    check(pq.read_table("back"), [{"id": 1}, {"id": 2}], "read")
+
+
+def iceberg_retyped():
+    rows = pa.table({"id": [1], "p": [5 * 10**9]})
+    copy(rows, "t", "--format=iceberg", "--partition-by=p")
+    with edited_metadata("t") as table:
+        [schema] = table["schemas"]
+        table["schemas"].append({**schema, "schema-id": 1, "fields": [{**it, "type": "int"} for it in schema["fields"]]})
+        table["refs"]["old"] = {"type": "tag", "snapshot-id": table["current-snapshot-id"]}
+        table["current-schema-id"] = 1
+    join("t@old", "ids.parquet", "--on=id", "--left-where=p > 4000000000", "--into=back")
+    check(pq.read_table("back"), rows, "the tag")

@@ -108,6 +108,21 @@ fn an_iceberg_column_that_the_result_lacks_gets_its_write_default() {
 }
 
 #[test]
+fn an_iceberg_snapshot_that_expired_before_an_upgrade_is_not_called_lost() {
+    case("iceberg_upgraded");
+}
+
+#[test]
+fn an_iceberg_table_is_read_after_a_former_partition_column_is_dropped() {
+    case("iceberg_dropped_partition");
+}
+
+#[test]
+fn an_iceberg_tag_is_read_by_the_types_from_before_the_table_was_replaced() {
+    case("iceberg_retyped");
+}
+
+#[test]
 fn a_retry_with_no_cluster_finds_its_commit_in_the_table() {
     case("retries");
 }

@@ -4,7 +4,9 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use http::StatusCode;
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema};
+use iceberg::spec::{
+    FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema, SnapshotRef, TableMetadata,
+};
 use lazyjoin_model::{
     Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
     Url, WriteMode,
@@ -128,10 +130,21 @@ pub(super) fn data_folder(location: &str, data_path: Option<String>) -> Result<U
     url(data_path.unwrap_or_else(|| format!("{location}/data")).trim_end_matches('/'))
 }
 
-/// Whether it is sure that no snapshot has expired.
-pub(super) fn has_every_snapshot(table: &iceberg::spec::TableMetadata) -> bool {
+/// Whether it is sure that no snapshot has expired. Those from before an upgrade from version 1 took no sequence
+/// number. If all of them have expired, only a later one's parent or its inherited files show that they existed.
+pub(super) fn has_every_snapshot(table: &TableMetadata) -> bool {
+    let has_whole_past = |it: &SnapshotRef| match it.parent_snapshot_id() {
+        Some(parent) => table.snapshot_by_id(parent).is_some(),
+        // Some writers erase the id of a parent that expires.
+        None => {
+            let count = |name| summary(it, name).unwrap_or("0");
+            count("total-data-files") == count("added-data-files")
+                && count("deleted-data-files") == "0"
+        }
+    };
     table.format_version() > FormatVersion::V1
         && table.snapshots().len() as i64 >= table.last_sequence_number()
+        && table.snapshots().all(|it| it.sequence_number() > 0 && has_whole_past(it))
 }
 
 /// Looks in the table, and if some of its snapshots have expired, in the earlier metadata files that
