@@ -1,0 +1,15 @@
+# A join committed rows that a Delta table's rules forbid
+
+**Found by** a model that tested the connectors, which gave the same rows to Spark and to a join. Spark refused a null `STRUCT<x NOT NULL>`, and a generated `id / s` with a zero.
+The join committed both, and Spark's next `UPDATE` of the first table failed.
+
+**Cause.** We enforced `NOT NULL` as Parquet and Iceberg mean it, only where the struct is present. Delta tests `s.x IS NOT NULL`, which a null struct fails.
+A division was translated with `nullif(divisor, 0)`, which is Spark's meaning only with its ANSI mode off.
+
+**Fix.** Each struct that has such a member, at any depth outside lists and maps, gets a check that it is not null. A division of a number by zero fails the row.
+The table does not say which mode its writers use. Failing is the default since Spark 4, and it can never store a row that one of them rejects.
+Tables that a join creates have only nullable columns, so they are not affected.
+
+**Cost.** One test for null for each such struct and row. `deltalake` accepts such a null struct, and a join into its tables no longer does.
+
+**Test.** `a_null_struct_with_a_required_member_and_a_division_by_zero_are_refused_as_in_spark` in `cli/tests/binary/writing.rs`. The case `fitting_a_table` expected such a null struct to be written, and now has a value there.

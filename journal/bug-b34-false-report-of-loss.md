@@ -1,0 +1,13 @@
+# An Iceberg commit whose snapshot had expired was reported as lost
+
+**Found by** a model that tested tables in stores. Spark expired the snapshots of a table of version 1 and upgraded it. The next join warned that an earlier job's rows were lost, and advised running it again.
+
+**Cause.** `has_every_snapshot` compared the number of snapshots with the last sequence number. Snapshots of version 1 take no number, so their expiry left no gap.
+The search for an earlier run, and the choice of files to delete, relied on the same function.
+
+**Fix.** It now also demands that every snapshot has a number, and that its parent is there. Counting only the numbered ones would not do, since all the others may have expired.
+Some writers erase the id of an expired parent, so a snapshot with no parent must show by its totals that it inherited no files.
+
+**Cost.** In a table that had snapshots in version 1, an erased commit is not reported, as in any table of that version.
+
+**Test.** `an_iceberg_snapshot_that_expired_before_an_upgrade_is_not_called_lost` in `cli/tests/binary/writing.rs`.

@@ -1,0 +1,24 @@
+# Generated partitions were computed in UTC, so a Spark in another zone missed rows
+
+**Found by** a model that tested the connectors. The manual stated the zone, but not its effect. Spark in Los Angeles and a join each added a row with the same `ts` to a table partitioned by `CAST(ts AS DATE)`.
+Spark's `WHERE ts = …` then found only its own row.
+
+**Cause.** Spark computes a table's rules in its session's zone, and derives a partition filter in that zone. We computed them in UTC.
+
+**Options.**
+
+- Find the zone out. The log does not record it, and a table's rows only narrow it down. An empty table says nothing.
+- Take the zone of the machine. Workers, clients and Spark need not share one.
+- A flag. Every job would have to repeat it, and two jobs could disagree.
+- A property of the table. It is stated once, readers get it too, and the commit already fails if a table's rules have changed since the job began. We built this, as `lazyjoin.timeZone`.
+
+**Fix.** The translator spells out each step at which Spark uses the zone (`delta/spark_sql/times.rs`): casts, the parts of a timestamp, truncation, formatting, comparison with a date or with text, and intervals of a day or more.
+If a rule has any such step and the table states no zone, the join is refused before it starts. Other rules need no property, such as `year` of a date or `ts + INTERVAL 1 HOUR`.
+Two functions of the evaluator convert as Java does at a change of the clocks. They take a year after 2090 for an earlier one with the same calendar, since the library's table of changes ends.
+
+A `timestamp` partition value that is logged with no zone is read and replaced in the stated zone too. Without the property it is still taken for UTC and not refused, because a writer in UTC logs the same text.
+
+**Cost.** A table with such a rule needs the property, even in UTC. Each such step looks up one offset for each row.
+
+**Tests.** `a_rule_that_depends_on_a_time_zone_takes_the_one_that_the_table_states` and `a_timestamp_partition_with_no_zone_is_in_the_one_that_the_table_states` in `cli/tests/binary/writing.rs`.
+The trial in `testbed/trials/lake/rules.py` compares the generated columns with Spark's own in four zones, at the changes of their clocks.
