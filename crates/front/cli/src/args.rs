@@ -100,12 +100,15 @@ pub struct Args {
     pub events: bool,
     #[command(flatten, next_help_heading = "Cluster")]
     pub cluster: Cluster,
+    #[arg(skip)]
+    pub words: Vec<OsString>,
 }
 
 impl Args {
     pub fn read() -> Result<Args, clap::Error> {
-        let matches = Args::command().try_get_matches_from(arguments()?)?;
-        let args = Args::from_arg_matches(&matches)?;
+        let words = arguments()?;
+        let matches = Args::command().try_get_matches_from(&words)?;
+        let args = Args { words, ..Args::from_arg_matches(&matches)? };
         // Clap's own rule for conflicts would also refuse keys that come from the environment.
         if args.cluster.insecure && matches.value_source("keys") == Some(ValueSource::CommandLine) {
             let kind = clap::error::ErrorKind::ArgumentConflict;

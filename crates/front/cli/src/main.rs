@@ -69,7 +69,7 @@ fn main() -> ExitCode {
     }
     // `cat` writes binary data with no final newline, and the JSON must start on a line of its own.
     let line_end = if matches!(args.command, Command::Cat(_)) { "\n" } else { "" };
-    match run(args.command, &args.cluster) {
+    match refuse_secrets_in(&args.words).and_then(|()| run(args.command, &args.cluster)) {
         Ok(report) => {
             console::event("done", || report.json.clone());
             match args.json {
@@ -94,17 +94,17 @@ fn main() -> ExitCode {
 }
 
 /// Any error may quote an argument, and schedulers keep errors in their logs. A URL may follow `--flag=` or `NAME=`.
-fn refuse_secrets_in_arguments() -> Result<(), lazyjoin_client::Error> {
-    for argument in std::env::args_os() {
+fn refuse_secrets_in(arguments: &[std::ffi::OsString]) -> CliResult<()> {
+    for argument in arguments {
         let text = argument.to_string_lossy();
         let before_scheme = text.split(':').next().and_then(|it| it.rfind('='));
-        lazyjoin_model::refuse_secrets(&text[before_scheme.map_or(0, |at| at + 1)..])?;
+        lazyjoin_model::refuse_secrets(&text[before_scheme.map_or(0, |at| at + 1)..])
+            .map_err(lazyjoin_client::Error::from)?;
     }
     Ok(())
 }
 
 fn run(command: Command, cluster: &Cluster) -> CliResult {
-    refuse_secrets_in_arguments()?;
     match command {
         Command::Demo { report } => demo::run(report.as_deref()),
         Command::Local(args) => local::run(&args, cluster),
