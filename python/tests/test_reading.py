@@ -189,3 +189,17 @@ def test_memory_does_not_grow_with_a_row_group(cluster: Cluster) -> None:
             assert 1024 * int(status[status.index("VmHWM:") + 1]) < table_bytes / 3
             break
     assert (rows_left > 0, children()) == (True, others)
+
+
+def test_a_polars_frame_has_every_row_each_time_that_it_is_used(
+    client: Client, tmp_path: Path
+) -> None:
+    pq.write_table(pa.table({"id": range(10), "other": range(10)}), tmp_path / "ten.parquet")
+    client.load("ten_for_polars", tmp_path / "ten.parquet")
+    frame = client.read("ten_for_polars").to_polars()
+    halves = [frame.filter(pl.col("other") < 5), frame.filter(pl.col("other") >= 5)]
+    for query in [frame, frame, pl.concat(halves)]:
+        assert sorted(query.select("id").collect()["id"]) == list(range(10))
+    assert [it.head(3).collect().height for it in [frame, *halves]] == [3, 3, 3]
+    assert frame.head(7).filter(pl.col("id") >= 5).collect().height == 2
+    assert frame.select(pl.len()).collect().item() == 10

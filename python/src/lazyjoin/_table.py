@@ -1,11 +1,15 @@
 """A committed table, as a stream of Arrow batches: every row once, or an error."""
 
 from collections.abc import Iterator, Sequence
+from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
 from lazyjoin._command import Run
 from lazyjoin._errors import FailedError
+
+if TYPE_CHECKING:
+    import polars
 
 
 class Table:
@@ -45,6 +49,26 @@ class Table:
     def to_arrow(self) -> pa.Table:
         """All the rows, in memory."""
         return pa.Table.from_batches(list(self), self.schema)
+
+    def to_polars(self) -> "polars.LazyFrame":
+        """A frame that streams the rows afresh each time that it is used."""
+        import polars
+        from polars.io.plugins import register_io_source
+
+        def scan(
+            columns: list[str] | None,
+            predicate: polars.Expr | None,
+            limit: int | None,
+            _batch_size: int | None,
+        ) -> Iterator[polars.DataFrame]:
+            for batch in self:
+                frame = polars.DataFrame(batch.slice(0, limit))
+                frame = frame if predicate is None else frame.filter(predicate)
+                yield frame if columns is None else frame.select(columns)
+                if limit is not None and (limit := limit - batch.num_rows) <= 0:
+                    return
+
+        return register_io_source(scan, schema=polars.DataFrame(self.schema.empty_table()).schema)
 
     def __arrow_c_schema__(self) -> object:
         return self.schema.__arrow_c_schema__()
