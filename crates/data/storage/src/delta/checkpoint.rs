@@ -21,6 +21,8 @@ const INTERVAL: u64 = 10;
 const HEAVY_BYTES_MIN: u64 = 2 << 20;
 /// A checkpoint takes about so many times its size while it is written again.
 const EXPANSION: u64 = 4;
+const STATS_AS_JSON: &str = "delta.checkpoint.writeStatsAsJson";
+const STATS_AS_STRUCT: &str = "delta.checkpoint.writeStatsAsStruct";
 const WAIT_MAX: Duration = Duration::from_secs(30);
 
 impl Log {
@@ -41,6 +43,10 @@ impl Log {
     /// A checkpoint's actions are copied from the log, and keep the table's own protocol and metadata.
     fn without_rules(&self) -> Result<SnapshotRef> {
         restated(&self.snapshot, self.definition()?.protocol.for_checkpoint(), |properties| {
+            // Spark then keeps the statistics as a struct by default, and the kernel would keep none.
+            if properties[STATS_AS_JSON] == "false" && properties[STATS_AS_STRUCT].is_null() {
+                properties[STATS_AS_STRUCT] = "true".into();
+            }
             if let Some(properties) = properties.as_object_mut() {
                 properties.retain(|key, _| !key.to_lowercase().starts_with(CONSTRAINT_PREFIX));
             }

@@ -20,6 +20,7 @@ use crate::output::unfit;
 /// The property of a table that lazyjoin has created, which holds a checksum of the columns that
 /// lazyjoin last gave it. Any other writer's change to them, even a comment, makes it stale.
 const OWN_SCHEMA: &str = "lazyjoin.schemaChecksum";
+const FEED_COLUMNS: [&str; 3] = ["_change_type", "_commit_version", "_commit_timestamp"];
 const ENABLE_VECTORS: &str = "delta.enableDeletionVectors";
 
 /// The `protocol` and `metaData` actions of a table.
@@ -178,6 +179,14 @@ impl Definition {
             let reason =
                 "lazyjoin cannot replace the schema of a table with column mapping or clustering";
             return Err(refusal(reason.into()));
+        }
+        if is_enabled(&self.metadata, "delta.enableChangeDataFeed")
+            && let Some(name) =
+                FEED_COLUMNS.iter().find(|it| find_column(&result.json, it).is_some())
+        {
+            return Err(refusal(format!(
+                "the table's change data feed reserves the name `{name}`; rename that column, or leave it out"
+            )));
         }
         self.metadata["schemaString"] = result.json.to_string().into();
         if is_own {

@@ -81,3 +81,27 @@ fn commits_have_timestamps_even_after_one_that_lacks_its_own() {
         assert!(first["commitInfo"]["inCommitTimestamp"].is_i64(), "{first}");
     }
 }
+
+#[test]
+fn a_checkpoint_keeps_statistics_as_a_struct_if_it_may_not_as_json() {
+    let shell = table_with(
+        json!({"delta.checkpoint.writeStatsAsJson": "false", "delta.checkpointInterval": "1"}),
+    );
+    let rows = shell.json("join scans parcels --on id --into plain")["rows"].as_u64().unwrap();
+    shell.ok(&format!("{WRITE} --append"));
+    let checkpoint = shell.path(&entry(1)).with_extension("checkpoint.parquet");
+    fs::copy(checkpoint, shell.path("kept.parquet")).unwrap();
+    let total = r#"SELECT sum("add".stats_parsed.numRecords) AS n FROM 'kept.parquet'"#;
+    assert_eq!(
+        shell.json(&format!("sql `FROM ({total}) WHERE n = 2 * {rows}` --into k"))["rows"],
+        1
+    );
+}
+
+#[test]
+fn a_table_with_a_change_feed_gets_no_column_that_the_feed_reserves() {
+    let shell = table_with(json!({"delta.enableChangeDataFeed": "true"}));
+    let replace = format!("{WRITE} --replace --overwrite-schema --select");
+    shell.fails(&format!("{replace} `id,city AS _change_type`"), 2, &["reserves", "_change_type"]);
+    shell.ok(&format!("{replace} `id,city AS change_type`"));
+}
