@@ -22,3 +22,8 @@ The refresh itself was not run again. When under half of the links are at work, 
 ## The tests
 
 `the_last_tasks_are_not_passed_round_when_all_links_slow` in `simulator/tests/models.rs`, and `the_last_task_is_not_passed_round_for_ever_by_links_that_crawl_once_they_have_it` in `scheduler/tests/scripts/main.rs`.
+
+## What is still open
+
+A model that tested the core made a script on real processes, whose links all fall from 1 Gbit/s to 3 Mbit/s between two nights. On 48ea14f5 the first slow night took 12 to 28 s with 51 to 136 moves, against 8 s.
+With both rules, one run on a busy machine took 29 s with 66 moves, against 10 s. So they help the projection, and **do not mend that case**. Its cluster may be too small for the second rule, which takes five crawling links.

@@ -28,5 +28,6 @@ A panic anywhere else, such as in the dispatcher or a sieve's builder, still abo
 
 ## The test, and the cost
 
-`a_panic_fails_its_job_and_the_next_work_gets_a_new_thread`, beside the code. `Failure` has a new stored variant, `Bug`.
+`a_panic_fails_its_job_and_the_next_work_gets_a_new_thread`, beside the code. Before the cause of B50 was fixed, its join exited with 1 and the panic's message, all five workers lived, and the export succeeded.
+`Failure` has a new stored variant, `Bug`.
 A panic that is not deterministic, as from a flipped bit in memory, now fails the job where it used to cost one worker.
