@@ -42,4 +42,6 @@ The scripted tests in `leader/tests/scripted/lapses.rs` cover loads, joins, atta
 The model check of refreshes has a new move that ends one as `unchanged`, and compares the verdict with its disks.
 
 The simulator had missed B24 because it accepts a copy that was destroyed at any time after the job's last file was written. It now also checks, at the moment at which a leader decides,
-that no new version names a holder whose connection has ended. It still runs no refreshes.
+that no new version names a holder whose connection has ended. With the old leader, 18 of the first 3,000 seeds fail that check, among them loads, attaches and joins. It still runs no refreshes.
+
+The first version of the shared code dropped a load's check that its holders are on the roster, so a client that named an unknown one could crash the leader. `a_load_ignores_a_holder_that_was_never_a_worker` now guards that.

@@ -38,7 +38,7 @@ impl Load {
     }
 
     /// Takes the client's list of files. A repeated list is ignored.
-    pub fn uploaded(&mut self, schema: Schema, files: Vec<TableFile>, cluster: &mut Director) {
+    pub fn uploaded(&mut self, schema: Schema, mut files: Vec<TableFile>, cluster: &mut Director) {
         if self.table.is_some() {
             return;
         }
@@ -50,6 +50,8 @@ impl Load {
             let failure = Failure::BadJoin("the load names files that are not its own".into());
             return cluster.log.fail(self.job, failure);
         }
+        let roster = cluster.catalog().roster();
+        files.iter_mut().for_each(|file| file.holders.retain(|&it| roster.get(it).is_some()));
         self.securing.follow(self.table.insert(Table::new(self.job, schema, files)));
         self.securing.timer.advance(cluster.fleet.now());
         self.review(cluster);

@@ -5,15 +5,16 @@ use std::time::Duration;
 use lazyjoin_catalog::{Command, StageCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_model::*;
+use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::session::{
     Answer, Described, DescribedFile, Event, Heartbeat, Question, RetainedWork,
 };
 
 use crate::copies::committing;
 use crate::objects::STATS;
-use crate::script::{Script, schema_of, submit};
+use crate::script::{Script, ask, schema, schema_of, submit};
 use crate::trimming::{SOUND, verifies};
-use crate::{confirms, uploaded};
+use crate::{confirms, one_file, uploaded};
 
 impl Script {
     /// Lets so many seconds pass, in which only these workers are heard.
@@ -44,6 +45,20 @@ fn a_load_copies_the_file_of_a_holder_that_died_after_it_confirmed() {
     script.feed([Input::Event(WorkerId(2), Event::Copied(segment, Ok(()))), Input::Tick]);
     script.answer(2, verifies, SOUND);
     assert_eq!(script.committed().unwrap().files[0].holders, [1, 2].map(WorkerId));
+}
+
+#[test]
+fn a_load_ignores_a_holder_that_was_never_a_worker() {
+    let mut script = Script::with_two_workers();
+    script.feed([submit("t", Work::Load { digest: Default::default() })]);
+    let mut files = one_file(SegmentId { job: script.last_job(), serial: 0 });
+    files[0].holders[1] = WorkerId(u32::MAX);
+    script.feed([ask(Request::Loaded { name: "t".into(), schema: schema(), files })]);
+    script.pass(61, &[0, 1]);
+    assert!(matches!(
+        script.leader.catalog().jobs().named("t"),
+        Some((_, Some(Outcome::Failed(_))))
+    ));
 }
 
 #[test]

@@ -105,6 +105,18 @@ fn an_unchanged_refresh_fails_while_the_second_rack_is_away() {
 }
 
 #[test]
+fn an_unchanged_refresh_commits_its_table_again_if_that_is_dropped_while_it_waits() {
+    let site = Site::refreshed("aab");
+    site.cluster.kill(Node::Worker(2));
+    let running = site.shell.spawn_job(&refresh("--stall-timeout 1h"), "night");
+    site.shell.ok("drop out");
+    site.cluster.start_node(Node::Worker(2)).unwrap();
+    running.exits(0);
+    site.assert_two_copies();
+    site.shell.check_table("out", "inner");
+}
+
+#[test]
 fn a_refresh_joins_again_what_has_just_lost_both_holders() {
     let site = Site::refreshed("abcd");
     site.holders().into_iter().for_each(|holder| site.cluster.kill(holder));
