@@ -51,5 +51,5 @@ Shared folders and HDFS are not kept, since a time and a size are all that tell 
 ## What a review found
 
 - **A damaged object was kept.** The checksums guard only the worker's disk. A Delta table's file that was bad in the store for one night went on failing refreshes after it was restored, since it has no ETag and each try renewed the copy.
-  A scan that fails on an object's content now drops what is kept of it, and its worker keeps none of it for an hour, since other splits of it may still be downloading. Damage that still decodes stays until the next full refresh.
+  A scan that fails on an object's content now drops what is kept of it, and its worker keeps none of it for an hour, since other splits of it may still be downloading. Damage that still decodes stayed until the next full refresh, before files had [stamps](stamps.md).
 - **No link was slow enough to lose a kept split**, even one whose rows are all sent. In a script, a keeper at a twentieth of the rate served all 20 files. The table above has the rule that replaced this. It was not timed on a cluster.

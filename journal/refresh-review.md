@@ -23,4 +23,4 @@ The faults were kills, pauses, old and empty disks, rot, blackouts, retirements,
 | Six old records, and over 20 files of stages, stayed in `_lazyjoin/` after 52 faults. A job that ends in a new epoch skips its clean-up, as a killed one does, and no vacuum looks there. | A refresh deletes all unneeded hidden files of the job that it replaces, and any that are a week older than the newest. | Deleting every unneeded file at once would fail a rival's full refresh. |
 | `--copies-across racks` on a right table with copies across machines gave `unchanged`. | Such a base is adopted under the new rule. | |
 
-Damage inside a kept file of a Delta or Iceberg table is noticed only if a strike reads it.
+Damage inside a kept file of a Delta or Iceberg table was noticed only if a strike read it, until [files got stamps](bug-k7-a-damaged-file-is-kept.md).

@@ -13,7 +13,7 @@ from cluster import Cluster
 from iceberg import CASES_AT_ONCE, passes
 from lake.engine import Engine
 from lake.servers import Lake
-from nights import formats
+from nights import formats, mishaps
 from nights.history import random_history
 
 
@@ -36,6 +36,7 @@ def main():
     cases = {
         f"history {seed}": functools.partial(random_history, seed, options.nights) for seed in seeds
     } | formats.CASES
+    cases |= {f"mishaps {seed}": functools.partial(mishaps.random_history, seed) for seed in seeds}
     cases = {name: case for name, case in cases.items() if options.only in name}
     with tempfile.TemporaryDirectory(prefix="lazyjoin-refresh-") as home, Lake(Path(home)) as lake:
         home, env = Path(home), lake.aws | lake.variables()

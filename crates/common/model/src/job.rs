@@ -140,6 +140,9 @@ pub struct AttachOptions {
     pub other_side: Option<String>,
     #[serde(default)]
     pub marks: Marks,
+    /// The table is made for one join that is no refresh, so its files need no [stamps](crate::Object::stamped).
+    #[serde(default)]
+    pub skips_stamps: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Url;
+use crate::{StoreKind, Url};
 
 pub const JOB_FOLDER_PREFIX: &str = "lazyjoin-";
 /// In the folder of a job whose caller commits its files.
@@ -14,24 +14,50 @@ pub const HIDDEN_FOLDER: &str = "_lazyjoin";
 /// In a job's folder, it has what no table will name.
 pub const STAGING_FOLDER: &str = "_staging";
 pub const HIDDEN_FILE_PREFIX: &str = "hidden-";
+/// No header can hold it, so no store's ETag does.
+const STAMP_SEPARATOR: char = '\n';
 
 /// One version of one object. Every read is conditional on the ETag, so all readers see the same
 /// bytes or fail.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Object {
     pub url: Url,
-    /// In a file system it is made of the file's time and size.
+    /// In a file system it is made of the file's time and size. That of a [stamped](Object::stamped) file
+    /// has more, so a request must use [`Object::pinned_etag`].
     pub etag: String,
 }
 
 impl Object {
-    /// A file of a table whose format promises never to write a name twice, as Iceberg does. It has
-    /// no ETag, so that none need be fetched, and reads check only its size.
+    /// A file whose name is not meant to be written twice, such as one of an Iceberg table. It has no
+    /// ETag, and reads check only its size. So no later job may take it for the same file.
     pub fn immutable(url: Url) -> Object {
         Object { url, etag: String::new() }
     }
 
-    pub fn is_immutable(&self) -> bool {
-        self.etag.is_empty()
+    /// Such a file with its *stamp*: the ETag that its store gave when it was asked, and in a shared folder
+    /// its time of change, which no program can put back. Two equal ones have the same bytes.
+    ///
+    /// Reads do not check the time of change, since a new owner or hard link also moves it.
+    pub fn stamped(url: Url, etag: &str, changed: &str) -> Object {
+        Object { url, etag: format!("{etag}{STAMP_SEPARATOR}{changed}") }
+    }
+
+    pub fn is_stamped(&self) -> bool {
+        self.etag.contains(STAMP_SEPARATOR)
+    }
+
+    /// The ETag on which its reads are conditional.
+    pub fn pinned_etag(&self) -> Option<&str> {
+        self.etag.split(STAMP_SEPARATOR).next().filter(|it| !it.is_empty())
+    }
+
+    pub fn is_in_file_system(&self) -> bool {
+        matches!(self.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs)
+    }
+
+    /// Whether an equal object, listed at another time, has the same bytes. The time and size of a
+    /// plain folder's file do not show that, since programs that copy files keep both.
+    pub fn identifies_bytes(&self) -> bool {
+        self.is_stamped() || (self.pinned_etag().is_some() && !self.is_in_file_system())
     }
 }

@@ -99,7 +99,9 @@ pub enum Reason {
     SchemaChanged(Side),
     #[error("the small table has become the larger one, or has grown 16 times")]
     Outgrown,
-    #[error("only times and sizes are known of the {0} table's files, which proves none unchanged")]
+    #[error(
+        "at most times and sizes are known of the {0} table's files, which proves none unchanged"
+    )]
     Unproved(Side),
     #[error("most of the big table is new, or in partitions that have lost or changed a file")]
     MostFiles,
@@ -153,6 +155,12 @@ impl Record {
     pub fn result_files_mut(&mut self) -> impl Iterator<Item = &mut ResultFile> {
         let parts = self.groups.iter_mut().map(|group| &mut group.files).chain([&mut self.lone]);
         parts.flat_map(|part| &mut part.files)
+    }
+
+    /// Every file that it names.
+    pub fn locations(&self) -> impl Iterator<Item = &Location> {
+        let vectors = self.result_files().filter_map(|it| Some(&it.vector.as_ref()?.file));
+        self.result_files().map(|it| &it.file).chain(vectors).chain(&self.index)
     }
 
     /// Every place where it names a file.

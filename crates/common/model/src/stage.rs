@@ -6,9 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{
-    Classes, FileStats, JobId, JoinType, Location, RowChecksum, Schema, Side, Sides, StoreKind,
-};
+use crate::{Classes, FileStats, JobId, JoinType, Location, RowChecksum, Schema, Side, Sides};
 
 /// The first byte of a strike's segment, which makes it a file of deletion vectors as Delta has them.
 pub const VECTORS_HEADER: [u8; 1] = [1];
@@ -21,8 +19,9 @@ pub struct StagePlan {
     pub schemas: Sides<Schema>,
     pub big: Side,
     pub classes: Classes,
-    /// Whether the result is cast to the types of a Delta or Iceberg table.
-    pub is_conformed: bool,
+    /// Whether the result's Delta or Iceberg table may give back a key otherwise than it was joined.
+    #[serde(rename = "is_conformed")]
+    pub may_alter_keys: bool,
     /// A table whose classes are the dirty set. `None` is the empty set.
     pub dirty: Option<JobId>,
     /// A table of more classes that the small side keeps, where its splits keep only dirty rows.
@@ -118,9 +117,8 @@ impl StagePlan {
         let hash = |seed, text: &str| xxh3_64_with_seed(text.as_bytes(), seed);
         let key = hash(self.classes.seed ^ stats.checksum.0, object.url.as_str());
         let key = hash(key ^ stats.bytes, &object.etag);
-        let is_in_file_system =
-            matches!(object.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs);
-        (self.kind != StageKind::Keys && !is_in_file_system).then_some(KeptKey(key))
+        let is_worth_it = self.kind != StageKind::Keys && !object.is_in_file_system();
+        (is_worth_it && object.identifies_bytes()).then_some(KeptKey(key))
     }
 
     /// The partition in which a strike sends a split's vector. A segment has its vectors in the order

@@ -137,8 +137,9 @@ impl Table {
 
     /// Equal for two tables of the same files, wherever their copies lie.
     pub fn digest(&self) -> Checksum {
+        // A table is the same whether or not its files were stamped.
         fn version(object: &Object) -> &str {
-            if object.is_immutable() { object.url.as_str() } else { &object.etag }
+            object.pinned_etag().filter(|_| !object.is_stamped()).unwrap_or(object.url.as_str())
         }
         let digest = |file: &TableFile| {
             // Digests are stored, and those of objects have never covered a checksum.
@@ -202,10 +203,14 @@ impl TableFile {
             .find_map(|it| if let Deletes::Vector(it) = it { Some(it) } else { None })
     }
 
-    /// An object that is [never written twice](Object::immutable), and has all its columns and rows.
+    /// An object that has [no ETag](Object::immutable), and has all its columns and rows.
     pub fn immutable(url: Url, stats: FileStats) -> TableFile {
+        TableFile::at(Location::Object(Box::new(Object::immutable(url))), stats)
+    }
+
+    /// A file that has all its columns and rows, and no holders.
+    pub fn at(location: Location, stats: FileStats) -> TableFile {
         let (partition_values, deletes, holders) = Default::default();
-        let location = Location::Object(Box::new(Object::immutable(url)));
         TableFile { location, stats, partition_values, deletes, holders }
     }
 }

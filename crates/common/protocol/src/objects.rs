@@ -43,6 +43,8 @@ pub enum StorageRequest {
     Gather(JobId, Url, FileLists),
     /// Writes some of a refresh's vectors as delete files, and the list of those. `Compacted` answers it.
     WriteDeletes(Box<VectorsTask>),
+    /// Asks the stores in which version they have these files.
+    Stamp(Vec<Url>),
 }
 
 /// An ended job that may have committed: it was running when the quorum was formed again, or its
@@ -105,6 +107,8 @@ pub enum StorageResponse {
     PreparedRefresh(Arc<Output>, Box<Base>),
     /// The files of each list.
     Gathered(Vec<Vec<TableFile>>),
+    /// Those of the files that could be [stamped](Object::stamped).
+    Stamped(Vec<Object>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

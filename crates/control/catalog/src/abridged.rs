@@ -66,11 +66,15 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
                 is_listed_by_client,
                 other_side,
                 marks,
+                skips_stamps,
             } = options;
             let workers = (min_copies, min_workers, accepted_inputs, allows_absent);
             let mut work = bytes(&(1u8, folder, workers, filter, is_listed_by_client, other_side));
             if *marks != Marks::default() {
                 work.extend(bytes(&("marks", marks)));
+            }
+            if *skips_stamps {
+                work.extend(bytes(&"skips_stamps"));
             }
             work
         }

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use lazyjoin_model::{
-    Checksum, Classes, FileIdentity, JoinSpec, Location, Side, Sides, StoreKind, Table, TableFile,
+    Checksum, Classes, Deletes, FileIdentity, JoinSpec, Location, Side, Sides, Table, TableFile,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -61,7 +61,7 @@ impl Inputs<'_> {
     }
 
     pub(crate) fn is_proved(&self, side: Side) -> bool {
-        are_proved(self.tables[side], self.all(side))
+        self.all(side).all(|file| is_proved(self.tables[side], file))
     }
 
     /// See [`Record::lookups`](lazyjoin_model::Record::lookups). It is `None` unless all are proved.
@@ -69,7 +69,8 @@ impl Inputs<'_> {
         let digest = |&table: &&Table| {
             let mut files = Vec::from_iter(table.files.iter().map(|file| identity(table, file)));
             files.sort_unstable();
-            are_proved(table, table.files.iter()).then(|| Checksum(hash(&(files, &table.schema))))
+            let are_proved = table.files.iter().all(|file| is_proved(table, file));
+            are_proved.then(|| Checksum(hash(&(files, &table.schema))))
         };
         self.lookups.iter().map(digest).collect()
     }
@@ -83,22 +84,26 @@ impl Inputs<'_> {
 }
 
 /// A file on the workers' disks is known by the checksum that its scans verify, whatever its name. An
-/// object is known by its name and the ETag on which its reads are conditional, or what its table says
-/// of its addition.
+/// object is known by its name and its ETag or stamp, and so are the files that hold its deletes.
 fn identity(table: &Table, file: &TableFile) -> FileIdentity {
     let object = if let Location::Object(it) = &file.location { Some(it) } else { None };
     let bytes = (file.stats.bytes, file.stats.checksum, object);
     FileIdentity(hash(&(bytes, &file.partition_values, table.deletes_of(file))))
 }
 
-/// Whether equal identities mean equal rows. In a file system an ETag is only a time and a size, so
-/// there it takes a table format that never writes a name twice.
-fn are_proved<'a>(table: &Table, mut files: impl Iterator<Item = &'a TableFile>) -> bool {
-    let is_weak = |file: &TableFile| {
-        matches!(&file.location, Location::Object(it) if !it.is_immutable()
-            && matches!(it.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs))
+/// Whether a file of the same identity has the same rows.
+fn is_proved(table: &Table, file: &TableFile) -> bool {
+    let is_known = |location: &Location| match location {
+        Location::Object(object) => object.identifies_bytes(),
+        Location::Input(_) | Location::Store(_) => true,
     };
-    table.origin.is_some() || !files.any(is_weak)
+    let are_known = |deletes: &Deletes| match deletes {
+        Deletes::Vector(vector) => is_known(&vector.file),
+        Deletes::Files(list) => list.files.iter().all(|it| it.object.identifies_bytes()),
+        Deletes::Bitmap { .. } => true,
+        Deletes::Shared { .. } => unreachable!("the table has resolved it"),
+    };
+    is_known(&file.location) && table.deletes_of(file).iter().all(are_known)
 }
 
 fn hash(value: &impl Hash) -> u64 {

@@ -1,8 +1,8 @@
 //! Which files a refresh joins again, and why it joins in full.
 
 use lazyjoin_model::{
-    Checksum, Deletes, FileStats, JobId, JoinSpec, JoinType, Location, Object, PartitionValues,
-    Reason, Schema, Side, Sides, Table, TableFile, Url,
+    Checksum, DeleteFile, DeleteFiles, Deletes, FileStats, JobId, JoinSpec, JoinType, Location,
+    Object, PartitionValues, Reason, Schema, Side, Sides, Table, TableFile, Url,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Part};
 
@@ -112,5 +112,29 @@ fn what_cannot_be_proved_or_would_not_pay_is_joined_in_full() {
         let object = Object { url: Url::parse(url).unwrap(), etag: "1".into() };
         stored.files[0].location = Location::Object(object.into());
         assert_eq!(second(&stored, &stored), expected);
+    }
+}
+
+#[test]
+fn a_file_of_a_table_format_is_known_only_by_its_stamp_and_those_of_its_deletes() {
+    let with_stamps = |stamps: [Option<&str>; 2]| {
+        let [data, object] = stamps.map(|changed| {
+            let url = Url::parse("file:///a").unwrap();
+            changed.map_or(Object::immutable(url.clone()), |it| Object::stamped(url, "1", it))
+        });
+        let (mut table, files) = (scans("1a 2b 3c"), vec![DeleteFile { object, bytes: 1 }]);
+        table.files[0].location = Location::Object(data.into());
+        table.files[0].deletes.push(Deletes::Files(DeleteFiles { key: None, files }));
+        table
+    };
+    let (old, new) = (Some("old"), Some("new"));
+    let before = with_stamps([old, old]);
+    assert_eq!(second(&before, &before), Ok("0 1 2".into()));
+    for (changed, unknown) in [([new, old], [None, old]), ([old, new], [old, None])] {
+        assert_eq!(second(&before, &with_stamps(changed)), Ok("2+ 0 1".into()));
+        let unknown = with_stamps(unknown);
+        assert_eq!(second(&unknown, &unknown), Err(Reason::Unproved(Side::Left)));
+        // A job that is repeated after an upgrade must know its inputs again.
+        assert_eq!(unknown.digest(), before.digest());
     }
 }

@@ -110,14 +110,14 @@ impl Bucket {
         size: u64,
         range: Range<u64>,
     ) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
-        let if_match = (!object.is_immutable()).then(|| object.etag.clone());
+        let if_match = object.pinned_etag().map(String::from);
         let path = path(&object.url)?;
         let options = GetOptions { if_match, range: Some(range.into()), ..GetOptions::default() };
         let found = self.store.get_opts(&path, options).await.map_err(read_fault)?;
         // A server may ignore the condition.
         check_version(&found.meta, object, size)?;
         // An object store serves one version to the end, but a file can change while it is read.
-        let is_file = matches!(self.root.store(), StoreKind::Hdfs | StoreKind::SharedFolder);
+        let is_file = object.is_in_file_system();
         let recheck = is_file.then(|| (self.store.clone(), path, object.clone()));
         let recheck = stream::iter(recheck).filter_map(move |(store, path, object)| async move {
             let meta = store.head(&path).await.map_err(read_fault);
@@ -293,7 +293,8 @@ impl Bucket {
 
 fn check_version(found: &ObjectMeta, listed: &Object, size: u64) -> Result<()> {
     let etag = found.e_tag.as_deref().unwrap_or_default();
-    let is_same = listed.is_immutable() || etag.trim_matches('"') == listed.etag.trim_matches('"');
+    let is_same =
+        listed.pinned_etag().is_none_or(|it| etag.trim_matches('"') == it.trim_matches('"'));
     if is_same && found.size == size { Ok(()) } else { Err(Fault::Changed) }
 }
 

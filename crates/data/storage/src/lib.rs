@@ -21,6 +21,7 @@ mod markers;
 mod metadata_budget;
 mod output;
 mod schema_size;
+mod stamps;
 mod steps;
 mod stores;
 mod turns;

@@ -320,7 +320,11 @@ impl Standalone {
                 self.marks,
             );
             // The only worker is in this process, so none can be missing.
-            let options = AttachOptions { min_copies: Some(1), ..options };
+            let options = AttachOptions {
+                min_copies: Some(1),
+                skips_stamps: !self.request.refresh,
+                ..options
+            };
             let attach = self.inner_job(&tables[side], Work::Attach { folder, options });
             let attached = jobs::submit_and_follow(client, &attach).await;
             attached.map_err(|error| in_user_terms(error, &self.inputs.borrow()))?;

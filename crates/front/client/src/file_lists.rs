@@ -17,7 +17,9 @@ impl Client {
         listed: Listed,
         join: &JobRequest,
     ) -> Result<Summary, Error> {
-        let options = AttachOptions { is_listed_by_client: true, ..AttachOptions::default() };
+        let skips_stamps = !join.refresh;
+        let options =
+            AttachOptions { is_listed_by_client: true, skips_stamps, ..AttachOptions::default() };
         let work = Work::Attach { folder: location.to_string(), options };
         let name = format!("listing-{:016x}", rand::random::<u64>());
         let request = JobRequest::new(name.clone(), table.into(), join.stall_timeout, work);

@@ -120,6 +120,7 @@ impl Client {
         folder: &str,
         options: AttachOptions,
     ) -> Result<Summary, Error> {
+        let options = AttachOptions { skips_stamps: !join.refresh, ..options };
         let request = JobRequest {
             name: format!("listing-{:016x}", rand::random::<u64>()),
             into: table.into(),

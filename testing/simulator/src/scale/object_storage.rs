@@ -65,6 +65,7 @@ impl ObjectStorage {
                 let intent = Intent::default();
                 StorageResponse::Inspected { intent, totals, warnings: Vec::new() }
             }
+            StorageRequest::Stamp(_) => unreachable!("every listed object has an ETag"),
             StorageRequest::Gather(..) | StorageRequest::WriteDeletes(_) => {
                 unreachable!("no refresh is projected")
             }

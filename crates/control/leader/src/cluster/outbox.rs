@@ -72,6 +72,8 @@ pub(crate) enum Subject {
     Copies(Revision),
     /// This batch of the objects of an attach.
     Footers(usize),
+    /// This batch of the files that an attach stamps.
+    Stamps(usize),
     /// The destination in object storage, before the join starts.
     Preflight,
     /// Whether the destination has the commit of a job from an earlier epoch.

@@ -207,7 +207,7 @@ impl Jobs {
         self.indexes.remove(&job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
-            matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
+            matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
         });
         if let Runner::Join(join) = &mut runner {
             join.close(cluster);

@@ -7,6 +7,7 @@ use lazyjoin_model::{
     JobId, Plan, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
 };
 use lazyjoin_refresh::{Purpose, Source, Stage};
+use lazyjoin_rows::ResolvedJoin;
 use lazyjoin_scheduler::Draft;
 use rand::Rng;
 
@@ -65,13 +66,18 @@ pub(super) fn plan_stage(
         draft.rule_out(side, &is_left_out);
         draft.assume(side, full.estimates[*input]);
     }
+    let schemas = inputs.map(|table| table.schema.clone());
+    let may_alter_keys = catalog.jobs().writing(parent).is_some_and(|writing| {
+        let join = ResolvedJoin::new(&schemas, &catalog.spec_of(job));
+        !join.is_ok_and(|it| it.keys_survive(&writing.output.layout))
+    });
     draft.for_stage(StagePlan {
         kind: stage.kind,
         how,
-        schemas: inputs.map(|table| table.schema.clone()),
+        schemas,
         big: course.record.big,
         classes: course.record.classes,
-        is_conformed: job.request.destination().is_some(),
+        may_alter_keys,
         dirty: dirty.as_ref().map(|view| view.job),
         wanted: wanted.as_ref().map(|view| view.job),
         hints: StageHints {

@@ -1,6 +1,6 @@
 //! Makes a table of the objects under a folder in object storage. One worker lists them, unless
-//! the client does, and all share the reading of their footers. No other byte is read until a join
-//! wants it, and a table's log can spare even the footers.
+//! the client does, and all share the stamping of a table's files and the reading of footers. No other
+//! byte is read until a join wants it, and a table's log can spare even the footers.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,7 @@ use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageRe
 use lazyjoin_protocol::session::Answer;
 
 use super::hedged_request::HedgedRequest;
+use super::stamping::Stamping;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Proposer};
 use crate::progress::stall_timer::StallTimer;
@@ -30,11 +31,14 @@ pub(crate) struct Listing {
     filter: Option<String>,
     other_side: Option<String>,
     marks: Marks,
+    skips_stamps: bool,
     pub timer: StallTimer,
     /// The request that lists the folder. It is `None` once that has been answered.
     lister: Option<HedgedRequest>,
     /// Whether the client is yet to send the list, in which case there is no `lister`.
     awaits_client: bool,
+    /// The list, while it waits for its stamps.
+    stamping: Option<Box<Stamping>>,
     /// Whether every file is known, and the table waits for its schemas to be unified or for witnesses.
     is_concluding: bool,
     /// The objects that are yet to be described.
@@ -63,9 +67,11 @@ impl Listing {
             filter,
             other_side: options.other_side.clone(),
             marks: options.marks,
+            skips_stamps: options.skips_stamps,
             timer,
             lister,
             awaits_client,
+            stamping: None,
             is_concluding: false,
             batches,
             files,
@@ -100,6 +106,9 @@ impl Listing {
         // A table's files bear its marks.
         let marks = if self.schemas.snapshot.is_some() { Marks::Ignored } else { self.marks };
         let batches_max = BATCHES_PER_WORKER * cluster.fleet.live().count();
+        if let Some(stamping) = &mut self.stamping {
+            stamping.send(self.job, batches_max, &mut cluster.asker());
+        }
         for (&number, FooterBatch { request, objects }) in self.batches.iter_mut().take(batches_max)
         {
             let topic = Topic::Job(self.job, Subject::Footers(number));
@@ -108,6 +117,7 @@ impl Listing {
             });
         }
         let awaited = self.lister.as_ref().or(self.batches.values().next().map(|it| &it.request));
+        let awaited = awaited.or(self.stamping.as_deref().and_then(Stamping::awaited));
         if let Some(request) = awaited.filter(|_| self.timer.has_expired(cluster.fleet.now())) {
             let obstacle = request.obstacle(&self.folder, cluster.observer());
             self.timer.give_up(vec![obstacle], &mut cluster.proposer());
@@ -123,12 +133,16 @@ impl Listing {
     ) {
         let request = match subject {
             Subject::Footers(number) => self.batches.get_mut(&number).map(|it| &mut it.request),
+            Subject::Stamps(number) => self.stamping.as_mut().and_then(|it| it.request(number)),
             _ => self.lister.as_mut(),
         };
         // Another worker may have been quicker.
         let Some(request) = request else { return };
         match (request.receive(worker, answer, &self.folder, cluster.observer()), subject) {
-            (Ok(Some(StorageResponse::Listed(listed))), Subject::Files) => self.take_list(listed),
+            (Ok(Some(StorageResponse::Listed(listed))), Subject::Files) => self.hear_list(listed),
+            (Ok(Some(StorageResponse::Stamped(objects))), Subject::Stamps(number)) => {
+                self.stamping.as_mut().expect("it was just found").take(number, objects)
+            }
             (
                 Ok(Some(StorageResponse::Described { schemas, footers })),
                 Subject::Footers(number),
@@ -151,8 +165,16 @@ impl Listing {
     /// The client repeats its list until the job has ended, and only the first one counts.
     pub fn hear_client(&mut self, listed: Listed, cluster: &mut Decider) {
         if std::mem::take(&mut self.awaits_client) {
-            self.take_list(listed);
+            self.hear_list(listed);
             self.proceed(cluster);
+        }
+    }
+
+    fn hear_list(&mut self, listed: Listed) {
+        self.lister = None;
+        match self.skips_stamps {
+            true => self.take_list(listed),
+            false => self.stamping = Some(Stamping::new(listed).into()),
         }
     }
 
@@ -166,7 +188,6 @@ impl Listing {
                 self.folder
             )
         }));
-        self.lister = None;
         let batch =
             |it: &[_]| FooterBatch { request: HedgedRequest::default(), objects: it.to_vec() };
         let uncounted = self.add_counted(listed.objects);
@@ -176,7 +197,10 @@ impl Listing {
 
     fn proceed(&mut self, cluster: &mut Decider) {
         self.timer.advance(cluster.fleet.now());
-        if self.batches.is_empty() {
+        if let Some(stamping) = self.stamping.take_if(|it| it.awaited().is_none()) {
+            self.take_list(stamping.finish());
+        }
+        if self.stamping.is_none() && self.batches.is_empty() {
             self.conclude(&mut cluster.proposer())
         } else {
             self.review(cluster)
@@ -238,12 +262,5 @@ impl Listing {
 }
 
 fn table_file(object: Object, stats: FileStats) -> TableFile {
-    let (partition_values, deletes, holders) = Default::default();
-    TableFile {
-        location: Location::Object(Box::new(object)),
-        stats,
-        partition_values,
-        deletes,
-        holders,
-    }
+    TableFile::at(Location::Object(Box::new(object)), stats)
 }

@@ -18,6 +18,7 @@ mod publishing;
 mod rechecking;
 mod refreshing;
 mod searches;
+mod stamping;
 mod turns;
 
 pub(crate) use cleanup::OrphanCleanup;

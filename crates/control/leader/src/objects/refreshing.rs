@@ -14,7 +14,7 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::objects::{Base, Successor};
 use lazyjoin_refresh::Purpose;
-use lazyjoin_rows::{ResolvedJoin, with_class_column};
+use lazyjoin_rows::with_class_column;
 use rand::Rng;
 
 use crate::cluster::log::Log;
@@ -48,8 +48,7 @@ fn stage_output(id: JobId, catalog: &Catalog) -> Option<Output> {
         return Some(parent.of_earlier_stage(of.parent));
     }
     let mut output = parent.of_stage(of.parent, !of.purpose.makes_rows());
-    let resolve = || ResolvedJoin::new(&stage?.schemas, &catalog.spec_of(job)).ok();
-    if !output.is_hidden && resolve().is_some_and(|it| it.stores_classes(true)) {
+    if !output.is_hidden && stage.is_some_and(|it| it.may_alter_keys) {
         output.layout.schema = with_class_column(&parent.layout.schema).ok()?;
     }
     Some(output)

@@ -9,11 +9,11 @@ use lazyjoin_scheduler::Schedule;
 use crate::script::{JOB, Script, WORKERS};
 
 fn stage(kind: StageKind) -> StagePlan {
-    let (schemas, is_conformed, dirty, wanted) = Default::default();
+    let (schemas, may_alter_keys, dirty, wanted) = Default::default();
     let (how, big, classes) = (JoinType::Inner, Side::Left, Classes { seed: 0, bits: 32 });
     let index_middles = Vec::from_iter((kind == StageKind::Tally).then_some(3 << 30));
     let hints = StageHints { index_middles, ..StageHints::default() };
-    StagePlan { kind, how, schemas, big, classes, is_conformed, dirty, wanted, hints }
+    StagePlan { kind, how, schemas, big, classes, may_alter_keys, dirty, wanted, hints }
 }
 
 impl Script {
@@ -73,7 +73,7 @@ fn scanned_with_keeper(kind: StageKind, keeper: WorkerId) -> [u64; 2] {
     let (mut script, mut kept) = (Script::new(Partitioning::plain(0, 4)), Vec::new());
     for file in &mut script.tables.left.files {
         let url = Url::parse(&format!("s3://lake/{}", file.location)).unwrap();
-        *file = TableFile::immutable(url, file.stats);
+        *file = TableFile::at(Location::Object(Object::stamped(url, "1", "").into()), file.stats);
         let key = stage(kind).kept_key(&file.location, file.stats).unwrap();
         kept.push((key, vec![Part { index: 0, count: 1 }]));
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Classes, Emits, JoinSpec, JoinType, Schema, Side, Sides, StageKind, StagePlan,
+    Classes, Emits, JoinSpec, JoinType, Layout, Schema, Side, Sides, StageKind, StagePlan,
+    Transform,
 };
 use lazyjoin_predicate::Names;
 use parquet::basic::{Repetition, Type as Storage};
@@ -52,7 +53,8 @@ impl ResolvedJoin {
         stage: &StagePlan,
     ) -> Result<Self, AnalysisError> {
         let join = ResolvedJoin::new(&stage.schemas, &JoinSpec { how: stage.how, ..spec.clone() })?;
-        let stores_classes = join.stores_classes(stage.is_conformed);
+        let stores_classes =
+            stage.may_alter_keys || (0..join.keys()).any(|key| join.0.key_in_result(key).is_none());
         let mut parts = Arc::into_inner(join.0).expect("it has not been shared");
         if stores_classes && parts.result.iter().any(|it| it.name() == CLASS_COLUMN) {
             return Err(AnalysisError::Clash { columns: vec![CLASS_COLUMN.into()] });
@@ -108,11 +110,21 @@ impl ResolvedJoin {
         Ok(ResolvedJoin(Arc::new(parts)))
     }
 
-    /// Whether a refresh of this join needs [`CLASS_COLUMN`]: if a key is computed or not selected, or
-    /// may change when it `is_conformed` to the types of a Delta or Iceberg table.
-    pub fn stores_classes(&self, is_conformed: bool) -> bool {
-        let is_kept = |field: &Field| !is_conformed || schema::is_same_in_any_table(field);
-        !(0..self.keys()).all(|key| self.0.key_in_result(key).is_some_and(is_kept))
+    /// Whether a table of this layout is known to give back every key as it was joined. If not, a refresh
+    /// needs [`CLASS_COLUMN`].
+    pub fn keys_survive(&self, layout: &Layout) -> bool {
+        let Ok(columns) = schema::decode(&layout.schema) else { return false };
+        let names = Names::from_iter(columns.iter().map(Field::name));
+        // Such a column is read from the table's metadata, where Delta has an empty text as null.
+        let is_partition = |column: &Field| {
+            let mut fields = layout.partition_by.iter();
+            fields.any(|it| it.transform == Transform::Identity && it.source == [column.name()])
+        };
+        let survives = |key: &Field| {
+            let column = names.resolve(key.name()).map(|position| &columns[position]);
+            column.is_ok_and(|it| schema::is_stored_unaltered(key, it) && !is_partition(it))
+        };
+        (0..self.keys()).all(|key| self.0.key_in_result(key).is_some_and(survives))
     }
 
     pub(crate) fn stage(&self) -> Option<&ResolvedStage> {

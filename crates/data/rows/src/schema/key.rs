@@ -299,14 +299,18 @@ fn digits(class: Class) -> Result<(i32, i32), Unjoinable> {
     }
 }
 
-/// Whether Delta and Iceberg store a key's values as they are, whatever they call its type.
-pub fn is_same_in_any_table(key: &Field) -> bool {
+/// Whether a table's `column` is known to store each value of a key as it is, so that it has the same hash.
+pub fn is_stored_unaltered(key: &Field, column: &Field) -> bool {
     let date = Class::Temporal { scale: Timescale::Date, unit_nanos: DAY_NANOS };
-    let is_plain = |class| {
-        matches!(class, Class::Text | Class::Binary | Class::Integer { signed: true, .. })
-            || class == date
-    };
-    classify(key).is_ok_and(is_plain)
+    let (Ok(ours), Ok(theirs)) = (classify(key), classify(column)) else { return false };
+    match (ours, theirs) {
+        (Class::Integer { signed: true, .. }, Class::Integer { signed: true, .. }) => true,
+        (Class::Binary, Class::Binary) => true,
+        (Class::Text, Class::Text) => {
+            column.leaves()[0].char_length.or(column.varchar_lengths()[0]).is_none()
+        }
+        _ => ours == date && theirs == date,
+    }
 }
 
 pub fn classify(field: &Field) -> Result<Class, Unjoinable> {

@@ -54,7 +54,7 @@ pub(crate) use entries::{Entries, EntryFormat};
 pub(crate) use evolution::Evolution;
 pub use evolution::{evolved_column, unify};
 pub(crate) use key::{
-    Cast, DAY_NANOS, Unjoinable, common_key, is_same_in_any_table, key_source, unit_nanos,
+    Cast, DAY_NANOS, Unjoinable, common_key, is_stored_unaltered, key_source, unit_nanos,
 };
 pub(crate) use leaf::{Leaf, Number, Physical};
 pub use mapping::{DeclaredColumn, StoredAs, declare};

@@ -29,9 +29,9 @@ impl Refresh {
     fn new(tables: &Sides<File>, spec: JoinSpec, big: Side, bits: u8) -> Refresh {
         let schemas = plain_job(&tables.map(|it| vec![it.clone()]), &spec).schemas;
         let (kind, how, classes) = (StageKind::Tally, spec.how, Classes { seed: 7, bits });
-        let (is_conformed, dirty, wanted, hints) = Default::default();
+        let (may_alter_keys, dirty, wanted, hints) = Default::default();
         let stage =
-            StagePlan { kind, how, schemas, big, classes, is_conformed, dirty, wanted, hints };
+            StagePlan { kind, how, schemas, big, classes, may_alter_keys, dirty, wanted, hints };
         Refresh { spec, stage }
     }
 

@@ -54,6 +54,15 @@ impl Log {
         Ok(version.filter(|&it| it != 0).map(|it| JobId(it as u64)))
     }
 
+    /// The name of a job that has a receipt, and the version that it committed.
+    pub fn commit_of(&self, job: JobId) -> Result<Option<(String, u64)>> {
+        self.find_transaction(&format!("{ENGINE}:"), |text| {
+            let (name, receipt) = text.split_once('/')?;
+            let receipt = Receipt::parse(receipt).filter(|it| it.job == job)?;
+            Some((name.to_owned(), receipt.commit.version))
+        })
+    }
+
     /// Those of these versions of which the table has no receipt.
     pub fn unreceipted(&self, mut versions: HashSet<u64>) -> Result<Vec<u64>> {
         self.find_transaction(&format!("{ENGINE}:"), |text| {

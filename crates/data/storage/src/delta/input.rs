@@ -1,6 +1,6 @@
 //! Lists one version of a Delta table as a join's input.
 //!
-//! The version is chosen first, and the files that its log names are never rewritten. So the list is
+//! The version is chosen first, and no commit rewrites a file that the log names. So the list is
 //! of that version whatever writers do meanwhile. No data file is opened, and only the log's folder
 //! is listed.
 

@@ -10,8 +10,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, Origin, Output,
-    Scalar, TableIdentity, Url, WriteMode,
+    Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, JobId, Origin,
+    Output, Scalar, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageResponse, TableWrite};
@@ -89,6 +89,9 @@ pub(crate) async fn prepare(
         Ok((target, log.map(|it| it.identity(&write.table)), standing.transpose()?, heavy))
     });
     let (Target { layout, warning, .. }, identity, standing, heavy) = target.await?;
+    if let Some(job) = standing.as_ref().and_then(|it| it.last_refresh) {
+        secure_last_refresh(&opened, job).await?;
+    }
     opened.close().await?;
     let unchecked = bucket.check_outside_tables(table, table).await?;
     if let Some(version) = latest.filter(|_| heavy.is_some() && !write.is_dry_run) {
@@ -383,6 +386,16 @@ async fn is_by_0_1(bucket: &Bucket, write: &ForgottenWrite, version: u64) -> Res
 async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> Result<()> {
     bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await?;
     records(bucket, table).add(version, job_name).await
+}
+
+/// A refresh that changes nothing reports the commit of the last one, whose writer may have stopped short.
+async fn secure_last_refresh(opened: &Opened<'_>, job: JobId) -> Result<()> {
+    let Opened { bucket, write, .. } = *opened;
+    let commit = opened.read(move |_, log| log.expect("it was refreshed").commit_of(job));
+    match commit.await?.filter(|_| !write.is_dry_run) {
+        Some((job_name, version)) => secure(bucket, &write.table, &job_name, version).await,
+        None => Ok(()),
+    }
 }
 
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.

@@ -12,7 +12,7 @@ use iceberg::spec::{
 };
 use lazyjoin_model::{Checksum, Object, Origin, PartitionValues, Url};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::objects::{Listed, ListedObject};
+use lazyjoin_protocol::objects::{Listed, ListedObject, TableWrite};
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
 use lazyjoin_rows::FileFilter;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -24,6 +24,7 @@ use super::metadata::{Metadata, Purpose};
 use super::pruning::Pruning;
 use super::ranges::is_stored;
 use super::table::Table;
+use super::write::destination;
 use super::{unreadable, unsupported, url, values};
 use crate::found::Found;
 use crate::{Buckets, Result};
@@ -41,6 +42,17 @@ pub async fn list_iceberg(
     let Some((table, wanted)) = Table::find(buckets, name).await? else { return Ok(None) };
     let listing = list(buckets, table, wanted, filter, pinned, found);
     buckets.turns.run(name, listing).await.map(Some)
+}
+
+/// Lists the table that a job writes, at the snapshot that the job has found. It may have no version hint yet.
+pub(crate) async fn list_destination(
+    buckets: &Buckets,
+    write: &TableWrite,
+    origin: Origin,
+    found: &mut Found,
+) -> Result<Listed> {
+    let listing = list(buckets, destination(write).await?, None, None, Some(origin), found);
+    buckets.turns.run(&write.table, listing).await
 }
 
 async fn list(

@@ -34,6 +34,7 @@ use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 
 pub(crate) use self::config::add_s3_settings;
+pub(crate) use self::input::list_destination;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;
 pub(crate) use self::write::{

@@ -54,7 +54,7 @@ impl Edit {
 
 impl JobFolder {
     /// Stores a refresh's record and its edit, and then the list of all that it publishes. Every worker
-    /// that does so writes the same.
+    /// that does so writes the same, unless a file has changed in between.
     pub(super) async fn assemble(
         &self,
         Successor { record, index, totals }: &Successor,
@@ -77,7 +77,9 @@ impl JobFolder {
             let etag = etags.get(&path(url)?).and_then(|it| it.meta.e_tag.clone());
             files.push(self.plain_file(url, stats.bytes, stats.checksum, etag));
         }
-        let record = StoredRecord { record, layout: output.layout.clone(), index: index.clone() };
+        let mut record =
+            StoredRecord { record, layout: output.layout.clone(), index: index.clone() };
+        record.stamp_new_files(self).await?;
         let (name, bytes) = blocking(move || Ok(record.encode())).await?;
         files.push(self.create_file(&self.hidden_url().join(&name), bytes).await?);
         self.create_once(&self.edit_url(run), encode(&edit)).await?;

@@ -62,7 +62,7 @@ pub(crate) struct Notes {
 }
 
 impl Buckets {
-    /// Changes nothing that a reader can see, so it also serves a dry run.
+    /// Commits nothing, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
         let finding = async {
             match &write.format {

@@ -8,12 +8,15 @@
 //! A commit names its job in the table's own metadata. That job's record counts only if the table's live
 //! files and deletes are exactly those that it lists. One comparison thus catches another writer, a
 //! compaction and a restore, and needs no history.
+//!
+//! The record also has the stamp that each file had when it was committed. A refresh that strikes nothing
+//! reads none of the files that it keeps, so only the stamps show that one was lost, cut short or overwritten.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use chrono::TimeDelta;
+use futures::TryStreamExt;
 use futures::future::try_join;
-use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Deletes, FileStats, JobId, Layout, Location, Origin, Output, OutputFormat, Reason, Record,
     ResultFile, Table, TableFile, Url,
@@ -25,8 +28,8 @@ use object_store::ObjectMeta;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::job_folder::{OBJECT_BYTES_MAX, READS_AT_ONCE};
-use crate::{Bucket, Buckets, Found, Result, blocking, list_delta, list_iceberg};
+use super::job_folder::{JobFolder, OBJECT_BYTES_MAX};
+use crate::{Bucket, Buckets, Found, Result, blocking, iceberg, list_delta};
 
 pub(super) const RECORD_PREFIX: &str = "record-";
 /// A hidden file that is this much older than the newest is taken to be of no running job. A vacuum assumes
@@ -65,8 +68,8 @@ impl StoredRecord {
         (record_name(&bytes), bytes)
     }
 
-    /// `table` has the files that are live now.
-    fn check(self, output: &Output, table: &Table, hidden: &HiddenFiles, is_whole: bool) -> Base {
+    /// `table` has the files that are live now, and `stored` those of the record as the store has them.
+    fn check(self, output: &Output, table: &Table, stored: &HashMap<Url, ListedObject>) -> Base {
         let Self { record, mut layout, index } = self;
         // Each commit moves on an identity column's next number, and the rows that stay keep theirs.
         for (then, now) in layout.rules.identities.iter_mut().zip(&output.layout.rules.identities) {
@@ -75,22 +78,51 @@ impl StoredRecord {
         if layout != output.layout || !has_same_files(&record, table) {
             return Err(Reason::ResultChanged);
         }
-        let is_there = |file: &TableFile| {
-            let stored = file.location.url().and_then(|it| hidden.stored.get(it));
-            stored.is_some_and(|it| it.size == file.stats.bytes)
-        };
-        if !is_whole || !index.iter().all(is_there) {
-            return Err(Reason::Damaged);
+        if record.locations().any(|it| matches!(it, Location::Object(it) if !it.is_stamped())) {
+            return Err(Reason::OtherRelease);
         }
+        // They differ from the table's locations only in their stamps.
+        let locations = BTreeSet::from_iter(record.result_files().map(|it| it.file.clone()));
+        let mut table = table.clone();
+        table.files.iter_mut().zip(locations).for_each(|(file, it)| file.location = it);
+
         let vectors = record.result_files().filter_map(|it| it.vector.as_ref());
-        let sizes =
-            BTreeMap::from_iter(vectors.filter_map(|it| Some((it.file.url()?, it.file_bytes))));
-        let delete_files = sizes.into_iter().map(|(url, bytes)| {
-            TableFile::immutable(url.clone(), FileStats { bytes, ..FileStats::default() })
+        let sizes = BTreeMap::from_iter(vectors.map(|it| (it.file.clone(), it.file_bytes)));
+        let delete_files = sizes.into_iter().map(|(location, bytes)| {
+            TableFile::at(location, FileStats { bytes, ..FileStats::default() })
         });
-        let mut hidden = Vec::from_iter(delete_files.chain(index));
-        hidden.sort_by(|a, b| a.location.cmp(&b.location));
-        Ok((record, Table { hidden, ..table.clone() }))
+        table.hidden = delete_files.chain(index).collect();
+        table.sort();
+        let is_intact = |TableFile { location, stats, .. }: &TableFile| {
+            let Location::Object(object) = location else { return false };
+            stored
+                .get(&object.url)
+                .is_some_and(|it| it.object == **object && it.bytes == stats.bytes)
+        };
+        if table.all_files().all(is_intact) { Ok((record, table)) } else { Err(Reason::Damaged) }
+    }
+
+    /// Stamps the files that the job of `folder` has written. Their bytes are checked after this, so no
+    /// stamp stands for a damaged file. Those that it keeps must keep their stamps, for the same reason.
+    pub async fn stamp_new_files(&mut self, folder: &JobFolder) -> Result<()> {
+        let urls = self.urls(|it| folder.is_own(it));
+        let stored = folder.bucket.stamp_written(&folder.parent, &urls).await?;
+        let of_index = self.index.iter_mut().map(|file| &mut file.location);
+        for location in self.record.locations_mut().chain(of_index) {
+            if let Some(found) = location.url().and_then(|it| stored.get(it)) {
+                *location = Location::Object(found.object.clone().into());
+            }
+        }
+        Ok(())
+    }
+
+    fn urls(&self, is_wanted: impl Fn(&Url) -> bool) -> HashSet<Url> {
+        self.record
+            .locations()
+            .filter_map(Location::url)
+            .filter(|it| is_wanted(it))
+            .cloned()
+            .collect()
     }
 }
 
@@ -112,19 +144,28 @@ impl Buckets {
         let reading = async {
             let hidden = HiddenFiles::list(&bucket, &output.folder).await?;
             let mut records = Vec::new();
-            for stored in hidden.records(hidden.files_of(job)).await? {
-                let is_whole = match &stored {
-                    Ok(it) => has_all_files(&bucket, &output.folder, &it.record).await?,
-                    Err(_) => false,
-                };
-                records.push((stored, is_whole));
+            for record in hidden.records(hidden.files_of(job)).await? {
+                let urls = record.as_ref().map(|it| it.urls(|_| true)).unwrap_or_default();
+                records.push((record, bucket.stamp_written(&output.folder, &urls).await?));
             }
-            Ok((records, hidden))
+            Result::Ok(records)
         };
-        let ((records, hidden), table) = try_join(reading, self.live_files(write, origin)).await?;
-        let Some(table) = table else { return Ok(Err(Reason::ResultChanged)) };
-        let checked =
-            records.into_iter().map(|(it, is_whole)| it?.check(output, &table, &hidden, is_whole));
+        let listing = async {
+            match self.live_files(write, origin).await {
+                // A full join needs less of the table, such as none of its deletion vectors.
+                Err(Fault::Unreadable(reason)) => {
+                    tracing::warn!(table = %write.table, reason, "a refresh cannot read its table");
+                    Ok(Err(Reason::Damaged))
+                }
+                table => Ok(table?.ok_or(Reason::ResultChanged)),
+            }
+        };
+        let (records, table) = try_join(reading, listing).await?;
+        let table = match table {
+            Ok(table) => table,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        let checked = records.into_iter().map(|(it, stored)| it?.check(output, &table, &stored));
         Ok(checked.min_by_key(Base::is_err).unwrap_or(Err(Reason::Damaged)))
     }
 
@@ -134,7 +175,7 @@ impl Buckets {
         let listing = async move {
             match write.format {
                 OutputFormat::Iceberg => {
-                    list_iceberg(self, name, None, Some(origin), &mut found).await
+                    iceberg::list_destination(self, write, origin, &mut found).await.map(Some)
                 }
                 _ => list_delta(self, &self.of(name)?, name, None, Some(origin), &mut found).await,
             }
@@ -231,35 +272,14 @@ impl<'a> HiddenFiles<'a> {
     }
 }
 
-/// Whether the store still has the record's data files and deletes. A rule that expires old objects may have
-/// taken some, and a refresh that strikes nothing would keep them unread.
-///
-/// Only their jobs' folders are listed, since the table's may hold any amount of history.
-async fn has_all_files(bucket: &Bucket, folder: &Url, record: &Record) -> Result<bool> {
-    let vectors = record.result_files().filter_map(|it| Some(&it.vector.as_ref()?.file));
-    let files = record.result_files().map(|it| &it.file).chain(vectors);
-    let mut unseen = HashSet::<_>::from_iter(files.filter_map(Location::url));
-    let jobs = unseen
-        .iter()
-        .filter_map(|it| Some(folder.join(it.relative_to(folder)?.split_once('/')?.0)));
-    let list = |job: Url| async move {
-        bucket.entries(&job)?.map_ok(|it| job.join(&it.relative)).try_collect::<Vec<_>>().await
-    };
-    let jobs = HashSet::<_>::from_iter(jobs);
-    for url in stream::iter(jobs).map(list).buffer_unordered(READS_AT_ONCE).try_concat().await? {
-        unseen.remove(&url);
-    }
-    Ok(unseen.is_empty())
-}
-
 fn record_name(bytes: &[u8]) -> String {
     format!("{RECORD_PREFIX}{:016x}", xxh3_64(bytes))
 }
 
-/// Neither format writes a name twice, so a name and an offset stand for a set of deleted rows.
+/// Whether the table names the record's files, each with the record's deletes.
 fn has_same_files(record: &Record, table: &Table) -> bool {
     let recorded = record.result_files().map(|ResultFile { file, vector }| {
-        (file, Vec::from_iter(vector.iter().map(|it| (it.file.url().cloned(), it.offset))))
+        (file.url(), Vec::from_iter(vector.iter().map(|it| (it.file.url().cloned(), it.offset))))
     });
     let places = |deletes| match deletes {
         Deletes::Vector(it) => vec![(it.file.url().cloned(), it.offset)],
@@ -267,7 +287,7 @@ fn has_same_files(record: &Record, table: &Table) -> bool {
         _ => vec![(None, 0)],
     };
     let live = table.files.iter().map(|file| {
-        (&file.location, Vec::from_iter(table.deletes_of(file).into_iter().flat_map(places)))
+        (file.location.url(), Vec::from_iter(table.deletes_of(file).into_iter().flat_map(places)))
     });
     let (mut recorded, mut live) = (Vec::from_iter(recorded), Vec::from_iter(live));
     recorded.sort_unstable();

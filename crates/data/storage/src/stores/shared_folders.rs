@@ -6,7 +6,7 @@
 //! - A file appears whole or not at all, and is synced, with its folders, before a write returns.
 //! - A create-if-absent is a hard link, which is atomic on NFS too.
 //! - A file's ETag is its time and size. Its inode is left out, since that can differ between
-//!   machines.
+//!   machines. Outside a listing, its version is its time of change.
 
 use std::cell::Cell;
 use std::ffi::OsString;
@@ -471,7 +471,8 @@ fn dangling_link(folder: PathBuf) -> io::Result<Option<String>> {
 
 pub(crate) fn object_meta(location: Path, about: &fs::Metadata) -> ObjectMeta {
     let last_modified = about.modified().unwrap_or(std::time::UNIX_EPOCH).into();
-    tagged(ObjectMeta { location, last_modified, size: about.len(), e_tag: None, version: None })
+    let version = Some(format!("{:x}.{:x}", about.ctime(), about.ctime_nsec()));
+    tagged(ObjectMeta { location, last_modified, size: about.len(), e_tag: None, version })
 }
 
 fn tagged(meta: ObjectMeta) -> ObjectMeta {

@@ -41,6 +41,12 @@ pub async fn run_storage_request(
         StorageRequest::List { folder, filter, pinned, marks } => {
             StorageResponse::Listed(list(node, &folder, filter, pinned, marks, parts).await?)
         }
+        StorageRequest::Stamp(urls) => {
+            if let Some(first) = urls.first() {
+                bucket(node, first).await.ok();
+            }
+            StorageResponse::Stamped(node.objects.buckets.stamp(urls).await?)
+        }
         StorageRequest::Describe(objects, marks) => {
             return Ok(describe(node, objects, marks, is_suspect, watch).await);
         }

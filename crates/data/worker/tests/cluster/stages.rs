@@ -22,7 +22,7 @@ async fn a_scan_keeps_the_classes_of_a_set_that_another_worker_holds() {
             schemas: join.schemas.clone(),
             big: Side::Left,
             classes: Classes { seed: 1, bits: 32 },
-            is_conformed: false,
+            may_alter_keys: false,
             dirty: None,
             wanted: None,
             // No set has this sum, as if a read of its classes had met damage. So its files are read whole.

@@ -98,13 +98,43 @@ fn the_big_table_is_downloaded_again_only_if_its_copy_is_damaged_lost_or_outdate
     wait_until(|| outdated.iter().all(|file| !file.exists()));
 }
 
-/// A Delta table's files have no ETag, so nothing else tells the repaired object from the damaged one.
+const CONVERT: &str =
+    "import deltalake\ndeltalake.convert_to_deltalake('s3://lake/scans', storage_options=options)";
+
+/// The table's log is the same throughout, and no scan fails.
+#[test]
+fn a_repair_leaves_nothing_of_a_damaged_object_that_could_be_decoded() {
+    let nights = Nights::start("s3://lake/scans");
+    nights.set_scans("damaged");
+    nights.python(CONVERT);
+    nights.refresh(0);
+    assert!(nights.refresh(1) < 0.4);
+
+    nights.set_scans("restored");
+    assert!(nights.refresh(2) > 0.9);
+    assert!(nights.refresh(3) < 0.4);
+}
+
+#[test]
+fn an_attached_delta_table_is_read_only_in_the_version_that_was_attached() {
+    let nights = Nights::start("scans");
+    nights.python(CONVERT);
+    nights.shell.ok("attach scans s3://lake/scans");
+    nights.refresh(0);
+    assert!(nights.refresh(1) < 0.4);
+
+    nights.set_scans("other");
+    let plain = "join scans s3://lake/parcels --on id --into s3://lake/plain";
+    nights.shell.fails(plain, 1, &["scans/all.parquet", "attach"]);
+    nights.shell.ok("attach scans s3://lake/scans --replace");
+    assert!(nights.refresh(2) > 0.9);
+}
+
 #[test]
 fn an_object_that_was_damaged_in_the_store_is_downloaded_again() {
     let nights = Nights::start("s3://lake/scans");
     let Nights { s3, shell, .. } = &nights;
-    let convert = "import deltalake\ndeltalake.convert_to_deltalake('s3://lake/scans', storage_options=options)";
-    s3.run_python(&shell.path(""), convert).unwrap();
+    nights.python(CONVERT);
     nights.refresh(0);
 
     nights.kept_files().into_iter().for_each(|file| _ = fs::remove_file(file));
@@ -180,4 +210,8 @@ fn an_iceberg_file_that_is_added_again_with_its_name_and_size_is_read_again() {
     change("table.append(pa.table([[-1], ['']], schema=schema))");
     change("assert table.current_snapshot().manifests(table.io)[0].existing_files_count == 1");
     assert!(nights.refresh(2) < 0.4);
+
+    // It is read again even with no commit.
+    nights.set_scans("third");
+    assert!(nights.refresh(3) > 0.9);
 }

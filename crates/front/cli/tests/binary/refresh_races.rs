@@ -13,7 +13,7 @@ const FLAGS: &str = "--how left --refresh";
 
 impl Lake {
     /// Gives some scans a parcel, so that their unmatched rows must be struck.
-    fn add_parcel(&self, id: i64) {
+    pub fn add_parcel(&self, id: i64) {
         let columns = [("id", numbers(id..id + 1)), ("city", texts(0..1))];
         let name = format!("new-{id}.parquet");
         samples::write(&self.shell.path(&format!("parcels/{name}")), columns.clone());
@@ -30,7 +30,7 @@ impl Lake {
     }
 
     /// Reads the table with its deletes, by a join that drops no row.
-    fn check_refreshed(&self) {
+    pub fn check_refreshed(&self) {
         let copy = "join s3://lake/out s3://lake/parcels --on id --how anti --right-where id<0";
         let summary = self.shell.json(&format!("{copy} --into s3://lake/copy --replace"));
         self.check_delta("copy", summary["delta_version"].as_u64().unwrap() as usize, "left");

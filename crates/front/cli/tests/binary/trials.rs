@@ -39,6 +39,11 @@ fn refreshes_agree_with_duckdb_after_every_night_of_random_histories() {
 }
 
 #[test]
+fn refreshes_agree_with_duckdb_after_rewritten_inputs_damaged_results_and_crashes() {
+    passes("refresh", "--only mishaps --histories 6");
+}
+
+#[test]
 fn a_refreshed_delta_or_iceberg_table_is_right_whatever_befalls_it_between_nights() {
     passes("refresh", "--only format");
 }

@@ -35,6 +35,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::deletes::encode_deletes;
 pub(crate) use self::intend::intend;
 pub(crate) use self::named::{data_folder_of, find_commit, named_files};
+pub(super) use self::prepare::destination;
 pub(crate) use self::prepare::prepare;
 pub(crate) use self::publish::publish;
 use super::metadata::Metadata;
@@ -106,6 +107,15 @@ async fn secure(buckets: &Buckets, table: &Table, job_name: &str, snapshot_id: u
     match rivals::records(buckets, table)? {
         Some(records) => records.add(snapshot_id, job_name).await,
         None => Ok(()),
+    }
+}
+
+/// The same for the table as it is. A refresh that changes nothing reports that, with no commit of its own.
+async fn secure_current(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Result<()> {
+    let current = metadata.table.current_snapshot();
+    match current.and_then(|it| Some((summary(it, JOB_NAME)?, it.snapshot_id()))) {
+        Some((job_name, id)) => secure(buckets, table, job_name, id as u64).await,
+        None => hint::update_hint(buckets, table).await,
     }
 }
 

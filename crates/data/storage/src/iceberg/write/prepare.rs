@@ -1,4 +1,4 @@
-//! Looks at a job's destination before any work is done, and changes nothing there.
+//! Looks at a job's destination before any work is done, and commits nothing there.
 
 use std::pin::pin;
 
@@ -60,6 +60,9 @@ pub(crate) async fn prepare(
             check_right_to_commit(&table).await?;
             warnings = rivals::check(buckets, write, &table, &metadata).await?;
             rivals::check_hint(buckets, write, &table).await?;
+            if write.refreshes.is_some() && !write.is_dry_run {
+                super::secure_current(buckets, &table, &metadata).await?;
+            }
             let property = |name| metadata.table.properties().get(name);
             spreads_files = property("write.object-storage.enabled")
                 .is_some_and(|it| it.eq_ignore_ascii_case("true"));
@@ -185,7 +188,7 @@ async fn find_earlier_run(
     Ok(None)
 }
 
-pub(super) async fn destination(write: &TableWrite) -> Result<Table> {
+pub(in crate::iceberg) async fn destination(write: &TableWrite) -> Result<Table> {
     let name = write.table.as_str();
     match name.strip_prefix(ICEBERG_PREFIX) {
         Some(name) if name.contains('@') => {

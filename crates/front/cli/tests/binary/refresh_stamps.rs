@@ -1,0 +1,256 @@
+//! A refresh after a file of its inputs or of its result was changed with no commit, or after a commit was cut short.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use lazyjoin_testbed::s3::Gate;
+use serde_json::{Value, json};
+
+use crate::harness::{Shell, entries, parquet_files};
+use crate::s3::{self, Lake};
+
+const REFRESH: &str = "join big small --on id --into out --refresh --format";
+
+/// The plain folders `big` and `small`, whose texts can be found in their files.
+fn with_tables() -> Shell {
+    let shell = Shell::empty();
+    for (table, rows) in [("big", 5000), ("small", 500)] {
+        fs::create_dir(shell.path(table)).unwrap();
+        shell.sql(&format!(
+            "COPY (SELECT i % 500 AS id, 'old-' || i || '.' AS {table} FROM range({rows}) t(i))
+             TO '{table}/0.parquet' (COMPRESSION uncompressed)"
+        ));
+    }
+    shell
+}
+
+/// Gives a file other bytes, and leaves its inode and its time of modification as they were.
+fn overwrite(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let (mut bytes, time) = (fs::read(file).unwrap(), file.metadata().unwrap().modified().unwrap());
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+    File::open(file).unwrap().set_modified(time).unwrap();
+}
+
+fn replace_text(file: &Path, old: &str, new: &str) {
+    overwrite(file, |bytes| {
+        let at = bytes.windows(old.len()).position(|it| it == old.as_bytes()).unwrap();
+        bytes[at..][..old.len()].copy_from_slice(new.as_bytes());
+    });
+}
+
+fn schema(columns: &[&str]) -> Value {
+    let fields = columns.iter().map(|&name| {
+        let kind = if name == "id" { "long" } else { "string" };
+        let metadata = json!({"delta.columnMapping.physicalName": name});
+        json!({"name": name, "type": kind, "nullable": true, "metadata": metadata})
+    });
+    json!({"type": "struct", "fields": Vec::from_iter(fields)})
+}
+
+/// Makes a Delta table of one of those folders.
+fn add_log(shell: &Shell, table: &str) {
+    let size = shell.path(&format!("{table}/0.parquet")).metadata().unwrap().len();
+    let mut schema = schema(&["id", table]);
+    (0..2).for_each(|at| schema["fields"][at]["metadata"] = json!({}));
+    let actions = [
+        json!({"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}),
+        json!({"metaData": {"id": table, "format": {"provider": "parquet", "options": {}},
+            "schemaString": schema.to_string(), "partitionColumns": [], "configuration": {}}}),
+        json!({"add": {"path": "0.parquet", "size": size, "partitionValues": {},
+            "modificationTime": 0, "dataChange": true}}),
+    ];
+    let (log, text) = (shell.path(table).join("_delta_log"), actions.map(|it| it.to_string()));
+    fs::create_dir(&log).unwrap();
+    fs::write(log.join(format!("{:020}.json", 0)), text.join("\n")).unwrap();
+}
+
+fn count_rows(shell: &Shell, condition: &str) -> Value {
+    let read = "join out small --on id --how semi --into read --replace";
+    shell.json(&format!("{read} --left-where `{condition}`"))["rows"].clone()
+}
+
+#[test]
+fn a_file_of_a_delta_input_that_is_rewritten_in_place_is_joined_again() {
+    let (shell, refresh) = (with_tables(), format!("{REFRESH} delta"));
+    ["big", "small"].iter().for_each(|table| add_log(&shell, table));
+    shell.ok(&refresh);
+    for (table, kind, rows) in [("small", "incremental", 10), ("big", "full", 1)] {
+        replace_text(&shell.path(&format!("{table}/0.parquet")), "old-77.", "new-77.");
+        assert_eq!(shell.json(&refresh)["refresh"], kind);
+        assert_eq!(count_rows(&shell, &format!("{table} = 'new-77.'")), rows);
+        assert_eq!(shell.json(&refresh)["refresh"], "unchanged");
+    }
+}
+
+#[test]
+fn a_rewritten_file_of_a_table_that_is_looked_up_is_noticed() {
+    let shell = with_tables();
+    fs::create_dir(shell.path("tiny")).unwrap();
+    shell.sql(
+        "COPY (SELECT i AS id, 'old-' || i || '.' AS tiny FROM range(9) t(i))
+         TO 'tiny/0.parquet' (COMPRESSION uncompressed)",
+    );
+    add_log(&shell, "tiny");
+    let refresh = "sql `SELECT b.id, big, small, tiny FROM big b JOIN small s ON b.id = s.id \
+                   LEFT JOIN tiny t ON length(s.small) = t.id` --into out --format delta --refresh";
+    shell.ok(refresh);
+    assert_eq!(shell.json(refresh)["refresh"], "unchanged");
+    replace_text(&shell.path("tiny/0.parquet"), "old-6.", "new-6.");
+    assert_eq!(shell.json(refresh)["refresh"], "full");
+    assert_eq!(count_rows(&shell, "tiny = 'new-6.'"), 100);
+}
+
+#[test]
+fn a_listed_object_or_delete_file_that_is_written_again_at_its_size_is_joined_again() {
+    let (Lake { s3, .. }, cluster) = Lake::on_cluster();
+    let shell = with_tables().on(&cluster);
+    shell.sql(
+        "COPY (SELECT unnest(['a', 'old-1.', 'z']) AS big) TO 'big/deletes.parquet' (COMPRESSION uncompressed)",
+    );
+    let file = |key: &str| {
+        let bytes = shell.path(key).metadata().unwrap().len();
+        json!({"url": format!("s3://lake/{key}"), "bytes": bytes})
+    };
+    for table in ["big", "small"] {
+        let mut list = json!({
+            "location": format!("s3://lake/{table}"),
+            "schema": schema(&["id", table]),
+            "files": [file(&format!("{table}/0.parquet"))],
+        });
+        if table == "big" {
+            list["delete_files"] = json!([file("big/deletes.parquet")]);
+            list["delete_files"][0]["key"] = schema(&["big"]);
+            list["files"][0]["delete_files"] = json!([0]);
+        }
+        fs::write(shell.path(&format!("{table}.json")), list.to_string()).unwrap();
+        s3.put(&shell.path(table), table).unwrap();
+    }
+    let refresh = "join list:big.json list:small.json --on id --into out --refresh";
+    shell.ok("load small small");
+    shell.ok(refresh);
+    for (key, [old, new], kind, (condition, rows)) in [
+        ("small/0.parquet", ["old-77.", "new-77."], "incremental", ("small = 'new-77.'", 10)),
+        ("big/0.parquet", ["old-77.", "new-77."], "full", ("big = 'new-77.'", 1)),
+        ("big/deletes.parquet", ["old-1.", "old-2."], "full", ("big = 'old-1.'", 1)),
+    ] {
+        replace_text(&shell.path(key), old, new);
+        s3.put(&shell.path(key), key).unwrap();
+        assert_eq!(shell.json(refresh)["refresh"], kind, "{key}");
+        assert_eq!(count_rows(&shell, condition), rows, "{key}");
+        assert_eq!(shell.json(refresh)["refresh"], "unchanged", "{key}");
+    }
+}
+
+/// The files in the jobs' own folders, which leaves out the table's metadata and its hidden files.
+fn written_files(folder: &Path) -> Vec<PathBuf> {
+    let is_wanted = |it: &PathBuf| {
+        let name = it.file_name().unwrap().to_string_lossy();
+        !name.starts_with(['_', '.']) && name != "metadata"
+    };
+    let inside = |it: PathBuf| if it.is_dir() { written_files(&it) } else { vec![it] };
+    entries(folder).into_iter().filter(is_wanted).flat_map(inside).collect()
+}
+
+/// Harms a data file, and then a file of deletes, before nights that would read neither.
+fn check_that_a_refresh_mends(harm: fn(&Path)) {
+    for format in ["delta", "iceberg"] {
+        let (shell, refresh) = (with_tables(), format!("{REFRESH} {format}"));
+        let mend = |file: &Path| {
+            harm(file);
+            assert_eq!(shell.json(&refresh)["refresh"], "full", "{file:?}");
+            assert_eq!(count_rows(&shell, "id >= 0"), 5000);
+        };
+        shell.ok(&refresh);
+        mend(&parquet_files(&shell.path("out"))[0]);
+
+        let earlier = written_files(&shell.path("out"));
+        replace_text(&shell.path("small/0.parquet"), "old-77.", "new-77.");
+        assert_eq!(shell.json(&refresh)["refresh"], "incremental");
+        // Data files lie deeper, in the folders of stages.
+        let new = written_files(&shell.path("out")).into_iter().filter(|it| !earlier.contains(it));
+        mend(&new.min_by_key(|it| it.components().count()).unwrap());
+        assert_eq!(shell.json(&refresh)["refresh"], "unchanged");
+    }
+}
+
+#[test]
+fn a_file_of_the_result_that_was_zeroed_is_made_again() {
+    check_that_a_refresh_mends(|file| overwrite(file, |bytes| bytes.fill(0)));
+}
+
+#[test]
+fn a_file_of_the_result_that_was_cut_short_is_made_again() {
+    check_that_a_refresh_mends(|file| overwrite(file, |bytes| bytes.truncate(9)));
+}
+
+#[test]
+fn a_file_of_the_result_that_was_lost_is_made_again() {
+    check_that_a_refresh_mends(|file| fs::remove_file(file).unwrap());
+}
+
+#[test]
+fn an_object_that_is_damaged_while_a_refresh_keeps_it_is_made_again_by_the_next() {
+    let (lake, refresh) = (Lake::alone(), format!("{} --how left --refresh", s3::JOIN));
+    lake.add_parcel(1);
+    lake.shell.ok(&refresh);
+    let kept = lake.s3.keys("out").unwrap().into_iter().find(|it| it.ends_with(".parquet"));
+    lake.add_parcel(2);
+    let running = lake.join_up_to(Gate::Inspection, "--how left --refresh --json");
+    let name = kept.as_ref().unwrap().rsplit('/').next().unwrap();
+    let zero = format!(
+        "import boto3\n\
+         s3 = boto3.client('s3', endpoint_url=options['endpoint_url'], aws_access_key_id='checker', aws_secret_access_key='-')\n\
+         it = next(it for it in s3.list_objects_v2(Bucket='lake', Prefix='out/')['Contents'] if it['Key'].endswith('{name}'))\n\
+         s3.put_object(Bucket='lake', Key=it['Key'], Body=bytes(it['Size']))"
+    );
+    lake.s3.run_python(&lake.shell.path(""), &zero).unwrap();
+    lake.s3.set_gate(None).unwrap();
+    running.exits(0);
+    lake.shell.ok(&refresh);
+    lake.check_refreshed();
+}
+
+#[test]
+fn an_unchanged_refresh_shows_readers_the_commit_of_one_that_died_before_its_hint() {
+    let (shell, refresh) = (with_tables(), format!("{REFRESH} iceberg"));
+    let hint = shell.path("out/metadata/version-hint.text");
+    for (version, hint_before) in [("1", None), ("2", Some("1"))] {
+        replace_text(&shell.path("small/0.parquet"), &format!("old-{version}."), "newer.");
+        shell.ok(&refresh);
+        hint_before.map_or_else(|| fs::remove_file(&hint), |it| fs::write(&hint, it)).unwrap();
+        for (flag, hint_after) in [("--dry-run", hint_before), ("", Some(version))] {
+            assert_eq!(shell.json(&format!("{refresh} {flag}"))["refresh"], "unchanged");
+            assert_eq!(fs::read_to_string(&hint).ok().as_deref(), hint_after);
+        }
+    }
+}
+
+#[test]
+fn an_unchanged_refresh_records_the_commit_of_one_that_died_before_it_could() {
+    for format in ["delta", "iceberg"] {
+        let (lake, flags) = (Lake::alone(), format!("--refresh --format {format}"));
+        let records =
+            || lake.s3.keys("out").unwrap().iter().filter(|it| it.contains("/commit-")).count();
+        drop(lake.join_up_to(Gate::Answer, &flags));
+        lake.s3.set_gate(None).unwrap();
+        assert_eq!(records(), 0);
+        assert_eq!(lake.shell.json(&format!("{} {flags}", s3::JOIN))["refresh"], "unchanged");
+        assert_eq!(records(), 1);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_refresh_reports_a_local_table_as_unchanged_only_once_it_is_synced() {
+    for (format, log) in [("delta", "out/_delta_log"), ("iceberg", "out/metadata")] {
+        let (mut shell, refresh) = (with_tables(), format!("{REFRESH} {format}"));
+        shell.ok(&refresh);
+        std::os::unix::fs::symlink(log, shell.path("box")).unwrap();
+        let unsyncable = shell.preload(include_str!("unsyncable.c"), "UNSYNCABLE");
+        let sound = std::mem::replace(&mut shell.env, unsyncable);
+        shell.fails(&format!("{refresh} --stall-timeout 3s"), 1, &[]);
+        shell.env = sound;
+        assert_eq!(shell.json(&refresh)["refresh"], "unchanged");
+    }
+}
