@@ -18,7 +18,7 @@ use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{file_bytes_max, unreadable, unsupported};
+use super::{file_bytes_max, unreadable, unsupported, void_fields};
 use crate::Result;
 use crate::schema_size::SchemaSize;
 use crate::steps::hold;
@@ -49,6 +49,8 @@ pub(super) struct Metadata {
     fields: HashMap<i32, NestedFieldRef>,
     /// The manifests of each snapshot that names them itself, as version 1 allows, and so has no list.
     pub named_manifests: HashMap<i64, Vec<String>>,
+    /// The members that have the partition specs, if those were [restated](void_fields). A commit writes these back.
+    pub stated_specs: Vec<(&'static str, Value)>,
 }
 
 /// For a scan, metadata that the crate would refuse is restated in a form that it takes. A commit would
@@ -100,7 +102,7 @@ impl<'a> Members<'a> {
     }
 
     /// The object's text, with these members added or replaced.
-    fn with(&self, members: Vec<(&str, Value)>) -> Vec<u8> {
+    pub fn with(&self, members: Vec<(&str, Value)>) -> Vec<u8> {
         let raw = |(name, value)| (name, to_raw_value(&value).expect("it is JSON"));
         let members = Vec::from_iter(members.into_iter().map(raw));
         let own = self.0.iter().map(|(name, value)| (name.as_str(), *value));
@@ -110,7 +112,12 @@ impl<'a> Members<'a> {
     }
 
     /// Visits the items of the list `many`, and the member `one` by which version 1 has just one.
-    fn visit(&self, many: &str, one: &str, mut it: impl FnMut(Value) -> Result<()>) -> Result<()> {
+    pub fn visit(
+        &self,
+        many: &str,
+        one: &str,
+        mut it: impl FnMut(Value) -> Result<()>,
+    ) -> Result<()> {
         let items = self.get::<Option<Vec<&RawValue>>>(many)?.into_iter().flatten();
         let mut items = items.chain(self.0.get(one).copied());
         items.try_for_each(|item| it(serde_json::from_str(item.get()).map_err(unreadable)?))
@@ -178,15 +185,12 @@ impl Metadata {
         if purpose == Purpose::Scan && version == "1" {
             restated.extend(with_lists(&json, &mut named_manifests)?.map(|it| ("snapshots", it)));
         }
-        // Version 1 keeps a dropped partition field as `void`, and the crate refuses a default spec whose column
-        // has been dropped too. A scan has no use for the default.
-        if purpose == Purpose::Scan
-            && has_void
-            && let Some(mut specs) = json.get::<Option<Vec<Value>>>("partition-specs")?
-        {
-            specs.push(json!({ "spec-id": i32::MAX, "fields": [] }));
-            restated
-                .extend([("partition-specs", specs.into()), ("default-spec-id", json!(i32::MAX))]);
+        let mut stated_specs = Vec::new();
+        if has_void && let Some(specs) = void_fields::with_present_sources(&json)? {
+            restated.push(("partition-specs", specs));
+            for name in ["partition-specs", "partition-spec"] {
+                stated_specs.extend(json.get::<Option<Value>>(name)?.map(|it| (name, it)));
+            }
         }
         // pyiceberg gives defaults to the columns of version 2, which is otherwise read as version 3 is.
         if purpose == Purpose::Scan && version == "2" && has_defaults {
@@ -198,7 +202,7 @@ impl Metadata {
             serde_json::from_slice(restated.as_deref().unwrap_or(text)).map_err(unreadable)?;
         lazyjoin_rows::make_room_for_metadata();
         let (schema_id, fields) = (table.current_schema_id(), HashMap::new());
-        Ok(Metadata { table, location, refs, schema_id, fields, named_manifests }
+        Ok(Metadata { table, location, refs, schema_id, fields, named_manifests, stated_specs }
             .read_by(schema_id))
     }
 

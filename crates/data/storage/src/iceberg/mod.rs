@@ -25,6 +25,7 @@ mod rest;
 mod restrictions;
 mod table;
 mod values;
+mod void_fields;
 mod write;
 
 use std::fmt::Display;

@@ -625,6 +625,12 @@ def iceberg_dropped_partition():
         table.update({"current-schema-id": 1, "default-spec-id": 1})
     join("t", "ids.parquet", "--on=id", "--into=back")
     check(pq.read_table("back"), [{"id": 1}, {"id": 2}], "read")
+    for flag, ids in [("--append", [1, 2, 3]), ("--replace", [3])]:
+        copy(pa.table({"id": [3]}), "t", flag, "--sole-writer")
+        join("t", "t", "--on=id", "--into=back", "--replace")
+        check(pq.read_table("back"), pa.table({"id": ids}), flag)
+        with edited_metadata("t") as written:
+            assert written["partition-specs"] == table["partition-specs"]
 
 
 def iceberg_retyped():

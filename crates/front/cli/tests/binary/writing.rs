@@ -113,7 +113,7 @@ fn an_iceberg_snapshot_that_expired_before_an_upgrade_is_not_called_lost() {
 }
 
 #[test]
-fn an_iceberg_table_is_read_after_a_former_partition_column_is_dropped() {
+fn an_iceberg_table_is_read_and_written_after_a_former_partition_column_is_dropped() {
     case("iceberg_dropped_partition");
 }
 

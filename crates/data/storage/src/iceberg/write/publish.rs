@@ -22,7 +22,7 @@ use super::rivals::load_final;
 use super::{Base, decode, encode, receipt, secure, snapshot_id};
 use crate::formats::is_free;
 use crate::iceberg::manifest::{self, ColumnTypes};
-use crate::iceberg::metadata::Metadata;
+use crate::iceberg::metadata::{Members, Metadata};
 use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
 use crate::iceberg::{parse, unreadable, url};
 use crate::output::Edit;
@@ -249,6 +249,7 @@ impl Proposal {
         base: &Base,
     ) -> Result<()> {
         let mut refs = json!(metadata.as_ref().map(|it| &it.refs));
+        let stated_specs = metadata.as_ref().map(|it| it.stated_specs.clone()).unwrap_or_default();
         let (version, earlier, updates) = match metadata {
             Some(Metadata { table, location, .. }) => (
                 file_number(&location).expect("the file was found by its number") + 1,
@@ -279,6 +280,9 @@ impl Proposal {
         lazyjoin_rows::make_room_for_metadata();
         let mut bytes = encode(&MetadataFile { table: next, refs });
         sort_snapshots(&mut bytes)?;
+        if !stated_specs.is_empty() {
+            bytes = Members::of(&bytes)?.with(stated_specs);
+        }
         let infix = if is_compressed { ".gz" } else { "" };
         if is_compressed {
             let mut compressed = Vec::new();
