@@ -174,12 +174,11 @@ pub(crate) async fn intend(
     for (at, (_, field)) in partition_keys.iter().enumerate() {
         if edit.added.iter().any(|file| file.partition[at] == empty) {
             let name = field["name"].as_str().unwrap_or_default();
-            let warning =
-                format!("Delta reads the empty strings of partition column `{name}` as null");
-            if field["nullable"] == false {
-                return Err(Failure::BadJoin(format!("{warning}, and it is NOT NULL")).into());
-            }
-            warnings.push(warning);
+            return Err(Failure::BadJoin(format!(
+                "partition column `{name}` has empty strings, which Delta would read as null; change \
+                 them with --select, where nullif(…, '') makes them null"
+            ))
+            .into());
         }
     }
     Ok(Found::Ready(Intent { token, ..intent }))

@@ -119,8 +119,10 @@ def partition_types():
     assert len(actions("theirs", "remove")) == 2
     check(DeltaTable("theirs").to_pyarrow_table(), rows, "replaced partitions")
 
-    summary = copy(pa.table({"id": [1], "text": [""]}), "empty", "--format=delta", "--partition-by=text")
-    assert "empty strings" in summary["warnings"][0]
+    empty, flags = pa.table({"id": [1], "text": [""]}), ["--format=delta", "--partition-by=text"]
+    copy(empty, "empty", *flags, code=2, says="`text` has empty strings")
+    copy(empty, "empty", *flags, "--select=id, nullif(text, '') AS text")
+    check(query("empty"), [{"id": 1, "text": None}], "made null")
     copy(rows, "no", "--format=delta", "--partition-by=day(at)", code=2, says="partitioned by columns")
     copy(rows, "no", "--format=delta", "--partition-by=week", code=2, says="no column `week`")
     copy(rows.select(["id"]), "no", "--format=delta", "--partition-by=id", code=2, says="leaves no column")
@@ -501,8 +503,9 @@ def rules_of_stored_values():
     known = {"delta.constraints.known": "hub IS NOT NULL OR id = 0"}
     define("t", columns, {"minWriterVersion": 4}, known, ["hub"])
     copy(pa.table({"id": [0, 1], "hub": [None, "abc"]}), "t", "--append", code=2, says="`short` gives `abc`")
-    copy(pa.table({"id": [1], "hub": [""]}), "t", "--append", code=2, says="the CHECK constraint `known`")
-    copy(pa.table({"id": [0, 1], "hub": ["", "é"]}), "t", "--append")
+    copy(pa.table({"id": [1], "hub": [""]}), "t", "--append", code=2, says="empty strings")
+    copy(pa.table({"id": [1, 2], "hub": [None, "a"]}), "t", "--append", code=2, says="the CHECK constraint `known`")
+    copy(pa.table({"id": [0, 1], "hub": [None, "é"]}), "t", "--append")
     check(query("t"), pa.table({"id": [0, 1], "hub": [None, "é"], "short": [None, "é"], "padded": [None, "é  "]}), "stored")
 
 

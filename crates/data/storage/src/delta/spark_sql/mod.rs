@@ -44,8 +44,6 @@ type Result<T = String> = std::result::Result<T, String>;
 
 pub(super) struct Translator {
     columns: Columns,
-    /// The partition columns, in lower case.
-    partitions: Vec<String>,
     time_millis: u64,
     uses_time: Cell<bool>,
     /// The name of the session's time zone.
@@ -67,11 +65,8 @@ impl Translator {
         let types = column_types(&table.schema)?;
         let columns =
             Columns::new(&Vec::from_iter(types.iter().map(|it| (it.0.as_str(), it.1.clone()))));
-        let partitions =
-            table.partition_by.iter().map(|it| it.source.concat().to_lowercase()).collect();
         Ok(Translator {
             columns,
-            partitions,
             time_millis,
             uses_time: false.into(),
             zone: zone.into(),
@@ -129,16 +124,6 @@ impl Translator {
         Ok(texts.into_iter().zip(floats).map(widened).collect())
     }
 
-    /// An empty value in a partition column is read back as null, so rules must hold of that.
-    fn column(&self, name: &str) -> String {
-        let text = quoted(name);
-        let may_be_empty = || matches!(self.kind(&text), DataType::Utf8 | DataType::Binary);
-        match self.partitions.contains(&name.to_lowercase()) && may_be_empty() {
-            true => format!("nullif({text}, '')"),
-            false => text,
-        }
-    }
-
     fn node(&self, expr: &Expr) -> Result<Option<String>> {
         let not = |negated: &bool| if *negated { "NOT " } else { "" };
         let infix = |left, op: &str, right| Result::Ok(self.meeting([left, right])?.join(op));
@@ -146,7 +131,7 @@ impl Translator {
             Expr::Nested(inner) => self.text(inner)?,
             Expr::Identifier(name) => match typed_number(&name.value) {
                 Some(number) if name.quote_style.is_none() => number,
-                _ => self.column(&name.value.replace("``", "`")),
+                _ => quoted(&name.value.replace("``", "`")),
             },
             Expr::CompoundIdentifier(names) => {
                 Vec::from_iter(names.iter().map(|it| quoted(&it.value.replace("``", "`"))))
