@@ -27,3 +27,6 @@ Outside S3 a commit also gains its record: one synced file, two listings, and th
 
 **Tests.** In `cli/tests/binary/commit_safety.rs`: `a_join_commits_again_if_sparks_rename_replaces_its_version`, `the_draft_of_a_writer_that_has_stalled_can_replace_no_commit` and
 `a_commit_that_was_erased_on_a_disk_is_reported`. NFS was not tried.
+
+We also delayed the real Spark's rename. With 20 seconds, the join's rows were all there. With longer, the join committed after 30.0 seconds, Spark's `INSERT` failed with `FileNotFoundException`, and its next one succeeded.
+When Spark's first commit to an Iceberg folder was delayed, the join waited for it, and was then refused for that rival.

@@ -11,3 +11,4 @@ and a commit to a catalog does not send them.
 **Cost.** A table with a `void` field has its schemas parsed once more.
 
 **Test.** `an_iceberg_table_is_read_and_written_after_a_former_partition_column_is_dropped` in `cli/tests/binary/writing.rs`.
+Spark 4.1.4 also read two such tables of its own after a join's append and replacement, and then appended to them.

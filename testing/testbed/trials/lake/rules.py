@@ -52,11 +52,6 @@ GENERATED = {
         "date_trunc('SECOND', t)",
         "CAST(CAST(t AS DATE) AS TIMESTAMP)",
         "CAST(date_format(t, 'yyyy-MM-dd HH:mm:ss') AS TIMESTAMP)",
-        "t + INTERVAL 1 DAY",
-        "INTERVAL 25 HOURS + t",
-        "t - INTERVAL 49 HOURS",
-        "t - INTERVAL 1 MONTH",
-        "to_date(t) + INTERVAL 3 HOURS",
         "coalesce(t, DATE '2026-01-01')",
     ],
     "STRING": [
@@ -72,7 +67,7 @@ GENERATED = {
     "BOOLEAN": [
         "f > 0.1",
         "t >= '2026-11-01 01:45:00'",
-        "t BETWEEN DATE '2026-03-08' AND TIMESTAMP '2026-11-01 10:00:00+01:00'",
+        "t >= DATE '2026-03-08' AND t <= TIMESTAMP '2026-11-01 10:00:00+01:00'",
         "n IN (300, NULL)",
         "n <=> NULL",
         "s LIKE '%\\\\%%'",
