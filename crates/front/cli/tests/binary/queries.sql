@@ -163,7 +163,7 @@ SELECT current_date, CURRENT_TIMESTAMP FROM e
 
 -- Values and types
 SELECT round(id / 100 / 2, 2) AS x, round(-id * 0.0105::DOUBLE, 3) AS y, round(id / 20, 1) AS z FROM a
-SELECT small * hour AS x, small + one AS y, small + unset AS z FROM (SELECT j::SMALLINT AS small, 3600 AS hour, -1 AS one, NULL AS unset FROM c) WHERE small * hour > 0
+SELECT small * hour AS x, small + one AS y, small + unset AS z, small + never AS w FROM (SELECT j::SMALLINT AS small, 3600 AS hour, -1 AS one, NULL AS unset, CASE WHEN j > 1 THEN NULL END AS never FROM c) WHERE small * hour > 0
 SELECT id, d + INTERVAL (j) DAY AS due FROM c WHERE d + INTERVAL (k) HOUR > DATE '2027-01-05'
 SELECT j, total // 2 AS half FROM (SELECT j, coalesce(sum(k), 0) - sum(id) AS total FROM b GROUP BY j UNION ALL SELECT j, k FROM c)
 SELECT j, bit_and(u) AS x, bit_xor(DISTINCT u) AS y, bit_or(h) FILTER (id > 9) AS z, bit_xor(h) AS w FROM (SELECT id, j, (k * 40000000000000001::HUGEINT)::UBIGINT AS u, (k - 99) * 123456789012345678901234567 AS h FROM b) GROUP BY j
@@ -174,3 +174,4 @@ SELECT j FROM c JOIN (SELECT k AS j FROM c) USING (j) FULL JOIN b USING (j)
 -- Guards
 SELECT id FROM b WHERE j > (SELECT min(j) FROM b) AND k % j = 0
 SELECT id FROM (SELECT id, j, if(j = 3, k::TEXT, 'none') AS s FROM a) WHERE j IN (SELECT j FROM b WHERE j = 3) AND s::INTEGER > 5 AND id < 2000
+SELECT id FROM c WHERE EXISTS (FROM b WHERE b.id = c.id AND b.j > (SELECT min(j) FROM b) AND b.k % b.j < 5)

@@ -41,6 +41,9 @@ fn char_keys_of_two_lengths_are_compared_at_the_greater() {
     ] {
         check_ids(&shell, &format!("sql `SELECT a.id FROM a {rest}`"), expected);
     }
+    let united = shell.json("sql `FROM (FROM a UNION ALL FROM b) WHERE code = 'BG'` --into united");
+    let check = || assert_ne!(united["rows"], 0, "the union is plain text");
+    lazyjoin_testbed::known_issue("A union of CHARs", "plain text", check);
 }
 
 #[test]

@@ -13,7 +13,8 @@ pub fn barrier(plan: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(plan).limit(0, Some(1))?.build()
 }
 
-/// Removes the conjuncts that can fail, and that follow one with a subquery.
+/// Removes the conjuncts that can fail, and that follow one with a subquery. References to the outer query go
+/// with them, since those cannot be pulled up through a barrier.
 pub fn take_guarded(
     conjuncts: &mut Vec<Expr>,
     input: &LogicalPlan,
@@ -24,7 +25,9 @@ pub fn take_guarded(
     let start = conjuncts.iter().position(has_subquery).map_or(conjuncts.len(), |at| at + 1);
     let is_guarded =
         |it: &mut Expr| it.exists(can_fail).expect("the test cannot fail") && !joins(it, input);
-    conjuncts.extract_if(start.., is_guarded).collect()
+    let guarded = Vec::from_iter(conjuncts.extract_if(start.., is_guarded));
+    let follows = |it: &mut Expr| !guarded.is_empty() && it.contains_outer() && !has_subquery(it);
+    [conjuncts.extract_if(.., follows).collect(), guarded].concat()
 }
 
 pub fn has_subquery(expr: &Expr) -> bool {

@@ -99,9 +99,13 @@ impl Resolver<'_> {
     /// A call whose type the evaluator gives.
     pub(super) fn typed_call(&mut self, text: String, kind: Kind, operands: &[&Term]) -> Term {
         let template = Template { text, data_type: DataType::Null, kind };
-        // A value of no type is known to be `NULL`, and is never evaluated. So a call cannot be one.
-        let typed =
-            type_of(&template, operands).map(|it| if it.is_null() { DataType::Int32 } else { it });
+        let mut typed = type_of(&template, operands);
+        // A value of no type is taken for `NULL` and never evaluated, so one that raises an error gets a type.
+        if typed == Ok(DataType::Null)
+            && applied(&template, operands).to_lowercase().contains("error(")
+        {
+            typed = Ok(DataType::Int32);
+        }
         let data_type = typed.clone().unwrap_or(DataType::Null);
         Term { typed, ..self.call(Template { data_type, ..template }, operands) }
     }
@@ -119,7 +123,7 @@ impl Resolver<'_> {
     }
 
     /// The term as the value of a column, which may be copied into the expressions that read that. A bare
-    /// integer, or a `CASE` of only nulls, would take the type of its neighbour there.
+    /// integer, or a call of `error`, would take the type of its neighbour there.
     pub(super) fn with_fixed_type(&mut self, term: &Term) -> Term {
         let own = term.data_type();
         let is_loose = match term.is_constant() {
