@@ -138,7 +138,8 @@ async fn check(client: &Client) -> CliResult {
 }
 
 async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> CliResult {
-    let key = choose(client.keys(keys_in(folder)).await?, wanted).map_err(Error::from)?;
+    let KeyRecord { key, is_revoked } =
+        choose(client.keys(keys_in(folder)).await?, wanted).map_err(Error::from)?;
     if key.role == Role::Node && !force {
         let nodes = client.keys_of_nodes().await?;
         let users = nodes.iter().filter(|(_, used)| used.as_ref().is_ok_and(|it| it.id == key.id));
@@ -161,7 +162,11 @@ async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> Cl
         }
     }
     client.revoke_key(key.id).await?;
-    if key.is_unseen() {
+    if is_revoked {
+        console::stderr(
+            "warning: this key was revoked before; if its holder has a newer one, give that one's id",
+        );
+    } else if key.is_unseen() {
         console::stderr("warning: the cluster has no record of this key, so check its id");
     }
     let mut json = key_json(&key);
@@ -171,7 +176,7 @@ async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> Cl
 
 /// Finds the key with this id or name. A revoked key matches only if no other does, so that `keys
 /// revoke` can be repeated.
-fn choose(mut records: Vec<KeyRecord>, wanted: &str) -> Result<KeyInfo, Failure> {
+fn choose(mut records: Vec<KeyRecord>, wanted: &str) -> Result<KeyRecord, Failure> {
     let id = KeyId::parse(wanted);
     records.retain(|KeyRecord { key, .. }| Some(key.id) == id || key.name == wanted);
     let live = Vec::from_iter(records.iter().filter(|it| !it.is_revoked).map(|it| it.key.id));
@@ -181,10 +186,8 @@ fn choose(mut records: Vec<KeyRecord>, wanted: &str) -> Result<KeyInfo, Failure>
         return Err(Failure::CannotRevoke(reason));
     }
     let record = records.into_iter().min_by_key(|record| record.is_revoked);
-    record
-        .map(|record| record.key)
-        .or(id.map(KeyInfo::unseen))
-        .ok_or_else(|| Failure::NoSuchKey(wanted.into()))
+    let unseen = id.map(|id| KeyRecord { key: KeyInfo::unseen(id), is_revoked: false });
+    record.or(unseen).ok_or_else(|| Failure::NoSuchKey(wanted.into()))
 }
 
 fn state(record: &KeyRecord) -> &'static str {

@@ -208,6 +208,18 @@ fn a_key_that_a_recovery_has_forgotten_is_revoked_by_its_name_or_its_id() {
 }
 
 #[test]
+fn a_name_means_the_new_key_though_the_cluster_has_seen_only_the_old_one() {
+    let (_cluster, shell) = cluster(2);
+    shell.ok("keys issue ada old --role client");
+    shell.ok("keys revoke ada");
+    let mut offline = shell.command("keys issue ada new --role client");
+    assert!(offline.env_remove("LAZYJOIN_COORDINATORS").output().unwrap().status.success());
+    assert!(!shell.ok("keys revoke ada").stderr.contains("revoked before"));
+    shell.fails("tables --keys new", 2, &["revoked"]);
+    assert!(shell.ok("keys revoke ada").stderr.contains("revoked before"));
+}
+
+#[test]
 fn a_nodes_key_alone_may_do_what_a_clients_may() {
     let (_cluster, shell) = cluster(2);
     shell.ok("keys issue ada ada --role node");
