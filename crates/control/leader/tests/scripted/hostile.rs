@@ -250,7 +250,8 @@ fn many_large_schemas_are_unified_a_few_at_each_tick() {
 }
 
 fn listed_object(key: &str) -> ListedObject {
-    ListedObject { object: Object::immutable(Url::parse("s3://b").unwrap().join(key)), bytes: 100 }
+    let url = Url::parse("s3://b").unwrap().join(key);
+    ListedObject { object: Object { url, etag: "1".into() }, bytes: 100 }
 }
 
 fn listed(objects: Vec<ListedObject>, snapshot: Option<Snapshot>) -> Listed {

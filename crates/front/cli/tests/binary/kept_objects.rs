@@ -125,7 +125,7 @@ fn an_attached_delta_table_is_read_only_in_the_version_that_was_attached() {
 
     nights.set_scans("other");
     let plain = "join scans s3://lake/parcels --on id --into s3://lake/plain";
-    nights.shell.fails(plain, 1, &["scans/all.parquet", "attach"]);
+    nights.shell.fails(plain, 2, &["scans/all.parquet", "attach"]);
     nights.shell.ok("attach scans s3://lake/scans --replace");
     assert!(nights.refresh(2) > 0.9);
 }
