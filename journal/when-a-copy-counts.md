@@ -39,6 +39,7 @@ No rule can exclude a death in the moment between the last answer and the client
 ## What checks it
 
 The scripted tests in `leader/tests/scripted/lapses.rs` cover loads, joins, attaches and queries. `cli/tests/binary/refresh_copies.rs` covers refreshes, on real processes and against their disks.
+The tests that the bugs' entries name were all seen to fail with the old leader. The scripts that first showed the bugs hold in all their forms, and so do their controls.
 The model check of refreshes has a new move that ends one as `unchanged`, and compares the verdict with its disks.
 
 The simulator had missed B24 because it accepts a copy that was destroyed at any time after the job's last file was written. It now also checks, at the moment at which a leader decides,

@@ -31,6 +31,8 @@ impl Site {
     fn refreshed(racks: &str) -> Site {
         let site = Site::new(racks);
         site.shell.ok(&refresh(""));
+        // A slow holder can leave a third copy, which is soon trimmed.
+        wait_until(|| site.holders().len() == 2);
         site
     }
 
