@@ -7,7 +7,7 @@ import scala.collection.mutable
 
 import io.lazyjoin.spark.cluster._
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
-import org.apache.spark.rdd.RDD
+import org.apache.spark.rdd.{DeterministicLevel, RDD}
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
@@ -28,6 +28,10 @@ private final class SegmentRDD private (
 
   override protected def getPreferredLocations(partition: Partition): Seq[String] =
     partition.asInstanceOf[SegmentPartition].location.toSeq
+
+  /** A segment that is made again has the same rows in another order, as a shuffle's part does. */
+  override protected def getOutputDeterministicLevel: DeterministicLevel.Value =
+    DeterministicLevel.UNORDERED
 
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarBatch] = {
     val segments = partition.asInstanceOf[SegmentPartition].segments

@@ -6,6 +6,7 @@ import scala.jdk.CollectionConverters._
 
 import io.lazyjoin.spark.cluster.{Client, Command, Found, LazyJoinException}
 import org.apache.arrow.memory.RootAllocator
+import org.apache.arrow.vector.ValueVector
 import org.apache.arrow.vector.ipc.ArrowStreamReader
 import org.apache.arrow.vector.types.pojo.{ArrowType, Field, FieldType, Schema}
 import org.apache.spark.{TaskContext, TaskKilledException}
@@ -55,7 +56,7 @@ private final class SegmentReader(
     isLoaded = false
     val root = stream.getVectorSchemaRoot
     rowsLeft -= root.getRowCount
-    val vectors = shape.positions.map[ColumnVector](it => new ArrowColumnVector(root.getVector(it)))
+    val vectors = shape.positions.map[ColumnVector](it => new LentVector(root.getVector(it)))
     new ColumnarBatch(vectors.toArray, root.getRowCount)
   }
 
@@ -78,6 +79,14 @@ private final class SegmentReader(
     stream.close()
     allocator.close()
   }
+}
+
+/**
+ * Spark closes each batch that it has read. But the stream loads its next batch into the same
+ * vectors, and a struct that was closed has lost its members. So only the stream closes them.
+ */
+private final class LentVector(vector: ValueVector) extends ArrowColumnVector(vector) {
+  override def close(): Unit = ()
 }
 
 /**

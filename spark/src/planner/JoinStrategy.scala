@@ -4,13 +4,16 @@ import io.lazyjoin.spark.Settings
 import io.lazyjoin.spark.execution.LazyJoinExec
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{AttributeSet, NamedExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, ReturnAnswer}
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
 
 /** Plans each eligible join as a [[LazyJoinExec]], and leaves every other to Spark's strategies. */
 class JoinStrategy(session: SparkSession) extends SparkStrategy {
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case ReturnAnswer(query) if isEnabled =>
+      RowPositions.keepStable(query)
+      Nil
     case Project(columns, join: Join) if isEnabled => handOver(columns, join).toSeq
     case join: Join if isEnabled => handOver(join.output, join).toSeq
     case _ => Nil

@@ -23,6 +23,10 @@ object StaysInSpark extends Logging {
 
   def when(condition: Boolean, reason: => String): Unit = if (condition) because(reason)
 
+  /** The planner works from the top down, so it comes to these joins later. */
+  def allJoinsIn(plan: LogicalPlan, reason: String): Unit =
+    plan.collect { case join: Join => join }.foreach(_.setTagValue(Reason, reason))
+
   /**
    * Returns what `handOver` makes, or else tags `node` with the reason. A bug, or a release of
    * Spark, Delta or Iceberg whose classes have changed, must not fail a query that Spark can run.

@@ -26,10 +26,7 @@ class WriteStrategy(session: SparkSession) extends SparkStrategy {
     case write if isEnabled && isPartitionedByFloat(write) =>
       // Spark sorts 0.0 and -0.0 as one value, and a writer then fails if they alternate. Whether
       // they do depends on the order of the rows, which must therefore remain Spark's own.
-      write.foreach {
-        case join: Join => join.setTagValue(StaysInSpark.Reason, ByFloat)
-        case _ =>
-      }
+      StaysInSpark.allJoinsIn(write, ByFloat)
       Nil
     case write: WriteFiles => handOver(write, write.child)(ParquetWrite.plan(write, session))
     case write: V2WriteCommand if write.productIterator.exists(isIcebergWrite) =>

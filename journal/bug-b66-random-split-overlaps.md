@@ -1,0 +1,25 @@
+# B66: the parts of a `randomSplit` after a join overlapped
+
+**Found by** a model that tested the Spark plugin, in plain use.
+
+**How it showed.** Of 300,000 rows split 80 to 20, about 48,000 were in both parts and as many in neither. With `monotonically_increasing_id()` used twice in a query, nearly every row had two ids.
+
+**Cause.** Each part runs the join again, and draws a seeded number for each position in each partition. Spark's hash partitions are the same each time. lazyjoin's depend on the job's seed, on how it cut its work, and on which worker was free.
+
+| Option | Why it was taken or not |
+|---|---|
+| Fix the job's seed | Segments, and the tasks that read them, still depend on timing. |
+| Add a Spark shuffle and a sort above the join | That is the work which the join was handed over to avoid. |
+| Reuse one result for equal joins | The two uses often read different columns, and a result may be gone when the second comes. |
+| **Leave the join to Spark** | It is exactly Spark's answer. Only this was built. |
+
+**Fix.** `RowPositions` looks at each whole query before it is planned. A join stays in Spark under a sample, under any expression that is not deterministic, and under an offset or a limit with no order, as in `df.subtract(df.limit(n))`.
+It looks from the top because Spark's strategies take several nodes at once, so that the plugin is never asked about some. A shuffle in between is no exception, since adaptive execution and range partitions follow the sizes that they observe.
+A limit at the very top is an exception, or no `show()` would be handed over.
+
+**What remains.** A plan does not show what code does with an RDD or within `mapPartitions`. One `df.rdd` or a cached join has one result, and so stable partitions. Two separate runs do not. Nor need they agree on the row that `first` or `dropDuplicates` picks, which Spark does not promise either.
+
+**Cost.** Such queries run at Spark's speed. That includes those with `uuid()` or a function that is marked as not deterministic.
+
+**Tests.** `test_the_parts_of_a_random_split_have_every_row_once`, `test_a_row_has_one_generated_id_throughout_a_query` and `test_a_join_stays_in_spark_if_the_positions_of_its_rows_matter`.
+The first passed without the fix at first, with 200,000 rows and the default size of partitions. It now has more rows and small partitions, and fails without the fix.

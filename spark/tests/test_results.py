@@ -1,0 +1,91 @@
+"""What Spark may rely on in a result of many batches, which its own tasks read."""
+
+import pytest
+from pyspark.sql import DataFrame
+
+import awkward
+from harness import Joins, compare, counting, explain, session, setting
+
+ROWS = 300_000
+JOIN = "features JOIN labels USING (id)"
+
+
+@pytest.fixture(scope="module")
+def spark(tmp_path_factory):
+    with session(tmp_path_factory.mktemp("spark"), "local[3]") as spark:
+        spark.conf.set("spark.sql.autoBroadcastJoinThreshold", -1)
+        spark.conf.set("spark.sql.files.maxPartitionBytes", "256k")
+        ids = spark.range(0, ROWS, 1, 2)
+        ids.selectExpr("id", "md5(string(id)) AS noise").write.saveAsTable("features")
+        ids.selectExpr("id", f"id % {awkward.ROWS} AS label").write.saveAsTable("labels")
+        values = awkward.frame(spark, 0).coalesce(1)
+        nested = "struct(record, list, array(record), map(1, record)) AS nested"
+        values = values.selectExpr("*", nested, "monotonically_increasing_id() AS label")
+        values.write.saveAsTable("awkward")
+        yield spark
+
+
+@pytest.mark.parametrize("generates_code", [True, False])
+def test_every_type_is_read_across_batches(spark, generates_code):
+    query = "SELECT count(*), sum(hash(string(struct(*)))) FROM labels JOIN awkward USING (label)"
+    with setting(spark, **{"spark.sql.codegen.wholeStage": generates_code}):
+        assert compare(spark, query) == Joins(completed=1)
+
+
+def test_spark_knows_that_a_segment_may_be_made_again_in_another_order(spark):
+    with counting(spark) as joins:
+        rows = spark.sql(f"SELECT * FROM {JOIN}")._jdf.javaRDD()
+    assert joins == Joins(completed=1)
+    # Spark never mixes two runs of a shuffle that has this level.
+    assert rows.repartition(5).rdd().outputDeterministicLevel().toString() == "INDETERMINATE"
+
+
+def ids(frame: DataFrame) -> list[int]:
+    return sorted(frame.select("id").toArrow()["id"].to_pylist())
+
+
+def test_the_parts_of_a_random_split_have_every_row_once(spark):
+    train, test = spark.sql(f"SELECT * FROM {JOIN}").randomSplit([0.8, 0.2], seed=1)
+    both = ids(train) + ids(test)
+    assert len(both) == len(set(both)) == ROWS
+
+
+def test_a_row_has_one_generated_id_throughout_a_query(spark):
+    numbered = spark.sql(f"SELECT *, monotonically_increasing_id() AS n FROM {JOIN}")
+    pairs = numbered.select("n", "id").join(numbered.selectExpr("n", "id AS other", "noise"), "n")
+    assert pairs.selectExpr("count_if(id = other)", "max(noise)").first()[0] == ROWS
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT * FROM (SELECT * FROM {JOIN}) TABLESAMPLE (1 PERCENT) REPEATABLE (1)",
+        f"SELECT * FROM {JOIN} WHERE rand(1) < 0.01",
+        f"SELECT * FROM {JOIN} ORDER BY rand(1) LIMIT 9",
+        f"SELECT * FROM {JOIN} DISTRIBUTE BY rand(1)",
+        f"SELECT id, uuid() FROM {JOIN}",
+        f"SELECT id, spark_partition_id() FROM {JOIN}",
+        f"SELECT id, monotonically_increasing_id() FROM (SELECT * FROM {JOIN} ORDER BY noise)",
+        f"SELECT id FROM labels EXCEPT (SELECT id FROM {JOIN} LIMIT 9)",
+        f"SELECT id FROM {JOIN} LIMIT 9 OFFSET 9",
+        f"SELECT (SELECT sum(id) FROM {JOIN} WHERE rand(1) < 0.5)",
+    ],
+)
+def test_a_join_stays_in_spark_if_the_positions_of_its_rows_matter(spark, query):
+    plan = explain(spark, query)
+    assert "LazyJoin" not in plan, plan
+    assert "depends on where it puts each row" in plan
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT * FROM {JOIN} LIMIT 9",
+        f"SELECT max(id) FROM (SELECT id FROM {JOIN} ORDER BY noise LIMIT 9 OFFSET 9)",
+        f"SELECT max(id) FROM {JOIN} UNION ALL SELECT rand(1)",
+    ],
+)
+def test_a_join_is_handed_over_if_they_do_not(spark, query):
+    with counting(spark) as joins:
+        spark.sql(query).collect()
+    assert joins == Joins(completed=1)
