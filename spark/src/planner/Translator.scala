@@ -9,7 +9,8 @@ import org.apache.spark.unsafe.types.UTF8String
  * DuckDB's. This is an allow-list, and anything that it does not name stays in Spark.
  *
  * On every row, a translation either has Spark's value or fails. When one fails, as it does if an
- * integer overflows, Spark runs the join itself, and wraps or throws as its ANSI mode says.
+ * integer overflows, Spark runs the join itself, and wraps or throws as its ANSI mode says. So
+ * lazyjoin must never decide such an expression from a file's statistics, without reading the rows.
  *
  * @param nameOf gives the name under which lazyjoin knows a column of the table
  */
@@ -29,6 +30,8 @@ final class Translator(nameOf: Attribute => String) {
   private def values: Cases = {
     case column @ (_: Attribute | _: GetStructField) => path(column)
     case literal: Literal => Literals.sql(literal.value, literal.dataType)
+    case cast: Cast if isNarrowing(cast.child.dataType, cast.dataType) =>
+      narrowed(sql(cast.child), cast.dataType, cast.evalMode)
     case cast: Cast if isExact(cast.child.dataType, cast.dataType) =>
       s"CAST(${sql(cast.child)} AS ${Literals.typeName(cast.dataType)})"
     case it: Coalesce => call("coalesce", it.children: _*)
@@ -71,10 +74,11 @@ final class Translator(nameOf: Attribute => String) {
 
   private def numbers: Cases = {
     case it @ (_: Add | _: Subtract | _: Multiply) =>
-      val result = infix(it.asInstanceOf[BinaryArithmetic].symbol, it.children)
+      val arithmetic = it.asInstanceOf[BinaryArithmetic]
+      val result = infix(arithmetic.symbol, it.children)
       it.dataType match {
         // lazyjoin computes in 64 bits, so it takes a cast to notice that a narrower type overflows.
-        case integer if Types.isInteger(integer) => s"CAST($result AS ${integer.sql})"
+        case integer if Types.isInteger(integer) => narrowed(result, integer, arithmetic.evalMode)
         case FloatType | DoubleType => result
         // Spark rounds a result only if it would need more digits than a decimal can have.
         case decimal: DecimalType if decimal.precision < DecimalType.MAX_PRECISION => result
@@ -97,12 +101,23 @@ final class Translator(nameOf: Attribute => String) {
   private def datePart(part: String, date: Expression) =
     s"coalesce(${call(part, date)}, CAST(CAST(${sql(date)} AS VARCHAR) AS INT))"
 
+  private def isNarrowing(from: DataType, to: DataType): Boolean =
+    Types.isInteger(from) && Types.isInteger(to) && !Cast.canUpCast(from, to)
+
+  /**
+   * lazyjoin applies statistics through a `CAST` as if no value overflowed, and so would skip the
+   * rows that must fail. It applies none through a function, which is all that `coalesce` is for.
+   */
+  private def narrowed(integer: String, to: DataType, mode: EvalMode.Value): String =
+    if (mode == EvalMode.TRY) s"TRY_CAST($integer AS ${to.sql})"
+    else s"coalesce(CAST($integer AS ${to.sql}))"
+
   private def isExact(from: DataType, to: DataType): Boolean = (from, to) match {
     case (_, StringType | DoubleType) if Types.isInteger(from) => true
     case (FloatType, DoubleType) => true
     case (_: DecimalType, _: DecimalType) => Cast.canUpCast(from, to)
     case (_, _: DecimalType) => Types.isInteger(from) && Cast.canUpCast(from, to)
-    case _ => Types.isInteger(from) && Types.isInteger(to)
+    case _ => Types.isInteger(from) && Types.isInteger(to) && Cast.canUpCast(from, to)
   }
 
   /** A list, a map or a struct cannot be compared, but it can be tested for null. */
