@@ -58,6 +58,7 @@ private final class DeclaredTable(prefix: String, side: JoinSide, carriesTextAsB
     side.table.location,
     Json.of(StructType(declared.map(_.field).toSeq)),
     if (side.table.hasFieldIds) "field_id" else "name",
+    side.table.isReadBySpark,
     side.files.map(file => file.copy(partitionValues = partitionValues(file))),
     side.table.deleteFiles)
 

@@ -10,6 +10,7 @@ final case class FileList(
     location: String,
     schema: JsonNode,
     matchBy: String,
+    strict: Boolean,
     files: Seq[DataFile],
     deleteFiles: Seq[DeleteFile])
 

@@ -38,6 +38,8 @@ private final class IcebergTable(relation: DataSourceV2ScanRelation, session: Sp
 
   override def hasFieldIds: Boolean = true
 
+  override def isReadBySpark: Boolean = false
+
   override def prunesExactly(filter: Expression): Boolean = false
 
   /** A scan reports its partitioning only if the user has asked for storage-partitioned joins. */

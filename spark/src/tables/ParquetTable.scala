@@ -32,6 +32,8 @@ class ParquetTable(relation: LogicalRelation, source: HadoopFsRelation) extends 
 
   override def hasFieldIds: Boolean = false
 
+  override def isReadBySpark: Boolean = true
+
   override def prunesExactly(filter: Expression): Boolean =
     filter.references.nonEmpty && filter.references.subsetOf(partitionColumns)
 

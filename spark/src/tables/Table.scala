@@ -20,6 +20,9 @@ trait Table {
   /** Whether the files identify their columns by field ids, and not by names. */
   def hasFieldIds: Boolean
 
+  /** Whether Spark's own Parquet reader reads the files, so that lazyjoin must refuse what it does. */
+  def isReadBySpark: Boolean
+
   /** Whether [[files]] leaves out every row that fails this filter, so that no scan need apply it. */
   def prunesExactly(filter: Expression): Boolean
 

@@ -28,6 +28,8 @@ struct FileList {
     schema: StructType,
     #[serde(default)]
     match_by: MatchBy,
+    #[serde(default)]
+    strict: bool,
     files: Vec<DataFile>,
     #[serde(default)]
     delete_files: Vec<ListedDeleteFile>,
@@ -73,7 +75,7 @@ struct ListedDeleteFile {
 /// Returns the table's location, which only names it in messages, and its files.
 pub fn parse_file_list(json: &[u8]) -> Result<(Url, Listed)> {
     let mut list: FileList = serde_json::from_slice(json).map_err(|error| error.to_string())?;
-    let schema = declare(&list.schema, list.match_by)?;
+    let schema = declare(&list.schema, list.match_by, list.strict)?;
     let (delete_files, references) = group_by_key(&list.delete_files, list.match_by)?;
 
     list.files.sort_by(|a, b| a.url.cmp(&b.url));
@@ -105,12 +107,13 @@ pub fn parse_file_list(json: &[u8]) -> Result<(Url, Listed)> {
 }
 
 /// Spark's JSON for a schema is also Delta's, whose column mapping has all that a list needs.
-fn declare(schema: &StructType, match_by: MatchBy) -> Result<Schema> {
+fn declare(schema: &StructType, match_by: MatchBy, is_strict: bool) -> Result<Schema> {
     let mode = match match_by {
         MatchBy::Name => ColumnMappingMode::Name,
         MatchBy::FieldId => ColumnMappingMode::Id,
     };
-    columns::declare(schema, mode).map_err(|fault| fault.to_string())
+    let declare = if is_strict { columns::declare_strict } else { columns::declare };
+    declare(schema, mode).map_err(|fault| fault.to_string())
 }
 
 /// Returns one list for each distinct key, and for each of `files`, the reference to its place.
@@ -120,7 +123,7 @@ fn group_by_key(
 ) -> Result<(Vec<DeleteFiles>, Vec<Deletes>)> {
     let (mut lists, mut references) = (Vec::<DeleteFiles>::new(), Vec::new());
     for file in files {
-        let key = file.key.as_ref().map(|key| declare(key, match_by)).transpose()?;
+        let key = file.key.as_ref().map(|key| declare(key, match_by, false)).transpose()?;
         let list = lists.iter().position(|list| list.key == key).unwrap_or_else(|| {
             lists.push(DeleteFiles { key, files: Vec::new() });
             lists.len() - 1

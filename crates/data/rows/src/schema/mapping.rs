@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::metadata::{Documents, spark};
 use super::variant::{self, Shredding};
+use super::widening::spark_refuses;
 use super::{
     Field, Leaf, SchemaError, Widening, derive_hints, encode, hint, leaf, node, unit_nanos,
 };
@@ -37,6 +38,10 @@ pub struct StoredAs {
     /// then empty, and for a struct that then has the defaults of its members.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub default: Option<Vec<u8>>,
+    /// Whether a file is refused if Spark's Parquet reader would refuse it, for the type that it gives
+    /// this column, or for having its name twice in different cases.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_strict: bool,
     /// One for each child of the Parquet node. The inner levels of lists and maps are matched by
     /// position, so only their children matter.
     pub children: Vec<StoredAs>,
@@ -96,6 +101,12 @@ impl LeafDefault {
 }
 
 impl StoredAs {
+    /// Sets [`StoredAs::is_strict`] for the column and all its parts.
+    pub fn make_strict(&mut self) {
+        self.is_strict = true;
+        self.children.iter_mut().for_each(StoredAs::make_strict);
+    }
+
     /// Makes `plain` the default of the field `id`, and has the structs above it exist if it is not null.
     /// Returns whether that field is in this one.
     fn set_default(&mut self, id: i32, plain: &Option<Vec<u8>>) -> bool {
@@ -184,7 +195,7 @@ impl Field {
         };
         let lacks_type = file[position].is_untyped() && !self.is_untyped();
         if lacks_type && self.is_nullable() && stored_as.is_none_or(|it| it.default.is_none()) {
-            return Ok(None);
+            return check_strictly(&self.node, stored_as, &file[position].node).map(|()| None);
         }
         let mut leaves = Vec::new();
         map_node(&self.node, stored_as, &file[position].node, 0, 1, &mut leaves)?;
@@ -220,6 +231,8 @@ pub enum Unmappable {
     /// A column has been renamed to another's earlier name.
     #[error("could be either of two columns of the file, by its table's name mapping")]
     TwoMappedNames,
+    #[error("could be either of two columns of the file, whose names differ only in case")]
+    TwoCases,
     #[error("has a variant that is not shredded as Parquet specifies; leave it out with --select")]
     BadShredding,
 }
@@ -244,12 +257,25 @@ fn find<'a>(
                 stored.position(is_named)
             }
         }
-        Some(StoredAs { name, .. }) => {
+        Some(StoredAs { name, is_strict, .. }) => {
+            let is_named = |it: &TypePtr| it.name().to_lowercase() == name.to_lowercase();
+            if *is_strict && stored.clone().filter(|it| is_named(it)).count() > 1 {
+                return Err(Unmappable::TwoCases);
+            }
             let exact = stored.clone().position(|it| it.name() == name);
-            exact.or_else(|| stored.position(|it| it.name().to_lowercase() == name.to_lowercase()))
+            exact.or_else(|| stored.position(is_named))
         }
     };
     if position.is_none() && !table.is_optional() { Err(Unmappable::Unlike) } else { Ok(position) }
+}
+
+fn check_strictly(
+    table: &TypePtr,
+    stored_as: Option<&StoredAs>,
+    stored: &TypePtr,
+) -> Result<(), Unmappable> {
+    let is_refused = stored_as.is_some_and(|it| it.is_strict) && spark_refuses(stored, table);
+    if is_refused { Err(Unmappable::Unlike) } else { Ok(()) }
 }
 
 /// Appends a mapping for each leaf under `table`. `first_leaf` is the index of the first leaf under
@@ -266,6 +292,7 @@ fn map_node(
     if ours != theirs && (ours, theirs) != (Repetition::OPTIONAL, Repetition::REQUIRED) {
         return Err(Unmappable::Unlike);
     }
+    check_strictly(table, stored_as, stored)?;
     if depth > 1 && node::is_untyped(stored) {
         let source = ValueSource::Absent { shared_depth: depth - 1, default: None };
         let absent = LeafMapping { leaf: first_leaf, source };

@@ -143,6 +143,27 @@ impl Widening {
     }
 }
 
+/// Whether Spark's Parquet reader refuses a stored type under its table's, or reads other values from
+/// it. The answer matters only for the pairs that the engine could read.
+pub fn spark_refuses(stored: &TypePtr, table: &TypePtr) -> bool {
+    use Family::*;
+    match (Family::of(stored), Family::of(table)) {
+        // Spark takes a column with no type for the `INT32` that it is stored as.
+        (_, family) if node::is_untyped(stored) => {
+            !node::is_untyped(table) && !matches!(family, Integer { .. } | Double | Date)
+        }
+        (Integer { bits, is_signed }, Double) => bits == 64 || (bits == 32 && !is_signed),
+        // The instant at which a day begins depends on the time zone.
+        (Date, Timestamp { .. }) => {
+            matches!(node::logical_type(table), Some(LogicalType::Timestamp(it)) if it.is_adjusted_to_u_t_c)
+        }
+        (Timestamp { unit_nanos: 1 }, Timestamp { .. }) => {
+            stored.get_physical_type() != Storage::INT96
+        }
+        _ => false,
+    }
+}
+
 /// The narrowest type that holds two different primitive types of plain files, or all but their
 /// largest values. No schema says what those files mean, so only numbers change their family.
 pub fn wider(ours: &TypePtr, theirs: &TypePtr) -> Option<TypePtr> {

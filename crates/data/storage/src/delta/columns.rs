@@ -21,7 +21,17 @@ use crate::Result;
 const LENGTHS: &str = "__CHAR_VARCHAR_TYPE_STRING";
 
 pub(crate) fn declare(schema: &StructType, mode: ColumnMappingMode) -> Result<Schema> {
-    let columns = schema.fields().map(|field| member(field, mode)).collect::<Result<_>>()?;
+    declare_columns(members(schema, mode)?, schema)
+}
+
+/// The same for a table that refuses the files which Spark refuses.
+pub(crate) fn declare_strict(schema: &StructType, mode: ColumnMappingMode) -> Result<Schema> {
+    let mut columns = members(schema, mode)?;
+    columns.iter_mut().for_each(|it| it.stored_as.make_strict());
+    declare_columns(columns, schema)
+}
+
+fn declare_columns(columns: Vec<DeclaredColumn>, schema: &StructType) -> Result<Schema> {
     let mut json = serde_json::to_value(schema).map_err(invalid)?;
     remove_delta_metadata(&mut json);
     lazyjoin_rows::declare(columns, &json.to_string()).map_err(invalid)
@@ -94,6 +104,10 @@ fn target_part(
     group(name, repetition, Some(logical), vec![group(level, Repetition::REPEATED, None, parts)?])
 }
 
+fn members(schema: &StructType, mode: ColumnMappingMode) -> Result<Vec<DeclaredColumn>> {
+    schema.fields().map(|field| member(field, mode)).collect()
+}
+
 fn member(field: &StructField, mode: ColumnMappingMode) -> Result<DeclaredColumn> {
     let mut column = part(field.name(), field.data_type(), Repetition::OPTIONAL, mode)?;
     column.stored_as.name = field.physical_name(mode).to_owned();
@@ -116,9 +130,7 @@ fn part(
             let node = primitive_node(name, primitive, repetition)?;
             return Ok(declared(node, Vec::new()));
         }
-        DataType::Struct(members) => {
-            (None, members.fields().map(|it| member(it, mode)).collect::<Result<_>>()?)
-        }
+        DataType::Struct(fields) => (None, members(fields, mode)?),
         DataType::Array(array) => {
             let element = part("element", array.element_type(), Repetition::OPTIONAL, mode)?;
             (
