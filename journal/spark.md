@@ -30,7 +30,7 @@ Things that were guessed wrong, and found by the tests:
 - The random queries gave back 20 of 300 joins because the engine refused a partition value such as `9999-12-31 00:00:00`. It parsed microseconds by way of nanoseconds. That affected Delta tables too, and is fixed.
 - A string that is not UTF-8 joined well, and then failed as Arrow, when it was too late to fall back. Strings now travel as bytes and are relabelled in the executor.
 - Spark's channel for plugins cannot load a class from `spark.jars`. The executor exited on the first reply. Messages now cross it as bytes.
-- S3A's magic committer cannot commit a job in which no task has committed, so a write now runs one empty task.
+- S3A's magic committer cannot commit a job in which no task has committed, so a write ran one empty task, until [tasks came to copy its files](bug-b68-a-cancelled-insert-kept-its-rows.md).
 - `PluginContext.hostname` throws in an executor, and the REST API shows no SQL metrics until a query ends, though the page does.
 
 ## A Spark job that does nothing
@@ -45,7 +45,7 @@ A result's segments differ from run to run, so a lost one cannot be recomputed a
 
 | Format | Options | Chosen |
 |---|---|---|
-| Parquet | have tasks rename through the committer, or rename on the driver | The driver. A task that was retried after its rename would find its file gone, and each file would be copied up to three times in S3. |
+| Parquet | have tasks rename through the committer, or rename on the driver | The driver. A task that was retried after its rename would find its file gone, and each file would be copied up to three times in S3. [That bypassed the commit, and was changed](bug-b68-a-cancelled-insert-kept-its-rows.md). |
 | Iceberg | commit through the table's API, or add one more task's message to Iceberg's own commit | The message. Overwrites, branches and staged tables then need no code. |
 | Delta | take the place of its tasks, or of its commands | The commands. Delta puts its own node on top of the plan and computes statistics from rows, so no hook reaches its commit. It writes no rows into the transaction first, which applies its own rules for modes and schemas. |
 

@@ -1,14 +1,17 @@
 package org.apache.spark.sql.lazyjoin
 
 import java.nio.file.Path
+import java.util.Date
 
+import org.apache.hadoop.mapreduce.{TaskAttemptContext, TaskAttemptID, TaskID, TaskType}
+import org.apache.hadoop.mapreduce.task.TaskAttemptContextImpl
 import org.apache.spark.{SparkConf, SparkContext, TaskContext}
-import org.apache.spark.internal.io.SparkHadoopWriterUtils
+import org.apache.spark.internal.io.{FileCommitProtocol, SparkHadoopWriterUtils}
+import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
 import org.apache.spark.sql.{classic, DataFrame, SparkSession}
 import org.apache.spark.sql.catalyst.catalog.CatalogUtils
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
-import org.apache.spark.sql.connector.write.WriterCommitMessage
-import org.apache.spark.sql.execution.datasources.{FileFormatWriter, WriteFilesSpec}
+import org.apache.spark.sql.execution.datasources.WriteJobDescription
 import org.apache.spark.sql.types.StructType
 import org.apache.spark.util.Utils
 
@@ -36,16 +39,22 @@ object SparkInternals {
       session.sessionState.conf.warehousePath,
       session.sessionState.newHadoopConf())
 
-  /** Runs a task of a write that commits no file. Only task 0 would make a file for no rows. */
-  def runEmptyTask(context: SparkContext, spec: WriteFilesSpec): WriterCommitMessage = {
-    val id = SparkHadoopWriterUtils.createJobTrackerID(new java.util.Date)
-    val (job, committer) = (spec.description, spec.committer)
-    val tasks = context.parallelize(Seq(0, 1), 2).map { number =>
-      val task = TaskContext.get()
-      val attempt = task.taskAttemptId().toInt & Int.MaxValue
-      FileFormatWriter
-        .executeTask(job, id, task.stageId(), number, attempt, committer, Iterator.empty, None)
-    }
-    context.runJob(tasks, (results: Iterator[WriterCommitMessage]) => results.next(), Seq(1)).head
+  /**
+   * Makes the running Spark task one of a write's, which commits the files that `write` makes.
+   *
+   * @param started is part of the task's id, and so must be the same in each of its attempts
+   */
+  def runWriteTask(job: WriteJobDescription, committer: FileCommitProtocol, started: Date)(
+      write: TaskAttemptContext => Unit): TaskCommitMessage = {
+    val running = TaskContext.get()
+    val jobId = SparkHadoopWriterUtils.createJobID(started, running.stageId())
+    val taskId = new TaskID(jobId, TaskType.MAP, running.partitionId())
+    val attemptId = new TaskAttemptID(taskId, running.taskAttemptId().toInt & Int.MaxValue)
+    val task = new TaskAttemptContextImpl(job.serializableHadoopConf.value, attemptId)
+    committer.setupTask(task)
+    Utils.tryWithSafeFinallyAndFailureCallbacks {
+      write(task)
+      committer.commitTask(task)
+    }(catchBlock = committer.abortTask(task))
   }
 }

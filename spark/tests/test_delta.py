@@ -9,6 +9,7 @@ from harness import (
     compare,
     make_tables,
     session,
+    setting,
     table_formats,
     writers,
 )
@@ -80,6 +81,48 @@ def test_a_data_frame_is_saved_to_a_path_and_as_a_table(spark, tmp_path):
     assert not list((tmp_path / "saved_on").glob("*.parquet"))
     for _ in ["create", "replace"]:
         assert check_write(spark, save_as_table, "named") == WRITTEN
+
+
+def test_the_history_counts_what_was_written_and_no_other_file_is_left(spark, tmp_path):
+    spark.sql(f"CREATE TABLE counted USING delta LOCATION '{tmp_path}' AS {SELECT}")
+    spark.sql(f"INSERT INTO counted {SELECT}")
+    assert writers(spark, "counted") == {"lazyjoin"}
+    history = [it.operationMetrics for it in spark.sql("DESCRIBE HISTORY counted").collect()]
+    detail = spark.sql("DESCRIBE DETAIL counted").first()
+    expected = {
+        "numOutputRows": spark.table("counted").count(),
+        "numOutputBytes": detail.sizeInBytes,
+        "numFiles": detail.numFiles,
+    }
+    assert {name: sum(int(it[name]) for it in history) for name in expected} == expected
+    assert len(list(tmp_path.rglob("*.parquet"))) == detail.numFiles
+
+
+def test_an_insert_may_leave_out_columns(spark):
+    def write(table):
+        spark.sql(f"""CREATE TABLE {table} (scan int, other struct<n: int>, city string, region string)
+                      USING delta PARTITIONED BY (region)""")
+        spark.sql(f"INSERT OVERWRITE {table} (city, scan) SELECT city, scan FROM {JOIN}")
+        spark.sql(f"INSERT INTO {table} (scan) SELECT scan FROM {JOIN}")
+
+    assert check_write(spark, write, "sparse") == Joins(completed=2, wrote_files=2)
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [
+        ("parquet.compression.codec", "gzip"),
+        ("parquet.outputTimestampType", "INT96"),
+        ("parquet.datetimeRebaseModeInWrite", "LEGACY"),
+        ("files.maxRecordsPerFile", "300"),
+    ],
+)
+def test_spark_writes_the_files_if_the_session_asks_for_others(spark, key, value):
+    def write(table):
+        spark.sql(f"CREATE TABLE {table} USING delta AS {SELECT}")
+
+    with setting(spark, **{f"spark.sql.{key}": value}):
+        assert check_write(spark, write, f"with_{value}") == Joins(completed=1)
 
 
 def test_spark_writes_a_table_with_a_constraint_and_enforces_it(spark):

@@ -1,5 +1,7 @@
 """Joins that feed a write to a plain Parquet table."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from pyspark.errors import AnalysisException
 
@@ -78,6 +80,35 @@ def test_an_overwrite_replaces_only_its_partitions(spark, name, partition, last)
         assert "LazyJoin writes Parquet" in explain(spark, insert.format(f"{name}_on"))
     on, off = (spark.sql(f"SHOW PARTITIONS {name}_{it}").collect() for it in ["on", "off"])
     assert on == off
+
+
+def test_an_insert_that_is_cancelled_once_a_file_shows_has_all_its_rows_or_none(spark, tmp_path):
+    # Each row has a partition of its own, so that the files take a while to move.
+    frame = spark.sql(f"SELECT scan, city FROM {JOIN} WHERE scan < 100")
+    with counting(spark) as joins, ThreadPoolExecutor() as pool:
+        insert = pool.submit(frame.write.partitionBy("scan").mode("append").parquet, str(tmp_path))
+        while not insert.done():
+            if any(tmp_path.glob("scan=*")):
+                spark.sparkContext.cancelAllJobs()
+    assert joins == WRITTEN
+    if insert.exception():
+        assert not list(tmp_path.glob("scan=*/*.parquet"))
+    else:
+        assert spark.read.parquet(str(tmp_path)).count() == 100
+
+
+@pytest.mark.parametrize("mode", ["static", "dynamic"])
+def test_another_committer_gets_the_files_from_tasks(spark, mode):
+    select = f"SELECT scan, city, day FROM {JOIN}"
+
+    def write(table):
+        spark.sql(f"CREATE TABLE {table} USING parquet PARTITIONED BY (city, day) AS {select}")
+        spark.sql(f"INSERT OVERWRITE {table} {select} WHERE scan % 6 = 0")
+
+    algorithm = "mapreduce.fileoutputcommitter.algorithm.version"
+    with setting(spark, **{algorithm: 2, "spark.sql.sources.partitionOverwriteMode": mode}):
+        assert check_write(spark, write, f"{mode}_2") == Joins(completed=2, wrote_files=2)
+    assert writers(spark, f"{mode}_2_on") == {"lazyjoin"}
 
 
 def test_an_empty_result_leaves_a_file_with_the_schema(spark, tmp_path):

@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Literal}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.delta.{DeltaConfigs, DeltaLog, DeltaOptions}
+import org.apache.spark.sql.delta.ColumnWithDefaultExprUtils.USE_NULL_AS_DEFAULT_DELTA_OPTION
 import org.apache.spark.sql.delta.catalog.{DeltaCatalog, DeltaTableV2}
 import org.apache.spark.sql.delta.commands.{CreateDeltaTableCommand, TableCreationModes, WriteIntoDelta}
 import org.apache.spark.sql.execution.SparkPlan
@@ -72,7 +73,11 @@ private object DeltaCommands {
     plan(query, table.deltaLog.dataPath, options, session) { handOver =>
       val (log, data) = (table.deltaLog, SparkInternals.dataFrame(session, query))
       val properties = log.unsafeVolatileSnapshot.metadata.configuration
-      val deltaOptions = new DeltaOptions(options, session.sessionState.conf)
+      // As in Delta's own inserts, this fills with null the columns that the statement leaves out.
+      val conf = session.sessionState.conf
+      val nullAsDefault =
+        Option.when(conf.useNullsForMissingDefaultColumnValues)(USE_NULL_AS_DEFAULT_DELTA_OPTION)
+      val deltaOptions = new DeltaOptions(options ++ nullAsDefault.map(_ -> "true"), conf)
       val write = WriteIntoDelta(log, mode, deltaOptions, Nil, properties, data, table.catalogTable)
       handOver(write).run(session)
     }
@@ -150,7 +155,7 @@ private object DeltaCommands {
     StaysInSpark.when(
       conf.partitionOverwriteMode.toString != "STATIC",
       "partitionOverwriteMode is dynamic")
-    Layout.checkEncryption(hadoop)
+    WriterSettings.checkForSparksWriter(None, session)
     WrittenJoin.checkBeforeOptimizing(query, session)
 
     val join = WrittenJoin(session.sessionState.executePlan(query).optimizedPlan, session)

@@ -50,8 +50,9 @@ private final class DeltaWrite(
     session.sessionState.conf.getAllConfs.foreach((silent.sessionState.conf.setConfString _).tupled)
     silent.conf.set("spark.databricks.delta.stats.collect", value = false)
     val noRows = silent.createDataFrame(java.util.List.of[Row](), data.schema)
-    val prepared =
+    val prepared = silent.withActive {
       plain.copy(data = noRows).writeAndReturnCommitData(txn, session, clusterBy, isTableReplace)
+    }
     val (empty, others) = prepared.actions.partition(_.isInstanceOf[AddFile])
     empty.collect { case file: AddFile => fs.delete(file.absolutePath(deltaLog), false) }
 
@@ -82,8 +83,17 @@ private final class DeltaWrite(
       join.write(root.toString, layout, credentials, it => fs.open(new Path(it)), metrics)
     outcome.map { written =>
       fs.delete(new Path(written.list), false)
+      record(written.files, txn)
       written.files.map(addAction(_, table.partitionSchema))
     }
+  }
+
+  /** The table's history gets these figures, which so far are those of the write with no rows. */
+  private def record(files: Seq[WrittenFile], txn: OptimisticTransaction): Unit = {
+    def set(metric: String, value: Long) = txn.getMetric(metric).foreach(_.set(value))
+    set("numFiles", files.size)
+    set("numOutputRows", files.map(_.rows).sum)
+    set("numOutputBytes", files.map(_.bytes).sum)
   }
 
   private def addAction(file: WrittenFile, partitionColumns: StructType): AddFile = {

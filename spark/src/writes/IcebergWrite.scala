@@ -53,8 +53,8 @@ private final class IcebergWrite(write: Write, join: WrittenJoin, session: Spark
     StaysInSpark.when(schema.columns.size != join.output.size, "it writes columns of Iceberg's own")
     StaysInSpark.when(format != FileFormat.PARQUET, s"it writes $format")
     StaysInSpark.when(isEncrypted, "the table is encrypted")
-    Layout.checkEncryption(session.sessionState.newHadoopConf())
-    Layout.checkCompression(Option(properties.get(TableProperties.PARQUET_COMPRESSION)))
+    val codec = Option(properties.get(TableProperties.PARQUET_COMPRESSION))
+    WriterSettings.checkForAnyWriter(codec, session)
     IcebergTable.url(folder) // This refuses a store that lazyjoin cannot reach.
   }
 

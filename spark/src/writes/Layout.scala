@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode
 import io.lazyjoin.spark.Json
 import io.lazyjoin.spark.planner.{JoinRequest, StaysInSpark}
 import io.lazyjoin.spark.tables.StoredAs
-import org.apache.hadoop.conf.Configuration
 import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
 import org.apache.spark.sql.types._
 
@@ -51,17 +50,4 @@ object Layout {
   def checkPartitionType(name: String, dataType: DataType): Unit = StaysInSpark.when(
     isUnfitForPartition(dataType),
     s"it is partitioned by $name, which is a ${dataType.sql}")
-
-  def checkCompression(codec: Option[String]): Unit = codec.foreach { codec =>
-    StaysInSpark.when(
-      !codec.equalsIgnoreCase("zstd"),
-      s"it asks for $codec, and lazyjoin writes zstd")
-  }
-
-  /** lazyjoin's files get the bucket's default encryption, and never a key of Spark's choosing. */
-  def checkEncryption(hadoop: Configuration): Unit = {
-    val keys =
-      """^(fs\.s3a\..*(encryption.algorithm|encryption\.key)|parquet\.(crypto|encryption)\..*)$"""
-    StaysInSpark.when(!hadoop.getValByRegex(keys).isEmpty, "Spark is set to encrypt what it writes")
-  }
 }

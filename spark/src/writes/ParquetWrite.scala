@@ -2,8 +2,6 @@ package io.lazyjoin.spark.writes
 
 import java.util.Locale
 
-import scala.jdk.CollectionConverters._
-
 import io.lazyjoin.spark.planner.StaysInSpark
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.SortOrder
@@ -24,22 +22,6 @@ private object ParquetWrite {
     "partitionoverwritemode",
     "serialization.format",
     "__partition_columns")
-
-  /** These commit a job by adding its tasks' files, and so leave lazyjoin's where they are put. */
-  private val Committers = Map(
-    "spark.sql.sources.commitProtocolClass" ->
-      Set("SQLHadoopMapReduceCommitProtocol", "PathOutputCommitProtocol"),
-    "spark.sql.parquet.output.committer.class" ->
-      Set("ParquetOutputCommitter", "BindingParquetOutputCommitter"))
-  private val S3Committers = Set("file", "magic")
-
-  /** If the user has set one of these to anything else, only Spark's writer can comply. */
-  private val Fixed = Map(
-    "spark.sql.files.maxRecordsPerFile" -> "0",
-    "spark.sql.parquet.writeLegacyFormat" -> "false",
-    "spark.sql.parquet.outputTimestampType" -> "TIMESTAMP_MICROS",
-    "spark.sql.parquet.datetimeRebaseModeInWrite" -> "CORRECTED",
-    "spark.sql.parquet.int96RebaseModeInWrite" -> "CORRECTED")
 
   def plan(write: WriteFiles, session: SparkSession): SparkPlan = {
     val format = write.fileFormat
@@ -63,22 +45,9 @@ private object ParquetWrite {
   }
 
   private def checkSettings(write: WriteFiles, session: SparkSession): Unit = {
-    val conf = session.sessionState.conf
-    def ifSet(key: String) = Option.when(conf.contains(key))(conf.getConfString(key))
     val options = write.options.map { case (key, value) => key.toLowerCase(Locale.ROOT) -> value }
     for (option <- options.keys if !KnownOptions(option))
       StaysInSpark.because(s"it has the option $option")
-    for ((key, usual) <- Fixed if ifSet(key).exists(!_.equalsIgnoreCase(usual)))
-      StaysInSpark.because(s"$key is set")
-    val codec = options.get("compression").orElse(ifSet("spark.sql.parquet.compression.codec"))
-    Layout.checkCompression(codec)
-
-    val hadoop = session.sessionState.newHadoopConf()
-    Layout.checkEncryption(hadoop)
-    for ((key, known) <- Committers; name <- ifSet(key) if !known(name.split('.').last))
-      StaysInSpark.because(s"it is committed by $name")
-    val s3Committers = hadoop.getValByRegex("""^fs\.s3a\.(bucket\..*\.)?committer\.name$""")
-    for (name <- s3Committers.values.asScala if !S3Committers(name))
-      StaysInSpark.because(s"S3A's $name committer may delete files that it has not written")
+    WriterSettings.checkForSparksWriter(options.get("compression"), session)
   }
 }

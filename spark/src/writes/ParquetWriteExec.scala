@@ -14,15 +14,13 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage
 import org.apache.spark.sql.execution.{LeafExecNode, QueryExecution, SparkPlan}
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils
-import org.apache.spark.sql.lazyjoin.SparkInternals
 import org.apache.spark.sql.types.{StructField, StructType}
 
 /**
  * Takes the place of the tasks that write a plain Parquet table. Spark's command still deletes what
  * it overwrites, commits the job, writes `_SUCCESS`, and tells the catalog of new partitions.
  *
- * Such a table has no log, so a file is committed by renaming it into place. lazyjoin writes into a
- * hidden folder, and no file leaves that until the whole join is complete.
+ * lazyjoin writes into a hidden folder, and no file leaves that until the whole join is complete.
  */
 case class ParquetWriteExec(child: SparkPlan)(write: WriteFiles, join: WrittenJoin)
     extends WriteFilesExecBase {
@@ -66,10 +64,9 @@ case class ParquetWriteExec(child: SparkPlan)(write: WriteFiles, join: WrittenJo
           val empty = write.withNewChildren(Seq(LocalRelation(child.output)))
           LazyJoinExec.givenBack(empty, session).executeWrite(spec)
         case Some(written) =>
-          // S3A's magic committer cannot commit a job in which no task has committed.
-          val empty = SparkInternals.runEmptyTask(sparkContext, spec)
-          val moved = new ParquetCommit(job, fs).moveIntoPlace(written.files)
-          sparkContext.parallelize(Seq(empty, moved), 2)
+          val commit = new ParquetCommit(job, spec.committer)
+          val reports = commit.stage(written.files, hidden, sparkContext)
+          sparkContext.parallelize(reports, reports.size)
       }
     } finally fs.delete(hidden, true)
   }
