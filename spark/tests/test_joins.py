@@ -115,6 +115,25 @@ def test_lookups_and_latest_rows_are_handed_over_with_their_join(spark, query, t
     assert rows(spark.read.parquet(str(tmp_path / "out"))) == rows(spark.sql(query))
 
 
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(
+    ("key", "kept", "further"),
+    [
+        ("note", "rn = 1", ""),
+        ("parcel_id", "rn = 2", ""),
+        ("parcel_id", "rn = 1 AND scan % 2 = 0", ""),
+        ("parcel_id", "rn < 3", "AND scan > price"),
+    ],
+)
+def test_latest_rows_are_handed_over_only_if_lazyjoin_takes_them(spark, kind, key, kept, further):
+    numbered = f"SELECT *, row_number() OVER (PARTITION BY {key} ORDER BY scan) rn FROM scans"
+    latest = f"(SELECT {key}, scan FROM ({numbered}) WHERE {kept}) s"
+    on = f"s.{key} = p.{key} {further}"
+    joins = compare(spark, f"SELECT * FROM parcels p {kind} JOIN {latest} ON {on}")
+    if kind in ["INNER", "RIGHT"] or kept == "rn = 1":
+        assert joins == Joins(completed=1)
+
+
 def test_a_join_may_be_cached_or_be_in_a_subquery(spark):
     count = f"(SELECT count(*) FROM {ON} WHERE scan > {{}})"
     query = f"SELECT id + {count.format(100)}, id + {count.format(300)} FROM range(2)"

@@ -69,6 +69,8 @@ object LazyJoinExec {
 
   /** Columns that are equal, as the two keys of an inner join are, travel and are stored once. */
   def apply(join: EligibleJoin, columns: Seq[NamedExpression]): LazyJoinExec = {
+    // lazyjoin can make a lost segment again only for a job of one stage.
+    StaysInSpark.when(!join.isOneStage, "a side's first rows must be filtered again before it")
     val values = columns.map(EligibleJoin.unaliased)
     val identities = values.map(value => join.keyThatEquals(value).toLeft(value.canonicalized))
     val distinct = identities.distinct

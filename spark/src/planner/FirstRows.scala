@@ -30,12 +30,22 @@ final case class FirstRows(number: Alias, window: WindowSpecDefinition, filters:
       "one of its sides has a window that is not partitioned by the keys")
   }
 
-  def sql(nameOf: Attribute => String): String = {
+  /** Whether it asks for nothing but the first so many rows of each group. */
+  def isPrefix: Boolean = filters match {
+    case Seq(EqualTo(_, IntegerLiteral(1)) | _: LessThan | _: LessThanOrEqual) => true
+    case _ => false
+  }
+
+  /** @param keyOf names a column as the join's keys do, by which lazyjoin sees that they agree */
+  def sql(nameOf: Attribute => String, keyOf: Attribute => String): String = {
     val plain = new Translator(nameOf)
     val order =
       window.orderSpec.map(it =>
         s"${plain.sql(it.child)} ${it.direction.sql} ${it.nullOrdering.sql}")
-    val groups = window.partitionSpec.map(plain.sql).mkString(", ")
+    val groups = window.partitionSpec.map {
+      case column: Attribute if Types.isKey(column.dataType) => keyOf(column)
+      case other => plain.sql(other)
+    }.mkString(", ")
     val call = s"row_number() OVER (PARTITION BY $groups ORDER BY ${order.mkString(", ")})"
     val numbered = new Translator(it => if (it.exprId == number.exprId) call else nameOf(it))
     filters.map(numbered.sql).mkString(" AND ")

@@ -40,7 +40,8 @@ private final class QueryRequest(
 
   private def source(at: Int): String = {
     val where = declared(at).filter(keepsUnmatched = true).fold("")(" WHERE " + _)
-    val qualify = join.sides(at).firstRows.fold("")(" QUALIFY " + _.sql(declared(at).operand))
+    val qualify =
+      join.sides(at).firstRows.fold("")(" QUALIFY " + _.sql(declared(at).operand, select))
     s"(SELECT * FROM t$at$where$qualify) s$at"
   }
 
