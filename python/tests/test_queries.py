@@ -41,6 +41,23 @@ def test_nulls_match_in_a_null_safe_key(tmp_path: Path) -> None:
         lazyjoin.join(table, table, on="k < k", into=out, replace=True)
 
 
+def test_each_item_of_select_is_one_column(tmp_path: Path) -> None:
+    left, right, out = tmp_path / "l.parquet", tmp_path / "r.parquet", tmp_path / "out"
+    write(left, pa.table({"k": [1], "a": [2], "b": [3], "a,b": [4]}))
+    write(right, pa.table({"k": [1]}))
+    lazyjoin.join(left, right, on="k", into=out, select=["a,b", "greatest(a,b) AS c"])
+    assert pq.read_table(out).to_pydict() == {"a,b": [4], "c": [3]}
+    lazyjoin.join(left, right, on="k", into=out, select=["a", "b"], replace=True)
+    assert pq.read_table(out).to_pydict() == {"a": [2], "b": [3]}
+
+
+def test_a_statement_may_be_longer_than_a_command_line(tmp_path: Path) -> None:
+    table = tmp_path / "t.parquet"
+    write(table, pa.table({"k": [1, 2, 3]}))
+    statement = f"SELECT k FROM t /* {'é' * 70_000} */ WHERE k > 1"
+    assert lazyjoin.sql(statement, tables={"t": table}, into=tmp_path / "out").rows == 2
+
+
 def test_jobs_and_describe(client: Client) -> None:
     client.join("scans", "parcels", on="id", how="left", into="out", job_id="last")
     assert [(job.table, job.state) for job in client.jobs()] == [

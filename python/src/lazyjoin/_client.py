@@ -342,8 +342,16 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags += [f"--table={table}={os.fspath(path)}" for table, path in value.items()]
             case Mapping():
                 flags.append(f"{flag}={','.join(f'{a}={b}' for a, b in value.items())}")
+            case Sequence() if name == "select":
+                flags.append(f"{flag}={','.join(map(_one_column, value))}")
             case Sequence():
                 flags.append(f"{flag}={','.join(value)}")
             case _:
                 raise TypeError(f"`{name}` cannot be {value!r}")
     return flags
+
+
+def _one_column(item: str) -> str:
+    """Quotes a plain name that has a comma, at which the command would cut it in two."""
+    is_cut = "," in item and set(item).isdisjoint("([{'\"")
+    return f'"{item}" AS "{item}"' if is_cut else item

@@ -10,8 +10,10 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
 from typing import Any, Self
@@ -24,6 +26,8 @@ ERRORS_BY_EXIT_CODE = {1: FailedError, 2: BadInputError, 3: OutcomeUnknownError}
 # Long enough for an interrupted load to cancel itself.
 STOP_SECONDS = 5
 OTHER_LINES_KEPT = 10
+# Linux refuses an argument of 128 KiB.
+LINE_BYTES_MAX = 64 << 10
 
 
 def binary() -> str:
@@ -46,14 +50,28 @@ def _installed_binary() -> str:
     return found
 
 
+@contextmanager
+def _command_line(arguments: list[str]) -> Iterator[tuple[list[str], list[int]]]:
+    """Yields the words that give the command these arguments, and the files it must inherit."""
+    if sum(len(os.fsencode(argument)) for argument in arguments) <= LINE_BYTES_MAX:
+        yield arguments, []
+        return
+    with tempfile.TemporaryFile("w+") as file:
+        json.dump(arguments, file)
+        file.seek(0)
+        yield [f"@/dev/fd/{file.fileno()}"], [file.fileno()]
+
+
 class Run:
     def __init__(self, arguments: Sequence[str], *, keep_output: bool = False) -> None:
-        self._process = subprocess.Popen(
-            [binary(), "--events", *arguments],
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE if keep_output else subprocess.DEVNULL,
-            stderr=subprocess.PIPE,
-        )
+        with _command_line(["--events", *arguments]) as (words, descriptors):
+            self._process = subprocess.Popen(
+                [binary(), *words],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE if keep_output else subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                pass_fds=descriptors,
+            )
 
     def __enter__(self) -> Self:
         return self

@@ -1,0 +1,14 @@
+# B91: the Python package cut a column's name in two, and could not pass a long statement
+
+**Found by** two models, which tested the Python package and typed statements.
+
+**How it showed.** `select=["a,b"]` gave the columns `a` and `b`, and not the one named `a,b`. A statement of 128 to 256 KiB raised a bare `OSError`, though the command runs it from a file.
+
+**Cause.** The package joined a list's items with commas, at which the command cuts them. It also put everything on the command line, where Linux allows an argument 128 KiB.
+
+**Fix.** An item of `select` with a comma, and with no bracket or quote that could make it an expression, is quoted as a name. Arguments of over 64 KiB in all go through `@FILE`, in a file that has no name and so cannot be left behind.
+Shorter ones stay on the command line, since JSON cannot carry a path that is not UTF-8.
+
+**Cost.** A program that wrote two columns in one item now gets an error that names it, and must write two items.
+
+**Tests.** `test_each_item_of_select_is_one_column` and `test_a_statement_may_be_longer_than_a_command_line`. Both fail without the fix.
