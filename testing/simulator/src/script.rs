@@ -170,6 +170,7 @@ impl<'a> Fields<'a> {
             cuts: Default::default(),
             is_name_generated: false,
             token: None,
+            input_versions: Default::default(),
             name: self.get("job")?,
             into: self.get("into")?,
             replace: self.flag("replace"),

@@ -151,6 +151,9 @@ pub enum Failure {
     CheckFailed(String),
     #[error("the job has met a bug in lazyjoin ({0}); report it with the workers' logs")]
     Bug(String),
+    /// One of the request's `input_versions` is gone. It never comes back, so no copy of the request can start.
+    #[error("`{0}` was replaced or dropped while the job was being planned; run it again")]
+    InputWithdrawn(String),
 }
 
 /// All that is known of how a job ended long ago.
@@ -197,6 +200,7 @@ impl Failure {
             self,
             Failure::CommitConflict { .. }
                 | Failure::InputReplaced(_)
+                | Failure::InputWithdrawn(_)
                 | Failure::ObjectLost(_)
                 | Failure::ObjectDamaged(_)
                 | Failure::IncompleteInput(_)

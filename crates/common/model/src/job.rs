@@ -1,14 +1,17 @@
 //! Jobs: the three ways to make a table, and how they end.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checks, Checksum, Cuts, Failure, FailureDomain, JoinSpec, Marks, Policy, Priority,
-    Query, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
+    Address, Checks, Checksum, Cuts, Failure, FailureDomain, JobId, JoinSpec, Marks, Policy,
+    Priority, Query, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
+
+const LISTING_PREFIX: &str = "listing-";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobRequest {
@@ -42,6 +45,11 @@ pub struct JobRequest {
     pub priority: Priority,
     #[serde(default)]
     pub cuts: Cuts,
+    /// The versions that a join's client has listed or planned for, by the inputs' names in the request. The
+    /// leader reads exactly these, or refuses. Any other input is the table that has its name at the start.
+    /// It is empty in the catalog, since a job's plan has its versions.
+    #[serde(default)]
+    pub input_versions: BTreeMap<String, JobId>,
 }
 
 impl JobRequest {
@@ -64,7 +72,28 @@ impl JobRequest {
             refresh: false,
             priority: Priority::Normal,
             cuts: Cuts::Forgotten,
+            input_versions: BTreeMap::new(),
         }
+    }
+
+    /// A job that makes a temporary table for this one's sake. The client drops that table, and if it
+    /// does not, the leader does.
+    pub fn listing(&self, random: u64, table: String, work: Work) -> JobRequest {
+        let owner = xxhash_rust::xxh3::xxh3_64(self.name.as_bytes()) as u32;
+        let name = format!("{LISTING_PREFIX}{owner:08x}-{random:016x}");
+        JobRequest {
+            is_name_generated: true,
+            priority: self.priority,
+            ..JobRequest::new(name, table, self.stall_timeout, work)
+        }
+    }
+
+    /// If it is a [listing](JobRequest::listing), what it has in common with the others for the same job.
+    pub fn listing_owner(&self) -> Option<&str> {
+        let is_listing = self.is_name_generated
+            && self.name.starts_with(LISTING_PREFIX)
+            && matches!(self.work, Work::Attach { .. });
+        Some(self.name.rsplit_once('-').filter(|_| is_listing)?.0)
     }
 
     pub fn is_refresh(&self) -> bool {

@@ -164,9 +164,9 @@ impl Url {
         ))
     }
 
-    /// The name of the temporary table that holds this folder's listing, for a join that reads it.
-    pub fn table_for(&self, job_name: &str) -> String {
-        format!("{self}#{job_name}")
+    /// The name of a temporary table that holds a listing of this folder.
+    pub fn table_for(&self, tag: impl fmt::Display) -> String {
+        format!("{self}#{tag}")
     }
 
     /// The key with the slash before it, or nothing for a whole bucket.

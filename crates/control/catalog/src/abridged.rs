@@ -31,7 +31,8 @@ pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
         format => format.clone(),
     };
     let write = WriteOptions { format, partition_by: Vec::new(), ..request.write };
-    JobRequest { work, write, name: request.name.clone(), into: request.into.clone(), ..*request }
+    let (name, into) = (request.name.clone(), request.into.clone());
+    JobRequest { work, write, name, into, input_versions: Default::default(), ..*request }
 }
 
 /// Roughly what a request takes to keep. The catalog stores a sum of these, so no release may give

@@ -158,6 +158,16 @@ impl Catalog {
         }
     }
 
+    /// Fails if the job reads the table that it makes, and another job has replaced that table since.
+    pub fn check_own_input(&self, job: &Job) -> Result<(), Failure> {
+        let read = job.join.iter().flat_map(|it| it.plan.reads());
+        let read = read.chain(job.earlier.iter().flat_map(|it| it.tables.values().copied()));
+        match self.tables.has_replaced_any(&job.request.into, read) {
+            true => Err(Failure::InputReplaced(job.request.into.clone())),
+            false => Ok(()),
+        }
+    }
+
     /// Ends a job. Unless its result is now a table on the workers, what they store of it gets a
     /// tombstone, which is doubtful if the job may have committed in a part of the log that is lost.
     fn end(&mut self, job: JobId, outcome: Outcome) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
-    CommitOrder, JobId, Location, Record, Redundancy, Roster, SegmentId, Table, TableFile,
+    CommitOrder, Failure, JobId, Location, Record, Redundancy, Roster, SegmentId, Table, TableFile,
     WorkerId, fallback_name,
 };
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,19 @@ fn position(sorted: &[TableFile], location: &Location) -> Option<usize> {
 impl Tables {
     pub fn named(&self, name: &str) -> Option<&Version> {
         self.version(*self.names.get(name)?)
+    }
+
+    /// The table that an input of a request stands for, given its
+    /// [`input_versions`](lazyjoin_model::JobRequest::input_versions).
+    pub fn input(&self, name: &str, versions: &BTreeMap<String, JobId>) -> Result<&Table, Failure> {
+        let version = match versions.get(name) {
+            None => self.named(name).ok_or_else(|| Failure::NoSuchTable(name.into())),
+            Some(job) => {
+                let current = self.version(*job).filter(|it| self.names.get(&it.name) == Some(job));
+                current.ok_or_else(|| Failure::InputWithdrawn(name.into()))
+            }
+        };
+        Ok(&version?.table)
     }
 
     pub fn all_named(&self) -> impl Iterator<Item = (&str, &Version)> {

@@ -3,58 +3,47 @@
 //! The leader joins only tables. So each list is attached as a temporary table, which is dropped as
 //! soon as the submitted join holds its own reference to the files.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
-use lazyjoin_client::{Client, Error};
-use lazyjoin_model::{JobRequest, Side, Url, Work};
+use lazyjoin_client::{Client, Error, temporary_table};
+use lazyjoin_model::{JobRequest, JoinRequest, Url};
 use lazyjoin_protocol::objects::Listed;
 
 use crate::outcome::{CliError, CliResult};
 
 pub const PREFIX: &str = "list:";
 
-/// The lists among one join's inputs, which are usually none.
-#[derive(Default)]
-pub struct FileLists(Vec<FileList>);
-
-struct FileList {
-    table: String,
-    location: Url,
-    listed: Listed,
-}
+/// The lists among one join's inputs, which are usually none, by their names in its request.
+pub struct FileLists(BTreeMap<String, (Url, Listed)>);
 
 impl FileLists {
-    /// Reads the request's lists, and puts the names of their temporary tables in their place.
-    pub fn take_from(request: &mut JobRequest) -> CliResult<FileLists> {
-        let mut lists = Vec::new();
-        let Work::Join(join) = &mut request.work else { return Ok(FileLists(lists)) };
-        for side in Side::BOTH {
-            let Some(path) = join.tables[side].strip_prefix(PREFIX) else { continue };
-            let (location, listed) = read(path)?;
-            join.tables[side] = format!("{}#{side}", request.name);
-            lists.push(FileList { table: join.tables[side].clone(), location, listed });
-        }
-        Ok(FileLists(lists))
+    pub fn of(join: &JoinRequest) -> CliResult<FileLists> {
+        let paths = join.inputs().filter_map(|name| Some((name, name.strip_prefix(PREFIX)?)));
+        let lists = paths.map(|(name, path)| Ok((name.clone(), read(path)?)));
+        lists.collect::<CliResult<_>>().map(FileLists)
     }
 
-    /// Runs `ask` while the lists are attached.
+    /// Runs `ask` while the lists are attached, and gives it the request with their versions.
     pub async fn attached<T>(
-        self,
+        &self,
         client: &Client,
-        join: &JobRequest,
-        ask: impl Future<Output = Result<T, Error>>,
+        mut join: JobRequest,
+        ask: impl AsyncFnOnce(&JobRequest) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let tables = Vec::from_iter(self.0.iter().map(|list| list.table.clone()));
-        let attach = async |FileList { table, location, listed }| {
-            client.attach_listed(&table, &location, listed, join).await
-        };
+        let tables = Vec::from_iter(self.0.values().map(|(location, _)| temporary_table(location)));
+        let attaches = self.0.values().zip(&tables).map(|((location, listed), table)| {
+            client.attach_listed(table, location, listed.clone(), &join)
+        });
         // Both attaches must end before their tables are dropped, even if one has failed.
-        let attaches = join_all(self.0.into_iter().map(attach)).await;
-        let outcome = match attaches.into_iter().find_map(Result::err) {
-            Some(error) => Err(error),
-            None => ask.await,
+        let versions = Result::<Vec<_>, _>::from_iter(join_all(attaches).await);
+        let outcome = async {
+            join.input_versions.extend(self.0.keys().cloned().zip(versions?));
+            ask(&join).await
         };
+        let outcome = outcome.await;
         for table in tables {
-            // A failed drop is harmless: the table takes no disk space, and `tables` lists it.
+            // If this fails, the leader drops the table later.
             client.drop_table(&table).await.ok();
         }
         outcome

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Error, Files};
 use lazyjoin_model::{
-    AttachOptions, Checksum, Cuts, JobRequest, JoinRequest, Outcome, Summary, Url, Work,
+    AttachOptions, Checksum, Cuts, JobRequest, JoinRequest, Outcome, Summary, Work,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Progress};
 use serde_json::json;
@@ -15,12 +15,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::args::{AttachArgs, JobArgs, LoadArgs, Resources, RunArgs};
 use crate::cluster::Cluster;
-use crate::file_lists::{self, FileLists};
+use crate::file_lists::FileLists;
 use crate::outcome::{CliError, CliResult, Exit, Report, state_after};
 use crate::progress::{self, ProgressDisplay};
-use crate::sql::{Compilation, Source};
+use crate::sql::Compilation;
+use crate::submission::{Submission, source};
 use crate::units::{count, size};
-use crate::{console, dry_run, process, summary};
+use crate::{console, process, summary};
 
 /// How long someone who pressed Ctrl-C is kept waiting while their load is cancelled.
 const CANCEL_TIME: Duration = Duration::from_secs(3);
@@ -41,10 +42,10 @@ pub fn join(
     for name in [&join.tables.left, &join.tables.right, &args.into] {
         source(name)?;
     }
-    let is_query = join.is_query();
+    let (is_query, lists) = (join.is_query(), FileLists::of(&join)?);
     let request = request(&args.job, &args.into, Work::Join(join));
     let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&args.into)?);
-    let mut request = JobRequest {
+    let request = JobRequest {
         copies_across,
         write,
         is_sole_writer: args.sole_writer,
@@ -54,74 +55,26 @@ pub fn join(
             .map_or(if args.keep_cuts { Cuts::Kept } else { Cuts::Forgotten }, Cuts::Like),
         ..request
     };
-    let (lists, marks) = (FileLists::take_from(&mut request)?, args.input.marks());
+    let marks = args.input.marks();
     let client =
         cluster.client(args.job.stall_timeout.filter(|_| !args.dry_run))?.with_marks(marks);
     let request = &JobRequest { deadline: args.deadline, priority: args.priority, ..request };
-    let mut query = is_query.then(|| Compilation::new(&client, request, marks, lookup_bytes));
+    let query = is_query.then(|| Compilation::new(&client, request, marks, lookup_bytes));
+    let mut submission = Submission { client: &client, request, lists, query };
     process::run(1, async |signal| {
         let outcome = if args.dry_run {
-            let report = forecast(&client, request, lists, query.as_mut());
-            signal.run_until_cancelled(report).await.unwrap_or_else(|| Err(CliError::interrupted()))
+            let report = signal.run_until_cancelled(submission.forecast()).await;
+            report.unwrap_or_else(|| Err(CliError::interrupted()))
         } else {
-            let submit = async {
-                let planned = match &mut query {
-                    // The statement identifies the job, so a repeat needs neither a plan nor its tables.
-                    Some(query)
-                        if !client
-                            .is_repeat(request)
-                            .await
-                            .map_err(|it| allow_for_earlier_runs(it, &args.job))? =>
-                    {
-                        let plan = query
-                            .plan(|it, _| source(it), |it| allow_for_earlier_runs(it, &args.job))
-                            .await?;
-                        &JobRequest { work: Work::Join(plan), ..request.clone() }
-                    }
-                    _ => request,
-                };
-                let job = lists.attached(&client, planned, client.submit(planned)).await;
-                let mut job = job.map_err(|error| allow_for_earlier_runs(error, &args.job))?;
-                if let Some(query) = &mut query {
-                    job.state.warn(std::mem::take(&mut query.warnings));
-                    query.drop_temporary_tables().await;
-                }
-                Ok(job)
-            };
+            let submit = submission.submit(|error| allow_for_earlier_runs(error, &args.job));
             run_on_cluster(&client, request, &args.job, submit, &signal).await
         };
-        if let Some(query) = &mut query {
+        if let Some(query) = &mut submission.query {
             let patience = if signal.is_cancelled() { CANCEL_TIME } else { request.stall_timeout };
             timeout(patience, query.drop_temporary_tables()).await.ok();
         }
         outcome
     })
-}
-
-fn source(name: &str) -> CliResult<Source> {
-    match name.strip_prefix(file_lists::PREFIX) {
-        Some(path) => Ok(Source::List(path.into())),
-        None if Url::is_meant_by(name) => Ok(Source::Folder(name.into())),
-        None if !name.contains('/') => Ok(Source::Table(name.into())),
-        None => Err(CliError::bad_input(format!(
-            "`{name}` cannot be a name: a cluster joins its own tables, and URLs such as s3://; `lazyjoin \
-             load` makes a table, or unset LAZYJOIN_COORDINATORS to join local folders here"
-        ))),
-    }
-}
-
-async fn forecast(
-    client: &Client,
-    request: &JobRequest,
-    lists: FileLists,
-    query: Option<&mut Compilation<'_>>,
-) -> CliResult {
-    let (mut planned, mut shown) = (request.clone(), request.clone());
-    if let Some(query) = query {
-        let plan = query.plan(|it, _| source(it), CliError::from).await?;
-        (shown.work, planned.work) = (query.in_user_terms(&plan), Work::Join(plan));
-    }
-    dry_run::report(&shown, &lists.attached(client, &planned, client.forecast(&planned)).await?)
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {

@@ -40,6 +40,7 @@ mod scrub;
 mod sql;
 mod stages;
 mod standalone;
+mod submission;
 mod summary;
 mod units;
 mod write_args;

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use lazyjoin_client::{Client, Error};
 use lazyjoin_model::{
-    AttachOptions, Failure, JobRequest, JoinRequest, JoinSpec, JoinType, Marks, Origin, Work,
+    AttachOptions, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, Marks, Origin, Work,
 };
 use lazyjoin_sql::{Setting, SqlError, Table, TableName};
 
@@ -42,6 +42,7 @@ struct Input {
     source: Source,
     names: Vec<TableName>,
     table: Table,
+    version: JobId,
     origin: Option<Origin>,
     /// The filter by which a table format has left files out.
     pruned_by: Option<String>,
@@ -100,6 +101,7 @@ impl<'a> Compilation<'a> {
             Some(bytes) => bytes,
             None => self.client.status().await.map_err(&explain)?.lookup_bytes_max,
         };
+        self.forget_withdrawn().await.map_err(&explain)?;
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
         let checks = written.query.checks;
         let mut setting = Setting { tables: BTreeMap::new(), lookup_bytes_max, now, checks };
@@ -137,6 +139,24 @@ impl<'a> Compilation<'a> {
         self.inputs.iter().map(|it| it.table.name.clone()).collect()
     }
 
+    /// The versions for whose columns and sizes the plan was made.
+    pub fn versions(&self) -> BTreeMap<String, JobId> {
+        // A table may have been read under two spellings. The earlier counts, since it is current only if both are.
+        self.inputs.iter().rev().map(|it| (it.table.name.clone(), it.version)).collect()
+    }
+
+    /// Forgets those of an earlier plan's tables whose versions are gone.
+    async fn forget_withdrawn(&mut self) -> Result<(), Error> {
+        for input in std::mem::take(&mut self.inputs) {
+            match self.client.table(&input.table.name).await {
+                Ok((table, _)) if table.job == input.version => self.inputs.push(input),
+                Ok(_) | Err(Error::Failed(Failure::NoSuchTable(_))) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// The plan with the statement's names for its tables.
     pub fn in_user_terms(&self, plan: &JoinRequest) -> Work {
         let mut shown = plan.clone();
@@ -149,7 +169,7 @@ impl<'a> Compilation<'a> {
 
     pub async fn drop_temporary_tables(&mut self) {
         while let Some(table) = self.temporary_tables.last() {
-            // A failed drop is harmless: the table takes no disk space, and `tables` lists it.
+            // If this fails, the leader drops the table later.
             self.client.drop_table(table).await.ok();
             self.temporary_tables.pop();
         }
@@ -172,7 +192,7 @@ impl<'a> Compilation<'a> {
     async fn attach_for(&mut self, plan: &JoinRequest) -> Result<bool, Error> {
         let mut has_attached = false;
         for at in 0..self.inputs.len() {
-            let Input { source, names, table, origin, pruned_by } = &self.inputs[at];
+            let Input { source, names, table, origin, pruned_by, .. } = &self.inputs[at];
             let filter = plan.filter_of(|name| *name == table.name);
             if pruned_by.is_some() && *pruned_by != filter {
                 // If the filter has changed with the files, none is used, so that this comes to an end.
@@ -216,15 +236,23 @@ impl<'a> Compilation<'a> {
                     ..Default::default()
                 };
                 self.temporary_tables.push(name.clone());
-                let summary = self.client.attach_for(self.job, &name, folder, options).await?;
+                let (_, summary) = self.client.attach_for(self.job, &name, folder, options).await?;
                 pruned_by = summary.table_version.and(filter);
                 self.warnings.retain(|it| !summary.warnings.contains(it));
                 self.warnings.extend(summary.warnings);
             }
         }
-        let (found, _) = self.client.table(&name).await?;
+        let (found, _) =
+            self.client.table(&name).await.map_err(|error| match (error, &source) {
+                // This process has stood still for so long that the leader has dropped its table.
+                (Error::Failed(Failure::NoSuchTable(_)), Source::Folder(it) | Source::List(it)) => {
+                    Failure::InputWithdrawn(it.clone()).into()
+                }
+                (error, _) => error,
+            })?;
+        let (version, origin) = (found.job, found.origin);
         let table = Table { name, bytes: found.lookup_bytes(), schema: found.schema };
-        Ok(Input { source, names: Vec::new(), table, origin: found.origin, pruned_by })
+        Ok(Input { source, names: Vec::new(), table, version, origin, pruned_by })
     }
 
     /// SQL ignores the case of a table's name, and the cluster does not.

@@ -1,6 +1,6 @@
 //! Attaches tables whose files the client has listed itself, as a host such as Spark does.
 
-use lazyjoin_model::{AttachOptions, JobRequest, Summary, Url, Work};
+use lazyjoin_model::{AttachOptions, JobId, JobRequest, Url, Work};
 use lazyjoin_protocol::client::{JobState, Request};
 use lazyjoin_protocol::objects::Listed;
 
@@ -8,30 +8,29 @@ use crate::jobs::job_timeouts;
 use crate::{Client, Error};
 
 impl Client {
-    /// Makes or replaces `table` for the sake of `join`. The workers read the files' footers, and
-    /// `location` only names the table in their errors.
+    /// Makes the temporary `table` for the sake of `join`, and returns its version. The workers read
+    /// the files' footers, and `location` only names the table in their errors.
     pub async fn attach_listed(
         &self,
         table: &str,
         location: &Url,
         listed: Listed,
         join: &JobRequest,
-    ) -> Result<Summary, Error> {
+    ) -> Result<JobId, Error> {
         let skips_stamps = !join.refresh;
         let options =
             AttachOptions { is_listed_by_client: true, skips_stamps, ..AttachOptions::default() };
         let work = Work::Attach { folder: location.to_string(), options };
-        let name = format!("listing-{:016x}", rand::random::<u64>());
-        let request = JobRequest::new(name.clone(), table.into(), join.stall_timeout, work);
-        let request = JobRequest { replace: true, is_name_generated: true, ..request };
-        let listing = Request::Listed { name, listed: Box::new(listed) };
+        let request = join.listing(rand::random(), table.into(), work);
+        let listing = Request::Listed { name: request.name.clone(), listed: Box::new(listed) };
         let attach = async {
             let mut job = self.submit_as_is(&request).await?;
             // The list is repeated until the job ends, because a new leader has not heard it.
             while matches!(job.state, JobState::Running(_)) {
                 job = self.ask_about_job(listing.clone(), job_timeouts(&request)).await?;
             }
-            self.follow(job, |_| {}).await
+            let version = job.id;
+            self.follow(job, |_| {}).await.map(|_| version)
         };
         attach.await.map_err(|error| match error {
             // Whatever became of the listing, the join has not been submitted.

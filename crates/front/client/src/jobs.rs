@@ -24,9 +24,9 @@ impl Client {
     /// Starts a job, or finds the one that was submitted under the same name.
     pub async fn submit(&self, request: &JobRequest) -> Result<JobStatus, Error> {
         let token = rand::random();
-        let submit = self.submit_with_token(request, token);
+        let submit = async |request| self.submit_with_token(&request, token).await;
         let (mut job, mut warnings) = match self.is_repeated_join_of_objects(request).await? {
-            true => (submit.await?, Vec::new()),
+            true => (submit(request.clone()).await?, Vec::new()),
             false => self.with_object_inputs_attached(request, submit).await?,
         };
         if job.request.token != Some(token)
@@ -75,7 +75,7 @@ impl Client {
     /// Checks and plans a join, and starts nothing.
     pub async fn forecast(&self, request: &JobRequest) -> Result<Forecast, Error> {
         let timeouts = first_request_timeouts(request);
-        let forecast = self.ask(Request::Forecast(Box::new(request.clone())), timeouts);
+        let forecast = async |it| self.ask(Request::Forecast(Box::new(it)), timeouts).await;
         let response = self.with_object_inputs_attached(request, forecast).await?.0;
         expect_response!(response, Response::Forecast(forecast) => *forecast)
     }
@@ -151,7 +151,10 @@ impl Client {
 fn is_final(failure: &Failure) -> bool {
     matches!(
         failure,
-        Failure::JobNameTaken(_) | Failure::JobOutdated { .. } | Failure::BadRequest(_)
+        Failure::JobNameTaken(_)
+            | Failure::JobOutdated { .. }
+            | Failure::BadRequest(_)
+            | Failure::InputWithdrawn(_)
     )
 }
 

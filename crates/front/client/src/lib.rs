@@ -38,6 +38,7 @@ pub use error::Error;
 pub use export::Exported;
 pub use leader::Client;
 pub use load::Files;
+pub use object_inputs::temporary_table;
 pub use parts::Part;
 pub use read::{Excerpt, TableReader, exact_version};
 pub use recovery::{RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};

@@ -1,8 +1,11 @@
 //! Joins whose inputs are folders in object storage.
 //!
-//! The leader joins only tables. So the client attaches each folder as a temporary table, named
-//! after the job, and drops that table once the submitted join holds its own reference to the
+//! The leader joins only tables. So the client attaches each folder as a temporary table, names that
+//! version in its request, and drops the table once the submitted join holds its own reference to the
 //! files. A repeated attach of such a folder makes a temporary table too, to compare with its own.
+//!
+//! Several commands may have one job id, and a dead command's listing runs on. So every temporary
+//! table has a random name.
 
 use std::time::Duration;
 
@@ -31,26 +34,36 @@ impl Client {
         }
     }
 
-    /// Runs `ask` while the request's inputs in object storage, if it has any, are attached.
-    /// Returns the warnings of those attaches too.
+    /// Runs `ask` while the request's inputs in object storage, if it has any, are attached, and gives
+    /// it the request with their versions. Returns the warnings of those attaches too.
     pub(crate) async fn with_object_inputs_attached<T>(
         &self,
         request: &JobRequest,
-        ask: impl Future<Output = Result<T, Error>>,
+        ask: impl AsyncFnOnce(JobRequest) -> Result<T, Error>,
     ) -> Result<(T, Vec<String>), Error> {
-        let folders = object_inputs(request)?;
+        let (folders, mut tables) = (object_inputs(request)?, Vec::new());
         let outcome = async {
-            let (mut warnings, mut other_side) = (Vec::new(), None);
+            let (mut bound, mut warnings) = (request.clone(), Vec::new());
             for folder in &folders {
-                warnings.extend(self.attach_folder(folder, request, other_side).await?.warnings);
-                other_side = Some(folder.table_for(&request.name));
+                let Work::Join(join) = &request.work else {
+                    unreachable!("only a join has inputs")
+                };
+                let is_it = |name: &String| Url::parse(name).as_ref() == Ok(folder);
+                let options = join.attach_options(is_it, tables.last().cloned(), self.marks);
+                let table = temporary_table(folder);
+                tables.push(table.clone());
+                let (version, summary) =
+                    self.attach_for(request, &table, folder.as_str(), options).await?;
+                let names = join.inputs().filter(|name| is_it(name));
+                bound.input_versions.extend(names.map(|name| (name.clone(), version)));
+                warnings.extend(summary.warnings);
             }
-            Ok((ask.await?, warnings))
+            Ok((ask(bound).await?, warnings))
         };
         let outcome = outcome.await;
-        for folder in &folders {
-            // A failed drop is harmless: the table takes no disk space, and `tables` lists it.
-            self.drop_table(&folder.table_for(&request.name)).await.ok();
+        for table in tables {
+            // If this fails, the leader drops the table later.
+            self.drop_table(&table).await.ok();
         }
         outcome
     }
@@ -65,9 +78,8 @@ impl Client {
         if !Url::is_meant_by(folder) || options.is_listed_by_client {
             return Ok(());
         }
-        let name = format!("listing-{:016x}", rand::random::<u64>());
-        let into = Url::parse(folder)?.table_for(&name);
-        let again = JobRequest { name, into, is_name_generated: true, ..request.clone() };
+        let table = temporary_table(&Url::parse(folder)?);
+        let again = request.listing(rand::random(), table, request.work.clone());
         let change = async {
             self.follow(self.submit_as_is(&again).await?, |_| {}).await?;
             let (now, _) = self.table(&again.into).await?;
@@ -100,37 +112,21 @@ impl Client {
         Err(Failure::JobOutdated { job, change }.into())
     }
 
-    async fn attach_folder(
-        &self,
-        folder: &Url,
-        join: &JobRequest,
-        other_side: Option<String>,
-    ) -> Result<Summary, Error> {
-        let Work::Join(work) = &join.work else { unreachable!("only a join has inputs") };
-        let is_it = |name: &String| Url::parse(name).as_ref() == Ok(folder);
-        let options = work.attach_options(is_it, other_side, self.marks);
-        self.attach_for(join, &folder.table_for(&join.name), &folder.to_string(), options).await
-    }
-
-    /// Makes or replaces `table` for the sake of `join`.
+    /// Makes the temporary `table` for the sake of `join`, and returns its version.
     pub async fn attach_for(
         &self,
         join: &JobRequest,
         table: &str,
         folder: &str,
         options: AttachOptions,
-    ) -> Result<Summary, Error> {
+    ) -> Result<(JobId, Summary), Error> {
         let options = AttachOptions { skips_stamps: !join.refresh, ..options };
-        let request = JobRequest {
-            name: format!("listing-{:016x}", rand::random::<u64>()),
-            into: table.into(),
-            is_name_generated: true,
-            replace: true,
-            write: Default::default(),
-            work: Work::Attach { folder: folder.into(), options },
-            ..join.clone()
+        let work = Work::Attach { folder: folder.into(), options };
+        let request = join.listing(rand::random(), table.into(), work);
+        let listing = async {
+            let job = self.submit_as_is(&request).await?;
+            Ok((job.id, self.follow(job, |_| {}).await?))
         };
-        let listing = async { self.follow(self.submit_as_is(&request).await?, |_| {}).await };
         match listing.await {
             // Whatever became of the listing, the join was never submitted.
             Err(Error::OutcomeUnknown { cause, .. }) => {
@@ -139,6 +135,11 @@ impl Client {
             outcome => outcome,
         }
     }
+}
+
+/// A name for one listing of `folder`, which no other command has.
+pub fn temporary_table(folder: &Url) -> String {
+    folder.table_for(format!("{:016x}", rand::random::<u64>()))
 }
 
 fn object_inputs(request: &JobRequest) -> Result<Vec<Url>, Failure> {

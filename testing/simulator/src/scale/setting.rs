@@ -257,6 +257,7 @@ impl Setting {
             cuts: Default::default(),
             is_name_generated: false,
             token: None,
+            input_versions: Default::default(),
             name: format!("{name}-{scenario}"),
             into,
             replace: true,

@@ -212,12 +212,8 @@ impl Catalog {
         job.request.destination().map_or(Ok(()), |_| Err(Denial::WrongDestination))?;
         self.check_target(&job.request)?;
         job.request.checks().check_rows(table.rows())?;
+        self.check_own_input(job)?;
         let name = job.request.into.clone();
-        let read = job.join.iter().flat_map(|it| it.plan.reads());
-        let read = read.chain(job.earlier.iter().flat_map(|it| it.tables.values().copied()));
-        if self.tables.has_replaced_any(&name, read) {
-            return Err(Failure::InputReplaced(name).into());
-        }
         let order = CommitOrder { epoch: self.recovery.epoch(), sequence: self.sequence };
         let recipe = Recipe::of(job).map(Arc::new);
         let version = Version {

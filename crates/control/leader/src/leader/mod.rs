@@ -27,6 +27,7 @@ use crate::submit::{Analysis, Mode, Submissions};
 use crate::tables::authorization::Authorization;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
+use crate::tables::temporary::TemporaryTables;
 use crate::workers::departures::Departures;
 use crate::workers::ephemeral::gone_workers;
 use crate::workers::heartbeats::Heartbeats;
@@ -55,6 +56,7 @@ pub struct Leader {
     maintenance: Maintenance,
     keepers: Keepers,
     authorization: Authorization,
+    temporary_tables: TemporaryTables,
     cleanup: OrphanCleanup,
     handover: Handover,
 }
@@ -75,6 +77,7 @@ impl Leader {
             jobs: Jobs::default(),
             keepers: Keepers::default(),
             authorization: Authorization::default(),
+            temporary_tables: TemporaryTables::default(),
             cleanup: OrphanCleanup::default(),
             handover: Handover::default(),
         }
@@ -196,6 +199,7 @@ impl Leader {
         if !self.cluster.catalog().needs_recovery() {
             self.maintenance.review(&mut self.cluster.director());
             self.keepers.review(&mut self.cluster.decider());
+            self.temporary_tables.review(&mut self.cluster.decider());
         }
         self.cleanup.review(&mut self.cluster.decider());
         if !self.cluster.observer().is_awaiting_workers() {

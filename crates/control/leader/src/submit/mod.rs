@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Denial, JobCommand, Sources};
 use lazyjoin_model::{
-    Cuts, Failure, FailureDomain, JobId, JobRequest, JoinRequest, Redundancy, Url, Work, WorkerId,
+    Cuts, Failure, FailureDomain, JobId, JobRequest, Redundancy, Url, Work, WorkerId,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
@@ -146,7 +146,7 @@ impl Submissions {
         self.pending.iter_mut().filter(is_due).find_map(
             |Submission { request, planning, .. }| {
                 let Work::Join(join) = &request.work else { return None };
-                planning.start_analysis(&with_listings(join, request), catalog)
+                planning.start_analysis(join, catalog)
             },
         )
     }
@@ -212,7 +212,7 @@ impl Submission {
                 Work::Join(join)
                     if is_new(request, cluster.catalog()) || self.mode == Mode::Forecast =>
                 {
-                    self.planning.advance(&with_listings(join, request), cluster)
+                    self.planning.advance(join, cluster)
                 }
                 Work::Join(_) => {
                     let verdict = searches.advance(request, self.ticket, cluster);
@@ -234,8 +234,8 @@ impl Submission {
             && let Work::Join(join) = &request.work
             && let Ok(Some(Planned { plan, .. })) = self.check(cluster.observer())
         {
-            let (listed, tables) = (with_listings(join, request), cluster.log.catalog().tables());
-            let others = listed.other_inputs().filter_map(|it| Some(&tables.named(it)?.table));
+            let (versions, tables) = (&request.input_versions, cluster.log.catalog().tables());
+            let others = join.other_inputs().filter_map(|it| tables.input(it, versions).ok());
             let others = Vec::from_iter(others);
             self.preview = Some(Preview::new(request, plan, &others, self.ticket, cluster));
         }
@@ -262,10 +262,10 @@ impl Submission {
             if is_new(request, cluster.catalog())
                 && let Err(failure) = self.start_job(jobs, cluster)
             {
-                if self.mode == Mode::Start {
+                if self.mode == Mode::Start || matches!(failure, Failure::InputWithdrawn(_)) {
                     return Err(failure.into());
                 }
-                let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
+                let (job, request) = (JobId(cluster.random.random()), as_logged(request));
                 let failure = failure.abridged();
                 cluster.log.must_apply(JobCommand::Refuse { job, request, failure });
             }
@@ -306,7 +306,7 @@ impl Submission {
         check_name(&request.name)?;
         check_places(request)?;
         let Work::Join(join) = &request.work else { return Ok(None) };
-        let mut planned = self.planning.plan(&with_listings(join, request), cluster)?;
+        let mut planned = self.planning.plan(join, cluster)?;
         if request.cuts != Cuts::Forgotten && !planned.resolved.views.is_empty() {
             return Err(Failure::BadRequest("a job of several stages cannot keep its cuts".into()));
         }
@@ -350,7 +350,7 @@ impl Submission {
         let sources = planned.as_ref().map(|it| sources(request, it, cluster.catalog()));
         let (plan, sources) = (planned.map(|planned| planned.plan), sources.unwrap_or_default());
         let redundancy = self.redundancy(cluster.observer())?;
-        let (job, request) = (JobId(cluster.random.random()), Box::new(request.clone()));
+        let (job, request) = (JobId(cluster.random.random()), as_logged(request));
         match cluster.log.apply(JobCommand::Submit {
             job,
             request,
@@ -372,16 +372,8 @@ fn is_new(request: &JobRequest, catalog: &Catalog) -> bool {
     catalog.jobs().named(&request.name).is_none()
 }
 
-/// Replaces each input that is a folder in object storage by the temporary table that the client
-/// has attached for it.
-fn with_listings(join: &JoinRequest, request: &JobRequest) -> JoinRequest {
-    let mut join = join.clone();
-    for name in join.inputs_mut() {
-        if let Ok(folder) = Url::parse(name) {
-            *name = folder.table_for(&request.name);
-        }
-    }
-    join
+fn as_logged(request: &JobRequest) -> Box<JobRequest> {
+    Box::new(JobRequest { input_versions: Default::default(), ..request.clone() })
 }
 
 fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Sources {
@@ -389,9 +381,9 @@ fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Source
     let (Work::Join(join), false) = (&request.work, views.is_empty()) else {
         return Sources::default();
     };
-    let listed = with_listings(join, request);
-    let table = |name: &String| &catalog.tables().named(name).expect("it is planned").table;
-    let tables = join.inputs().zip(listed.inputs().map(table)).chain(views);
+    let table =
+        |name| catalog.tables().input(name, &request.input_versions).expect("it is planned");
+    let tables = join.inputs().map(|name| (name, table(name))).chain(views);
     let tables = tables.map(|(name, table)| (name.clone(), table.job)).collect();
     Sources { tables, views: views.values().cloned().collect() }
 }

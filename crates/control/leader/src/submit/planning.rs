@@ -40,6 +40,7 @@ pub(crate) struct Planning {
     pub ticket: Ticket,
     /// The running query of which it is a stage. That says what its tables' names refer to.
     parent: Option<JobId>,
+    input_versions: BTreeMap<String, JobId>,
     seed: u64,
     partition_by: Vec<PartitionField>,
     wants_samples: bool,
@@ -98,6 +99,7 @@ impl Planning {
         Planning {
             ticket,
             parent: None,
+            input_versions: request.input_versions.clone(),
             seed,
             partition_by: request.write.partitioning().to_vec(),
             // A refresh has use for popular keys only if it is full.
@@ -339,14 +341,14 @@ impl Planning {
         join: &'j JoinRequest,
         catalog: &'a Catalog,
     ) -> Result<BTreeMap<&'j String, &'a Table>, Failure> {
-        let find = |name: &String| match self.parent {
-            None => catalog.tables().named(name).map(|version| &version.table),
-            Some(parent) => catalog
-                .tables()
-                .table(catalog.jobs().running(parent)?.earlier.as_ref()?.tables[name]),
+        let pinned = |parent, name: &String| {
+            catalog.tables().table(catalog.jobs().running(parent)?.earlier.as_ref()?.tables[name])
         };
-        let missing = |name: &String| Failure::NoSuchTable(name.clone());
-        join.inputs().map(|name| Ok((name, find(name).ok_or_else(|| missing(name))?))).collect()
+        let find = |name: &String| match self.parent {
+            None => catalog.tables().input(name, &self.input_versions),
+            Some(parent) => pinned(parent, name).ok_or_else(|| Failure::NoSuchTable(name.clone())),
+        };
+        join.inputs().map(|name| Ok((name, find(name)?))).collect()
     }
 
     fn round_time(&self, join: &JoinRequest, catalog: &Catalog) -> Duration {

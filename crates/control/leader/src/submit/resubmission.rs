@@ -58,8 +58,8 @@ pub(crate) fn warning(request: &JobRequest, catalog: &Catalog) -> Option<String>
     // An input that was dropped, or that the join itself replaced, does not make the result out of
     // date.
     let differs = |&(name, &digest): &(&String, &_)| {
-        let input = tables.named(name).map(|version| &version.table);
-        input.is_some_and(|table| table.job != job.id && table.digest() != digest)
+        let input = tables.input(name, &request.input_versions);
+        input.is_ok_and(|table| table.job != job.id && table.digest() != digest)
     };
     let sides = Side::BOTH.into_iter().map(|side| (&join.tables[side], &digests[side]));
     let (name, _) = sides.chain(join.other_inputs().zip(&job.other_digests)).find(differs)?;

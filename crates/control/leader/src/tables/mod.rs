@@ -6,5 +6,6 @@ pub mod keepers;
 pub mod maintenance;
 mod repairs;
 pub mod rules;
+pub mod temporary;
 mod trimming;
 pub mod verification;

@@ -10,6 +10,7 @@ mod records;
 mod script;
 mod stalls;
 mod store;
+mod temporary_tables;
 mod times;
 mod trimming;
 mod witnesses;

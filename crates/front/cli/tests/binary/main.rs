@@ -47,6 +47,7 @@ mod hostile_requests;
 mod hostile_tables;
 mod iceberg_fields;
 mod iceberg_types;
+mod input_versions;
 mod interruptions;
 mod job_ids;
 mod kept_objects;
