@@ -22,5 +22,8 @@ All others get the hidden column. The release's number in the record is raised, 
 
 **The cost.** Tables with such keys gain a column of one integer for each row. With a plain string key, a result of 20,000 rows had the same 29,269 bytes before and after.
 
-**The tests** are in `cli/tests/binary/refresh_keys.rs`, with `deltalake` as the reader. One starts from a table that 48ea14f5 really left a row short. All four fail on that release.
-The `mishaps` histories of `testbed trial refresh` partition by a key that may be empty. On 48ea14f5, one of them also showed a night that was full because a strike's sum did not add up.
+**The tests** are in `cli/tests/binary/refresh_keys.rs`, with `deltalake` as the reader. One starts from a table that 48ea14f5 really left two rows short. That one, and those for padded and widened keys, fail on that release.
+The `mishaps` histories of `testbed trial refresh` have a `CHAR` key too.
+
+**The empty partition value.** With this fix alone, both cases of the finder's script held, and so did a test of the empty key that failed on 48ea14f5. [Another fix](bug-w25-empty-partition-value.md) then made every join refuse such a value, which takes away the trigger of the second case.
+A table with such a key is therefore mended only once its command selects `nullif(k, '')`.

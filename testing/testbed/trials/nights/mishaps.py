@@ -8,6 +8,8 @@ import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from deltalake import DeltaTable, Field, Schema
+
 from . import inputs, results
 from .history import CONDITIONS, ORDINARY_NIGHT, History, Query
 
@@ -29,11 +31,20 @@ STEPS = {
 
 
 @dataclass
-class PartitionedByKey(Query):
-    """Delta reads an empty partition value as null."""
+class Padded(Query):
+    """Its result has a `CHAR` for the key `tag`."""
 
     def sql(self):
-        return f"SELECT * REPLACE (nullif(tag, '') AS tag) FROM ({super().sql()})"
+        return f"SELECT * REPLACE (rpad(tag, 4, ' ') AS tag) FROM ({super().sql()})"
+
+    def create(self, url):
+        kinds = {"tag": "string", "note": "string", "memo": "string"}
+        metadata = {"tag": {"__CHAR_VARCHAR_TYPE_STRING": "char(4)"}}
+        names = [it.split()[-1] for it in self.columns()]
+        fields = [Field(it, kinds.get(it, "long"), metadata=metadata.get(it)) for it in names]
+        DeltaTable.create(
+            url, Schema(fields), configuration={"delta.enableDeletionVectors": "true"}
+        )
 
 
 def rewrite_big_file(history):
@@ -84,8 +95,8 @@ def crash_at(history, step):
 
 def random_history(seed, trial):
     draw, result = random.Random(seed), [results.Delta, results.Iceberg][seed % 2]
-    is_partitioned = seed % 3 > 0
-    kind = PartitionedByKey if is_partitioned and result is results.Delta else Query
+    kind = Padded if seed % 3 > 0 and result is results.Delta else Query
+    is_partitioned = seed % 3 > 0 and result is results.Iceberg
     history = History(
         trial,
         f"mishaps{seed}",
@@ -94,7 +105,9 @@ def random_history(seed, trial):
         kinds=([inputs.Delta, inputs.Iceberg][seed // 2 % 2], inputs.Folder),
         flags=["--partition-by=tag"] * is_partitioned,
     )
-    history.night(expect=["full"])
+    if kind is Padded:
+        history.query.create(history.result.url)
+    history.night(expect=["full"], flags=["--refresh", "--replace"])
     mishaps = [rewrite_big_file, damage_result, *STEPS[result]]
     for mishap in draw.sample(mishaps, len(mishaps)):
         if mishap is rewrite_big_file:

@@ -67,8 +67,8 @@ fn a_row_that_loses_its_partners_stays_though_its_key_is_padded() {
 }
 
 #[test]
-fn a_row_that_loses_its_partners_stays_though_its_empty_key_is_read_as_null() {
-    expire_a_day("repeat('p', n)", "'string'", "['k']");
+fn a_row_that_loses_its_partners_stays_though_its_key_is_a_partition_column() {
+    expire_a_day("' p/' || n", "'string'", "['k']");
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn a_row_that_loses_its_partners_stays_though_its_key_is_widened() {
     expire_a_day("DATE '2027-01-01' + n::INT", "'timestamp_ntz'", "[]");
 }
 
-/// `fixtures/refreshed/make.py` says how the table came to lack a row.
+/// `fixtures/refreshed/make.py` says how the table came to lack two rows.
 #[test]
 fn the_next_refresh_mends_a_table_that_an_earlier_release_left_wrong() {
     let lake = Lake::alone();
@@ -90,7 +90,7 @@ fn the_next_refresh_mends_a_table_that_an_earlier_release_left_wrong() {
     assert!(tar.unwrap().success());
     s3.put(&shell.path("out"), "out").unwrap();
     let read = shell.json("join s3://lake/out parcels --on w --how semi --into read");
-    assert_eq!(read["rows"], 801);
+    assert_eq!(read["rows"], 800);
 
     let reason = shell.json(REFRESH)["refresh_reason"].to_string();
     assert!(reason.contains("another release"), "{reason}");
