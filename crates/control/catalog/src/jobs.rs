@@ -65,6 +65,10 @@ pub struct Job {
     /// As `input_digests`, for a query's [other inputs](lazyjoin_model::JoinRequest::other_inputs).
     #[serde(default)]
     pub other_digests: Vec<Checksum>,
+    /// Whether it may have been reported as failed, by an entry that no worker witnessed and that the
+    /// coordinators have lost. It then goes on only for a client that is still waiting for its outcome.
+    #[serde(default)]
+    pub awaits_client: bool,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -106,6 +110,7 @@ impl Job {
             refresh,
             earlier,
             other_digests,
+            awaits_client: false,
         }
     }
 
@@ -302,6 +307,12 @@ impl Jobs {
                 Some(_) if !is_bound && job.stage.is_none() => Past::Unchecked,
                 _ => Past::CarriedOver,
             };
+        }
+    }
+
+    pub(crate) fn await_client(&mut self, id: JobId) {
+        if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
+            job.awaits_client = true;
         }
     }
 

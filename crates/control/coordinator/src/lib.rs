@@ -17,13 +17,13 @@ mod runtime;
 mod sessions;
 mod term;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, QuorumCommand, RecoveryCommand};
-use lazyjoin_model::{Address, Build, Membership, Place, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{Address, Build, JobId, Membership, Place, WitnessSets, WitnessedPosition};
 pub use lazyjoin_quorum::MemberState;
 use lazyjoin_quorum::{Migration, Quorum, StateMachine};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
@@ -267,6 +267,16 @@ impl StateMachine for Replica {
             [Command::Recovery(RecoveryCommand::RequireRecovery { epoch }), forget_witnesses]
         {
             self.0.apply(command).expect("these commands are never denied");
+        }
+    }
+
+    fn open_work(&self) -> BTreeSet<u64> {
+        self.0.jobs().all_running().iter().map(|job| job.owner().0).collect()
+    }
+
+    fn doubt(&mut self, work: &BTreeSet<u64>) {
+        for &job in work {
+            self.0.apply(QuorumCommand::AwaitClient(JobId(job))).expect("it is never denied");
         }
     }
 

@@ -109,7 +109,8 @@ pub(crate) fn explain(
     pending: &[&Status],
 ) -> String {
     let present = Vec::from_iter(pending.iter().filter_map(|it| members.address_of(it)));
-    let absent = members.membership.addresses().filter(|it| !present.contains(it));
+    let successor = pending.iter().find_map(|it| it.report()?.silent_successor.as_ref());
+    let absent = members.membership.addresses().filter(|it| !present.contains(it)).chain(successor);
     let start =
         |kind, nodes: &[Address]| (!nodes.is_empty()).then(|| format!("{kind} {}", list(nodes)));
     let coordinators = start("coordinator", &Vec::from_iter(absent.cloned()));

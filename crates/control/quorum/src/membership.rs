@@ -58,6 +58,11 @@ impl LocalMembership {
         self.current.borrow().clone()
     }
 
+    /// A way to call a coordinator that has no seat.
+    pub fn stranger(&self, address: &Address) -> Peer {
+        Peer::new(address.clone(), self.security.clone())
+    }
+
     pub fn subscribe(&self) -> watch::Receiver<Arc<PeerSet>> {
         self.current.subscribe()
     }
@@ -137,8 +142,8 @@ impl LocalMembership {
         }
     }
 
-    /// Checks that a coordinator answers at `new`, belongs to no other cluster, and was started for
-    /// a quorum of this size.
+    /// Checks that a coordinator answers at `new`, goes by that address, belongs to no other cluster,
+    /// and was started for a quorum of this size.
     async fn check_newcomer(
         &self,
         new: &Address,
@@ -149,14 +154,17 @@ impl LocalMembership {
             theirs.members.len() == ours.members.len()
                 && (theirs.version > 0 || theirs.index_of(new).is_some())
         };
-        let peer = Peer::new(new.clone(), self.security.clone());
-        let answer = match peer.call(&Request::Cluster, &[]).await {
-            Ok(Reply::Cluster(Some(theirs))) if theirs != cluster => {
+        let peer = self.stranger(new);
+        let answer = match peer.call(&Request::Identity, &[]).await {
+            Ok(Reply::Identity(_, Some(theirs))) if theirs != cluster => {
                 let reason = format!(
                     "it belongs to another cluster, {theirs}; check the address, or start it with \
                      an empty --data"
                 );
                 return Err(ReplaceError::Misconfigured { new: new.clone(), reason });
+            }
+            Ok(Reply::Identity(theirs, _)) if theirs != *new => {
+                Err(CallError::OtherAddress(theirs))
             }
             Ok(_) => peer.ask_status(ours).await,
             Err(error) => Err(error.into()),

@@ -22,8 +22,9 @@ pub(crate) const FRAME_BYTES_MAX: usize = 256 << 20;
 pub(crate) enum Request {
     /// Asks for a [`Status`]. The peer gives one only if it has this membership, or adopts it.
     Status(Membership),
-    /// Asks which cluster the peer's disk belongs to. It changes nothing there.
-    Cluster,
+    /// Asks which address the peer advertises, and which cluster its disk belongs to. It changes
+    /// nothing there.
+    Identity,
     /// Asks for the last entry that the peer's process has applied. Unlike a status, that is there
     /// while the peer is between two nodes, or cannot open its disk.
     Applied,
@@ -60,7 +61,7 @@ pub(crate) enum Call {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
     Status(Box<Status>),
-    Cluster(Option<ClusterId>),
+    Identity(Address, Option<ClusterId>),
     Applied(Option<WitnessedPosition>),
     /// The peer has this membership, which is not the caller's.
     OtherMembership(Membership),
@@ -204,7 +205,7 @@ mod tests {
     fn messages_change_only_with_the_protocol_version() {
         assert_eq!(
             (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
-            (14, 1636373290, 1754997846),
+            (14, 3647541276, 3311097944),
             "raise the version unless no release has spoken it, and then pin these anew"
         );
     }

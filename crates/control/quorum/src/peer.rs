@@ -23,7 +23,7 @@ const ATTACHMENT_FRAME_BYTES: usize = 1 << 20;
 const IDLE_CONNECTIONS_MAX: usize = 8;
 /// Enough for a status, a heartbeat, an append and a barrier at once.
 const REVERSE_CONNECTIONS_MIN: usize = 4;
-const STATUS_AGE_MAX: Duration = Duration::from_millis(1500);
+pub(crate) const STATUS_AGE_MAX: Duration = Duration::from_millis(1500);
 
 pub(crate) struct Peer {
     pub address: Address,
@@ -41,6 +41,8 @@ pub(crate) enum CallError {
     Wire(#[from] WireError),
     #[error("it was started with other --peers, or its --data is of another cluster")]
     OtherMembership(Membership),
+    #[error("it advertises itself as {0}, and must be named so")]
+    OtherAddress(Address),
     #[error("it is not ready, or has a new node id")]
     Absent,
 }
@@ -49,7 +51,7 @@ impl CallError {
     pub fn is_misconfiguration(&self) -> bool {
         match self {
             Self::Wire(error) => error.is_misconfiguration(),
-            Self::OtherMembership(_) => true,
+            Self::OtherMembership(_) | Self::OtherAddress(_) => true,
             Self::Absent => false,
         }
     }
@@ -100,7 +102,12 @@ impl Peer {
 
     pub async fn ask_status(&self, membership: &Membership) -> Result<Status, CallError> {
         match self.call(&Request::Status(membership.clone()), &[]).await? {
-            Reply::Status(status) => Ok(*status),
+            // One process must not answer for two seats, under two names.
+            Reply::Status(status) => match membership.members.get(status.node_id.member()) {
+                Some(Some(seated)) if *seated == self.address => Ok(*status),
+                Some(Some(seated)) => Err(CallError::OtherAddress(seated.clone())),
+                _ => Err(CallError::Absent),
+            },
             Reply::OtherMembership(theirs) => Err(CallError::OtherMembership(theirs)),
             _ => Err(CallError::Absent),
         }

@@ -18,8 +18,8 @@ use crate::message::{NodeState, Status};
 use crate::raft::{EpochInfo, LogId, RaftMembership, Snapshot, SnapshotMeta};
 use crate::rules::{
     BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
-    LogHistory, Touch, choose_bootstrapper, detect_loss, majority, may_lend, missing_promises,
-    more_than_majority,
+    LogHistory, Touch, choose_bootstrapper, detect_loss, doubtful_work, majority, may_lend,
+    missing_promises, more_than_majority,
 };
 use crate::store::{Disk, Stored, replay};
 use crate::supervisor::{Supervisor, TICK};
@@ -43,6 +43,7 @@ pub(crate) struct PendingNode {
     /// The epoch whose leader or bootstrapper has invited this node id.
     pub invitation: Option<Arc<EpochInfo>>,
     pub history: Option<LogHistory>,
+    pub open_work: BTreeSet<u64>,
     /// The witnesses as of the end of the log on disk.
     pub witnesses: WitnessSets<Address>,
     pub places: BTreeMap<Address, Place>,
@@ -71,6 +72,13 @@ impl LogOrigin {
             at_bootstrap: epoch_info.membership.clone(),
             logged,
         }
+    }
+
+    /// The coordinator to which the log gives the seat that is vacant in `ours`. That entry may have
+    /// been committed, although this coordinator did not get to adopt it.
+    pub fn successor(&self, ours: &Membership) -> Option<Address> {
+        let later = self.logged.as_ref().filter(|it| it.version > ours.version)?;
+        later.members.get(ours.vacancy()?)?.clone().filter(|_| later.cluster == ours.cluster)
     }
 
     /// The log's own coordinators, unless `ours` are those or have been logged by the same cluster.
@@ -114,11 +122,10 @@ impl StartMode {
 
 /// Why a bootstrap is allowed.
 pub(crate) enum BootstrapBasis {
-    /// The log is known to have every confirmed commit.
-    Verified,
-    /// Too few workers could vouch for it, but all coordinators and all of its witnesses have
-    /// answered, and none contradicts it.
-    Unverified,
+    /// An operator has asked for a new cluster.
+    Init,
+    /// The rules have chosen the log. See [`BootstrapDecision::Bootstrapper`] and [`doubtful_work`].
+    Chosen { is_verified: bool, doubtful_work: BTreeSet<u64> },
     /// An operator has asked for it. The epoch continues this history, and its state is marked
     /// incomplete.
     Recovery(LogHistory),
@@ -151,6 +158,7 @@ impl<M: StateMachine> LoadedStore<M> {
             epoch: self.stored.as_ref().map(|stored| stored.epoch_info.epoch),
             invitation: None,
             history: self.stored.as_ref().map(Stored::history),
+            open_work: self.machine.open_work(),
             witnesses: self.machine.witnesses(),
             places: self.machine.places(),
             voters: self.stored.as_ref().and_then(Stored::voters),
@@ -188,7 +196,11 @@ impl<M: StateMachine> LoadedStore<M> {
                     self = Self::new(disk, Some(*log))?;
                 }
                 let history = self.stored.as_ref().map(Stored::history);
-                let is_unverified = matches!(basis, BootstrapBasis::Unverified);
+                let is_unverified =
+                    matches!(basis, BootstrapBasis::Chosen { is_verified: false, .. });
+                if let BootstrapBasis::Chosen { doubtful_work, .. } = &basis {
+                    self.machine.doubt(doubtful_work);
+                }
                 let base = if let BootstrapBasis::Recovery(base) = basis {
                     // This goes into the first snapshot, so that no leader ever trusts the old
                     // state.
@@ -295,12 +307,14 @@ pub(crate) async fn await_start<M: StateMachine>(
         }
         let basis = match (decision, detect_loss(&evidence)) {
             (Bootstrapper { .. }, _) if !is_ready => None,
-            (Bootstrapper { is_verified: true, .. }, _) => Some(BootstrapBasis::Verified),
-            (Bootstrapper { is_verified: false, .. }, _) => Some(BootstrapBasis::Unverified),
+            (Bootstrapper { at, is_verified }, _) => {
+                let doubtful_work = doubtful_work(&evidence, at);
+                Some(BootstrapBasis::Chosen { is_verified, doubtful_work })
+            }
             // A client sends `init` to every coordinator at once, and rival epochs would split the
             // majority. So only the first member bootstraps, whichever of them was asked.
             (NewCluster, _) => (node_id.member() == 0 && statuses.iter().any(Status::wants_init))
-                .then_some(BootstrapBasis::Verified),
+                .then_some(BootstrapBasis::Init),
             (Blocked(_), Some(loss)) if statuses.iter().any(Status::wants_recovery) => {
                 let is_bootstrapper = pending_nodes[loss.bootstrapper].node_id == node_id;
                 (is_bootstrapper && !must_wait).then_some(BootstrapBasis::Recovery(loss.history))
@@ -344,6 +358,7 @@ pub(crate) fn evidence(members: &PeerSet, statuses: &[Status]) -> Evidence {
     });
     Evidence {
         members: members.count(),
+        has_vacancy: members.membership.vacancy().is_some(),
         reports: statuses.iter().filter_map(Status::report).cloned().collect(),
         active: applied.cloned().collect(),
     }

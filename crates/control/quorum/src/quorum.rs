@@ -1,6 +1,6 @@
 //! The handle through which a coordinator uses the quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::io;
 use std::path::PathBuf;
@@ -63,6 +63,16 @@ pub trait StateMachine:
     /// Tells the state that it lacks commands that were confirmed before this epoch began. See
     /// [`Quorum::recover`].
     fn mark_incomplete(&mut self, _epoch: u64) {}
+
+    /// The ids of whatever is under way, and may be reported as ended before any worker has witnessed
+    /// that. No id is used twice.
+    fn open_work(&self) -> BTreeSet<u64> {
+        BTreeSet::new()
+    }
+
+    /// Tells the state that this open work [may have ended](crate::rules::doubtful_work) before this
+    /// epoch began.
+    fn doubt(&mut self, _work: &BTreeSet<u64>) {}
 
     /// The newest membership that was logged. See [`Quorum::next_membership`].
     fn membership(&self) -> Option<Membership> {
@@ -192,7 +202,7 @@ impl<M: StateMachine> Quorum<M> {
         let evidence = evidence(&members, &statuses);
         let has_listened = evidence.reports.iter().all(|report| report.listened >= LISTEN_MIN);
         match choose_bootstrapper(&evidence) {
-            _ if evidence.reports.len() < members.count() => {}
+            _ if !evidence.are_all_present() => {}
             BootstrapDecision::NewCluster if has_listened || !awaits_workers => {
                 *supervisor.init_wanted_until.lock() = Instant::now() + INIT_TIME_MAX
             }

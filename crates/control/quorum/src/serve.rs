@@ -27,7 +27,10 @@ pub(crate) async fn serve<M: StateMachine>(
                     members => Some(Reply::OtherMembership(members.membership.clone())),
                 }
             }
-            Request::Cluster => Some(Reply::Cluster(supervisor.cluster_on_disk())),
+            Request::Identity => {
+                let address = supervisor.membership.address().clone();
+                Some(Reply::Identity(address, supervisor.cluster_on_disk()))
+            }
             Request::Applied => Some(Reply::Applied(supervisor.applied())),
             Request::Claim(address) => {
                 supervisor.note_claim(address);

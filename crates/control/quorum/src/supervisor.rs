@@ -33,7 +33,7 @@ use crate::loan::Loan;
 use crate::members::{MemberIndex, NodeId, PeerSet};
 use crate::membership::LocalMembership;
 use crate::message::{NodeState, Reply, Request, Status};
-use crate::peer::{CallError, Peer};
+use crate::peer::{CallError, Peer, STATUS_AGE_MAX};
 use crate::pending::{LoadedStore, LogOrigin, PendingNode, StartMode, await_start};
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
@@ -82,6 +82,9 @@ pub(crate) struct Supervisor<M: StateMachine> {
     origin: Mutex<Option<LogOrigin>>,
     /// The stranger that last counted this coordinator among its cluster's, and when.
     claim: Mutex<Option<(Address, Instant)>>,
+    /// The [successor](LogOrigin::successor) that last answered without a later membership, and when
+    /// it was asked.
+    unseated: Mutex<Option<(Address, Instant)>>,
     /// The last entry that an earlier node of this process applied.
     applied_earlier: Mutex<Option<WitnessedPosition>>,
     folder: PathBuf,
@@ -164,6 +167,7 @@ impl<M: StateMachine> Supervisor<M> {
             obstacle: Mutex::default(),
             origin: Mutex::default(),
             claim: Mutex::default(),
+            unseated: Mutex::default(),
             applied_earlier: Mutex::default(),
             folder,
             build,
@@ -239,6 +243,7 @@ impl<M: StateMachine> Supervisor<M> {
             Phase::Loading => return None,
             Phase::Active(node) => (node.node_id, node.status(members, self.searching_workers())),
             Phase::Pending(pending) => {
+                let silent_successor = self.silent_successor(&members.membership);
                 let memory = self.memory.lock();
                 let report = LogReport {
                     history: pending.history.clone(),
@@ -248,6 +253,8 @@ impl<M: StateMachine> Supervisor<M> {
                         .as_ref()
                         .and_then(|it| it.other_members(&members.membership)),
                     claimed_by: self.claimant(members),
+                    silent_successor,
+                    open_work: pending.open_work.clone(),
                     witnesses: pending.witnesses.clone(),
                     places: pending.places.clone(),
                     voters: pending.voters.clone(),
@@ -483,7 +490,8 @@ impl<M: StateMachine> Supervisor<M> {
                     self.answer_in_reverse(peer, members.own),
                 )
             };
-            join_all(members.peers().map(attend)).await;
+            let peers = join_all(members.peers().map(attend));
+            join(peers, self.poll_successor(&members.membership)).await;
         };
         let polls = self.membership.restart_on_change(poll_all);
         tokio::join!(self.stop.run_until_cancelled(polls), self.run_nodes(store));
@@ -518,6 +526,38 @@ impl<M: StateMachine> Supervisor<M> {
             }
             sleep(TICK).await;
         }
+    }
+
+    /// Keeps asking the coordinator to which the log gives the vacant seat whether it has taken it.
+    async fn poll_successor(&self, membership: &Membership) {
+        while membership.vacancy().is_some() {
+            if let Some(address) = self.successor(membership).filter(|_| self.raft_node().is_none())
+            {
+                let asked_at = clock::now();
+                match self.membership.stranger(&address).ask_status(membership).await {
+                    Err(CallError::OtherMembership(theirs))
+                        if theirs.cluster == membership.cluster
+                            && theirs.version > membership.version =>
+                    {
+                        self.adopt_from_peer(theirs).await
+                    }
+                    Err(CallError::OtherMembership(_) | CallError::Absent) => {
+                        *self.unseated.lock() = Some((address, asked_at))
+                    }
+                    _ => {}
+                }
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    fn successor(&self, membership: &Membership) -> Option<Address> {
+        self.origin.lock().as_ref()?.successor(membership)
+    }
+
+    fn silent_successor(&self, membership: &Membership) -> Option<Address> {
+        let heard = self.unseated.lock().clone().filter(|it| clock::now() - it.1 < STATUS_AGE_MAX);
+        self.successor(membership).filter(|address| heard.is_none_or(|it| it.0 != *address))
     }
 
     /// A peer that has restarted has applied nothing, but its disk may still have what it applied before.

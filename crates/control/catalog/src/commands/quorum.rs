@@ -1,6 +1,6 @@
 //! Terms, epochs and coordinators, and the workers that witness the log.
 
-use lazyjoin_model::{Membership, WitnessSets, WorkerId};
+use lazyjoin_model::{JobId, Membership, WitnessSets, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
@@ -22,6 +22,8 @@ pub enum QuorumCommand {
     SetWitnesses(WitnessSets<WorkerId>),
     /// Enough workers have witnessed the log up to this sequence.
     Witnessed(u64),
+    /// The new epoch may lack the entry that failed this job. See [`Job::awaits_client`](crate::Job).
+    AwaitClient(JobId),
 }
 
 impl Subject for QuorumCommand {
@@ -31,7 +33,7 @@ impl Subject for QuorumCommand {
             Self::Lead | Self::BeginEpoch(_) => Witnessing::Needed,
             // The leader has the beginning of a change witnessed, but no reply depends on that.
             Self::SetWitnesses(_) => Witnessing::NotNeeded,
-            Self::HandOver | Self::Witnessed(_) => Witnessing::NotNeeded,
+            Self::HandOver | Self::Witnessed(_) | Self::AwaitClient(_) => Witnessing::NotNeeded,
         }
     }
 }
@@ -47,6 +49,7 @@ impl Catalog {
                 self.epoch = epoch;
                 self.jobs.carry_over();
             }
+            AwaitClient(job) => self.jobs.await_client(job),
             HandOver => self.jobs.count_handover(),
             ChangeMembership(membership) => {
                 if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {

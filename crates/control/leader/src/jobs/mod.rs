@@ -27,12 +27,14 @@ mod securing;
 mod sharing;
 mod stage_plan;
 mod unchanged;
+mod unclaimed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Catalog, Job, Past};
-use lazyjoin_model::{JobId, Policy, SegmentId, Url, Work, WorkerId};
+use lazyjoin_model::{JobId, Policy, Role, SegmentId, Url, Work, WorkerId};
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
 use lazyjoin_scheduler::Fleet;
 
@@ -47,6 +49,7 @@ pub(crate) use self::runner::Runner;
 use self::securing::Securing;
 use self::sharing::{AtTable, contender};
 use self::unchanged::Unchanged;
+use self::unclaimed::{Unclaimed, claimed_by};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
@@ -63,6 +66,8 @@ pub(crate) struct Jobs {
     answering: Answering,
     contention: Contention,
     kept: KeptWork,
+    /// The jobs that [awaited their clients](unclaimed), which this leader has since heard.
+    claimed: BTreeSet<JobId>,
     /// Those of each join into object storage, until it is `Finishing`.
     indexes: BTreeMap<JobId, Indexes>,
 }
@@ -103,6 +108,18 @@ impl Jobs {
     /// Holds back the job that was just submitted until the quorum has logged it.
     pub fn add(&mut self, job: JobId, catalog: &Catalog) {
         self.runners.insert(job, Runner::Unlogged { sequence: catalog.sequence() });
+    }
+
+    /// Call this before a request is served. It lets a job go on that was held back for that client.
+    pub fn note_claim(&mut self, request: &Request, role: Role, cluster: &mut Director) {
+        let named = claimed_by(request, role).and_then(|name| cluster.catalog().jobs().named(name));
+        if let Some((&Job { id, awaits_client: true, .. }, None)) = named
+            && self.claimed.insert(id)
+            && let Some(runner @ Runner::Unclaimed(_)) = self.get_mut(id)
+        {
+            *runner = Runner::Queued;
+            self.start_waiting(cluster);
+        }
     }
 
     pub fn answer(
@@ -205,6 +222,7 @@ impl Jobs {
         tracing::info!(%job, name, "a job has ended");
         self.answering.retain(|job| self.runners.contains_key(&job));
         self.indexes.remove(&job);
+        self.claimed.remove(&job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
             matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
@@ -273,7 +291,7 @@ impl Jobs {
                 has_started = true;
             }
         }
-        let is_waiting = |job| matches!(self.runners.get(&job), Some(Runner::Rechecking(_)));
+        let is_waiting = |job| self.runners.get(&job).is_some_and(Runner::keeps_work);
         self.kept.close_unless(is_waiting, cluster.outbox);
         has_started
     }
@@ -289,6 +307,9 @@ impl Jobs {
             Some(writing) if writing.intent.is_some() => {
                 let publishing = Publishing::new(job, timer, &self.contention.turns, cluster.log);
                 return Some(Runner::Publishing(publishing));
+            }
+            _ if running.awaits_client && !self.claimed.contains(&job) => {
+                return Some(Runner::Unclaimed(Unclaimed(timer)));
             }
             Some(writing) if writing.sealed.is_some() => {
                 let indexes = self.indexes.remove(&job).unwrap_or_default();
@@ -419,7 +440,9 @@ impl Jobs {
                 Runner::Join(join) => {
                     join.adopt(worker, own.next(), &mut self.contention.progress, cluster)
                 }
-                Runner::Rechecking(_) => own.for_each(|retained| self.kept.keep(worker, retained)),
+                _ if runner.keeps_work() => {
+                    own.for_each(|retained| self.kept.keep(worker, retained))
+                }
                 _ => {}
             }
         }

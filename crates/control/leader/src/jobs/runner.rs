@@ -13,6 +13,7 @@ use super::load::Load;
 use super::securing::Securing;
 use super::sharing::Sharing;
 use super::unchanged::Unchanged;
+use super::unclaimed::Unclaimed;
 use crate::cluster::outbox::Subject;
 use crate::cluster::views::{Director, Observer};
 use crate::join::Join;
@@ -37,6 +38,8 @@ pub(crate) enum Runner {
     },
     /// It starts as soon as there is room for it.
     Queued,
+    /// It is `Queued` again once its client shows that it is still waiting.
+    Unclaimed(Unclaimed),
     Join(Box<Join>),
     Attach(Attach),
     Load(Box<Load>),
@@ -63,6 +66,7 @@ macro_rules! without_holders {
     () => {
         Runner::Unlogged { .. }
             | Runner::Queued
+            | Runner::Unclaimed(_)
             | Runner::Staging
             | Runner::Listing(_)
             | Runner::Preflight(_)
@@ -135,6 +139,11 @@ impl Runner {
             Runner::Join(_) | Runner::Load(_) | Runner::Adoption(_) => true,
             Runner::Unchanged(_) | Runner::Attach(_) | without_holders!() => false,
         }
+    }
+
+    /// Whether workers should keep what they have of its join, although that may not go on yet.
+    pub(super) fn keeps_work(&self) -> bool {
+        matches!(self, Runner::Rechecking(_) | Runner::Unclaimed(_))
     }
 
     /// Whether a refresh must decide again what to do.
@@ -210,6 +219,7 @@ impl Runner {
         match self {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
             Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_) => None,
+            Runner::Unclaimed(_) => None,
             Runner::Attach(it) => Some(&mut it.timer),
             Runner::Listing(it) => Some(&mut it.timer),
             Runner::Preflight(it) => Some(&mut it.timer),
@@ -222,6 +232,7 @@ impl Runner {
     pub(super) fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
         match self {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}
+            Runner::Unclaimed(it) => it.review(&mut cluster.proposer()),
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
             Runner::Attach(attach) => attach.review(&mut cluster.decider()),
             Runner::Load(load) => load.review(cluster),

@@ -426,6 +426,7 @@ impl Leader {
         if let Err(failure) = limits::check(&request) {
             return cluster.log.reply(ticket, Err(failure.into()));
         }
+        jobs.note_claim(&request, role, cluster);
         let builds = &self.sessions.builds;
         let reply = match request {
             Request::Recover(step) => {

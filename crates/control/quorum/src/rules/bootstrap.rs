@@ -17,6 +17,7 @@
 //!
 //! An empty disk, or one of another cluster, fills a seat but offers no log. A worker with no
 //! position vouches for nothing. No wait, however long, stands in for a node that has not answered.
+//! The seat that a replacement has vacated has no node to wait for, unless some log has filled it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,6 +46,11 @@ pub struct LogReport {
     pub other_members: Option<Vec<Address>>,
     /// A coordinator that is not among this node's peers, but counts it among those of its cluster.
     pub claimed_by: Option<Address>,
+    /// The coordinator to which this log gives the vacant seat, unless it has just shown that it has
+    /// not taken it.
+    pub silent_successor: Option<Address>,
+    /// The [open work](crate::StateMachine::open_work) as of the end of this log.
+    pub open_work: BTreeSet<u64>,
     /// The witnesses as of the end of this log.
     pub witnesses: WitnessSets<Address>,
     /// The place that this log has confirmed for each of them, unless it has moved since.
@@ -98,6 +104,8 @@ impl WorkerReport {
 pub struct Evidence {
     /// The size of the quorum.
     pub members: usize,
+    /// Whether a replacement has vacated one of those seats. It still counts towards a majority's size.
+    pub has_vacancy: bool,
     /// They must be of nodes that were all pending at one moment.
     pub reports: Vec<LogReport>,
     /// What coordinators have said that they had applied. They may still be in some epoch, or have
@@ -177,7 +185,7 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
     if let Some((node, position)) = positions.find(|it| is_behind(best.map(|it| it.1), it.1)) {
         return Err(BootstrapObstacle::Behind { node: node.clone(), position });
     }
-    let are_all_present = reports.len() == *members;
+    let are_all_present = evidence.are_all_present();
     let Some((at, log)) = best else {
         let new = are_all_present.then_some(BootstrapDecision::NewCluster);
         return new.ok_or(BootstrapObstacle::TooFewCoordinators);
@@ -187,10 +195,8 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
     let is_majority = |counts: &dyn Fn(&LogReport) -> bool| {
         reports.iter().filter(|report| counts(report)).count() >= majority(*members)
     };
-    let is_only_epoch = evidence.is_only_epoch(log, &reports[at]);
     let backs = |report: &LogReport| {
-        report.remembers(log, &reports[at]) && (is_only_epoch || !report.was_out_of_touch)
-            || report.has_vouchers(log, &reports[at])
+        evidence.is_known_to(report, log, &reports[at]) || report.has_vouchers(log, &reports[at])
     };
     if is_majority(&backs) {
         return Ok(BootstrapDecision::Bootstrapper { at, is_verified: true });
@@ -207,6 +213,13 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
 }
 
 impl Evidence {
+    /// Whether no coordinator is left that could have a later log.
+    pub(crate) fn are_all_present(&self) -> bool {
+        let is_still_vacant =
+            self.has_vacancy && self.reports.iter().all(|it| it.silent_successor.is_none());
+        self.reports.len() + usize::from(is_still_vacant) == self.members
+    }
+
     /// The most up-to-date log of the cluster that these coordinators belong to, and its report's
     /// index. Logs of two clusters are never compared, since a younger cluster has later terms.
     pub(crate) fn best_log(&self) -> Result<Option<(usize, &LogHistory)>, BootstrapObstacle> {
@@ -214,6 +227,17 @@ impl Evidence {
         let ours = self.logs().filter(|(_, log)| log.cluster == cluster);
         let best = ours.max_by_key(|(_, log)| log.end());
         Ok(best.filter(|&(at, _)| !self.is_disowned(cluster, &self.reports[at].witnesses)))
+    }
+
+    /// Whether the process that gave `report` knows by itself that `log` has all that its seat has logged.
+    pub(super) fn is_known_to(
+        &self,
+        report: &LogReport,
+        log: &LogHistory,
+        holder: &LogReport,
+    ) -> bool {
+        report.remembers(log, holder)
+            && (!report.was_out_of_touch || self.is_only_epoch(log, holder))
     }
 
     /// Whether no standby can have bootstrapped an epoch behind the backs of the nodes that remember this
@@ -367,7 +391,7 @@ mod tests {
             LogReport { history, has_caught_up, ..LogReport::default() }
         };
         let reports = ends.iter().map(report).collect();
-        let evidence = Evidence { members: 5, reports, active: Vec::new() };
+        let evidence = Evidence { members: 5, reports, ..Evidence::default() };
         (0..ends.len()).filter(|&at| may_lend(&evidence, at)).collect()
     }
 
@@ -393,7 +417,7 @@ mod tests {
                 }
             };
             let reports = vec![report(1), report(2)];
-            decide(&Evidence { members: 3, reports, active: Vec::new() }).is_ok()
+            decide(&Evidence { members: 3, reports, ..Evidence::default() }).is_ok()
         };
         assert!(is_founded([1, 2, 3]) && is_founded([11, 2, 3]));
         assert!(!is_founded([4, 2, 3]));
@@ -416,7 +440,8 @@ mod tests {
                 listened: LISTEN_MAX,
                 ..LogReport::default()
             };
-            decide(&Evidence { members, reports: vec![report; count], active: Vec::new() }).is_ok()
+            decide(&Evidence { members, reports: vec![report; count], ..Evidence::default() })
+                .is_ok()
         };
         assert!(!is_founded(2, 3, true) && !is_founded(1, 1, true));
         assert!(is_founded(2, 3, false) && is_founded(3, 3, true) && is_founded(1, 1, false));
@@ -447,7 +472,7 @@ mod tests {
             let workers = [(Address("worker:1".into()), report)].into();
             let own = LogReport { history: history.clone(), ..LogReport::default() };
             let reports = vec![own, LogReport { workers, ..LogReport::default() }];
-            let evidence = Evidence { members: 5, reports, active: Vec::new() };
+            let evidence = Evidence { members: 5, reports, ..Evidence::default() };
             assert_eq!(may_lend(&evidence, 0), is_lent);
         }
     }

@@ -31,7 +31,7 @@ pub struct StateLoss {
 
 pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
     use BootstrapObstacle::{Behind, Forked, Unverified};
-    let Evidence { members, reports, .. } = evidence;
+    let reports = &evidence.reports;
     let are_promises_overdue = |at| {
         let mut wanted = reports.iter().filter_map(|it| it.wanted).filter(|it| it.1 >= LISTEN_MAX);
         wanted.any(|(promise, _)| missing_promises(evidence, at, Some(promise)).is_some())
@@ -45,7 +45,7 @@ pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
         }
         _ => return None,
     };
-    if reports.len() < *members || reports.iter().any(|report| report.listened < listening) {
+    if !evidence.are_all_present() || reports.iter().any(|report| report.listened < listening) {
         return None;
     }
     let (bootstrapper, history) = match evidence.best_log().ok()? {
@@ -71,13 +71,18 @@ pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
     Some(StateLoss { bootstrapper, history, workers, is_certain })
 }
 
-/// A stray worker of another cluster must not decide which one is recovered.
+/// A stray worker of another cluster must not decide which one is recovered. Nor must any number of
+/// ephemeral ones, which hold no table, and will have joined a cluster that was formed by mistake.
 fn most_common_cluster(evidence: &Evidence) -> Option<ClusterId> {
     let mut workers: BTreeMap<ClusterId, BTreeSet<&Address>> = BTreeMap::new();
     for (worker, witnessed) in evidence.witnessed_positions() {
         workers.entry(witnessed.cluster).or_default().insert(worker);
     }
-    workers.iter().min_by_key(|(_, workers)| Reverse(workers.len())).map(|(&cluster, _)| cluster)
+    let is_stable = |worker| !evidence.reports.iter().any(|it| it.ephemeral.contains(worker));
+    let largest = workers.iter().min_by_key(|(_, workers)| {
+        Reverse((workers.iter().filter(|&&it| is_stable(it)).count(), workers.len()))
+    });
+    largest.map(|(&cluster, _)| cluster)
 }
 
 #[cfg(test)]
@@ -103,7 +108,7 @@ mod tests {
     }
 
     fn detect_loss(members: usize, reports: &[LogReport]) -> Option<StateLoss> {
-        super::detect_loss(&Evidence { members, reports: reports.to_vec(), active: Vec::new() })
+        super::detect_loss(&Evidence { members, reports: reports.to_vec(), ..Evidence::default() })
     }
 
     #[test]
@@ -123,6 +128,15 @@ mod tests {
         let StateLoss { bootstrapper, history, workers, .. } = detect_loss(3, &reports).unwrap();
         assert_eq!((bootstrapper, workers.len(), history.end()), (1, 2, Some(at(4, 20))));
         assert!(history.contains(at(1, 9)));
+    }
+
+    #[test]
+    fn ephemeral_workers_do_not_outvote_a_stable_one() {
+        let witnessed = [1, 2, 2].map(|cluster| at(1, 9).in_cluster(ClusterId(cluster)));
+        let mut report = report(None, &witnessed);
+        report.ephemeral = report.workers.keys().skip(1).cloned().collect();
+        let StateLoss { history, workers, .. } = detect_loss(1, &[report]).unwrap();
+        assert_eq!((history.cluster, workers.len()), (ClusterId(1), 1));
     }
 
     #[test]

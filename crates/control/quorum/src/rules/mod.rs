@@ -5,6 +5,7 @@ mod bootstrap;
 mod epoch_end;
 mod history;
 mod loss;
+mod open_work;
 mod promises;
 mod touch;
 
@@ -18,6 +19,7 @@ pub(crate) use epoch_end::{
 };
 pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss};
+pub use open_work::doubtful_work;
 pub use promises::missing_promises;
 pub(crate) use touch::{BACKLOG_TIME, BARE_MAJORITY_WAIT, Heard, Touch, more_than_majority};
 

@@ -10,7 +10,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lazyjoin_model::{Address, ClusterId, Place, Promise, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{
+    Address, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
+};
 use lazyjoin_quorum::rules::WorkerReport;
 use lazyjoin_quorum::{
     Config, ConfirmLeadershipError, InitError, MemberState, ProposeError, Quorum, StateMachine,
@@ -38,6 +40,7 @@ pub struct TestState {
     pub roster: Vec<Address>,
     /// Large values, to make the log and the snapshots grow.
     pub blobs: BTreeMap<u64, Bytes>,
+    pub membership: Option<Membership>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +48,7 @@ pub enum Write {
     Value(u64),
     Roster(Vec<Address>),
     Blob(u64, Bytes),
+    Membership(Membership),
 }
 
 /// Bytes that take their full size in the log, where anything regular would be compressed.
@@ -61,6 +65,7 @@ impl StateMachine for TestState {
     fn apply(&mut self, write: Write) -> usize {
         match write {
             Write::Value(value) => self.values.push(value),
+            Write::Membership(membership) => self.membership = Some(membership),
             Write::Roster(roster) => self.roster = roster,
             Write::Blob(number, blob) => drop(self.blobs.insert(number, blob)),
         }
@@ -69,6 +74,10 @@ impl StateMachine for TestState {
 
     fn witnesses(&self) -> WitnessSets<Address> {
         WitnessSets::of(self.roster.clone())
+    }
+
+    fn membership(&self) -> Option<Membership> {
+        self.membership.clone()
     }
 
     fn places(&self) -> BTreeMap<Address, Place> {

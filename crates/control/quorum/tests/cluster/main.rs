@@ -6,4 +6,5 @@ mod forming;
 mod leading;
 #[cfg(target_os = "linux")]
 mod process;
+mod replacing;
 mod returning;

@@ -4,6 +4,7 @@
 //! `cargo test --release -p lazyjoin-quorum --test model -- --include-ignored --nocapture` also
 //! runs the larger searches, and prints each one's size and each flaw's shortest trace.
 
+mod failures;
 mod oracle;
 mod witnesses;
 mod world;

@@ -89,7 +89,8 @@ fn decide(bounds: &Bounds, mut reports: Vec<LogReport>) -> Option<usize> {
             _ => {}
         }
     }
-    match choose_bootstrapper(&Evidence { members: bounds.members, reports, active: Vec::new() }) {
+    match choose_bootstrapper(&Evidence { members: bounds.members, reports, ..Evidence::default() })
+    {
         BootstrapDecision::Bootstrapper { at, .. } => Some(at),
         _ => None,
     }

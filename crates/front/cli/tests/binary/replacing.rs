@@ -6,16 +6,16 @@ use crate::busy::Busy;
 use crate::harness::{JOIN, Running, Shell, cluster, cluster_with_tables, spec, wait_until};
 
 /// Another port on the host of `node`, which belongs to this cluster alone.
-fn beside(cluster: &Cluster, node: Node) -> String {
+pub fn beside(cluster: &Cluster, node: Node) -> String {
     format!("{}:7500", cluster.address(node).ip())
 }
 
-fn start_beside(shell: &Shell, cluster: &Cluster, node: Node, peers: &[String]) -> Running {
+pub fn start_beside(shell: &Shell, cluster: &Cluster, node: Node, peers: &[String]) -> Running {
     let (address, peers) = (beside(cluster, node), peers.join(","));
     shell.spawn(&format!("coordinator --listen {address} --peers {peers} --data new-{node}"))
 }
 
-fn replace(shell: &Shell, cluster: &Cluster, old: Node) -> Running {
+pub fn replace(shell: &Shell, cluster: &Cluster, old: Node) -> Running {
     let others = cluster.coordinators().filter(|&node| node != old);
     let peers = Vec::from_iter(others.map(|node| cluster.address(node).to_string()));
     let new = start_beside(shell, cluster, old, &peers);

@@ -18,6 +18,8 @@ use outage::Loss;
 #[derive(Clone, Copy, Debug)]
 struct Bounds {
     coordinators: usize,
+    /// What a replacement has done to the seat of a coordinator that does not answer.
+    seat: Seat,
     workers: usize,
     /// How often the set of witnesses may change.
     changes: usize,
@@ -26,6 +28,15 @@ struct Bounds {
     /// How many workers may stop and be given up, so that the witnesses change without them.
     stops: usize,
     flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Seat {
+    Kept,
+    /// It was vacant when the commit was made, and still is.
+    Vacated,
+    /// Its successor may have the commit. The others have logged its arrival, but have not adopted that.
+    Refilled,
 }
 
 /// A part of the rule that is left out, or a condition of the promise that is dropped.
@@ -47,6 +58,8 @@ enum Flaw {
     /// A process that has run on vouches from memory, wherever it runs.
     VouchFromAnyPlace,
     IgnoreRunningCoordinators,
+    /// A seat counts as vacant although a log has filled it.
+    IgnoreTheSuccessor,
     /// A clean stop is enough to give a worker up, so nobody is at fault if it starts again.
     GiveUpWithoutAnOperator,
     /// The promise is made although two witnesses may return with old disks.
@@ -57,11 +70,17 @@ enum Flaw {
     PromiseWithTheFirstLog,
 }
 
-const SMALL: Bounds =
-    Bounds { coordinators: 3, workers: 3, changes: 2, moves: 0, stops: 0, flaw: None };
+const SMALL: Bounds = Bounds {
+    coordinators: 3,
+    seat: Seat::Kept,
+    workers: 3,
+    changes: 2,
+    moves: 0,
+    stops: 0,
+    flaw: None,
+};
 /// The fewest workers of which a bootstrap need not hear all, if they have restarted.
-const SIX_WORKERS: Bounds =
-    Bounds { coordinators: 1, workers: 6, changes: 0, moves: 0, stops: 0, flaw: None };
+const SIX_WORKERS: Bounds = Bounds { coordinators: 1, workers: 6, changes: 0, ..SMALL };
 
 fn search(bounds: Bounds) -> Option<Loss> {
     let exposures = past::exposures(&bounds);
@@ -80,6 +99,18 @@ fn nothing_confirmed_is_lost_while_the_witnesses_change_and_disks_are_lost() {
 fn nothing_confirmed_is_lost_by_a_lone_coordinator() {
     assert!(search(Bounds { coordinators: 1, ..SMALL }).is_none());
     assert!(search(SIX_WORKERS).is_none());
+}
+
+#[test]
+fn nothing_confirmed_is_lost_in_the_middle_of_a_replacement() {
+    for seat in [Seat::Vacated, Seat::Refilled] {
+        assert!(search(Bounds { seat, changes: 1, ..SMALL }).is_none());
+        assert!(
+            search(Bounds { seat, coordinators: 5, workers: 2, changes: 0, ..SMALL }).is_none()
+        );
+    }
+    let flaw = Some(Flaw::IgnoreTheSuccessor);
+    assert!(search(Bounds { seat: Seat::Refilled, flaw, changes: 1, ..SMALL }).is_some());
 }
 
 const MOVING: Bounds = Bounds { coordinators: 1, changes: 1, moves: 1, ..SMALL };

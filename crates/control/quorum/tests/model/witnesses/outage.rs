@@ -9,7 +9,7 @@ use lazyjoin_quorum::rules::{
 };
 
 use super::past::{Exposure, Worker};
-use super::{Bounds, Flaw, release_0_1};
+use super::{Bounds, Flaw, Seat, release_0_1};
 
 const OURS: ClusterId = ClusterId(1);
 const FOREIGN: ClusterId = ClusterId(2);
@@ -60,7 +60,9 @@ pub fn find_loss(bounds: &Bounds, exposure: &Exposure) -> Option<Loss> {
     // A majority has the commit. More copies would only give the rule more to go by.
     let has_commit = (0..bounds.coordinators).map(|at| at < majority(bounds.coordinators));
     let all = [Silent, Running, StillInItsEpoch, Restarted, OldDisk, EmptyDisk, ForeignDisk];
-    let quorums = assignments(has_commit.map(|it| (it, ())), &all);
+    let seated = bounds.coordinators - usize::from(bounds.seat == Seat::Vacated);
+    let mut quorums = assignments(has_commit.take(seated).map(|it| (it, ())), &all);
+    quorums.retain(|it| bounds.seat != Seat::Refilled || it.iter().any(|node| node.1 == Silent));
     let roles = exposure.workers.iter().map(|it| (it.knows_better, it));
     let mut conditions = vec![Silent, Running, Restarted, OldDisk, EmptyDisk, ForeignDisk];
     conditions.extend([Sleeper, SleeperElsewhere].into_iter().filter(|_| bounds.moves > 0));
@@ -162,10 +164,13 @@ fn loses_the_commit(
     let settled = (0..workers.len()).filter(|&at| !exposure.workers[at].has_moved);
     let heard = workers.iter().enumerate();
     let heard = heard.filter_map(|(at, &node)| Some((name(&at), worker_report(bounds, node)?)));
+    let awaits_successor =
+        bounds.seat == Seat::Refilled && bounds.flaw != Some(Flaw::IgnoreTheSuccessor);
     let report = |&&node: &&Node| LogReport {
         history: state(node).map(|(cluster, end)| LogHistory::new(cluster).continued_to(end)),
         other_members: None,
         claimed_by: None,
+        silent_successor: (awaits_successor && node.1 < EmptyDisk).then(|| Address("d".into())),
         witnesses: match node.1 {
             EmptyDisk => WitnessSets::default(),
             ForeignDisk => WitnessSets::of([name(&usize::MAX)]),
@@ -182,6 +187,8 @@ fn loses_the_commit(
     let applied = |&node: &Node| Some((Address("c".into()), state(node)?.1.in_cluster(OURS)));
     let evidence = Evidence {
         members: bounds.coordinators,
+        // Only a disk of this cluster can say that a seat was vacated.
+        has_vacancy: bounds.seat != Seat::Kept && pending.iter().any(|it| it.1 < EmptyDisk),
         reports: pending.iter().map(report).collect(),
         active: active.filter_map(applied).collect(),
     };

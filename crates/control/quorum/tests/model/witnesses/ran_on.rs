@@ -33,7 +33,7 @@ fn goes_on(exposure: &Exposure, promise: Promise, has_promised: impl Fn(usize) -
         listened: LISTEN_MAX,
         ..LogReport::default()
     };
-    let evidence = Evidence { members: 1, reports: vec![report], active: Vec::new() };
+    let evidence = Evidence { members: 1, reports: vec![report], ..Evidence::default() };
     matches!(choose_bootstrapper(&evidence), BootstrapDecision::Bootstrapper { .. })
         && missing_promises(&evidence, 0, Some(PROMISE)).is_none()
 }

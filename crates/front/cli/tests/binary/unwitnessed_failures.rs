@@ -1,0 +1,67 @@
+//! A job that has failed while its workers were down stays failed, even if the coordinators lose that entry.
+
+use std::fs;
+
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+
+use crate::harness::{JOIN, Running, Shell, copy_folder, spec, wait_until};
+use crate::recovering::start;
+
+const AWAY: Node = Node::Coordinator(0);
+const EMPTIED: Node = Node::Coordinator(1);
+const KEPT: Node = Node::Coordinator(2);
+
+/// Starts the join `j`, which cannot advance. It is on the disks of both coordinators that are then up.
+fn begin_join(stall_timeout: &str) -> (Cluster, Shell, Running) {
+    let shell = Shell::new();
+    let env = shell.preload(include_str!("throttle.c"), "THROTTLE");
+    let cluster = Cluster::start(ClusterSpec { env, ..spec(2) }).unwrap();
+    let shell = shell.on(&cluster);
+    shell.load_samples();
+    cluster.kill(AWAY);
+    fs::write(shell.path("gated"), "").unwrap();
+    let join = shell.spawn_job(&format!("{JOIN} --stall-timeout {stall_timeout}"), "j");
+    (cluster, shell, join)
+}
+
+fn restart_with_one_disk(cluster: &Cluster, shell: &Shell) {
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.wipe(EMPTIED).unwrap();
+    fs::remove_file(shell.path("gated")).unwrap();
+    start(cluster, cluster.workers().chain([EMPTIED, KEPT]));
+}
+
+#[test]
+fn a_join_that_exited_with_1_does_not_commit_from_a_log_that_missed_its_failure() {
+    let (cluster, shell, join) = begin_join("20s");
+    start(&cluster, [AWAY]);
+    wait_until(|| {
+        let status = cluster.status().unwrap().unwrap_or_default();
+        status["coordinators"].to_string().matches(r#""voting":true"#).count() == 3
+    });
+    cluster.workers().for_each(|node| cluster.kill(node));
+    // It misses the failure by going back to this copy. If it were away, a stall of the machine would
+    // rightly leave the other two waiting for the workers.
+    cluster.pause(KEPT);
+    copy_folder(&cluster.data_dir(KEPT), &shell.path("lagging"));
+    cluster.resume(KEPT);
+    join.exits(1);
+
+    cluster.wipe(KEPT).unwrap();
+    copy_folder(&shell.path("lagging"), &cluster.data_dir(KEPT));
+    restart_with_one_disk(&cluster, &shell);
+    wait_until(|| {
+        let outcome = shell.spawn("job j --json").wait();
+        outcome.code == Some(0) && outcome.json().unwrap()["state"] != "running"
+    });
+    assert_eq!(shell.json("job j")["state"], "failed");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
+#[test]
+fn a_join_whose_client_still_waits_goes_on_from_one_disk() {
+    let (cluster, shell, join) = begin_join("10m");
+    restart_with_one_disk(&cluster, &shell);
+    join.exits(0);
+    shell.check_table("out", "inner");
+}

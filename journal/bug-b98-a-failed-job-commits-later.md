@@ -1,0 +1,33 @@
+# B98: a job that was reported as failed committed later
+
+**Found by** a model that tested the core.
+
+**How it showed.** A join exited with 1 while the workers and one coordinator were down. Then the leader died, and the other coordinator came back with an empty disk.
+The job resumed from the lagging log, with no client, and committed. The advised rerun left 600,000 rows for 300,000.
+
+**Cause.** A failure is reported without witnesses when they are out of reach. The workers then truthfully vouch for a log that lacks it.
+
+**Options.** Only the last was built. The others were worked through on paper.
+
+| Option | Why not |
+|---|---|
+| Exit with 3 for a failure without witnesses | A job must fail explicitly when its workers are gone. |
+| Fail every running job in a new epoch | A join must complete across restarts. |
+| Make every such job wait for its client | A job whose client has died would no longer survive a plain restart or an upgrade. |
+| Doubt jobs only if some disk is empty | A backup of any age does the same harm as an empty disk. |
+| Doubt each job that no majority shows as running, and make only those wait for their clients | Kept. |
+
+**Fix.** Each pending coordinator reports the jobs that are running in its log. The failure was on a majority of the disks, so any later majority has a member that logged it. If that process ran on, the
+best log has the failure. Otherwise its disk does not show the job as running, whether it is current, empty, foreign or from before the job. `doubtful_work` picks the jobs that lack such a majority, and the
+epoch's first snapshot marks them `awaits_client`.
+
+The leader holds a marked job back, and has the workers keep its work. A client that was told of a failure polls no more, so a long poll or an upload shows that this one was not, and the job goes on.
+A look with `lazyjoin job` does not count, nor does a reader. With no such client the job fails after its stall timeout, or 10 s if that is longer. A job in object storage first asks its table
+for its commit, as before, and one that is past its intent is not held.
+
+**Limits.** A disk that goes back to a copy made while the job ran shows it as running, and cannot be told from a sound one. A second client that follows the same job and missed the failure claims it, and so does
+a repeat with the same `--job-id`.
+
+**Cost.** Nothing in a running cluster. After a restart in which fewer than a majority of the disks know a job, it waits for its client's next poll, and fails if that client has gone.
+
+**Tests.** `cli/tests/binary/unwitnessed_failures.rs`, and the search in `quorum/tests/model/failures.rs`, which also finds the first limit.
