@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterId};
 
-/// Version 0 is the coordinators' `--peers`. Each later version is logged, and either vacates one
-/// index or fills the vacancy. So any majorities of two successive versions share a coordinator.
+/// Version 0 is the coordinators' `--peers`. Each later version is logged, and vacates one index, fills
+/// the vacancy, or repeats the list after a recovery.
+/// So any majorities of two successive versions share a coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     pub version: u64,

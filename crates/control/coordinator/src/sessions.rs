@@ -66,6 +66,7 @@ async fn admit(
         true => node.quorum.hear_ephemeral(hello.address.clone(), report),
         false => node.quorum.witness(hello.address.clone(), report),
     }
+    position.inspect(|&it| node.quorum.hear_of_coordinators(it, &hello.coordinators));
     let term = node.term.borrow().clone();
     // The lead is confirmed after the hello has arrived, so that a worker never joins a leader that
     // was deposed before the worker read its witnessed position.

@@ -11,7 +11,7 @@ use lazyjoin_leader::{Action, Input, Leader, Mode, Settings, Ticket};
 use lazyjoin_model::{ClusterId, KeyInfo, Membership, Role, WorkerId};
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, RetainedWork};
-use lazyjoin_quorum::rules::Epoch;
+use lazyjoin_quorum::rules::{Epoch, renumbered};
 use lazyjoin_quorum::{MemberState, ProposeError, Quorum};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -83,6 +83,9 @@ struct SessionHandle {
 /// Turns calls into the leader's inputs, and delivers its orders and replies.
 struct Driver {
     leader: Leader,
+    cluster: ClusterId,
+    /// The coordinators when the term began. After a recovery, the catalog may not have them.
+    first_membership: Membership,
     started_at: Instant,
     sessions: BTreeMap<WorkerId, SessionHandle>,
     replies: BTreeMap<Ticket, oneshot::Sender<Reply>>,
@@ -115,6 +118,8 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
     let settings = Settings { address, cluster, one_copy, is_hosted, seed, began_at };
     let mut driver = Driver {
         leader: Leader::new(settings, node.quorum.read(|replica| replica.0.clone())),
+        cluster,
+        first_membership: node.quorum.membership(),
         started_at: Instant::now(),
         sessions: BTreeMap::new(),
         replies: BTreeMap::new(),
@@ -248,12 +253,23 @@ impl Driver {
         if let Some(reply) = self.leader.turn_away(self.started_at.elapsed(), &hello) {
             return Err(reply);
         }
+        self.renumber_membership(!hello.coordinators.is_empty());
         let worker = self.leader.welcome(self.started_at.elapsed(), hello);
         let (id, ended) = (SessionId { worker, number: self.calls_seen }, CancellationToken::new());
         let (sender, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
         let handle = SessionHandle { id, orders: sender, _end_on_drop: ended.clone().drop_guard() };
         self.sessions.insert(worker, handle);
         Ok(Session { id, orders, ended })
+    }
+
+    /// Logs the present coordinators again if a recovery calls for that. Nobody awaits the reply.
+    fn renumber_membership(&mut self, was_replaced: bool) {
+        let (catalog, first) = (self.leader.catalog(), &self.first_membership);
+        let present = catalog.membership().filter(|it| it.version > first.version).unwrap_or(first);
+        let recovered_in = Epoch(catalog.recovery().epoch());
+        if let Some(next) = renumbered(present, self.cluster, recovered_in, was_replaced) {
+            self.handle(Input::ChangeMembership(Ticket(self.calls_seen), next));
+        }
     }
 
     fn send(&mut self, worker: WorkerId, order: Order) {

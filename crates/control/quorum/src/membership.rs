@@ -16,7 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_model::{Address, ClusterId, Membership};
+use futures::future::join_all;
+use lazyjoin_model::{Address, ClusterId, Membership, WitnessedPosition};
 use lazyjoin_wire::Security;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
@@ -24,7 +25,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ReplaceError;
-use crate::members::PeerSet;
+use crate::members::{PeerSet, first_membership};
 use crate::message::{Reply, Request};
 use crate::peer::{CallError, Peer};
 use crate::rules::majority;
@@ -42,12 +43,21 @@ pub(crate) struct LocalMembership {
     current: watch::Sender<Arc<PeerSet>>,
     /// Held while a membership is synced, so that an older one never overwrites a newer one.
     adopting: Arc<Mutex<()>>,
+    /// The latest position of any worker that knows of a replacement, and the coordinators that it names.
+    hearsay: parking_lot::Mutex<Option<(WitnessedPosition, Vec<Address>)>>,
 }
 
 impl LocalMembership {
     pub fn new(first: Membership, address: Address, security: Security, folder: PathBuf) -> Self {
         let current = watch::Sender::new(PeerSet::new(first, &address, &security).into());
-        Self { address, security, folder, current, adopting: Arc::default() }
+        Self {
+            address,
+            security,
+            folder,
+            current,
+            adopting: Arc::default(),
+            hearsay: Default::default(),
+        }
     }
 
     pub fn address(&self) -> &Address {
@@ -109,6 +119,38 @@ impl LocalMembership {
         let addresses = Vec::from_iter(addresses).join(",");
         tracing::info!(version, addresses, "the coordinators have changed");
         self.current.send_replace(Arc::new(members));
+    }
+
+    pub fn hear_of(&self, position: WitnessedPosition, named: &[Address]) {
+        let mut hearsay = self.hearsay.lock();
+        if !named.is_empty() && hearsay.as_ref().is_none_or(|it| it.0 <= position) {
+            *hearsay = Some((position, named.to_vec()));
+        }
+    }
+
+    /// Takes the workers' list of coordinators for `--peers`, if all on it answer and some of the `--peers`
+    /// do not. It is not stored, and has version 0, so every logged membership overrides it.
+    pub async fn update_peers(&self) {
+        let (present, hearsay) = (self.current(), self.hearsay.lock().clone());
+        let named = hearsay.map(|it| it.1).filter(|it| it.len() == present.count());
+        let Some(Ok(named)) = named.map(|it| first_membership(&self.address, it)) else { return };
+        if present.membership.version > 0 || named == present.membership {
+            return;
+        }
+        let do_all_answer = async |members: &PeerSet| {
+            let calls = members.peers().map(|peer| peer.call(&Request::Identity, &[]));
+            join_all(calls).await.iter().all(Result::is_ok)
+        };
+        let named = PeerSet::new(named, &self.address, &self.security);
+        if do_all_answer(&named).await && !do_all_answer(&present).await {
+            let _adopting = self.adopting.lock().await;
+            if self.current().membership.version == 0 {
+                tracing::warn!(
+                    "the workers know of a replacement, so their list overrides --peers"
+                );
+                self.current.send_replace(Arc::new(named));
+            }
+        }
     }
 
     /// The membership to log after `membership`, or `None` once `new` votes in place of `old`.

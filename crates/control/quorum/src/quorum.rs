@@ -347,6 +347,11 @@ impl<M: StateMachine> Quorum<M> {
         self.supervisor.witness(worker, report, true);
     }
 
+    /// Records the coordinators that were last named to a worker with this position.
+    pub fn hear_of_coordinators(&self, position: WitnessedPosition, named: &[Address]) {
+        self.supervisor.membership.hear_of(position, named);
+    }
+
     /// Records that a worker, in a session with this coordinator, has answered what was sent `age` ago.
     /// It had then gone to no other leader, so it vouches for a lone coordinator that was paused before.
     pub fn note_follower(&self, worker: &Address, place: Place, age: Duration) {

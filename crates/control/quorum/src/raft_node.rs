@@ -137,9 +137,13 @@ impl<M: StateMachine> RaftNode<M> {
             let statuses = supervisor.statuses();
             let mut members_up = Vec::from_iter(statuses.iter().map(|it| self.as_reachable(it)));
             // A leader that has lost its majority still sends heartbeats. They must not hold this
-            // node in an epoch that can never commit again.
-            let is_powerless =
-                |it: &Status| Some(it.node_id) == metrics.current_leader && !it.has_leader();
+            // node in an epoch that can never commit again. Nor must those of one whose address another
+            // process has taken, since no worker or client can call it.
+            let is_powerless = |it: &Status| {
+                let leader =
+                    metrics.current_leader.filter(|leader| leader.member() == it.node_id.member());
+                leader.is_some_and(|leader| leader != it.node_id || !it.has_leader())
+            };
             if statuses.iter().any(is_powerless) {
                 let followers = members_up.iter_mut().map(|it| &mut it.leader_contact);
                 followers

@@ -38,8 +38,8 @@ use crate::pending::{LoadedStore, LogOrigin, PendingNode, StartMode, await_start
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
 use crate::rules::{
-    BACKLOG_TIME, Heard, LogHistory, LogPosition, LogReport, Touch, WorkerReport, is_replaced,
-    is_vouched_for, majority,
+    BACKLOG_TIME, Heard, LISTEN_MIN, LogHistory, LogPosition, LogReport, Touch, WorkerReport,
+    is_replaced, is_vouched_for, majority,
 };
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
@@ -493,8 +493,18 @@ impl<M: StateMachine> Supervisor<M> {
             let peers = join_all(members.peers().map(attend));
             join(peers, self.poll_successor(&members.membership)).await;
         };
-        let polls = self.membership.restart_on_change(poll_all);
+        let polls = join(self.membership.restart_on_change(poll_all), self.update_peers());
         tokio::join!(self.stop.run_until_cancelled(polls), self.run_nodes(store));
+    }
+
+    /// A coordinator with no log has only its `--peers`, which may be from before a replacement.
+    async fn update_peers(&self) {
+        loop {
+            sleep(LISTEN_MIN).await;
+            if self.cluster_on_disk().is_none() {
+                self.membership.update_peers().await;
+            }
+        }
     }
 
     /// Keeps a peer's status fresh, and delivers its invitation when it has one.

@@ -217,6 +217,7 @@ impl Process {
         let hello = Hello {
             build: Default::default(),
             input_path: None,
+            coordinators: Vec::new(),
             address: address(spec.number),
             site: spec.site.clone(),
             incarnation: self.incarnation,

@@ -21,6 +21,8 @@ pub struct Hello {
     pub capacity: Capacity,
     /// `HOSTNAME:PATH` of its `--input`, if it has one.
     pub input_path: Option<String>,
+    /// The coordinators that a leader last named to it. There are none until one has been replaced.
+    pub coordinators: Vec<Address>,
 }
 
 impl Hello {

@@ -7,6 +7,7 @@ mod history;
 mod loss;
 mod open_work;
 mod promises;
+mod renumbering;
 mod touch;
 
 pub(crate) use bootstrap::is_vouched_for;
@@ -21,6 +22,7 @@ pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss};
 pub use open_work::doubtful_work;
 pub use promises::missing_promises;
+pub use renumbering::renumbered;
 pub(crate) use touch::{BACKLOG_TIME, BARE_MAJORITY_WAIT, Heard, Touch, more_than_majority};
 
 pub fn majority(of: usize) -> usize {

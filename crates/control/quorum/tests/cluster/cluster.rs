@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
 const WAIT_MAX: Duration = Duration::from_secs(120);
@@ -112,6 +112,7 @@ struct Process {
     runtime: Runtime,
     quorum: Quorum<TestState>,
     refusing: watch::Sender<bool>,
+    listening: JoinHandle<()>,
     /// Each [`Frozen`] holds a clone of this.
     freezers: Arc<()>,
 }
@@ -187,9 +188,9 @@ impl Cluster {
             runtime.block_on(Listener::bind(&config.address, self.security.clone())).unwrap();
         let quorum = runtime.block_on(Quorum::start(config, self.security.clone())).unwrap();
         let (refusing, is_refusing) = watch::channel(false);
-        runtime.spawn(listen(listener, quorum.clone(), is_refusing));
+        let listening = runtime.spawn(listen(listener, quorum.clone(), is_refusing));
         runtime.spawn(count_stalls(self.stalls.clone()));
-        let process = Process { runtime, quorum, refusing, freezers: Arc::default() };
+        let process = Process { runtime, quorum, refusing, listening, freezers: Arc::default() };
         assert!(self.processes[member].replace(process).is_none());
     }
 
@@ -203,6 +204,18 @@ impl Cluster {
         // A child that another test is starting holds every socket of this process until its exec.
         let address = &self.addresses[member].0;
         self.until_true("its port is free", || TcpStream::connect(address).is_err());
+    }
+
+    /// Gives the coordinator's address to a standby with an empty disk. The original runs on, and can
+    /// call the others, until the result is dropped.
+    pub fn start_standby(&mut self, member: usize) -> impl Sized + use<> {
+        let original = self.processes[member].take().expect("it runs");
+        original.listening.abort();
+        let address = &self.addresses[member].0;
+        self.until_true("its port is free", || TcpStream::connect(address).is_err());
+        let data = self.folder.path().join("standby");
+        self.start_as(member, Config { data, ..self.config(member) });
+        original
     }
 
     /// Blocks the only thread of the coordinator's runtime, as SIGSTOP would.

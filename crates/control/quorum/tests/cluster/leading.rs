@@ -160,3 +160,12 @@ fn the_disk_stays_bounded_and_a_follower_catches_up_from_a_snapshot() {
     cluster.recovers();
     assert!(blobs(&cluster, absent) == written);
 }
+
+#[test]
+fn a_leader_whose_address_has_gone_to_a_standby_does_not_hold_the_only_follower() {
+    let mut cluster = Cluster::formed(3, 3);
+    let [leader, dead] = cluster.roles();
+    cluster.kill(dead);
+    let _original = cluster.start_standby(leader);
+    cluster.recovers();
+}

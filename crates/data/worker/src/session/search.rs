@@ -147,7 +147,14 @@ impl Search {
             let has_witnessed = self.node.witness.has_witnessed();
             let witnessed_position = self.node.witness.newest();
             let promise = self.node.witness.promise();
-            let hello = Hello { witnessed_position, promise, has_witnessed, ..self.hello.clone() };
+            let coordinators = self.node.coordinators.named();
+            let hello = Hello {
+                witnessed_position,
+                promise,
+                has_witnessed,
+                coordinators,
+                ..self.hello.clone()
+            };
             connection.send(&hello).await?;
             Ok((connection.recv().await?, connection))
         };

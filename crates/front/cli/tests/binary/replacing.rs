@@ -6,7 +6,7 @@ use crate::busy::Busy;
 use crate::harness::{JOIN, Running, Shell, cluster, cluster_with_tables, spec, wait_until};
 
 /// Another port on the host of `node`, which belongs to this cluster alone.
-pub fn beside(cluster: &Cluster, node: Node) -> String {
+fn beside(cluster: &Cluster, node: Node) -> String {
     format!("{}:7500", cluster.address(node).ip())
 }
 

@@ -6,6 +6,7 @@ use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::harness::{JOIN, Running, Shell, copy_folder, spec, wait_until};
 use crate::recovering::start;
+use crate::replacement_mishaps::voters;
 
 const AWAY: Node = Node::Coordinator(0);
 const EMPTIED: Node = Node::Coordinator(1);
@@ -35,10 +36,7 @@ fn restart_with_one_disk(cluster: &Cluster, shell: &Shell) {
 fn a_join_that_exited_with_1_does_not_commit_from_a_log_that_missed_its_failure() {
     let (cluster, shell, join) = begin_join("20s");
     start(&cluster, [AWAY]);
-    wait_until(|| {
-        let status = cluster.status().unwrap().unwrap_or_default();
-        status["coordinators"].to_string().matches(r#""voting":true"#).count() == 3
-    });
+    wait_until(|| voters(&cluster) == 3);
     cluster.workers().for_each(|node| cluster.kill(node));
     // It misses the failure by going back to this copy. If it were away, a stall of the machine would
     // rightly leave the other two waiting for the workers.

@@ -1,0 +1,16 @@
+# B80: after a replacement, `recover` failed with the usual command lines
+
+**Found by** a model that tested the operator's procedures.
+
+**How it showed.** A coordinator had been replaced, and the others' `--peers` not updated, which the manual allows. After the loss of every disk, `recover` waited for the replaced one, and `status` advised `init`.
+
+**Cause.** Only the coordinators' disks overrode `--peers`. The workers had the present list, but never told it.
+
+**Fix.** A worker's hello has its list. A coordinator with no log takes the list of the worker with the latest position, if all on it answer and some of its own `--peers` do not. So an operator can still recover onto other addresses.
+
+The list is taken as version 0 and is not stored, exactly as if it had been on the command line. Giving it a version was rejected: a worker's list may be old or never committed, and would then spread to coordinators that know better.
+For that reason this does not help with backups from before a replacement, whose logs name other coordinators.
+
+**Cost.** None in a running cluster. Such a coordinator checks every 2 s, and until then `status` can still advise `init`, which refuses.
+
+**Test.** `empty_coordinators_are_recovered_with_the_peers_that_they_had_before_a_replacement`.
