@@ -53,7 +53,7 @@ Nineteen more runs, with seeds 430101 to 430119, were killed by mistake after 11
 in seed 430118 a join into Iceberg took 22 s, and ended 0.3 s after an ephemeral worker's drain did.
 
 A last set, with seeds from 440101, had 19 runs that reached their report: 164 minutes, 72,828 requests and 7 violations. Two are N4. One, of P40 in seed 440106, is a cut-off load whose error names the client but no machine.
-Two, of P155 and P156 in seed 440116, are **open**: Spark reported an insert into Delta as cancelled, and the table had its rows. The cancellation may have hit a job that Delta runs after its commit. That was not confirmed, nor were the rows compared with the join's.
+Two, of P155 and P156 in seed 440116, have one cause: Spark reported an insert into Delta as cancelled, and the table had its rows. [Spark alone does the same](bug-k67-a-cancelled-insert-had-committed.md).
 
 ## Commit 48ea14f5
 

@@ -1,10 +1,11 @@
 """What Spark may rely on in a result of many batches, which its own tasks read."""
 
+import psutil
 import pytest
 from pyspark.sql import DataFrame
 
 import awkward
-from harness import Joins, compare, counting, explain, session, setting
+from harness import Joins, compare, counting, explain, session, setting, wait_for
 
 ROWS = 300_000
 JOIN = "features JOIN labels USING (id)"
@@ -38,6 +39,17 @@ def test_spark_knows_that_a_segment_may_be_made_again_in_another_order(spark):
     assert joins == Joins(completed=1)
     # Spark never mixes two runs of a shuffle that has this level.
     assert rows.repartition(5).rdd().outputDeterministicLevel().toString() == "INDETERMINATE"
+
+
+def test_a_result_outlives_the_supervisor_of_its_worker(spark):
+    frame = spark.sql(f"SELECT id FROM {JOIN} WHERE label = 7")
+    expected = sorted(frame.collect())
+    driver = spark._jvm.ProcessHandle.current().pid()
+    children = (it for it in psutil.process_iter(["ppid", "cmdline"]) if it.info["ppid"] == driver)
+    (supervisor,) = (it for it in children if "worker" in (it.info["cmdline"] or []))
+    supervisor.kill()
+    wait_for(lambda: not supervisor.is_running(), "the supervisor to end")
+    assert sorted(frame.collect()) == expected
 
 
 def ids(frame: DataFrame) -> list[int]:

@@ -28,6 +28,8 @@ final class ExecutorHost extends ExecutorPlugin {
   def locate(asked: Locate): Location = ask(asked).asInstanceOf[Location]
 
   private[cluster] def workerOf(cluster: String): Client = synchronized {
+    // A worker whose supervisor was killed is gone for good, and so is the folder of its keys.
+    workers.updateWith(cluster)(_.filterNot(_.node.hasDied))
     workers.getOrElseUpdate(cluster, start(cluster)).client
   }
 

@@ -26,6 +26,7 @@ private final class Node(
   private val process =
     Command.builder(Seq("hosted", role, s"--work-dir=$folder") ++ options, environment).start()
   private val stderr = new Stderr(process, line => logInfo(s"lazyjoin $role: $line"))
+  @volatile private var isDrained = false
 
   private val ready = {
     // If the node has failed already, its stderr says why, and a broken pipe does not.
@@ -43,8 +44,12 @@ private final class Node(
   /** The folder of the keys with which commands on this machine reach the cluster. */
   def keys: String = ready.get("keys").asText
 
+  /** Whether it has ended, other than by leaving as [[drain]] asked it to. */
+  def hasDied: Boolean = !process.isAlive && !isDrained
+
   /** Has a worker hand its work and its stored segments to others, and waits until it has left. */
   def drain(): Unit = {
+    isDrained = true
     process.toHandle.destroy()
     process.waitFor()
   }
