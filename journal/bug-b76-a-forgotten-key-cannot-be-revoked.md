@@ -20,5 +20,6 @@ A record with only an id counts as a node's key that expires in the year 9999. S
 ## The test, and the cost
 
 `a_key_that_a_recovery_has_forgotten_is_revoked_by_its_name_or_its_id`, in `cli/tests/binary/keys.rs`, also goes through a second recovery.
+A model that tried to break the fix found that a revoked key lost its name in a recovery, so a repeat by name exited with 2. The command now takes names from its own folder.
 
 A mistyped id now exits with 0 and a warning, where it exited with 2. A key that 48ea14f5 issued has no copy beside `ca.key`, so after a recovery it needs its id.

@@ -6,3 +6,4 @@ A statement in UTF-16, which PowerShell writes, one whose lines all end in CR, a
 One reader, `cli/src/saved_text.rs`, now takes them all. A file in a legacy code page is ambiguous, and is refused with that cause.
 
 The test is `a_file_is_read_as_any_editor_saves_it`, in `cli/tests/binary/queries.rs`.
+A model that tried to break the fix found a fourth reader, of `lazyjoin @FILE`, which now uses the same code.

@@ -113,7 +113,7 @@ pub use roster::{
 };
 pub use row_checksum::{RowChecksum, SplitTotals};
 pub use rules::{Identity, Rules};
-pub use secrets::refuse_secrets;
+pub use secrets::{refuse_secrets, refuse_secrets_within};
 pub use side::{Side, Sides};
 pub use sieve::{Sieve, SieveTotals};
 pub use span::Span;

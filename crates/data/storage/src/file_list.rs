@@ -154,5 +154,6 @@ fn deletes(vector: &ListedVector) -> Result<Deletes> {
 }
 
 fn object(url: &str) -> Result<Object> {
+    lazyjoin_model::refuse_secrets(url).map_err(|error| error.to_string())?;
     Url::of_object(url).map(Object::immutable).map_err(|error| format!("`{url}`: {error}"))
 }

@@ -107,7 +107,12 @@ pub struct Args {
 impl Args {
     pub fn read() -> Result<Args, clap::Error> {
         let words = arguments()?;
-        let matches = Args::command().try_get_matches_from(&words)?;
+        // Clap's error would quote the argument.
+        let discreet = |error| match crate::refuse_secrets_in(&words) {
+            Err(it) => Args::command().error(clap::error::ErrorKind::InvalidValue, it.message),
+            Ok(()) => error,
+        };
+        let matches = Args::command().try_get_matches_from(&words).map_err(discreet)?;
         let args = Args { words, ..Args::from_arg_matches(&matches)? };
         // Clap's own rule for conflicts would also refuse keys that come from the environment.
         if args.cluster.insecure && matches.value_source("keys") == Some(ValueSource::CommandLine) {
@@ -124,8 +129,9 @@ fn arguments() -> Result<Vec<OsString>, clap::Error> {
     let mut arguments = Vec::from_iter(std::env::args_os());
     let path = arguments.get(1).and_then(|it| it.to_str()?.strip_prefix('@'));
     let Some(path) = path else { return Ok(arguments) };
-    let read = || Ok::<Vec<String>, std::io::Error>(serde_json::from_slice(&std::fs::read(path)?)?);
-    let listed = read().map_err(|error| {
+    let parse =
+        |json: String| serde_json::from_str::<Vec<String>>(&json).map_err(|it| it.to_string());
+    let listed = crate::saved_text::read(path.as_ref()).and_then(parse).map_err(|error| {
         Args::command().error(clap::error::ErrorKind::Io, format!("cannot read `{path}`: {error}"))
     })?;
     arguments.splice(1..2, listed.into_iter().map(OsString::from));

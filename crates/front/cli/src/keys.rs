@@ -101,9 +101,18 @@ fn issue(args: &IssueArgs, folder: &Path, cluster: &Cluster) -> CliResult {
     Ok(Report { text, json })
 }
 
-/// The keys that `keygen` and `keys issue` made are listed even if the cluster has not seen them, since `folder` has them.
+/// The cluster's keys, and those of `folder`, which also has the names that a recovery has forgotten.
+async fn records(client: &Client, folder: &Path) -> Result<Vec<KeyRecord>, Error> {
+    let own = keys_in(folder);
+    let described = |KeyRecord { key, is_revoked }| KeyRecord {
+        key: own.iter().find(|it| it.id == key.id).cloned().unwrap_or(key),
+        is_revoked,
+    };
+    Ok(client.keys(own.clone()).await?.into_iter().map(described).collect())
+}
+
 async fn list(client: &Client, folder: &Path) -> CliResult {
-    let mut records = client.keys(keys_in(folder)).await?;
+    let mut records = records(client, folder).await?;
     records.sort_by_key(|KeyRecord { key, .. }| (key.role, key.name.clone(), key.expires_at));
     let row = |record: &KeyRecord| {
         let KeyInfo { id, role, name, .. } = &record.key;
@@ -139,7 +148,7 @@ async fn check(client: &Client) -> CliResult {
 
 async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> CliResult {
     let KeyRecord { key, is_revoked } =
-        choose(client.keys(keys_in(folder)).await?, wanted).map_err(Error::from)?;
+        choose(records(client, folder).await?, wanted).map_err(Error::from)?;
     if key.role == Role::Node && !force {
         let nodes = client.keys_of_nodes().await?;
         let users = nodes.iter().filter(|(_, used)| used.as_ref().is_ok_and(|it| it.id == key.id));

@@ -57,6 +57,7 @@ pub fn request(args: &SqlArgs) -> CliResult<JoinRequest> {
         })?,
         None => args.statement.clone().unwrap_or_default(),
     };
+    lazyjoin_model::refuse_secrets_within(&join.query.sql).map_err(Error::from)?;
     lazyjoin_sql::check_syntax(&join.query.sql).map_err(CliError::bad_input)?;
     for (name, location) in &args.table {
         if join.query.locations.insert(name.to_lowercase(), location.clone()).is_some() {

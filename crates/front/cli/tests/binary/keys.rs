@@ -205,6 +205,7 @@ fn a_key_that_a_recovery_has_forgotten_is_revoked_by_its_name_or_its_id() {
     check();
     recover();
     check();
+    shell.ok("keys revoke ada");
 }
 
 #[test]

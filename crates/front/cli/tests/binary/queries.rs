@@ -63,6 +63,8 @@ fn a_file_is_read_as_any_editor_saves_it() {
         fs::write(shell.path("saved.sql"), bytes).unwrap();
         assert_eq!(shell.json(&format!("sql --file saved.sql --into out-{at}"))["rows"], 3);
     }
+    fs::write(shell.path("words.json"), "\u{feff}[\"sql\", \"FROM odd\"]").unwrap();
+    assert_eq!(shell.json("@words.json --into all")["rows"], 40);
     fs::write(shell.path("saved.sql"), b"SELECT 'Z\xfcrich' FROM odd").unwrap();
     shell.fails("sql --file saved.sql --into latin", 2, &["saved.sql", "save it as UTF-8"]);
 }

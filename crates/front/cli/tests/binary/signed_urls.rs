@@ -21,12 +21,16 @@ fn a_signature_in_a_url_is_never_repeated() {
         format!("sql `FROM t` --table t={url} --into out"),
         format!("sql `FROM '{url}'` --into out"),
         "sql `FROM 'https://127.0.0.1/t?sig=HUSH'` --into out".into(),
+        format!("sql `FROM scans -- was {url}` --into out"),
+        format!("sql `FROM read_parquet(['{url}'])` --into out"),
+        "attach t https://HUSH@127.0.0.1/t".into(),
         "attach t https://127.0.0.1/t?sig=HUSH".into(),
         "join scans list:list.json --on id --into out".into(),
     ] {
         let error = shell.fails(&line, 2, &["no credentials"]);
         assert!(!error.to_string().contains("HUSH"), "{error}");
     }
+    assert!(!shell.spawn(&format!("tables {url}")).exits(2).stderr.contains("HUSH"));
     let logs = String::from_iter(cluster.nodes().map(|node| cluster.log(node)));
     assert!(!(logs + &shell.json("jobs").to_string()).contains("HUSH"));
 }
