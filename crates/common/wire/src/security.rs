@@ -20,12 +20,12 @@ pub struct Security {
 impl Security {
     /// Reads the credentials of `role` from a folder made by [`keygen`](crate::keygen) or
     /// [`issue_key`](crate::issue_key), and follows changes to the folder from then on. A client
-    /// that was given only a node's or a reader's credentials uses those.
+    /// that was given only a reader's or a node's credentials uses those.
     pub fn load(folder: impl AsRef<Path>, role: Role) -> Result<Self, KeysError> {
         let folder = folder.as_ref();
         let serves = |held: &Role| role == Role::Client && key_file(folder, *held).exists();
         let role =
-            [Role::Client, Role::Node, Role::Reader].into_iter().find(serves).unwrap_or(role);
+            [Role::Client, Role::Reader, Role::Node].into_iter().find(serves).unwrap_or(role);
         let (credentials, revoked) = (Credentials::read(folder, role)?, Revoked::default());
         let tls =
             Tls::new(&credentials, role, revoked.clone()).map_err(|it| it.of(folder, role))?;

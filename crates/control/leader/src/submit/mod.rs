@@ -403,10 +403,17 @@ fn check_places(request: &JobRequest) -> Result<(), Failure> {
         },
         Work::Attach { folder, .. } if Url::is_meant_by(folder) => {
             let is_for_join = request.into.starts_with(&Url::parse(folder)?.table_for(""));
-            if is_for_join { Ok(()) } else { check_name(&request.into) }
+            if is_for_join { Ok(()) } else { check_table_name(&request.into) }
         }
-        _ => check_name(&request.into),
+        _ => check_table_name(&request.into),
     }
+}
+
+/// Every other URL has a slash, which no name may have.
+fn check_table_name(name: &str) -> Result<(), Failure> {
+    check_name(name)?;
+    let reason = "only `join` and `sql` write to a catalog; give the table a plain name";
+    if Url::is_meant_by(name) { Err(Failure::BadRequest(reason.into())) } else { Ok(()) }
 }
 
 fn check_name(name: &str) -> Result<(), Failure> {

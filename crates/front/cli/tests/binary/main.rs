@@ -62,6 +62,7 @@ mod match_counts;
 mod memory_bound;
 mod monitoring;
 mod null_safe_keys;
+mod outcomes;
 mod page;
 mod predicate_limits;
 mod predicate_values;
