@@ -9,6 +9,10 @@ use crate::{Address, Side, TableFormat, Url};
 /// into the log.
 const TEXT_BYTES_MAX: usize = 8 << 10;
 
+/// What follows the cause, when a command ends before it could look for its job's commit.
+pub const TABLE_UNASKED: &str = "this run has added nothing, but the table could not be asked whether \
+    an earlier one has committed; run the same command again, with the same --job-id";
+
 #[derive(
     Clone,
     Debug,
@@ -154,6 +158,12 @@ pub enum Failure {
     /// One of the request's `input_versions` is gone. It never comes back, so no copy of the request can start.
     #[error("`{0}` was replaced or dropped while the job was being planned; run it again")]
     InputWithdrawn(String),
+    /// As `Stuck`, before the job's table has said whether it has a commit of that name.
+    #[error(
+        "no progress for {stall_timeout_seconds} s (--stall-timeout): {}; {TABLE_UNASKED}",
+        obstacles.join("; ")
+    )]
+    TableUnasked { stall_timeout_seconds: u64, obstacles: Vec<String> },
 }
 
 /// All that is known of how a job ended long ago.
@@ -186,11 +196,23 @@ impl Failure {
             BadRow { file, reason, .. } | BadFile { file, reason, .. } => vec![file, reason],
             UnfitValue { file, reason } | Marked { file, mark: reason } => vec![file, reason],
             SchemasDisagree { files: [a, b], reason } => vec![a, b, reason],
-            Stuck { obstacles, .. } => obstacles.iter_mut().collect(),
+            Stuck { obstacles, .. } | TableUnasked { obstacles, .. } => {
+                obstacles.iter_mut().collect()
+            }
             _ => Vec::new(),
         };
         texts.into_iter().for_each(abridge);
         self
+    }
+
+    /// Whether a run that ends so says nothing of its job id: the table has a commit of that name from an
+    /// earlier run, or may have. The id's state is then unknown, and the next command asks the table again.
+    pub fn leaves_name_open(&self) -> bool {
+        use Failure::{JobForgotten, JobNameTaken, JobOutdated, TableUnasked};
+        matches!(
+            self,
+            JobNameTaken(_) | JobOutdated { .. } | JobForgotten { .. } | TableUnasked { .. }
+        )
     }
 
     /// Whether the fault lies in the request or its data, so that trying again cannot help.
@@ -201,6 +223,7 @@ impl Failure {
             Failure::CommitConflict { .. }
                 | Failure::InputReplaced(_)
                 | Failure::InputWithdrawn(_)
+                | Failure::TableUnasked { .. }
                 | Failure::ObjectLost(_)
                 | Failure::ObjectDamaged(_)
                 | Failure::IncompleteInput(_)

@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Checks, Checksum, Cuts, Failure, FailureDomain, JobId, JoinSpec, Marks, Policy,
-    Priority, Query, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
+    Address, Checks, Checksum, Cuts, Failure, FailureDomain, JobId, JoinSpec, Marks, OutputFormat,
+    Policy, Priority, Query, Sides, Summary, Timestamp, Url, WriteMode, WriteOptions,
 };
 
 const LISTING_PREFIX: &str = "listing-";
@@ -94,6 +94,13 @@ impl JobRequest {
             && self.name.starts_with(LISTING_PREFIX)
             && matches!(self.work, Work::Attach { .. });
         Some(self.name.rsplit_once('-').filter(|_| is_listing)?.0)
+    }
+
+    /// Whether its table may have its commit from a run that this cluster knows nothing of.
+    pub fn may_have_run_elsewhere(&self) -> bool {
+        !self.is_name_generated
+            && self.destination().is_some()
+            && !matches!(self.write.format, OutputFormat::Files(_))
     }
 
     pub fn is_refresh(&self) -> bool {
@@ -194,6 +201,13 @@ pub enum Outcome {
     Unknown(String),
 }
 
+impl Outcome {
+    /// See [`Failure::leaves_name_open`].
+    pub fn leaves_name_open(&self) -> bool {
+        matches!(self, Outcome::Failed(failure) if failure.leaves_name_open())
+    }
+}
+
 impl JoinRequest {
     /// A join that reads nothing but its two tables.
     pub fn new(tables: Sides<String>, spec: JoinSpec, policy: Policy) -> JoinRequest {
@@ -210,4 +224,10 @@ impl JoinRequest {
         let filter = self.filter_of(is_it);
         AttachOptions { filter, other_side, marks, ..AttachOptions::default() }
     }
+}
+
+/// Takes a name of the form `TASK.N` apart, where N is 1 or more and is written in the usual way.
+pub fn as_try(name: &str) -> Option<(&str, u32)> {
+    let (task, digits) = name.rsplit_once('.')?;
+    Some((task, digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?))
 }

@@ -68,7 +68,7 @@ pub use destination::{
 };
 pub use effort::Effort;
 pub use estimate::Estimate;
-pub use failure::{Failure, ForgottenState, abridge};
+pub use failure::{Failure, ForgottenState, TABLE_UNASKED, abridge};
 pub use folders::{
     MARKER_BYTES, STORE_CLAIM, WORKER_STAMP, is_hidden, is_job_folder, is_left_out,
     is_named_parquet, is_parquet, is_table_file,
@@ -80,7 +80,7 @@ pub use ids::{
     WorkerId,
 };
 pub use input::{InputChange, InputContents, InputHistory, InputState, Inputs};
-pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work};
+pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work, as_try};
 pub use join::{Encodings, JoinSpec, JoinType, KeyPair, Policy};
 pub use keys::{KeyId, KeyInfo, KeyRecord, Role};
 pub use membership::Membership;

@@ -10,6 +10,12 @@ use std::hash::{Hash, Hasher};
 use crate::{JobRequest, JoinRequest, JoinSpec, JoinType, Query, Side, Work};
 
 impl JobRequest {
+    /// Whether the two agree in all that a repeat must share with its job.
+    pub fn has_arguments_of(&self, other: &JobRequest) -> bool {
+        (&self.into, self.written_work(), self.copies_across, &self.write, self.refresh)
+            == (&other.into, other.written_work(), other.copies_across, &other.write, other.refresh)
+    }
+
     /// The work without the plan of any query.
     pub fn written_work(&self) -> Cow<'_, Work> {
         match &self.work {

@@ -6,7 +6,8 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, JobId, Redundancy, RefreshKind, Refreshed, ResourceUse, Sides, Timestamp, Url,
+    Address, JobId, Redundancy, RefreshKind, Refreshed, ResourceUse, Sides, TableIdentity,
+    Timestamp, Url,
 };
 
 pub const MISSED_DEADLINE: &str = "the join has missed its deadline";
@@ -42,6 +43,9 @@ pub struct Summary {
     /// A query's earlier stages, in the order in which they ended.
     #[serde(default)]
     pub stages: Vec<StageSummary>,
+    /// The table in object storage that a refresh has left unchanged, and that so has no receipt of it.
+    #[serde(default)]
+    pub unchanged_table: Option<TableIdentity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lazyjoin_model::{
     Checksum, Commit, Compaction, DeletionVector, Encodings, FileLists, FileStats, Intent, JobId,
     Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField,
-    Reason, Record, Schema, Sides, Table, TableFile, Url, WriteMode,
+    Reason, Record, Schema, Sides, Table, TableFile, TableIdentity, Url, WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,24 @@ pub struct ForgottenWrite {
     pub folder: Url,
     /// The version that the job was reported to have committed, which an earlier run of it may have written.
     pub reported_version: Option<u64>,
+    pub stand_in: Option<StandIn>,
+}
+
+/// What a table may have in place of a commit of the very job that is sought.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StandIn {
+    /// The commit of another run of its name, if that had these [`TableWrite::arguments`] and inputs.
+    Run { arguments: u64, inputs: Sides<Checksum>, other_inputs: Vec<Checksum> },
+    /// The reported commit, under the name of another try at this [task](TableWrite::task).
+    Try(String),
+    /// The reported version of this table, which a refresh has left unchanged. Old jobs lack the identity.
+    Unchanged(Option<TableIdentity>),
+}
+
+impl ForgottenWrite {
+    pub fn task(&self) -> Option<&str> {
+        if let Some(StandIn::Try(task)) = &self.stand_in { Some(task) } else { None }
+    }
 }
 
 impl StorageRequest {
@@ -136,6 +154,8 @@ pub struct TableWrite {
     pub job: JobId,
     pub job_name: String,
     pub is_name_generated: bool,
+    /// Present if the job is a try at this task. The commit of any other try then counts as an earlier run's.
+    pub task: Option<String>,
     /// A hash of the job's arguments. With `inputs`, it tells a retry from another job of its name.
     pub arguments: u64,
     /// The digest of each table that the job reads, and where that table came from.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{ForgottenState, JobRequest, NameHash, Outcome};
+use lazyjoin_model::{ForgottenState, JobRequest, NameHash, Outcome, as_try};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same, Seq};
 use xxhash_rust::xxh3::xxh3_128;
@@ -61,18 +61,12 @@ pub(crate) fn state_of(outcome: &Outcome) -> ForgottenState {
     }
 }
 
-/// Takes a name of the form `TASK.N` apart, where N is 1 or more and is written in the usual way.
-pub(crate) fn as_try(name: &str) -> Option<(&str, u32)> {
-    let (task, digits) = name.rsplit_once('.')?;
-    Some((task, digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?))
-}
-
 pub(crate) fn key(name: &str) -> NameHash {
     let (task, number) = as_try(name).unwrap_or((name, 0));
     (hash(task), number)
 }
 
-fn hash(text: &str) -> [u8; 16] {
+pub(crate) fn hash(text: &str) -> [u8; 16] {
     xxh3_128(text.as_bytes()).to_le_bytes()
 }
 

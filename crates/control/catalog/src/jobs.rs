@@ -6,12 +6,13 @@ use std::sync::Arc;
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
     Checksum, Failure, ForgottenState, Intent, JobId, JobRequest, Outcome, Plan, Redundancy, Sides,
-    Summary,
+    Summary, as_try,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::abridged::{abridged, request_bytes};
-use crate::forgotten::{Forgotten, as_try, state_of};
+use crate::forgotten::{Forgotten, state_of};
+use crate::tasks::Tasks;
 use crate::{Denial, Earlier, Refresh, StageOf, Stages, Writing};
 
 const RUNNING_MAX: usize = 64;
@@ -36,6 +37,8 @@ pub struct Jobs {
     /// The older jobs that are in `ended` only because their tables exist.
     with_tables: Vec<(String, JobId)>,
     pub(crate) forgotten: Forgotten,
+    #[serde(default)]
+    pub(crate) tasks: Tasks,
 }
 
 /// A join, a load or an attach. Its id is also the id of the table version that it makes.
@@ -137,12 +140,7 @@ impl Job {
 
     /// Whether the request has this job's arguments.
     pub fn is_repeated_by(&self, request: &JobRequest) -> bool {
-        let known = &self.request;
-        let is_same = |it: &JobRequest| {
-            (&known.into, known.written_work(), known.copies_across, &known.write, known.refresh)
-                == (&it.into, it.written_work(), it.copies_across, &it.write, it.refresh)
-        };
-        is_same(request) || is_same(&abridged(request))
+        self.request.has_arguments_of(request) || self.request.has_arguments_of(&abridged(request))
     }
 }
 
@@ -229,6 +227,14 @@ impl Jobs {
         }
     }
 
+    /// The job to which a request refers, if it does not start one. A run that has
+    /// [left its name open](Failure::leaves_name_open) counts only for copies of its own request.
+    pub fn meant_by(&self, request: &JobRequest) -> Option<(&Job, Option<&Outcome>)> {
+        self.named(&request.name).filter(|(job, outcome)| {
+            job.request.token == request.token || !outcome.is_some_and(Outcome::leaves_name_open)
+        })
+    }
+
     pub fn ended(&self, id: JobId) -> Option<&Ended> {
         let older = self.with_tables.iter().map(|(name, _)| &self.ended[name]);
         self.all_ended().chain(older).find(|it| it.job.id == id)
@@ -264,7 +270,7 @@ impl Jobs {
         let job = request.name.clone();
         let may_be_reused = !request.is_name_generated && self.forgotten.may_have_generated(&job);
         match self.forgotten.state(&job).or(may_be_reused.then_some(ForgottenState::Unknown)) {
-            _ if self.named(&job).is_some() => Err(Failure::JobNameTaken(job)),
+            _ if self.meant_by(request).is_some() => Err(Failure::JobNameTaken(job)),
             Some(state) => Err(Failure::JobForgotten { job, state }),
             None => Ok(()),
         }
@@ -282,6 +288,12 @@ impl Jobs {
         let running = self.running.iter().find_map(|job| number(&job.request.name));
         let next = ended.keys().last().map_or(1, |last| last.saturating_add(1));
         format!("{task}.{}", committed.or(running).unwrap_or(next))
+    }
+
+    /// The task at which the job of this name is a try, if the name has come from [`Jobs::next_name_for`].
+    pub fn task_of(&self, name: &str) -> Option<String> {
+        let (task, _) = as_try(name)?;
+        self.tasks.contains(task).then(|| task.into())
     }
 
     /// The latest jobs that have ended, the latest first.
@@ -354,13 +366,25 @@ impl Jobs {
         if self.submitted().count() >= RUNNING_MAX {
             return Err(Failure::TooManyJobs(RUNNING_MAX));
         }
+        self.forget_open_run(&job.request.name);
         let join = plan.map(|plan| Join::new(plan, job.redundancy));
         self.running.push(Job { join, ..job });
         Ok(())
     }
 
     pub(crate) fn refuse(&mut self, job: Job, failure: Failure) -> Result<(), Failure> {
-        self.check_unused(&job.request).map(|()| self.remember(job, Outcome::Failed(failure)))
+        self.check_unused(&job.request)?;
+        self.forget_open_run(&job.request.name);
+        self.remember(job, Outcome::Failed(failure));
+        Ok(())
+    }
+
+    /// Makes room for the next run of a name that [`Jobs::check_unused`] has passed.
+    fn forget_open_run(&mut self, name: &str) {
+        if let Some(Ended { job, .. }) = self.ended.remove(name) {
+            self.ended_order.retain(|it| it != name);
+            self.ended_bytes -= request_bytes(&job.request);
+        }
     }
 
     pub(crate) fn start_stage(&mut self, stage: Job) {

@@ -17,6 +17,7 @@ mod recipe;
 mod recovery;
 mod stages;
 mod tables;
+mod tasks;
 mod unconfirmed;
 
 use std::cell::LazyCell;

@@ -340,6 +340,7 @@ mod tests {
                 job: JobId(1),
                 job_name: "j".into(),
                 is_name_generated: false,
+                task: None,
                 arguments: 0,
                 inputs: Default::default(),
                 result: Default::default(),

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use lazyjoin_client::{Client, Error};
-use lazyjoin_model::{Failure, Outcome, Summary, Url};
+use lazyjoin_model::{Failure, JobRequest, Outcome, Summary, Url};
 use lazyjoin_protocol::client::JobState;
 use lazyjoin_storage::Buckets;
 use tokio::time::timeout;
@@ -19,21 +19,25 @@ use crate::outcome::{CliError, CliResult, Exit};
 const LAST_STEP_TIME: Duration = Duration::from_secs(5);
 const CLEAN_UP_TIME: Duration = Duration::from_secs(60);
 
-/// Cancels job `name`, which `error` kept us from seeing commit. Returns its summary if it
+/// Cancels the job, which `error` kept us from seeing commit. Returns its summary if it
 /// committed after all, and otherwise the error to report.
 pub async fn resolve_outcome(
     client: &Client,
-    name: &str,
+    request: &JobRequest,
     table: &Url,
     error: CliError,
 ) -> CliResult<Summary> {
+    let name = &request.name;
     let unknown = |why: &str| unknown_outcome(name, table, why);
     let job = match client.cancel(name).await {
         Ok(job) => job,
-        Err(Error::Failed(Failure::NoSuchJob(_))) => return Err(error),
+        Err(Error::Failed(Failure::NoSuchJob(_))) => return Err(error.before_start_of(request)),
         Err(error) => return Err(unknown(&error.to_string())),
     };
     match &job.state {
+        JobState::Ended(Outcome::Failed(failure @ Failure::TableUnasked { .. })) => {
+            Err(Error::Unproven(failure.to_string()).into())
+        }
         JobState::Ended(Outcome::Failed(_)) => Err(error),
         JobState::Ended(Outcome::Unknown(reason)) => Err(unknown(reason)),
         state => {

@@ -269,9 +269,13 @@ pub fn describe(job: &JobStatus) -> Report {
             ("committed", summary::report(request, summary))
         }
         JobState::Ended(Outcome::Failed(failure)) => {
-            let text = format!("{failure}\nnothing was published");
+            let (state, verdict) = match failure.leaves_name_open() {
+                true => ("unknown", "only the table can tell what an earlier run has published"),
+                false => (state_after(failure), "nothing was published"),
+            };
+            let text = format!("{failure}\n{verdict}");
             let json = json!({ "error": failure.to_string(), "error_kind": failure.kind() });
-            (state_after(failure), Report { text, json })
+            (state, Report { text, json })
         }
         JobState::Ended(Outcome::Unknown(reason)) => {
             let text = Error::Abandoned(reason.clone()).to_string();

@@ -4,7 +4,7 @@
 use std::fmt::Display;
 use std::process::ExitCode;
 
-use lazyjoin_model::{Failure, ForgottenState};
+use lazyjoin_model::{Failure, ForgottenState, JobRequest, TABLE_UNASKED};
 use lazyjoin_wire::KeysError;
 use serde_json::{Value, json};
 
@@ -67,6 +67,21 @@ impl CliError {
 
     pub fn interrupted() -> CliError {
         CliError::failed("interrupted; nothing was written")
+    }
+
+    /// For an error that has kept the job from starting. It is no failure of a job that an earlier run may
+    /// have committed.
+    pub fn before_start_of(self, request: &JobRequest) -> CliError {
+        if request.may_have_run_elsewhere() { self.leaving_unknown(TABLE_UNASKED) } else { self }
+    }
+
+    /// Takes back the claim that nothing was published, for this reason.
+    pub fn leaving_unknown(self, reason: &str) -> CliError {
+        if self.exit != Exit::Failed {
+            return self;
+        }
+        let unknown = CliError::new(Exit::Unknown, format!("{}; {reason}", self.message));
+        CliError { kind: "outcome_unknown", ..unknown }
     }
 
     pub fn of_job(self, name: &str) -> CliError {

@@ -39,6 +39,8 @@ use crate::write_args::{LocalOutput, local_url};
 use crate::{delta, dry_run, jobs, process, summary};
 
 const ANY_PORT: &str = "127.0.0.1:0";
+const UNCOMPARED: &str =
+    "this job committed earlier, but whether its inputs are still the same is not known";
 const RESULT_TABLE: &str = "result";
 
 pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> CliResult {
@@ -128,8 +130,11 @@ impl Standalone {
                     false => self.stage_partitions(staging, write).await,
                 }
             };
-            let mut report =
-                signal.run_until_cancelled(staged).await.ok_or_else(CliError::interrupted)??;
+            let report = signal.run_until_cancelled(staged).await;
+            let mut report = match report.unwrap_or_else(|| Err(CliError::interrupted())) {
+                Err(error) if is_repeat => return Err(error.leaving_unknown(UNCOMPARED)),
+                report => report?,
+            };
             let (kind, reason) = (RefreshKind::Full, Reason::PlainFolder.to_string());
             let refresh = self.request.refresh.then_some(Refreshed { kind, reason });
             report.text.extend(summary::refresh_line(&refresh));
@@ -277,7 +282,8 @@ impl Standalone {
                 let summary = match ended.unwrap_or_else(|| Err(CliError::interrupted())) {
                     Ok(Ended::Forecast(report)) => return Ok(report),
                     Ok(Ended::Committed(summary)) => Ok(*summary),
-                    Err(error) => delta::resolve_outcome(client, &request.name, table, error).await,
+                    Err(error) if self.is_dry_run => return Err(error),
+                    Err(error) => delta::resolve_outcome(client, &request, table, error).await,
                 };
                 delta::delete_orphans(
                     client,

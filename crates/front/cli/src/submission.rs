@@ -9,7 +9,7 @@ use lazyjoin_protocol::client::JobStatus;
 
 use crate::dry_run;
 use crate::file_lists::{self, FileLists};
-use crate::outcome::{CliError, CliResult};
+use crate::outcome::{CliError, CliResult, Exit};
 use crate::sql::{Compilation, Source};
 
 pub struct Submission<'a> {
@@ -26,17 +26,25 @@ impl Submission<'_> {
         let Submission { client, request, ref lists, ref mut query } = *self;
         let attempt = async || {
             let mut planned = request.clone();
-            // The statement identifies the job, so a repeat needs neither a plan nor its tables.
-            if let Some(query) = query.as_mut()
-                && !client.is_repeat(request).await.map_err(&explain)?
-            {
+            if let Some(query) = query.as_mut() {
+                // The statement identifies the job, so a repeat needs neither a plan nor its tables.
+                if let Some(job) = repeat(client, request).await.map_err(&explain)? {
+                    return Ok(job);
+                }
                 planned.work = Work::Join(query.plan(|it, _| source(it), &explain).await?);
                 planned.input_versions = query.versions();
             }
             let job = lists.attached(client, planned, async |it| client.submit(it).await);
             job.await.map_err(&explain)
         };
-        let mut job = on_current_inputs(request.stall_timeout, attempt).await?;
+        let mut job = match on_current_inputs(request.stall_timeout, attempt).await {
+            // That this command could not start the job does not show that no other has.
+            Err(error) if error.exit == Exit::Failed && !request.is_name_generated => {
+                let job = repeat(client, request).await.map_err(&explain);
+                job.and_then(|job| job.ok_or(error)).map_err(|it| it.before_start_of(request))?
+            }
+            job => job?,
+        };
         if let Some(query) = query {
             job.state.warn(std::mem::take(&mut query.warnings));
             query.drop_temporary_tables().await;
@@ -57,6 +65,14 @@ impl Submission<'_> {
             dry_run::report(&shown, &forecast.await?)
         };
         on_current_inputs(request.stall_timeout, attempt).await
+    }
+}
+
+/// Submits the request without its inputs, if its job exists.
+async fn repeat(client: &Client, request: &JobRequest) -> Result<Option<JobStatus>, Error> {
+    match client.is_repeat(request).await? {
+        true => client.submit(request).await.map(Some).map_err(Error::of_bare_repeat),
+        false => Ok(None),
     }
 }
 

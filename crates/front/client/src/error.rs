@@ -85,7 +85,7 @@ pub enum Error {
         path.display()
     )]
     Unloadable { path: PathBuf, cause: FileError },
-    /// A repeated attach could not compare its files, or a drop is too old to be judged.
+    /// A repeat could not compare its files or ask its table, or a drop is too old to be judged.
     #[error("{0}")]
     #[strum(serialize = "outcome_unknown")]
     Unproven(String),
@@ -178,6 +178,15 @@ impl Error {
             // The job is known to have committed. It is the repeat that cannot be judged.
             Error::Unproven(_) => self,
             cause => Error::OutcomeUnknown { job: job.to_owned(), cause: Box::new(cause) },
+        }
+    }
+
+    /// For a repeat that was sent without its inputs. If the leader misses them, its job has
+    /// [left the name open](Failure::leaves_name_open) meanwhile, and the command must begin again.
+    pub fn of_bare_repeat(self) -> Error {
+        match self {
+            Error::Failed(Failure::NoSuchTable(name)) => Failure::InputWithdrawn(name).into(),
+            error => error,
         }
     }
 

@@ -26,7 +26,7 @@ impl Client {
         let token = rand::random();
         let submit = async |request| self.submit_with_token(&request, token).await;
         let (mut job, mut warnings) = match self.is_repeated_join_of_objects(request).await? {
-            true => (submit(request.clone()).await?, Vec::new()),
+            true => (submit(request.clone()).await.map_err(Error::of_bare_repeat)?, Vec::new()),
             false => self.with_object_inputs_attached(request, submit).await?,
         };
         if job.request.token != Some(token)
@@ -89,6 +89,9 @@ impl Client {
         loop {
             match job.state {
                 JobState::Ended(Outcome::Committed(summary)) => return Ok(summary),
+                JobState::Ended(Outcome::Failed(failure @ Failure::TableUnasked { .. })) => {
+                    return Err(Error::Unproven(failure.to_string()));
+                }
                 JobState::Ended(Outcome::Failed(failure)) => return Err(failure.into()),
                 JobState::Ended(Outcome::Unknown(reason)) => {
                     return Err(Error::Abandoned(reason).leaving_unknown(&job.request.name));
@@ -99,7 +102,12 @@ impl Client {
                 JobState::Running(progress) => on_progress(&progress),
             }
             let answer = self.poll(&job.request).await;
-            job = answer.map_err(|error| error.leaving_unknown(&job.request.name))?;
+            let next = answer.map_err(|error| error.leaving_unknown(&job.request.name))?;
+            if next.id != job.id && !next.request.has_arguments_of(&job.request) {
+                let taken = Error::from(Failure::JobNameTaken(job.request.name.clone()));
+                return Err(taken.leaving_unknown(&job.request.name));
+            }
+            job = next;
         }
     }
 

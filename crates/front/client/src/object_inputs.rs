@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use lazyjoin_model::{AttachOptions, Failure, JobId, JobRequest, Summary, Url, Work};
-use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::client::{JobState, Request};
 
 use crate::jobs::first_request_timeouts;
 use crate::{Client, Error};
@@ -25,12 +25,12 @@ impl Client {
         Ok(!object_inputs(request)?.is_empty() && self.is_repeat(request).await?)
     }
 
-    /// Whether a job of the request's name exists.
+    /// Whether a job of the request's name exists, so that the request will start none.
     pub async fn is_repeat(&self, request: &JobRequest) -> Result<bool, Error> {
         let question = Request::Job { name: request.name.clone(), wait: Duration::ZERO };
         match self.ask_about_job(question, first_request_timeouts(request)).await {
             Err(Error::Failed(Failure::NoSuchJob(_))) => Ok(false),
-            known => known.map(|_| true),
+            known => Ok(!matches!(known?.state, JobState::Ended(it) if it.leaves_name_open())),
         }
     }
 

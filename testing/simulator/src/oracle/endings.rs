@@ -28,7 +28,10 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
             let mut files = input_files(world, job).filter(|it| it.location == location);
             files.any(|it| !world.hosts.iter().any(|host| can_supply(world, host, it)))
         }
-        (Failure::Stuck { obstacles, .. }, Work::Join(_)) => {
+        (
+            Failure::Stuck { obstacles, .. } | Failure::TableUnasked { obstacles, .. },
+            Work::Join(_),
+        ) => {
             let is_named = |text: &String| text.contains(":7000") || text.contains('`');
             // Only a short stall timeout can end before a fault heals.
             let is_outlasted = job.request.stall_timeout < AMPLE_STALL_TIMEOUT

@@ -51,6 +51,8 @@ pub enum JobCommand {
     JobHistory { job: JobId, name: String, job_history: Arc<JobHistory> },
     /// Publishes the files that a refresh has linked or copied under its own names.
     Adopt { table: Table, record: Arc<Record>, confirmations: Incarnations, summary: Box<Summary> },
+    /// A client has asked for the id of its next try at this task.
+    NoteTask(String),
 }
 
 impl Subject for JobCommand {
@@ -58,7 +60,7 @@ impl Subject for JobCommand {
         match self {
             Self::Commit { .. } | Self::Publish { .. } | Self::Adopt { .. } => Witnessing::Commit,
             Self::Refuse { .. } | Self::Fail(..) => Witnessing::Needed,
-            Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } => {
+            Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } | Self::NoteTask(_) => {
                 Witnessing::NotNeeded
             }
         }
@@ -113,6 +115,7 @@ impl Catalog {
                 self.publish(self.as_confirmed(table, &confirmations)?, Some(record), *summary)?
             }
             Fail(job, failure) => self.fail(job, failure)?,
+            NoteTask(task) => self.jobs.tasks.add(&task),
             JobHistory { job, name, job_history } => {
                 self.history_store.write(job, name, job_history)
             }

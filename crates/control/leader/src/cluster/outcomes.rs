@@ -19,6 +19,15 @@ impl Log {
         let failure = failure.abridged();
         let jobs = self.catalog().jobs();
         if let Some(running) = jobs.running(job).filter(|_| !jobs.is_irrevocable(job)) {
+            // A join into object storage has its layout once its table has been asked.
+            let is_unasked =
+                running.request.may_have_run_elsewhere() && jobs.writing(running.owner()).is_none();
+            let failure = match failure {
+                Failure::Stuck { stall_timeout_seconds, obstacles } if is_unasked => {
+                    Failure::TableUnasked { stall_timeout_seconds, obstacles }
+                }
+                failure => failure,
+            };
             tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
             self.must_apply(JobCommand::Fail(job, failure));
         }

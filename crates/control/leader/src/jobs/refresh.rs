@@ -243,6 +243,8 @@ fn inputs<'a>(request: &'a JobRequest, plan: &Plan, cluster: Observer<'a>) -> In
 
 fn summary(job: &Job, refresh: Option<Refreshed>, cluster: Observer) -> Box<Summary> {
     let mut summary = Box::new(Summary { refresh, ..Summary::default() });
+    let unchanged = summary.unchanged_version().and_then(|it| cluster.catalog().tables().table(it));
+    summary.unchanged_table = unchanged.and_then(|it| Some(it.origin?.table));
     for stage in &job.stages.finished {
         summary.add_stage(&stage.summary);
         if stage.purpose == Purpose::Join {

@@ -5,7 +5,7 @@ mod shared;
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, QuorumCommand, WorkerCommand};
+use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, WorkerCommand};
 use lazyjoin_model::{Failure, KeyInfo, Role, SegmentId, WorkerId, WorkerState};
 use lazyjoin_protocol::client::{Refusal, Request, Response};
 use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, RetainedWork};
@@ -478,6 +478,9 @@ impl Leader {
                 return submissions.submit(ticket, *job, Mode::StartOrFail, jobs, cluster);
             }
             Request::NextJobName(task) => {
+                if role != Role::Reader {
+                    cluster.log.must_apply(JobCommand::NoteTask(task.clone()));
+                }
                 Ok(Response::JobName(cluster.catalog().jobs().next_name_for(&task)))
             }
             Request::Forecast(job) => {

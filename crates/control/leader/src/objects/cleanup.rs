@@ -91,6 +91,7 @@ pub(super) fn forgotten_write(job: &Job, folder: Url) -> Option<ForgottenWrite> 
         format,
         folder,
         reported_version,
+        stand_in: None,
     })
 }
 

@@ -89,17 +89,15 @@ pub(super) fn table_write(
     other_inputs: &[&Table],
     catalog: &Catalog,
 ) -> Arc<TableWrite> {
-    let Work::Join(join) = &request.work else { unreachable!("only a join has a destination") };
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
-    let mut arguments = Xxh3::new();
-    join.hash_arguments((mode, &partition_by), &mut arguments);
     let origin = |input| catalog.tables().version(input)?.table.origin;
     let inputs = Sides::from_fn(|side| (digests[side], origin(plan.inputs[side])));
     Arc::new(TableWrite {
         job,
         job_name: request.name.clone(),
         is_name_generated: request.is_name_generated,
-        arguments: arguments.finish(),
+        task: catalog.jobs().task_of(&request.name),
+        arguments: hash_of_arguments(request),
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
         result: plan.result.clone(),
@@ -116,4 +114,11 @@ pub(super) fn table_write(
             },
         ),
     })
+}
+
+pub(super) fn hash_of_arguments(request: &JobRequest) -> u64 {
+    let Work::Join(join) = &request.work else { unreachable!("only a join has a destination") };
+    let mut arguments = Xxh3::new();
+    join.hash_arguments((request.mode(), &request.write.partition_by), &mut arguments);
+    arguments.finish()
 }

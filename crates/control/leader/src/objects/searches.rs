@@ -3,7 +3,7 @@
 //! | The catalog says | If the table has the job's commit | If it has none | If it cannot be asked |
 //! |---|---|---|---|
 //! | unknown | the write has landed, so the job is settled | unknown, since it may land yet | unknown |
-//! | failed | a restored copy of the cluster has made it, so the job is settled | failed | failed |
+//! | failed | another run of it has committed elsewhere, so the job is settled | failed | failed |
 //! | committed | committed | refused: it was overwritten, or the table was deleted | unproven |
 //!
 //! A search commits nothing.
@@ -15,11 +15,12 @@ use std::time::Duration;
 use lazyjoin_catalog::{Catalog, ObjectCommand};
 use lazyjoin_model::{Failure, JobRequest, Outcome, OutputFormat, WorkerId};
 use lazyjoin_protocol::client::Refusal;
-use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest, StorageResponse};
+use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
 
 use super::cleanup::forgotten_write;
 use super::hedged_request::HedgedRequest;
+use super::inspection::hash_of_arguments;
 use crate::cluster::outbox::{Inquiry, Outbox, Topic};
 use crate::cluster::views::{Asker, Observer, Proposer};
 use crate::interface::Ticket;
@@ -110,6 +111,11 @@ impl Searches {
 impl Search {
     fn verdict(&self, cluster: Observer) -> Result<(), Refusal> {
         let ForgottenWrite { job_name: job, table, reported_version, .. } = &self.write;
+        if let Some(Err(failure @ Failure::JobNameTaken(_))) = &self.answer
+            && let Some((_, Some(Outcome::Failed(_)))) = cluster.catalog().jobs().named(job)
+        {
+            return Err(failure.clone().into());
+        }
         let Some(version) = reported_version else { return Ok(()) };
         let obstacle = match &self.answer {
             Some(Ok(true)) => return Ok(()),
@@ -136,6 +142,7 @@ impl Search {
     fn is_known_only_by_its_snapshot(&self, catalog: &Catalog) -> bool {
         let job = catalog.jobs().named(&self.write.job_name);
         self.write.format == OutputFormat::Iceberg
+            && self.write.stand_in.is_none()
             && job.is_some_and(|(it, _)| it.request.is_name_generated)
     }
 }
@@ -144,13 +151,21 @@ impl Search {
 /// repeat, and only wants to learn how that job ended.
 fn sought_by(request: &JobRequest, catalog: &Catalog) -> Option<ForgottenWrite> {
     let (job, outcome) = catalog.jobs().named(&request.name)?;
-    let reported_version = match outcome? {
-        Outcome::Unknown(_) => None,
+    let run = || {
+        let (inputs, other_inputs) = (job.input_digests?, job.other_digests.clone());
+        Some(StandIn::Run { arguments: hash_of_arguments(request), inputs, other_inputs })
+    };
+    let (reported_version, stand_in) = match outcome? {
+        Outcome::Unknown(_) => (None, run()),
         _ if request.token.is_some() && request.token == job.request.token => return None,
-        Outcome::Failed(_) => None,
-        Outcome::Committed(summary) if summary.unchanged_version().is_some() => return None,
-        Outcome::Committed(summary) => summary.table_version,
+        Outcome::Failed(_) => (None, run()),
+        Outcome::Committed(it) if it.unchanged_version().is_some() => {
+            (it.table_version, Some(StandIn::Unchanged(it.unchanged_table)))
+        }
+        Outcome::Committed(it) => {
+            (it.table_version, catalog.jobs().task_of(&request.name).map(StandIn::Try))
+        }
     };
     let write = forgotten_write(job, job.request.destination()?)?;
-    job.is_repeated_by(request).then_some(ForgottenWrite { reported_version, ..write })
+    job.is_repeated_by(request).then_some(ForgottenWrite { reported_version, stand_in, ..write })
 }

@@ -369,7 +369,7 @@ impl Submission {
 }
 
 fn is_new(request: &JobRequest, catalog: &Catalog) -> bool {
-    catalog.jobs().named(&request.name).is_none()
+    catalog.jobs().meant_by(request).is_none()
 }
 
 fn as_logged(request: &JobRequest) -> Box<JobRequest> {

@@ -12,7 +12,7 @@ use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::{Failure, JobRequest, Outcome, Side, Work};
 
 pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failure> {
-    let Some((job, _)) = catalog.jobs().named(&request.name) else {
+    let Some((job, _)) = catalog.jobs().meant_by(request) else {
         return catalog.jobs().check_unused(request);
     };
     if !job.is_repeated_by(request) {

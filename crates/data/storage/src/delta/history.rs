@@ -49,6 +49,21 @@ impl Log {
         Ok(receipt)
     }
 
+    /// The same, or else that of another try at the job's `task`.
+    pub fn receipt_of_any_try(
+        &self,
+        job_name: &str,
+        task: Option<&str>,
+    ) -> Result<Option<Receipt>> {
+        let own = self.receipt(job_name)?;
+        let (None, Some(task)) = (&own, task) else { return Ok(own) };
+        let other = self.find_transaction(&format!("{ENGINE}:"), |text| {
+            let (name, _) = text.split_once('/')?;
+            (lazyjoin_model::as_try(name)?.0 == task).then(|| name.to_owned())
+        })?;
+        other.map_or(Ok(None), |name| self.receipt(&name))
+    }
+
     pub fn last_refresh(&self) -> Result<Option<JobId>> {
         let version = guarded(|| self.snapshot.get_app_id_version(LAST_REFRESH, &*self.engine))?;
         Ok(version.filter(|&it| it != 0).map(|it| JobId(it as u64)))

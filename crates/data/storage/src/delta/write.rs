@@ -14,7 +14,9 @@ use lazyjoin_model::{
     Output, Scalar, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StorageResponse, TableWrite};
+use lazyjoin_protocol::objects::{
+    ForgottenWrite, Publication, StandIn, StorageResponse, TableWrite,
+};
 use serde::{Deserialize, Serialize};
 
 use super::authors::{Author, author};
@@ -348,8 +350,14 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
 pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Commit>> {
     let Some(latest) = final_version(bucket, &write.table).await? else { return Ok(None) };
     let (log, own) = (open(bucket, &write.table, latest).await?, write.clone());
+    if let Some(StandIn::Unchanged(table)) = write.stand_in {
+        let is_same = table.is_none_or(|it| it == log.identity(&write.table));
+        let version = write.reported_version.filter(|&it| is_same && it <= latest);
+        return Ok(version.map(|version| Commit { version, ..Commit::default() }));
+    }
     let found = blocking(move || {
-        let commit = log.receipt(&own.job_name)?.and_then(|it| it.commit_of(&own));
+        let receipt = log.receipt_of_any_try(&own.job_name, own.task())?;
+        let commit = receipt.map_or(Ok(None), |it| it.commit_of(&own))?;
         Ok((commit, commit.is_none() && log.old_jobs()?.contains(&own.job_name)))
     });
     let (commit, is_recorded_from_0_1) = found.await?;
@@ -402,7 +410,7 @@ async fn earlier_run(opened: &Opened<'_>) -> Result<Option<Commit>> {
     let Opened { bucket, write, .. } = *opened;
     let commit = opened.read(|write, log| {
         let Some(log) = log else { return Ok(None) };
-        let receipt = log.receipt(&write.job_name)?;
+        let receipt = log.receipt_of_any_try(&write.job_name, write.task.as_deref())?;
         receipt.map(|it| it.repeated_by(write, log.identity(&write.table))).transpose()
     });
     let commit = commit.await?;

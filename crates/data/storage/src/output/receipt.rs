@@ -7,15 +7,15 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use lazyjoin_model::{
-    Commit, Failure, JobId, MatchCounts, Origin, OutputFormat, Side, Sides, TableIdentity,
+    Checksum, Commit, Failure, JobId, MatchCounts, Origin, OutputFormat, Side, Sides, TableIdentity,
 };
-use lazyjoin_protocol::objects::{ForgottenWrite, TableWrite};
+use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, TableWrite};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Buckets, Result, delta, iceberg};
 
 impl Buckets {
-    /// The commit of this very job, and not of another of its name, if its table shows one.
+    /// The commit of this very job or its stand-in, and not of another of its name, if its table shows one.
     pub async fn find_commit(&self, write: &ForgottenWrite) -> Result<Option<Commit>> {
         match write.format {
             OutputFormat::Delta => delta::find_commit(&self.of(&write.table)?, write).await,
@@ -47,9 +47,25 @@ impl Receipt {
         })
     }
 
-    pub fn commit_of(self, write: &ForgottenWrite) -> Option<Commit> {
-        let is_reported = write.reported_version == Some(self.commit.version);
-        (self.job == write.job || is_reported).then_some(self.commit)
+    /// It fails if another run may stand in for the job, and this one had other arguments or inputs.
+    pub fn commit_of(self, write: &ForgottenWrite) -> Result<Option<Commit>> {
+        if self.job == write.job || write.reported_version == Some(self.commit.version) {
+            return Ok(Some(self.commit));
+        }
+        let Some(StandIn::Run { arguments, inputs, other_inputs }) = &write.stand_in else {
+            return Ok(None);
+        };
+        // The catalog no longer knows which input, if any, was the destination.
+        let fits = |destination: Option<&Checksum>| {
+            let digest = |it: &Checksum| Some(*it).filter(|it| Some(it) != destination);
+            self.fingerprint
+                == hash(*arguments, inputs.map(digest), other_inputs.iter().map(digest))
+        };
+        let all = [&inputs.left, &inputs.right].into_iter().chain(other_inputs);
+        match all.map(Some).chain([None]).any(fits) {
+            true => Ok(Some(self.commit)),
+            false => Err(Failure::JobNameTaken(write.job_name.clone()).into()),
+        }
     }
 
     /// The commit of an earlier job of the same name. It fails if that job had other arguments or inputs.
@@ -97,9 +113,17 @@ pub(crate) fn fingerprint(write: &TableWrite, table: Option<TableIdentity>) -> u
     let digest = |&(digest, origin): &(_, Option<Origin>)| {
         Some(digest).filter(|_| origin.is_none_or(|it| Some(it.table) != table))
     };
+    hash(write.arguments, write.inputs.map(digest), write.other_inputs.iter().map(digest))
+}
+
+fn hash(
+    arguments: u64,
+    inputs: Sides<Option<Checksum>>,
+    other_inputs: impl Iterator<Item = Option<Checksum>>,
+) -> u64 {
     let mut hasher = Xxh3::new();
-    (write.arguments, write.inputs.map(digest)).hash(&mut hasher);
-    write.other_inputs.iter().for_each(|it| digest(it).hash(&mut hasher));
+    (arguments, inputs).hash(&mut hasher);
+    other_inputs.for_each(|it| it.hash(&mut hasher));
     hasher.finish()
 }
 

@@ -30,6 +30,7 @@ mod descriptors;
 mod disks;
 mod draining;
 mod dry_run;
+mod earlier_runs;
 mod ephemeral;
 mod evolved_folders;
 mod exit_codes;

@@ -85,7 +85,9 @@ fn snapshot_id(job: JobId) -> i64 {
 /// The commit of an earlier job of the same name, such as a run that a scheduler is retrying.
 fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<Commit>> {
     let identity = metadata.identity(MAIN_BRANCH);
-    if let Some(receipt) = receipt(&write.job_name, &metadata.table) {
+    if let Some(receipt) =
+        receipt_of_any_try(&write.job_name, write.task.as_deref(), &metadata.table)
+    {
         return receipt.repeated_by(write, identity).map(Some);
     }
     let Some(snapshot) =
@@ -134,6 +136,20 @@ fn receipt_property(job_name: &str) -> String {
 
 fn receipt(job_name: &str, table: &TableMetadata) -> Option<Receipt> {
     Receipt::parse(table.properties().get(&receipt_property(job_name))?)
+}
+
+/// The same, or else that of another try at the job's `task`.
+fn receipt_of_any_try(
+    job_name: &str,
+    task: Option<&str>,
+    table: &TableMetadata,
+) -> Option<Receipt> {
+    let prefix = receipt_property("");
+    let tries = table.properties().keys().filter_map(|key| {
+        let name = key.strip_prefix(&prefix)?;
+        (task? == lazyjoin_model::as_try(name)?.0).then_some(name)
+    });
+    receipt(job_name, table).or_else(|| receipt(tries.min()?, table))
 }
 
 fn last_refresh(table: &TableMetadata) -> Option<JobId> {

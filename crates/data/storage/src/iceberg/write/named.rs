@@ -5,12 +5,13 @@ use std::collections::HashSet;
 use std::pin::pin;
 
 use futures::TryStreamExt;
+use iceberg::spec::MAIN_BRANCH;
 use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
-use lazyjoin_protocol::objects::ForgottenWrite;
+use lazyjoin_protocol::objects::{ForgottenWrite, StandIn};
 
 use super::prepare::{data_folder, has_every_snapshot};
 use super::rivals::load_final;
-use super::{commit_in, receipt, secure, snapshot_id};
+use super::{commit_in, receipt_of_any_try, secure, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
@@ -51,8 +52,18 @@ pub(crate) async fn find_commit(
     buckets: &Buckets,
     write: &ForgottenWrite,
 ) -> Result<Option<Commit>> {
-    let Some((Metadata { table, .. }, _)) = load(buckets, write).await? else { return Ok(None) };
-    let commit = receipt(&write.job_name, &table).and_then(|it| it.commit_of(write));
+    let Some((metadata, _)) = load(buckets, write).await? else { return Ok(None) };
+    let table = &metadata.table;
+    if let Some(StandIn::Unchanged(identity)) = write.stand_in {
+        let is_there = |version: &u64| match identity {
+            Some(identity) => identity == metadata.identity(MAIN_BRANCH),
+            None => table.snapshot_by_id(*version as i64).is_some(),
+        };
+        let version = write.reported_version.filter(is_there);
+        return Ok(version.map(|version| Commit { version, ..Commit::default() }));
+    }
+    let receipt = receipt_of_any_try(&write.job_name, write.task(), table);
+    let commit = receipt.map_or(Ok(None), |it| it.commit_of(write))?;
     let id = write.reported_version.map_or(snapshot_id(write.job), |it| it as i64);
     let commit = commit.or_else(|| table.snapshot_by_id(id).map(|it| commit_in(it)));
     if let Some(commit) = commit {

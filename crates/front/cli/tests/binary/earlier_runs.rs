@@ -1,0 +1,145 @@
+//! A job's table may have its commit though the cluster has no record of it, and the other way round.
+
+use std::fs;
+
+use lazyjoin_testbed::s3::{Gate, ServerMode};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
+
+use crate::harness::{Shell, spec};
+use crate::input_versions::write_list;
+use crate::recovering::lose_coordinators;
+use crate::s3::{JOIN, Lake};
+
+const FORMATS: [&str; 2] = ["delta", "iceberg"];
+
+fn append(format: &str, job: &str) -> String {
+    format!(
+        "join scans parcels --on id --into s3://lake/{format} --format {format} --append --job-id {job}"
+    )
+}
+
+fn recover(cluster: &Cluster, shell: &Shell) {
+    lose_coordinators(cluster);
+    shell.ok("recover");
+}
+
+#[test]
+fn a_task_commits_once_though_the_catalog_has_lost_its_tries() {
+    let (Lake { s3: _s3, shell }, cluster) = Lake::on_cluster();
+    shell.load_samples();
+    let next_try = |format| {
+        append(format, shell.json(&format!("job-id-for {format}"))["job"].as_str().unwrap())
+    };
+    let is_repeat = |line: &str| shell.json(line)["warnings"].to_string().contains("earlier run");
+    for format in FORMATS {
+        for _ in 0..2 {
+            shell.fails(&format!("{} --min-rows 999999999", next_try(format)), 1, &["a check"]);
+        }
+        assert!(!is_repeat(&next_try(format)));
+        shell.ok(&append(format, &format!("{format}-part.2")));
+    }
+    recover(&cluster, &shell);
+    for format in FORMATS {
+        shell.fails(&format!("{} --how left", next_try(format)), 2, &["may have committed"]);
+        assert!(is_repeat(&next_try(format)), "{format}");
+        assert!(is_repeat(&next_try(format)), "{format}");
+        assert!(!is_repeat(&append(format, &format!("{format}-part.1"))), "its id is the user's");
+    }
+}
+
+#[test]
+fn a_refused_repeat_is_not_recorded_as_the_outcome_of_a_forgotten_job() {
+    let (Lake { s3, shell }, cluster) = Lake::on_cluster();
+    shell.load_samples();
+    let line = append("delta", "night");
+    let rows = shell.json(&line)["rows"].clone();
+    recover(&cluster, &shell);
+    shell.fails(&format!("{line} --how left"), 2, &["other arguments"]);
+    assert_eq!(shell.json("job night")["state"], "unknown");
+    assert_eq!(shell.json("jobs")["jobs"][0]["state"], "unknown");
+    assert!(!shell.ok("job night").stdout.contains("nothing was published"));
+
+    assert_eq!(shell.json(&line)["rows"], rows);
+    assert_eq!(shell.json("job night")["state"], "committed");
+    assert_eq!(s3.history("delta").unwrap(), ["night"]);
+}
+
+/// A shell with no cluster, and the sample tables.
+fn elsewhere(lake: &Lake) -> Shell {
+    let mut shell = Shell::new();
+    shell.env = lake.s3.env();
+    shell
+}
+
+#[test]
+fn a_chosen_id_is_not_reported_as_failed_before_its_table_was_asked() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let (Lake { s3, shell }, alone) = (&lake, elsewhere(&lake));
+    alone.ok(&format!("{JOIN} --append --job-id night"));
+    shell.ok("attach scans s3://lake/scans");
+    shell.ok("attach parcels s3://lake/parcels");
+    write_list(&lake, "all", 10);
+    let of_lists = "join list:all list:all --on k --into kept --job-id lists";
+    shell.ok(of_lists);
+
+    s3.set_mode(ServerMode::Down).unwrap();
+    let of_tables = "join scans parcels --on id --into s3://lake/out/";
+    let statement = "sql `FROM 's3://lake/scans'` --into s3://lake/out/";
+    let mut commands = vec![(shell.spawn(&format!("{of_lists} --stall-timeout 3s")), 0)];
+    for shell in [shell, &alone] {
+        let spawn = |line, id| shell.spawn(&format!("{line} --append --stall-timeout 3s {id}"));
+        commands.extend([
+            (spawn(JOIN, "--job-id night"), 3),
+            (spawn(statement, "--job-id statement"), 3),
+            (spawn(of_tables, "--job-id new"), 3),
+            (spawn(JOIN, ""), 1),
+        ]);
+    }
+    commands.into_iter().for_each(|(command, code)| drop(command.exits(code)));
+    let line = |id| format!("{of_tables} --append --job-id {id}");
+    shell.fails(&line("night --stall-timeout 3s"), 3, &[]);
+
+    s3.set_mode(ServerMode::Normal).unwrap();
+    assert_eq!(shell.json(&line("night"))["delta_version"], 0);
+    shell.ok(&line("new"));
+    assert_eq!(lake.history("out"), ["night", "new"]);
+}
+
+#[test]
+fn a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere() {
+    let (lake, _cluster) = Lake::on_cluster();
+    for (job, flags, code) in [("same", "", 0), ("other", "--how left", 2)] {
+        let own = format!("--append --job-id {job}");
+        let join = lake.join_up_to(Gate::Upload, &own);
+        lake.shell.ok(&format!("cancel {job}"));
+        lake.release(ServerMode::Normal);
+        join.exits(1);
+        elsewhere(&lake).ok(&format!("{JOIN} {own} {flags}"));
+        lake.shell.spawn(&format!("{JOIN} {own}")).exits(code);
+    }
+}
+
+#[test]
+fn a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_gone() {
+    let shell = Shell::new();
+    let lake = shell.path("lake");
+    fs::create_dir(&lake).unwrap();
+    let worker_args = vec![format!("--shared={}", lake.display())];
+    let cluster = Cluster::start(ClusterSpec { worker_args, ..spec(2) }).unwrap();
+    let shell = shell.on(&cluster);
+    shell.load_samples();
+    for format in FORMATS {
+        let into = format!("file://{} --format {format}", lake.join(format).display());
+        let line = |job| {
+            format!("join scans parcels --on id --into {into} --refresh --job-id {format}-{job}")
+        };
+        shell.ok(&line("full"));
+        for _ in 0..2 {
+            assert_eq!(shell.json(&line("idle"))["refresh"], "unchanged");
+        }
+        fs::rename(lake.join(format), shell.path(format)).unwrap();
+        shell.fails(&line("idle"), 2, &["committed earlier", "deleted"]);
+        shell.ok(&format!("{} --how anti", line("again")));
+        shell.fails(&line("idle"), 2, &["committed earlier", "deleted"]);
+    }
+}
