@@ -1,0 +1,19 @@
+# B43: a repeat of a committed job exited with 1
+
+**Found by** a model that tested tables in stores. After exit code 3, the advised repeat exited with 1 while the store was down. A cluster that had taken the job said so even afterwards.
+
+**Cause.** A stalled listing or preflight check failed the job before anyone had looked for its name in the table. A later search accepted only the receipt of the cluster's own run.
+
+**Fix.** This concerns a chosen `--job-id` and a Delta or Iceberg result.
+
+- A command that cannot start its job asks whether the job exists by now, and otherwise exits with 3 in place of 1.
+- A job that stalls before its table has answered ends as `TableUnasked`. That exits with 3, and [leaves the name open](bug-b42-a-refusal-became-the-outcome.md), so the same command later finds the commit or runs the join.
+- A repeat of a failed job accepts another run's receipt if its fingerprint fits, and exits with 2 if it does not. That corrects the failures that 48ea14f5 has recorded.
+
+Ending the job with the existing unknown outcome was considered. That outcome never runs again, so a first run during an outage would have exited with 3 for ever.
+
+**Left as it was.** A job that is cancelled, or that the store denies, before its table has answered is recorded as cancelled or failed until a repeat finds the commit.
+
+**Cost.** A first run with a chosen id also exits with 3 during an outage, since it cannot know that it is the first.
+
+**Tests.** `a_chosen_id_is_not_reported_as_failed_before_its_table_was_asked` and `a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere`, in `cli/tests/binary/earlier_runs.rs`.

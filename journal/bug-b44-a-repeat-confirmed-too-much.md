@@ -1,0 +1,14 @@
+# B44: a repeat confirmed what was not there
+
+**Found by** a model that tested tables in stores. Two repeats exited with 0 that should have exited with 2.
+
+**Another list.** `list:tuesday.json` passed for `list:monday.json`, because the client had put `JOB#left` in the argument's place.
+The request now keeps what was typed, and [names the listing's version](input-versions.md) beside it.
+
+**An unchanged refresh whose table was deleted.** It has no receipt, so the search skipped it, and the other check left every table in a store to the search.
+The summary now keeps the table's identity, and the search asks for that table. The version's number alone would not do, since a table that is made again reaches the same numbers.
+Jobs of 48ea14f5 have no identity, and are checked by the version alone.
+
+**Cost.** The repeat of an unchanged refresh reads the table's metadata once.
+
+**Tests.** `a_job_id_is_bound_to_the_names_of_its_lists`, in `cli/tests/binary/input_versions.rs`, and `a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_gone`, in `earlier_runs.rs`.
