@@ -129,7 +129,8 @@ fn a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_gone() {
     let shell = shell.on(&cluster);
     shell.load_samples();
     for format in FORMATS {
-        let into = format!("file://{} --format {format}", lake.join(format).display());
+        let into =
+            format!("file://{} --format {format} --sole-writer", lake.join(format).display());
         let line = |job| {
             format!("join scans parcels --on id --into {into} --refresh --job-id {format}-{job}")
         };
