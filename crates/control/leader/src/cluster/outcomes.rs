@@ -16,20 +16,26 @@ impl Log {
 
     /// Fails the job, unless it has ended already or may have published in object storage.
     pub fn fail(&mut self, job: JobId, failure: Failure) {
+        let failure = self.allowing_for_earlier_runs(job, failure);
         let failure = failure.abridged();
         let jobs = self.catalog().jobs();
         if let Some(running) = jobs.running(job).filter(|_| !jobs.is_irrevocable(job)) {
-            // A join into object storage has its layout once its table has been asked.
-            let is_unasked =
-                running.request.may_have_run_elsewhere() && jobs.writing(running.owner()).is_none();
-            let failure = match failure {
-                Failure::Stuck { stall_timeout_seconds, obstacles } if is_unasked => {
-                    Failure::TableUnasked { stall_timeout_seconds, obstacles }
-                }
-                failure => failure,
-            };
             tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
             self.must_apply(JobCommand::Fail(job, failure));
+        }
+    }
+
+    /// A job that stalls before it has its layout has not learned whether its table has a commit of its name.
+    fn allowing_for_earlier_runs(&self, job: JobId, failure: Failure) -> Failure {
+        let jobs = self.catalog().jobs();
+        let is_unasked = jobs.running(job).is_some_and(|it| {
+            it.request.may_have_run_elsewhere() && jobs.writing(it.owner()).is_none()
+        });
+        match failure {
+            Failure::Stuck { stall_timeout_seconds, obstacles } if is_unasked => {
+                Failure::TableUnasked { stall_timeout_seconds, obstacles }
+            }
+            failure => failure,
         }
     }
 
