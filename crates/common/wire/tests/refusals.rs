@@ -107,6 +107,8 @@ fn a_client_falls_back_to_the_keys_of_a_reader() {
     fs::remove_file(folder.path().join("client.key")).unwrap();
     assert_eq!(role().unwrap(), Role::Reader);
     fs::remove_file(folder.path().join("reader.key")).unwrap();
+    assert_eq!(role().unwrap(), Role::Node);
+    fs::remove_file(folder.path().join("node.key")).unwrap();
     assert!(matches!(role(), Err(KeysError::Read { .. })));
 }
 
