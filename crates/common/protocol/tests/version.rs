@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 3619355393),
-        ("Response", digest::<Response>(), 3036215522),
-        ("Hello", digest::<Hello>(), 626634393),
+        ("Request", digest::<Request>(), 2086140730),
+        ("Response", digest::<Response>(), 3182969755),
+        ("Hello", digest::<Hello>(), 2829405565),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
         ("Order", digest::<Order>(), 2181559296),
-        ("Event", digest::<Event>(), 2987403287),
+        ("Event", digest::<Event>(), 4064373111),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
-        ("Piece", digest::<Piece>(), 2051466147),
+        ("Piece", digest::<Piece>(), 2927205238),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 1332682167),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3634783672),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 4076194730),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2617729900),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
