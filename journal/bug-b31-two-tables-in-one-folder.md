@@ -27,3 +27,7 @@ An append to an existing table does not look again. If another program creates a
 **Cost.** Only a table's first commit pays. It lists its folder twice more, and makes 14 more small listings for each folder above. Delta adds one write, one listing and one deletion.
 
 **Tests.** The two tests in `cli/tests/binary/commit_safety.rs` whose names begin with `a_join_creates_no_table_in_or_around`. Each tries all ten pairs of formats and places.
+
+**A test that this broke.** `the_commit_of_an_ordinary_table_lists_no_shards` took fewer than 32 listings in all as proof that no shard was listed. There are now 47, and none is of a shard:
+35 look for a table above, in seven folders, once for each input and three times for the result. The look of the intent gives the refusal, and the one after the announcement closes the race, so both stay.
+The test now asks which prefixes were listed. No shard may be before the commit, where the total would have let a few through, and all 16 must be by the clean-up.

@@ -83,10 +83,16 @@ fn the_commit_of_an_ordinary_table_lists_no_shards() {
     let proxy = lake.s3.proxy(StoreLimits::NONE).unwrap();
     lake.shell.env.extend([proxy.env()]);
     let join = lake.join_up_to(Gate::Commit, "");
-    // The files have been checked twice by now, which would be 32 listings of shards.
-    let listings = proxy.counts().sum(&[Kind::List], |it| it.requests);
-    assert!((1..32).contains(&listings), "{listings}");
+    let listed_shards = || {
+        let counts = proxy.counts().0;
+        let shards = (0..16).filter_map(|shard| counts.get(&format!("out/{shard:x}/")));
+        shards.filter(|it| it.contains_key(&Kind::List)).count()
+    };
+    // The files have been checked twice by now.
+    assert_eq!(listed_shards(), 0);
     lake.release(ServerMode::Normal);
     join.exits(0);
+    // The clean-up lists every shard, which shows that the proxy sees such listings.
+    assert_eq!(listed_shards(), 16);
     lake.check_delta("out", 0, "inner");
 }
