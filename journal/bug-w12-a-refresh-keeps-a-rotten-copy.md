@@ -15,3 +15,14 @@ Reading only files that were last verified long ago would have been a weaker pro
 New files are read twice, at the end of their stage and here. The time was not measured with this change.
 
 **Tests.** `no_refresh_keeps_a_copy_that_has_rotted` and `a_refresh_joins_again_what_has_rotted_on_both_holders`.
+
+## A bad sector on both holders
+
+**Found by** a model that tested this fix. If reads of both copies of a kept file gave an I/O error, an incremental refresh failed at its stall timeout, and so did the next. It held when the bytes were changed instead, and when the scrub reached the file meanwhile.
+
+**Cause.** Only the new link was read, so only that name was reported lost. The old name kept its holders, and the leader saw no reason to join in full.
+A wrong checksum already made the worker suspect every name with the same contents. An I/O error did not.
+
+**Fix.** Now it does, at the first failure, so both names spend their ten seconds of grace together. Having the leader start over when all links are lost would have mended the job, but left the old version's copies counted as sound.
+
+**Test.** `a_refresh_joins_again_what_it_would_keep_if_neither_holder_can_read_it`.

@@ -220,6 +220,8 @@ impl Inventory {
                 let mut state = lock(&self.state);
                 state.unverify(copy.segment);
                 state.copies.insert(copy, Condition::UnreadableSince(Instant::now()));
+                drop(state);
+                self.suspect_other_names(copy);
             }
             Some(Condition::UnreadableSince(since)) if since.elapsed() >= UNREADABLE_MAX => {
                 tracing::warn!(segment = %copy.segment, %error, "a stored segment cannot be read");
@@ -252,7 +254,11 @@ impl Inventory {
         let path = self.path_of(copy);
         let renamed = fs::rename(&path, names::set_aside(&path));
         self.report_lost(copy, renamed.err().map(|_| Condition::ReportedLost));
-        // Another name with these contents may be a link to the same file.
+        self.suspect_other_names(copy);
+    }
+
+    /// Another name with these contents may be a link to the same file.
+    fn suspect_other_names(&self, copy: StoredCopy) {
         let is_alike = |other: &StoredCopy| other.checksum == copy.checksum;
         let alike = Vec::from_iter(lock(&self.state).copies.keys().copied().filter(is_alike));
         alike.into_iter().for_each(|other| self.mark_suspect(other));

@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::harness::{JOIN, Shell, parquet_files, segment_at, spec, wait_until};
+use crate::monitoring::metric;
 use crate::scrubbing::flip_silently;
 
 /// Every worker has all of the input, and none scrubs its store.
@@ -19,9 +21,14 @@ struct Site {
 impl Site {
     /// It has one worker for each letter, in the rack of that name.
     fn new(racks: &str) -> Site {
+        Site::adapted(racks, |_, _| ())
+    }
+
+    fn adapted(racks: &str, adapt: impl FnOnce(&mut ClusterSpec, &Shell)) -> Site {
         let (shell, racks) = (Shell::new(), Vec::from_iter(racks.chars().map(String::from)));
         let spec = spec(racks.len()).with_env("LAZYJOIN_SCRUB_INTERVAL", "1000h");
-        let spec = ClusterSpec { racks, shared_input: Some(shell.path("")), ..spec };
+        let mut spec = ClusterSpec { racks, shared_input: Some(shell.path("")), ..spec };
+        adapt(&mut spec, &shell);
         let cluster = Cluster::start(spec).unwrap();
         let shell = shell.on(&cluster);
         shell.attach_samples();
@@ -177,5 +184,25 @@ fn a_refresh_joins_again_what_has_rotted_on_both_holders() {
         site.cluster.workers().for_each(|worker| site.rot(worker));
         assert_eq!(site.shell.json(&refresh(flags))["refresh"], "full");
     }
+    site.shell.check_table("out", "inner");
+}
+
+#[test]
+fn a_refresh_joins_again_what_it_would_keep_if_neither_holder_can_read_it() {
+    let site = Site::adapted("ab", |spec, shell| {
+        spec.env.extend(shell.preload(include_str!("bad_sector.c"), "BAD_SECTOR"));
+        spec.http = true;
+    });
+    let workers = || site.cluster.workers();
+    // A worker's first pass comes early, and would find the bad sectors.
+    let passes = |it| metric(&site.cluster, it, "lazyjoin_worker_scrub_passes_total");
+    wait_until(|| workers().all(|it| passes(it) == Some(1.0)));
+    site.shell.ok(&refresh(""));
+    for copy in workers().flat_map(|it| site.copies_on(it)) {
+        fs::set_permissions(copy, fs::Permissions::from_mode(0o1600)).unwrap();
+    }
+    // The new rule takes a new version, for which each file is read only under its new name.
+    let night = site.shell.json(&refresh("--copies-across machines --stall-timeout 90s"));
+    assert_eq!(night["refresh"], "full");
     site.shell.check_table("out", "inner");
 }
