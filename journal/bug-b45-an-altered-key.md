@@ -27,3 +27,15 @@ The `mishaps` histories of `testbed trial refresh` have a `CHAR` key too.
 
 **The empty partition value.** With this fix alone, both cases of the finder's script held, and so did a test of the empty key that failed on 48ea14f5. [Another fix](bug-w25-empty-partition-value.md) then made every join refuse such a value, which takes away the trigger of the second case.
 A table with such a key is therefore mended only once its command selects `nullif(k, '')`.
+
+## What the fix broke
+
+**Found by** a model that tested this fix. It killed a cluster of 48ea14f5 while a refresh wrote to Delta or Iceberg, and started the new binary. The job exited with 2: "column `_lazyjoin_class` is in the result and not in the table".
+A refresh that was already sealed committed, restarts within either release held, and the next refresh was full and right.
+
+**The cause.** The fix gave a stored field of a stage's plan, `is_conformed`, a new meaning. That looked safe, since a course of another release starts over.
+But the old stage resumes first, and fails under the new meaning, and the leader looked at a stage's failure before it looked at the course.
+
+**The fix.** The failure of a stage counts no more than its result does if its course is of another release. A new name for the field would have mended this one case, but no default is right for all old plans, and the next change of meaning would fail in the same way.
+
+**The test**, `a_refresh_into_delta_that_48ea14f5_left_midway_starts_over`, starts from the folders that 48ea14f5 left. Its first fixture was held at the server's first upload, and showed nothing, since the refresh had no course yet. The present one waits for a dead worker's input.

@@ -72,7 +72,7 @@ fn follow(
     inputs: &Inputs,
     finished: &Stages,
 ) -> Result<Next, Reason> {
-    if course.record.release != RELEASE {
+    if course.is_of_other_release() {
         return Err(Reason::OtherRelease);
     }
     if let (None, Some(tally), Some(base)) = (course.dirty, finished.get(Purpose::Tally), base) {

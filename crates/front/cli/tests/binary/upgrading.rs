@@ -307,6 +307,18 @@ fn a_cluster_of_48ea14f5_that_was_killed_during_jobs_finishes_them() {
     finish_the_jobs_of("48ea14f5-killed", &["interrupted", "refreshed", "spanned"]);
 }
 
+#[test]
+fn a_refresh_into_delta_that_48ea14f5_left_midway_starts_over() {
+    let mut cluster = Stopped::unpack("48ea14f5-refreshing");
+    cluster.start();
+    let line = &cluster.record.jobs["refreshing"].line;
+    let summary = cluster.shell.json(&format!("{line} --job-id refreshing"));
+    assert!(summary["refresh_reason"].to_string().contains("another release"), "{summary}");
+    cluster.shell.ok("join s3://lake/night/ parcels --on id --how left --into copy");
+    cluster.check_rows("copy", "scan, note", &format!("{SCANS} JOIN {NOTES} USING (id)"));
+    assert_eq!(cluster.shell.json(line)["refresh"], "unchanged");
+}
+
 fn finish_the_jobs_of(fixture: &str, other_tables: &[&str]) {
     let mut cluster = Stopped::unpack(fixture);
     cluster.start();
