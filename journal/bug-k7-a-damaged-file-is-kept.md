@@ -15,3 +15,9 @@ Joining only the damaged file's group would be cheaper, but would be a second pa
 **The cost.** In an object store a night has up to three more listings. In a file system it has a `stat` for each file, and a `chmod`, a new hard link or a restore from a backup makes the next night full.
 
 **The tests** are `a_file_of_the_result_that_was_zeroed_is_made_again`, its twin for a file that was cut short, and `an_object_that_is_damaged_while_a_refresh_keeps_it_is_made_again_by_the_next`. All fail on 48ea14f5.
+
+## What the fix broke
+
+A model that tested this fix suspected trouble with a server whose listings have no ETags. Behind a proxy that removes them, the result's files got no stamps, and a night with no change was full and blamed "another release". 48ea14f5 said `unchanged`.
+A file that the listing does not stamp is now asked for by itself, as all files of a shared folder already were. On other servers that adds one request for each lost file.
+The test is `a_result_is_kept_though_its_stores_listings_have_no_etags`.

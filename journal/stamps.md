@@ -28,7 +28,7 @@ None of the others was built, so these are reasons and not measurements.
 | The inode too? | No. | It can differ between machines that mount one folder, which would make every night full. A rename or a rewrite moves the time of change. |
 | Where is it stored? | In the ETag's text, after a newline, which no header can hold. | A new field would change the bytes of the edit that a running refresh has staged in its store, and the manifests. |
 | Does a table's digest cover it? | No. | Digests are stored in receipts, so a job that is repeated after an upgrade would no longer know its inputs. |
-| An input file that is absent or forbidden? | It gets no stamp. | Failing the attach would refuse a table of which the join needs only other partitions. |
+| An input file that is absent or forbidden? | It gets no stamp, once [three workers have tried](bug-k8-a-rewritten-data-file.md#what-the-fix-broke). | Failing the attach would refuse a table of which the join needs only other partitions. |
 
 An earlier attempt rejected ETags for their cost, and took every listed file for unproved, so that each night of a big `list:` input was a full join. It left K6 and K8 as they were.
 

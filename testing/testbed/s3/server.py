@@ -12,6 +12,7 @@ import re
 import socket
 import sys
 import threading
+from collections.abc import Callable
 from io import BytesIO
 from pathlib import Path
 
@@ -119,7 +120,11 @@ class Server:
             request["QUERY_STRING"] += "&max-keys=2"
             if self.mode == "tokenless":
                 request["QUERY_STRING"] = request["QUERY_STRING"].replace("list-type", "unknown")
+        if self.mode == "weakening" and re.search(r"/delta/.*\.parquet$", request["PATH_INFO"]):
+            respond = with_weak_etag(respond)
         body = self.pass_on(request, respond)
+        if self.mode == "untagged" and "list-type" in request["QUERY_STRING"]:
+            body = [body[0].replace(b"ETag>", b"Gone>")]
         if request["PATH_INFO"].endswith(".parquet") and not is_hedge:
             self.served_bytes += len(body[0])
             self.largest_read_bytes = max(self.largest_read_bytes, len(body[0]))
@@ -258,6 +263,10 @@ def step_of(request):
     if method == "GET" and "lazyjoin-" in request["QUERY_STRING"] and not SHARD.search(request["QUERY_STRING"]):
         return "inspection"
     return "read" if method == "GET" and path.endswith(".parquet") else None
+
+
+def with_weak_etag(respond: Callable[..., object]) -> Callable[..., object]:
+    return lambda status, headers: respond(status, [(name, f"W/{it}" if name.lower() == "etag" else it) for name, it in headers])
 
 
 def refuse(respond, status, code, echo=""):

@@ -70,6 +70,10 @@ pub enum ServerMode {
     /// A gateway cuts the first write of each object after its headers, and answers with status 502. Like
     /// SeaweedFS, the server then stores an empty object, unless the request has a checksum.
     Cutting,
+    /// A gateway makes the ETags of Parquet objects in the folder `delta` weak, as one that compresses does.
+    Weakening,
+    /// Its listings have no ETags.
+    Untagged,
 }
 
 /// A step of a job at which the server can hold requests back, so that a test can inject a fault at exactly that step.

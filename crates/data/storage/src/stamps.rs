@@ -18,8 +18,8 @@ use crate::{Bucket, Buckets, Result};
 const REQUESTS_AT_ONCE: usize = 32;
 
 impl Buckets {
-    /// Returns these files [stamped](Object::stamped), without those that are absent or forbidden. A join
-    /// may not need them, and says what is wrong if it does.
+    /// Returns those of these files that can be [stamped](Object::stamped) now. It fails only if that is
+    /// none, and some are neither absent nor forbidden, so that a retry may help.
     pub async fn stamp(&self, urls: Vec<Url>) -> Result<Vec<Object>> {
         let stamp = |url: Url| async move {
             match async { self.of(&url)?.stamp(url).await }.await {
@@ -28,7 +28,11 @@ impl Buckets {
             }
         };
         let found = stream::iter(urls).map(stamp).buffer_unordered(REQUESTS_AT_ONCE);
-        found.try_filter_map(|it| ready(Ok(it))).try_collect().await
+        let mut found: Vec<_> = found.try_filter_map(|it| ready(Ok(it))).collect().await;
+        if found.iter().any(Result::is_ok) {
+            found.retain(Result::is_ok);
+        }
+        found.into_iter().collect()
     }
 }
 
@@ -43,20 +47,21 @@ impl Bucket {
     ) -> Result<HashMap<Url, ListedObject>> {
         let by_url = |it: Option<ListedObject>| ready(Ok(it.map(|it| (it.object.url.clone(), it))));
         let job_of = |url: &Url| Some(folder.join(url.relative_to(folder)?.split_once('/')?.0));
-        if folder.store() == StoreKind::SharedFolder {
-            let inside = Vec::from_iter(urls.iter().filter(|it| job_of(it).is_some()).cloned());
-            // Its listings lack the time of change.
-            let found = stream::iter(inside).map(|url| self.stamp(url));
-            let found = found.buffer_unordered(REQUESTS_AT_ONCE);
-            return found.try_filter_map(by_url).try_collect().await;
-        }
         let list = |job: Url| async move {
             let files = self.entries(&job)?.map_ok(|it| stamped(job.join(&it.relative), it.meta));
             files.try_filter_map(by_url).try_collect::<Vec<_>>().await
         };
-        let jobs = stream::iter(HashSet::<_>::from_iter(urls.iter().filter_map(job_of)));
-        let files = jobs.map(list).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
-        Ok(files.into_iter().filter(|(url, _)| urls.contains(url)).collect())
+        // A shared folder's listings lack the time of change, and a server may leave out the ETags.
+        let jobs = urls.iter().filter(|_| folder.store() != StoreKind::SharedFolder);
+        let jobs = stream::iter(HashSet::<_>::from_iter(jobs.filter_map(job_of)));
+        let listed = jobs.map(list).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
+        let mut files =
+            HashMap::from_iter(listed.into_iter().filter(|(url, _)| urls.contains(url)));
+        let rest = urls.iter().filter(|it| job_of(it).is_some() && !files.contains_key(*it));
+        let rest = stream::iter(Vec::from_iter(rest.cloned())).map(|url| self.stamp(url));
+        let rest = rest.buffer_unordered(REQUESTS_AT_ONCE).try_filter_map(by_url);
+        files.extend(rest.try_collect::<Vec<_>>().await?);
+        Ok(files)
     }
 
     async fn stamp(&self, url: Url) -> Result<Option<ListedObject>> {
@@ -69,10 +74,12 @@ impl Bucket {
     }
 }
 
-/// It is `None` if the server gives no ETag.
+/// It is `None` if the server gives no ETag, or a weak one, which vouches for no bytes and which no
+/// conditional read matches.
 fn stamped(url: Url, meta: ObjectMeta) -> Option<ListedObject> {
     // An object store's ETag changes with the bytes, and its listings have no versions.
     let changed = meta.version.filter(|_| url.store() == StoreKind::SharedFolder);
-    let object = Object::stamped(url, &meta.e_tag?, &changed.unwrap_or_default());
+    let etag = meta.e_tag.filter(|it| !it.starts_with("W/"))?;
+    let object = Object::stamped(url, &etag, &changed.unwrap_or_default());
     Some(ListedObject { object, bytes: meta.size })
 }

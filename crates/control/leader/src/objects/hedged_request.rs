@@ -98,14 +98,32 @@ impl HedgedRequest {
             Fault::NotParquet => Err(Failure::NotParquet(url.to_string())),
             Fault::Unreadable(reason) => Err(Failure::BadObject { url, reason }),
             Fault::StorageRefused(reason) => {
-                self.refused_by.insert(worker);
                 let reason = format!("{reason} (on {address})");
-                let is_final =
-                    self.refused_by.len() >= REFUSALS_MAX.min(cluster.fleet.live().count());
+                let is_final = self.note_refusal(worker, cluster);
                 if is_final { Err(Failure::BadObject { url, reason }) } else { Ok(None) }
             }
             _ => Ok(None),
         }
+    }
+
+    /// Notes that the response which `worker` has just given is of no use, perhaps because of that worker's
+    /// credentials or mounts. Returns whether no other is worth asking.
+    pub fn reject_response(&mut self, worker: WorkerId, cluster: Observer) -> bool {
+        if !self.refused_by.contains(&worker) {
+            self.next_at = cluster.fleet.now();
+        }
+        self.note_refusal(worker, cluster)
+    }
+
+    /// Returns whether the refusal is final.
+    fn note_refusal(&mut self, worker: WorkerId, cluster: Observer) -> bool {
+        self.refused_by.insert(worker);
+        self.refused_by.len() >= REFUSALS_MAX.min(cluster.fleet.live().count())
+    }
+
+    /// What went wrong for the last worker that failed.
+    pub fn last_error(&self) -> Option<&str> {
+        self.last_error.as_deref()
     }
 
     /// Explains why there is no response yet.

@@ -86,6 +86,17 @@ impl Listing {
         if self.is_concluding && cluster.catalog().jobs().running(self.job).is_some() {
             return self.conclude(&mut cluster.proposer());
         }
+        let overdue =
+            self.stamping.as_deref().filter(|_| self.timer.is_half_spent(cluster.fleet.now()));
+        if let Some(error) = overdue.and_then(Stamping::error) {
+            self.warnings.push(format!(
+                "the versions of some files are unknown, so a refresh that reads them may join in \
+                 full: {error}"
+            ));
+            let stamping = self.stamping.take().expect("it was just found");
+            self.take_list(stamping.finish());
+            return self.proceed(cluster);
+        }
         if let Some(lister) = &mut self.lister {
             let topic = Topic::Job(self.job, Subject::Files);
             let (folder, filter) = (&self.folder, &self.filter);
@@ -141,7 +152,8 @@ impl Listing {
         match (request.receive(worker, answer, &self.folder, cluster.observer()), subject) {
             (Ok(Some(StorageResponse::Listed(listed))), Subject::Files) => self.hear_list(listed),
             (Ok(Some(StorageResponse::Stamped(objects))), Subject::Stamps(number)) => {
-                self.stamping.as_mut().expect("it was just found").take(number, objects)
+                let stamping = self.stamping.as_mut().expect("it was just found");
+                stamping.take(number, worker, objects, cluster.observer())
             }
             (
                 Ok(Some(StorageResponse::Described { schemas, footers })),

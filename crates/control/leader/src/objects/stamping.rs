@@ -1,14 +1,17 @@
 //! Has the workers [stamp](Object::stamped) the files of a listing that came with no ETags: the data files,
 //! delete files and files of deletion vectors that a table format or a client has named.
+//!
+//! A file with no stamp costs a refresh a full join, so what one worker cannot stamp is asked of others. It
+//! fails no attach, since a join may not need that file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{Deletes, DeletionVector, JobId, Location, Object, Url};
+use lazyjoin_model::{Deletes, DeletionVector, JobId, Location, Object, Url, WorkerId};
 use lazyjoin_protocol::objects::{Listed, StorageRequest};
 
 use super::hedged_request::HedgedRequest;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::cluster::views::Asker;
+use crate::cluster::views::{Asker, Observer};
 
 /// A worker holds the names of a batch several times over, and each may be long.
 const BATCH_FILES: usize = 64;
@@ -45,9 +48,25 @@ impl Stamping {
         self.batches.values().next().map(|(request, _)| request)
     }
 
-    pub fn take(&mut self, batch: usize, stamped: Vec<Object>) {
-        self.batches.remove(&batch);
+    /// An error that holds up some batch.
+    pub fn error(&self) -> Option<&str> {
+        self.batches.values().find_map(|(request, _)| request.last_error())
+    }
+
+    pub fn take(
+        &mut self,
+        batch: usize,
+        worker: WorkerId,
+        stamped: Vec<Object>,
+        cluster: Observer,
+    ) {
+        let (request, urls) = self.batches.get_mut(&batch).expect("it has a request");
+        let asked = urls.len();
         self.etags.extend(stamped.into_iter().map(|it| (it.url, it.etag)));
+        urls.retain(|url| !self.etags.contains_key(url));
+        if urls.is_empty() || (urls.len() == asked && request.reject_response(worker, cluster)) {
+            self.batches.remove(&batch);
+        }
     }
 
     pub fn finish(mut self) -> Listed {

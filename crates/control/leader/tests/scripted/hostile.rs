@@ -254,7 +254,7 @@ fn listed_object(key: &str) -> ListedObject {
     ListedObject { object: Object { url, etag: "1".into() }, bytes: 100 }
 }
 
-fn listed(objects: Vec<ListedObject>, snapshot: Option<Snapshot>) -> Listed {
+pub fn listed(objects: Vec<ListedObject>, snapshot: Option<Snapshot>) -> Listed {
     Listed { objects, snapshot, unseen: None, version: None, origin: None }
 }
 

@@ -9,6 +9,7 @@ mod objects;
 mod records;
 mod script;
 mod stalls;
+mod stamps;
 mod store;
 mod temporary_tables;
 mod times;

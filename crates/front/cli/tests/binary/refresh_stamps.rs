@@ -3,10 +3,11 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use lazyjoin_testbed::s3::Gate;
+use lazyjoin_testbed::s3::{Gate, ServerMode};
+use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
 use serde_json::{Value, json};
 
-use crate::harness::{Shell, entries, parquet_files};
+use crate::harness::{Shell, entries, parquet_files, spec};
 use crate::s3::{self, Lake};
 
 const REFRESH: &str = "join big small --on id --into out --refresh --format";
@@ -140,6 +141,63 @@ fn a_listed_object_or_delete_file_that_is_written_again_at_its_size_is_joined_ag
         assert_eq!(count_rows(&shell, condition), rows, "{key}");
         assert_eq!(shell.json(refresh)["refresh"], "unchanged", "{key}");
     }
+}
+
+#[test]
+fn a_delta_input_with_weak_etags_is_read_and_never_taken_for_unchanged() {
+    let lake = Lake::alone();
+    lake.s3.write_delta(&lake.shell.path("scans"), "delta").unwrap();
+    lake.s3.set_mode(ServerMode::Weakening).unwrap();
+    let refresh = "join s3://lake/delta parcels --on id --into s3://lake/out --refresh";
+    for _ in 0..2 {
+        assert_eq!(lake.shell.json(refresh)["refresh"], "full");
+    }
+    lake.shell.ok("join s3://lake/out parcels --on id --how semi --into read");
+    lake.shell.check_folder("read", "inner");
+}
+
+#[test]
+fn a_result_is_kept_though_its_stores_listings_have_no_etags() {
+    let lake = Lake::alone();
+    lake.s3.set_mode(ServerMode::Untagged).unwrap();
+    let refresh = "join scans parcels --on id --into s3://lake/out --refresh";
+    for kind in ["full", "unchanged"] {
+        assert_eq!(lake.shell.json(refresh)["refresh"], kind);
+    }
+}
+
+#[test]
+fn a_file_that_is_rewritten_under_an_attached_table_is_noticed() {
+    let shell = with_tables();
+    add_log(&shell, "big");
+    let worker_args = vec![format!("--shared={}", shell.path("big").display())];
+    let cluster = Cluster::start(ClusterSpec { worker_args, ..spec(2) }).unwrap();
+    let (shell, refresh) =
+        (shell.on(&cluster), "join big small --on id --into out --refresh --json");
+    shell.ok(&format!("attach big file://{}", shell.path("big").display()));
+    shell.ok("load small small");
+    shell.ok(refresh);
+    replace_text(&shell.path("big/0.parquet"), "old-77.", "new-77.");
+    // It may join again, or fail and ask for another attach.
+    let night = shell.spawn(refresh).wait().json().unwrap();
+    known_issue("A rewrite under an attached table", "it keeps the old rows", || {
+        assert_ne!(night["refresh"], "unchanged", "it keeps the old rows");
+    });
+}
+
+#[test]
+fn an_iceberg_result_that_has_lost_its_manifests_is_made_again() {
+    let (shell, refresh) = (with_tables(), format!("{REFRESH} iceberg --json"));
+    shell.ok(&refresh);
+    let mut manifests = entries(&shell.path("out/metadata"));
+    manifests.retain(|it| it.extension().is_some_and(|it| it == "avro"));
+    assert!(!manifests.is_empty());
+    manifests.iter().for_each(|it| fs::remove_file(it).unwrap());
+    let night = shell.spawn(&refresh).wait().json().unwrap();
+    known_issue("A lost Iceberg manifest", ".avro", || {
+        assert_eq!(night["refresh"], "full", "{night}");
+        assert_eq!(count_rows(&shell, "id >= 0"), 5000);
+    });
 }
 
 /// The files in the jobs' own folders, which leaves out the table's metadata and its hidden files.
