@@ -16,9 +16,34 @@ pub fn spawn(command: &mut Command) -> io::Result<Child> {
 
 /// Sends SIGTERM.
 pub fn terminate(child: &Child) {
+    send(child, Signal::TERM);
+}
+
+/// Sends SIGINT, which also reaches a child that is [shielded](shield_from_sigterm).
+pub fn interrupt(child: &Child) {
+    send(child, Signal::INT);
+}
+
+/// Keeps SIGTERM from the child, since a service manager sends it to every process at once.
+pub fn shield_from_sigterm(command: &mut Command) {
+    let hook = || {
+        let mut blocked = std::mem::MaybeUninit::uninit();
+        // SAFETY: the first call initializes the set that the others use.
+        unsafe {
+            libc::sigemptyset(blocked.as_mut_ptr());
+            libc::sigaddset(blocked.as_mut_ptr(), libc::SIGTERM);
+            libc::sigprocmask(libc::SIG_BLOCK, blocked.as_ptr(), std::ptr::null_mut());
+        }
+        Ok(())
+    };
+    // SAFETY: the hook's calls are all safe between fork and exec.
+    unsafe { command.pre_exec(hook) };
+}
+
+fn send(child: &Child, signal: Signal) {
     // A child that has an id has not been reaped, so the id is still its own.
     if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
-        kill_process(pid, Signal::TERM).ok();
+        kill_process(pid, signal).ok();
     }
 }
 

@@ -79,7 +79,12 @@ pub fn supervise_coordinator(args: &HostedCoordinatorArgs) -> CliResult {
     match command_status.flatten() {
         // The command has printed its own outcome, which must stay the last line of the output.
         Some(status) => std::process::exit(exit_code(status)),
-        None => Ok(Report::stopped()),
+        None if args.command.is_empty() => Ok(Report::stopped()),
+        None => Err(CliError::new(
+            Exit::Unknown,
+            "stdin ended, so the command was killed or never began; keep stdin open, or pass \
+             --secret-file",
+        )),
     }
 }
 
@@ -179,6 +184,8 @@ impl Supervisor {
             let mut command = Command::new(env::current_exe()?);
             command.args(env::args_os().skip(1));
             command.env(LAUNCH_VARIABLE, serde_json::to_string(&self.launch)?);
+            // A worker has to run for as long as its files are being handed over.
+            children::shield_from_sigterm(&mut command);
             children::spawn(command.stdin(self.folder.hold()?).stdout(Stdio::null()))
         };
         spawn().map_err(|error| CliError::failed(format!("cannot start the node: {error}")))
@@ -221,42 +228,67 @@ impl Node<'_> {
     }
 
     async fn restart_whenever_ended(&mut self) -> CliError {
+        loop {
+            if let Err(error) = self.restart_until_retired().await {
+                return error;
+            }
+            // A worker whose coordinator has been replaced can return only as a new one.
+            tracing::warn!("starting the node afresh, since it was retired");
+            fs::remove_dir_all(self.supervisor.launch.data()).ok();
+            if let Err(error) = self.restart_after(PAUSE_MAX).await {
+                return error;
+            }
+        }
+    }
+
+    async fn restart_after(&mut self, pause: Duration) -> CliResult<()> {
+        sleep(pause).await;
+        self.child = self.supervisor.spawn_node()?;
+        Ok(())
+    }
+
+    async fn restart_until_retired(&mut self) -> CliResult<()> {
         let mut pause = PAUSE_MIN;
         loop {
             let began = Instant::now();
             let status = self.child.wait().await.expect("a child can be waited for");
-            tracing::warn!("starting the node again, since it has ended ({status})");
-            // A worker whose coordinator has been replaced can return only as a new one.
             if status.code() == Some(RETIRED_CODE) {
-                fs::remove_dir_all(self.supervisor.launch.data()).ok();
+                return Ok(());
             }
+            tracing::warn!("starting the node again, since it has ended ({status})");
             pause = if began.elapsed() > PAUSE_MAX { PAUSE_MIN } else { PAUSE_MAX.min(2 * pause) };
-            sleep(pause).await;
-            match self.supervisor.spawn_node() {
-                Ok(child) => self.child = child,
-                Err(error) => return error,
-            }
+            self.restart_after(pause).await?;
         }
     }
 
     /// Retires the worker, which moves its files and its part of running joins to the others. If
     /// there are too few of those to take the files, it only drains.
     async fn hand_over(&mut self, client: &Client, address: &Address, coordinator: &Address) {
-        let retire = || client.retire(address, Some(DataLoss::Refused), LEADER_WAIT);
-        let mut pause = PAUSE_MIN;
-        loop {
-            match retire().await {
-                Ok(Retirement::Done) => return,
-                Ok(_) => {}
-                // A host often stops the coordinator too, and there is then nobody to hand over to.
-                Err(Error::NoLeader { .. }) if is_listening(coordinator).await => {}
-                Err(error) => break tracing::warn!(%error, "the worker's files stay with it"),
-            }
-            sleep(pause).await;
-            pause = PAUSE_MAX.min(2 * pause);
+        tokio::select! {
+            outcome = retire(client, address, coordinator) => match outcome {
+                Ok(()) => return,
+                Err(error) => tracing::warn!(%error, "the worker's files stay with it"),
+            },
+            _ = self.restart_until_retired() => return,
         }
-        children::terminate(&self.child);
+        children::interrupt(&self.child);
         self.child.wait().await.ok();
+    }
+}
+
+/// Returns once the worker is retired, or cannot be.
+async fn retire(client: &Client, address: &Address, coordinator: &Address) -> Result<(), Error> {
+    let mut pause = PAUSE_MIN;
+    loop {
+        match client.retire(address, Some(DataLoss::Refused), LEADER_WAIT).await {
+            Ok(Retirement::Done) => return Ok(()),
+            Ok(_) => {}
+            // A host often stops the coordinator too, and there is then nobody to hand over to.
+            Err(Error::NoLeader { .. }) if is_listening(coordinator).await => {}
+            Err(error) => return Err(error),
+        }
+        sleep(pause).await;
+        pause = PAUSE_MAX.min(2 * pause);
     }
 }
 

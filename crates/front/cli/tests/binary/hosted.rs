@@ -304,3 +304,27 @@ fn chosen_segments_are_read_from_the_preferred_copy_or_else_the_other() {
     drop(near);
     assert!(holders_asked().as_array().unwrap().contains(&far.address().into()));
 }
+
+#[test]
+fn a_worker_hands_over_its_files_though_sigterm_reaches_its_node_too() {
+    let mut shell = Shell::new();
+    let _coordinator = Hosted::coordinator(&mut shell, "--one-copy");
+    let mut first = Hosted::start(&shell, WORKER);
+    shell.load_samples();
+    shell.ok(JOIN);
+    let _second = [(); 2].map(|()| Hosted::start(&shell, WORKER));
+    signal(first.node_id(), libc::SIGTERM);
+    signal(first.supervisor_id(), libc::SIGTERM);
+    first.leaves_nothing();
+    shell.check_table("out", "inner");
+}
+
+#[test]
+fn a_command_that_the_end_of_stdin_cuts_short_is_no_success() {
+    let shell = Shell::empty();
+    fs::write(shell.path("secret"), SECRET).unwrap();
+    let mut command =
+        shell.command("hosted coordinator --host 127.0.0.1 --work-dir . -- sleep 600");
+    let output = command.stdin(File::open(shell.path("secret")).unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
