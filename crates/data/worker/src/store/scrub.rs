@@ -1,16 +1,17 @@
 //! Finds lost and damaged copies, so that they are repaired before the other copy is lost too.
 //!
-//! Three loops run for as long as the worker does:
+//! Four loops run for as long as the worker does:
 //!
 //! - One checks often that each file in the inventory exists, has its length and has not been
-//!   touched, and looks for files that are not in it. It also reads all manifests once in every
-//!   interval, since they are few.
+//!   touched, and looks for files that are not in it.
+//! - One reads all manifests once in every interval.
 //! - One reads any file that has become suspect, and any folder that could not be listed.
 //! - One reads every file in turn, which is the only way to find silent corruption.
 //!
 //! Reads bypass the page cache, and together keep to a rate and to a small share of the disk's
 //! time.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -61,6 +62,7 @@ pub async fn scrub(node: Arc<Node>, config: ScrubConfig) -> ! {
     let scrub = Scrub { node, config, turn: Mutex::default() };
     tokio::select! {
         never = scrub.check_often() => never,
+        never = scrub.read_manifests_often() => never,
         never = scrub.read_suspects() => never,
         never = scrub.read_all_in_turn() => never,
     }
@@ -69,10 +71,14 @@ pub async fn scrub(node: Arc<Node>, config: ScrubConfig) -> ! {
 impl Scrub {
     async fn check_often(&self) -> ! {
         loop {
-            for _ in 0..CHECKS_PER_INTERVAL {
-                sleep(self.config.interval / CHECKS_PER_INTERVAL).await;
-                self.check_all().await;
-            }
+            sleep(self.config.interval / CHECKS_PER_INTERVAL).await;
+            self.check_all().await;
+        }
+    }
+
+    async fn read_manifests_often(&self) -> ! {
+        loop {
+            sleep(self.config.interval).await;
             self.read_manifests().await;
         }
     }
@@ -141,21 +147,38 @@ impl Scrub {
             // A random order means that a worker that restarts more often than a pass takes still
             // reaches every file eventually.
             copies.shuffle(&mut rand::rng());
-            for copy in copies {
-                self.read(copy).await;
+            while !copies.is_empty() {
+                copies = self.read_or_follow(copies).await;
             }
             self.node.metrics.note_scrub_pass();
             pause = self.config.interval.saturating_sub(began.elapsed());
         }
     }
 
-    /// Reads one file, and tells the store what that showed.
-    async fn read(&self, copy: StoredCopy) {
+    /// Reads these files, and returns the new names of those that a refresh had renamed by their turn.
+    async fn read_or_follow(&self, copies: Vec<StoredCopy>) -> Vec<StoredCopy> {
+        let listed = HashSet::<_>::from_iter(copies.iter().map(|copy| copy.segment));
+        let contents = |copy: &StoredCopy| (copy.bytes, copy.checksum.0);
+        let mut unread = HashSet::new();
+        for copy in copies {
+            if !self.read(copy).await {
+                unread.insert(contents(&copy));
+            }
+        }
+        let mut renamed = self.node.store.inventory.copies(|_| true);
+        renamed.retain(|copy| unread.contains(&contents(copy)) && !listed.contains(&copy.segment));
+        renamed
+    }
+
+    /// Reads one file, and tells the store what that showed. Returns false if the file is gone.
+    async fn read(&self, copy: StoredCopy) -> bool {
         let store = self.node.store.clone();
         let outcome = self.read_file(&store.inventory.path_of(copy), Checksummer::new()).await;
+        let is_there = !matches!(outcome, Ok(None));
         // A sync that fails here is tried again before the copy is next confirmed.
         let recording = self.node.disk.file_ops.run(move || drop(judge(outcome, copy, &store)));
         recording.await;
+        is_there
     }
 
     /// Reads a whole file into `sink`. Returns nothing if the file is gone.
