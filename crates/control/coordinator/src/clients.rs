@@ -113,6 +113,8 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
             workers: loss.workers.into_iter().map(|worker| (worker, false)).collect(),
             tables: Vec::new(),
             settled: Vec::new(),
+            standing: Vec::new(),
+            failed: Vec::new(),
             unknown_tables: 0,
             may_mend: false,
         })),

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_catalog::{Job, Past, RecoveryCommand, TableCommand, Version};
+use lazyjoin_catalog::{Catalog, Job, Past, RecoveryCommand, TableCommand, Version};
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{Failure, InputHistory, Table, Timestamp, WorkerId, fallback_name};
+use lazyjoin_model::{
+    Failure, InputHistory, JobId, Outcome, RecoveryState, Table, Timestamp, WorkerId, fallback_name,
+};
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 use lazyjoin_protocol::session::Order;
@@ -85,6 +87,12 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
     let workers = roster.iter().filter(|(id, it)| !it.site.is_ephemeral() || is_of_use(*id));
     let workers = workers.map(|(id, it)| (it.address.clone(), outbox.is_in_session(id)));
     let tables = catalog.tables().all_named();
+    let stands = |version: &&Version| match catalog.recovery().state() {
+        RecoveryState::NotNeeded => true,
+        RecoveryState::Partial => version.order.epoch == catalog.recovery().epoch(),
+        RecoveryState::Required => false,
+    };
+    let standing = catalog.tables().all_named().map(|(_, version)| version).filter(stands);
     Ok(Response::RecoveryStatus(RecoveryStatus {
         cluster: cluster.settings.cluster,
         has_leader: true,
@@ -92,9 +100,17 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
         workers: workers.collect(),
         tables: tables.map(|(name, version)| (name.into(), version.table.job)).collect(),
         settled: catalog.known_versions().collect(),
+        standing: standing.map(|version| version.table.job).collect(),
+        failed: failed_jobs(catalog).collect(),
         unknown_tables: keepers.unknown_tables(cluster),
         may_mend: catalog.tables().all_named().any(|(_, version)| catalog.may_be_mended(version)),
     }))
+}
+
+/// A catalog that needs recovery may have failed a job whose confirmed commit it had forgotten.
+fn failed_jobs(catalog: &Catalog) -> impl Iterator<Item = JobId> {
+    let ended = catalog.jobs().all_ended().filter(|_| !catalog.needs_recovery());
+    ended.filter(|it| matches!(it.outcome, Outcome::Failed { .. })).map(|it| it.job.id)
 }
 
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
@@ -137,6 +153,7 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
         remember_inputs(&table, log);
     }
     tracing::info!(name, job = %table.job, "restoring a table from its manifest");
+    let request = request.filter(|_| failed_jobs(log.catalog()).all(|it| it != table.job));
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);

@@ -76,3 +76,17 @@ fn the_temporary_folder_is_removed_at_the_end() {
     local.exits(0);
     assert_eq!(shell.names(), [""; 0]);
 }
+
+#[test]
+fn a_cluster_starts_again_after_a_worker_was_retired() {
+    lazyjoin_testbed::known_issue("B114", "did not start", || {
+        let mut shell = Shell::empty();
+        let (local, addresses) = start(&mut shell, "--data cluster");
+        shell.ok(&format!("retire {} --force --keys cluster/keys", addresses[4]));
+        local.signal(libc::SIGTERM);
+        local.exits(0);
+        shell.env.clear();
+        let mut local = shell.spawn("local --workers 2 --memory 32MiB --data cluster");
+        local.until(|local| local.stdout().ends_with('\n'));
+    });
+}

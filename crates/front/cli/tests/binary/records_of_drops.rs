@@ -44,3 +44,19 @@ fn a_worker_that_ran_on_without_a_session_takes_over_the_drops_that_it_missed() 
     cluster.resume(away);
     wait_until(|| has_records(&cluster, away));
 }
+
+#[test]
+fn a_recovered_catalog_hands_on_the_records_of_earlier_drops() {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load kept parcels");
+    shell.ok("load t scans --job-id monday");
+    let version = shell.json("describe t")["version"].as_str().unwrap().to_owned();
+    let has = |worker, folder| cluster.data_dir(worker).join(folder).join(&version).exists();
+    shell.ok("drop t");
+    wait_until(|| cluster.workers().all(|it| has(it, "dropped") && !has(it, "store")));
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    let folder = cluster.data_dir(Node::Worker(0)).join("dropped");
+    fs::rename(&folder, folder.with_extension("lost")).unwrap();
+    wait_until(|| has(Node::Worker(0), "dropped"));
+}

@@ -838,3 +838,78 @@ fn the_record_of_a_replacement_outlasts_workers_that_go_back_to_old_disks_in_tur
     shell.ok("recover");
     assert_is_spent(&shell, monday, "monday");
 }
+
+/// One worker has the record and the manifest of a replacement of `t` that was never confirmed. The
+/// log went on without it. Also returns the confirmed version.
+fn with_unconfirmed_replacement() -> (Cluster, Shell, String) {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load t parcels");
+    let (confirmed, worker) = (version(&shell, "t"), Node::Worker(0));
+    wait_until(|| manifest_holders(&cluster, &confirmed).len() == 2);
+    cluster.kill(worker);
+    let path = |version: &str| job_folder(&cluster, worker, version).join("manifest.json");
+    let bytes = fs::read(path(&confirmed)).unwrap();
+    let mut manifest = lazyjoin_manifest::Manifest::decode(&bytes, Default::default()).unwrap();
+    manifest.order.sequence += 100;
+    manifest.table.job.0 ^= 1;
+    manifest.table.files.clear();
+    manifest.request = None;
+    let unconfirmed = manifest.table.job.to_string();
+    fs::create_dir(job_folder(&cluster, worker, &unconfirmed)).unwrap();
+    fs::write(path(&unconfirmed), manifest.encode()).unwrap();
+    let records = cluster.data_dir(worker).join("dropped");
+    fs::create_dir_all(&records).unwrap();
+    fs::write(records.join(&confirmed), "").unwrap();
+    start(&cluster, [worker]);
+    wait_until(|| shell.json("status")["unknown_tables"] == 1);
+    (cluster, shell, confirmed)
+}
+
+#[test]
+fn a_replacement_that_was_never_confirmed_takes_no_table_from_a_working_cluster() {
+    let (_cluster, shell, confirmed) = with_unconfirmed_replacement();
+    shell.ok("recover --delete-leftovers");
+    assert_eq!(version(&shell, "t"), confirmed);
+    assert!(exports(&shell, &["t"]) == [contents(&shell.path("parcels"))]);
+}
+
+#[test]
+fn a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_lost() {
+    lazyjoin_testbed::known_issue("B100", "the confirmed version is gone", || {
+        let (cluster, shell, confirmed) = with_unconfirmed_replacement();
+        lose_coordinators(&cluster);
+        shell.ok("recover");
+        assert_eq!(version(&shell, "t"), confirmed, "the confirmed version is gone");
+    });
+}
+
+#[test]
+fn a_table_of_the_backup_that_has_no_manifest_and_no_file_is_reported_lost() {
+    lazyjoin_testbed::known_issue("B113", "no loss was reported", || {
+        let (cluster, shell) = cluster(2);
+        shell.ok("load t parcels");
+        let (lost, backup) = (version(&shell, "t"), Backup::take(&cluster));
+        shell.ok("load later parcels");
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        for worker in cluster.workers() {
+            fs::remove_dir_all(job_folder(&cluster, worker, &lost)).unwrap();
+        }
+        backup.restore(&cluster, cluster.coordinators());
+        start(&cluster, cluster.workers().chain(cluster.coordinators()));
+        wait_until(|| cluster.log(Node::Coordinator(0)).contains("`lazyjoin recover`"));
+        assert_eq!(shell.spawn("recover").wait().code, Some(1), "no loss was reported");
+    });
+}
+
+#[test]
+fn a_version_that_a_recovery_has_renamed_keeps_its_new_name_at_the_next() {
+    lazyjoin_testbed::known_issue("B116", "the names have changed", || {
+        let (cluster, shell, _) = with_unconfirmed_replacement();
+        shell.ok("recover");
+        shell.ok("drop t");
+        let before = shell.tables();
+        lose_coordinators(&cluster);
+        shell.ok("recover");
+        assert_eq!(shell.tables(), before, "the names have changed");
+    });
+}

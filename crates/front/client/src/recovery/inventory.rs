@@ -43,7 +43,7 @@ pub(super) struct Inventory {
     rivals: BTreeMap<JobId, Vec<Manifest>>,
     /// For each version with a manifest that cannot be decoded, the reasons.
     pub unreadable: BTreeMap<JobId, Vec<String>>,
-    pub dropped: BTreeSet<JobId>,
+    dropped: BTreeSet<JobId>,
     /// The subset of `dropped` for which a manifest without a table name records the drop.
     pub dropped_by_manifest: BTreeSet<JobId>,
     /// The spent job names and the revoked keys.
@@ -162,10 +162,16 @@ impl Inventory {
     fn live_candidates(&self, status: &RecoveryStatus) -> Vec<Vec<&Manifest>> {
         let mut gone = BTreeSet::from_iter(&status.settled);
         status.tables.iter().for_each(|(_, version)| _ = gone.remove(version));
-        let stands = |job: &JobId| !gone.contains(job) && !self.dropped.contains(job);
+        let dropped = self.dropped(status);
+        let stands = |job: &JobId| !gone.contains(job) && !dropped.contains(job);
         let live = self.manifests.iter().filter(|(job, _)| stands(job));
         live.map(|(job, it)| self.rivals.get(job).into_iter().flatten().chain([it]).collect())
             .collect()
+    }
+
+    /// The versions that a worker knows to have been dropped or replaced, unless the catalog knows better.
+    pub fn dropped(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
+        &self.dropped - &BTreeSet::from_iter(status.standing.iter().copied())
     }
 
     /// Whether the job's manifests differ in their files.
@@ -262,6 +268,8 @@ mod tests {
             workers: Vec::new(),
             tables: Vec::new(),
             settled: Vec::new(),
+            standing: Vec::new(),
+            failed: Vec::new(),
             unknown_tables: 0,
             may_mend: false,
         }

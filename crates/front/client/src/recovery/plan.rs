@@ -5,6 +5,9 @@
 //! latest keeps the name and the others are renamed. They are not discarded, because only a record
 //! of a drop may take a table away.
 //!
+//! Workers store both before a commit is confirmed, so a catalog that works overrules them. Its tables keep
+//! their names, and the result of a job that it knows to have failed comes back only under another name.
+//!
 //! A job that committed again after its log had gone back has two manifests. Either names a whole result,
 //! so only their files decide between them, and a later recovery that sees more workers can decide anew.
 
@@ -19,6 +22,8 @@ use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 use super::inventory::{Inventory, StoredFile};
 
 const FACTS_PER_STEP: usize = 4096;
+/// The workers that witness a step write a record of each.
+const DROPS_PER_STEP: usize = 512;
 
 #[derive(Debug)]
 pub struct RecoveryReport {
@@ -93,7 +98,8 @@ pub(super) fn plan(
         Some(&name) if !is_catalog_stale => name.clone(),
         _ => it.name.clone().expect("a manifest without a name counts as dropped"),
     };
-    let stays = |job: &JobId| !inventory.dropped.contains(job);
+    let recorded_drops = inventory.dropped(status);
+    let stays = |job: &JobId| !recorded_drops.contains(job);
     let unchecked = status.tables.iter().filter(|(_, job)| !inventory.manifests.contains_key(job));
     let unchecked = Vec::from_iter(unchecked.filter(|(_, job)| stays(job)));
 
@@ -104,14 +110,19 @@ pub(super) fn plan(
         BTreeSet::from_iter(unchecked.iter().filter(|_| !is_catalog_stale).map(|it| it.0.clone()));
     let awaited = inventory.awaited(status);
     let (mut restores, mut tables) = (Vec::new(), Vec::new());
-    latest_first.sort_by_key(|it| std::cmp::Reverse((it.rank_in(status.cluster), it.table.job)));
+    let [standing, failed] = [&status.standing, &status.failed].map(BTreeSet::from_iter);
+    latest_first.sort_by_key(|it| {
+        let job = it.table.job;
+        std::cmp::Reverse((standing.contains(&job), it.rank_in(status.cluster), job))
+    });
     for manifest in latest_first {
         let (first, version) = (original_name(manifest), manifest.table.job);
-        let is_first = taken.insert(first.clone());
+        let is_catalogued = catalogued.contains_key(&version);
+        let may_have_name = is_catalogued || !failed.contains(&version);
+        let is_first = may_have_name && taken.insert(first.clone());
         let name = if is_first { first.clone() } else { fallback_name(&first, version) };
         let restored = Manifest { name: Some(name), ..with_present_holders(manifest, inventory) };
         let table = describe(&restored, (!is_first).then_some(first), inventory);
-        let is_catalogued = catalogued.contains_key(&version);
         if inventory.has_rivals(version) {
             // A manifest that is restored overwrites copies of the other, whose files may only be away.
             // But a backup must not go on crediting workers with files that they have deleted.
@@ -170,7 +181,13 @@ pub(super) fn plan(
     let finish = RecoveryStep::Finish { is_complete: report.is_conclusive() };
     let facts = Vec::from_iter(inventory.other_facts.iter().copied());
     let recalls = facts.chunks(FACTS_PER_STEP).map(|it| RecoveryStep::Recall(it.to_vec()));
-    (recalls.chain([prepare]).chain(restores).chain([finish]).collect(), report)
+    // The catalog hands these on to new disks. A worker that is away may still have their manifests.
+    let was_lost = |job: &JobId| status.state != RecoveryState::NotNeeded && is_unaccounted(job);
+    let lost_drops = Vec::from_iter(recorded_drops.iter().copied().filter(was_lost));
+    let relearn =
+        |it: &[JobId]| RecoveryStep::Prepare { workers: Vec::new(), dropped: it.to_vec() };
+    let relearned = lost_drops.chunks(DROPS_PER_STEP).map(relearn);
+    (recalls.chain(relearned).chain([prepare]).chain(restores).chain([finish]).collect(), report)
 }
 
 /// Replaces the holders of each stored file by the workers on which it was found, because copies
