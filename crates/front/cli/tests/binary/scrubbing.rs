@@ -134,12 +134,15 @@ fn files_that_come_back_under_a_running_worker_count_again() {
     shell.ok("export scans exported");
 }
 
-/// At this rate the reading of the manifests does not end within the test.
 #[test]
 fn deleted_files_are_noticed_while_the_manifests_are_being_read() {
-    let slow = spec(2).with_env("LAZYJOIN_SCRUB_RATE", "1B/s");
-    let (cluster, shell) = disks::start(slow.with_env("LAZYJOIN_SCRUB_INTERVAL", "1s"));
+    let spec = spec(2).with_env("LAZYJOIN_SCRUB_RATE", "1Mbit");
+    let (cluster, shell) = disks::start(spec.with_env("LAZYJOIN_SCRUB_INTERVAL", "1s"));
     shell.load_samples();
+    let manifest = entries(&store(&cluster))[0].join("manifest.json");
+    wait_until(|| manifest.exists());
+    // This sparse file takes hours to read at that rate.
+    fs::File::options().write(true).open(manifest).unwrap().set_len(1 << 30).unwrap();
     // Each loss takes a check of its own, and an interval has ten.
     for _ in 0..12 {
         assert_repaired_after(&cluster, |files| fs::remove_file(&files[0]).unwrap());
