@@ -48,8 +48,6 @@ pub struct RecoveryStatus {
     /// The tables' versions of which the catalog has missed no confirmed drop or replacement. A worker's
     /// record of one is of an entry that was never confirmed, and that the log has gone on without.
     pub standing: Vec<JobId>,
-    /// The jobs that have failed or were cancelled. A manifest of one does not undo that.
-    pub failed: Vec<JobId>,
     /// How many versions have a manifest on some worker, and are unknown to the catalog.
     pub unknown_tables: u64,
     /// Whether a table lacks files after an earlier recovery, so that another manifest may be the whole one.

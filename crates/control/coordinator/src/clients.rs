@@ -114,7 +114,6 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
             tables: Vec::new(),
             settled: Vec::new(),
             standing: Vec::new(),
-            failed: Vec::new(),
             unknown_tables: 0,
             may_mend: false,
         })),

@@ -101,7 +101,6 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
         tables: tables.map(|(name, version)| (name.into(), version.table.job)).collect(),
         settled: catalog.known_versions().collect(),
         standing: standing.map(|version| version.table.job).collect(),
-        failed: failed_jobs(catalog).collect(),
         unknown_tables: keepers.unknown_tables(cluster),
         may_mend: catalog.tables().all_named().any(|(_, version)| catalog.may_be_mended(version)),
     }))
@@ -153,7 +152,10 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
         remember_inputs(&table, log);
     }
     tracing::info!(name, job = %table.job, "restoring a table from its manifest");
-    let request = request.filter(|_| failed_jobs(log.catalog()).all(|it| it != table.job));
+    // A failed job whose result does not get its name has published nothing, and stays failed.
+    let has_name = !name.ends_with(&fallback_name("", table.job));
+    let request =
+        request.filter(|_| has_name || failed_jobs(log.catalog()).all(|it| it != table.job));
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
     let redundancy = is_stored.then_some(redundancy);

@@ -269,7 +269,6 @@ mod tests {
             tables: Vec::new(),
             settled: Vec::new(),
             standing: Vec::new(),
-            failed: Vec::new(),
             unknown_tables: 0,
             may_mend: false,
         }

@@ -6,7 +6,7 @@
 //! of a drop may take a table away.
 //!
 //! Workers store both before a commit is confirmed, so a catalog that works overrules them. Its tables keep
-//! their names, and the result of a job that it knows to have failed comes back only under another name.
+//! their names.
 //!
 //! A job that committed again after its log had gone back has two manifests. Either names a whole result,
 //! so only their files decide between them, and a later recovery that sees more workers can decide anew.
@@ -110,7 +110,7 @@ pub(super) fn plan(
         BTreeSet::from_iter(unchecked.iter().filter(|_| !is_catalog_stale).map(|it| it.0.clone()));
     let awaited = inventory.awaited(status);
     let (mut restores, mut tables) = (Vec::new(), Vec::new());
-    let [standing, failed] = [&status.standing, &status.failed].map(BTreeSet::from_iter);
+    let standing = BTreeSet::from_iter(&status.standing);
     latest_first.sort_by_key(|it| {
         let job = it.table.job;
         std::cmp::Reverse((standing.contains(&job), it.rank_in(status.cluster), job))
@@ -118,8 +118,7 @@ pub(super) fn plan(
     for manifest in latest_first {
         let (first, version) = (original_name(manifest), manifest.table.job);
         let is_catalogued = catalogued.contains_key(&version);
-        let may_have_name = is_catalogued || !failed.contains(&version);
-        let is_first = may_have_name && taken.insert(first.clone());
+        let is_first = taken.insert(first.clone());
         let name = if is_first { first.clone() } else { fallback_name(&first, version) };
         let restored = Manifest { name: Some(name), ..with_present_holders(manifest, inventory) };
         let table = describe(&restored, (!is_first).then_some(first), inventory);
