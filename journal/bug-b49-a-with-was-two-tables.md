@@ -22,3 +22,11 @@ Looking for other places that choose the same rows twice found two: [the tasks o
 `a_relation_that_is_read_twice_is_one_table` and `a_shared_relation_is_one_stage_with_only_the_rows_and_columns_that_some_reader_wants` in `cli/tests/binary/query_repeats.rs` fail on 48ea14f5.
 `random_queries_over_a_shared_relation_agree_with_duckdb` passes there too, so it only guards the new plans.
 DuckDB 2.0.1 could not judge the case of an alias: it gave `false` for `SELECT id IN (...) AS x ... WHERE x`.
+
+## A bug that the fix caused
+
+A model that tested the fix found that `sum(s::INT) ... GROUP BY kind` failed on rows which neither reader wanted, if one had `kind = 'num'` and the other `kind LIKE 'n%' AND z > 0`.
+Only comparisons with constants got an `OR` of their own, and the `OR` of everything read the sum, so it stayed above the groups.
+
+Each node of the shared plan now gets the `OR` of those conjuncts that can go down to it, in their written order. One `OR` for each column, of any test, would have been shorter.
+But it would miss a test of two group columns, and part a cast of one column from its guard on another. The `WITH` under "Guards" in `cli/tests/binary/queries.sql` fails with the first fix. Two more forms, with two group columns and with `row_number()`, now run too, but DuckDB fails on them, so their rows were not compared.

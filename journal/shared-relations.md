@@ -14,7 +14,7 @@ A copy stays as it is only if it has nothing but scans, filters, projections, un
 Three things keep the sharing from costing more than it must.
 
 - The topmost projections stay with each reader, so an expression still runs only on the rows which that reader wants.
-- The shared plan gets the `OR` of its readers' filters, and one such `OR` for each column that all of them compare with constants. Only the second kind passes below a group and skips partitions.
+- Each node of the shared plan gets the `OR` of those of its readers' filters that can go down to it. One more `OR`, for each column that all of them compare with constants, skips partitions.
   Beyond 2 KiB of text they are left out, so that they stay within the evaluator's limits.
 - The stage has only the columns that some reader needs. Stages are written from the result backwards, so the first reader does not know those of the others. If a later one needs more, the whole request is written a second time.
 

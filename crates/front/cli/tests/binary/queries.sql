@@ -160,6 +160,10 @@ FROM (SELECT E'a\tb', E'it\'s' || e FROM (SELECT t AS e FROM c)) AS escaped(x, y
 SELECT id, NOT NOT (SELECT max(j) > 3 FROM b) AS x FROM c WHERE NOT EXISTS (FROM b WHERE b.k = c.k) IS NULL
 SELECT current_date, localtimestamp * 2 AS x, current_time FROM (SELECT d AS "current_date", j AS "localtimestamp", t AS "current_time" FROM c)
 SELECT current_date, CURRENT_TIMESTAMP FROM e
+SELECT id FROM (SELECT id, DATE '2001-01-01' + j AS "current_date" FROM c) AS o WHERE EXISTS (FROM b WHERE b.id = o.id AND DATE '2002-01-01' + b.j < current_date)
+SELECT max(DATE '2001-01-01' + j) AS "current_date" FROM c HAVING max(DATE '2001-01-01' + j) < current_date
+SELECT id, DATE '2001-01-01' + j AS "current_date" FROM c QUALIFY row_number() OVER (ORDER BY id) < 9 AND year(current_date) > 2001
+SELECT DATE '2001-01-01' + j AS "current_date" FROM c GROUP BY current_date HAVING year(current_date) = 2001
 
 -- Values and types
 SELECT round(id / 100 / 2, 2) AS x, round(-id * 0.0105::DOUBLE, 3) AS y, round(id / 20, 1) AS z FROM a
@@ -175,3 +179,8 @@ SELECT j FROM c JOIN (SELECT k AS j FROM c) USING (j) FULL JOIN b USING (j)
 SELECT id FROM b WHERE j > (SELECT min(j) FROM b) AND k % j = 0
 SELECT id FROM (SELECT id, j, if(j = 3, k::TEXT, 'none') AS s FROM a) WHERE j IN (SELECT j FROM b WHERE j = 3) AND s::INTEGER > 5 AND id < 2000
 SELECT id FROM c WHERE EXISTS (FROM b WHERE b.id = c.id AND b.j > (SELECT min(j) FROM b) AND b.k % b.j < 5)
+SELECT b.id FROM b JOIN c USING (k) WHERE b.k IN (SELECT k FROM a) AND b.j::BIGINT <> 0 AND c.id % b.j = 0
+SELECT x.id FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) AS x, c WHERE x.k IN (SELECT k FROM b) AND x.j::BIGINT = 3 AND x.s::INTEGER = c.k
+SELECT id, z FROM (SELECT *, 12 // j AS z FROM b) WHERE k IN (SELECT k FROM a) AND j * 2 > 0 AND z > 3
+SELECT id FROM b WHERE k IN (SELECT k FROM a) AND j * 2 > 0 AND EXISTS (FROM c WHERE c.j = 12 // b.j)
+WITH t AS (SELECT j, max(s::INTEGER) AS z FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) GROUP BY j) SELECT z FROM t WHERE j = 3 UNION ALL SELECT z FROM t WHERE j::TEXT LIKE '3%' AND z > 0

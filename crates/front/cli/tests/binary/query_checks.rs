@@ -40,3 +40,15 @@ fn a_filter_on_one_tables_key_hides_no_row_of_the_other_from_a_check() {
     let from = "(FROM scans WHERE id < 10) JOIN (FROM parcels WHERE NOT deleted)";
     shell.fails(&command(from, "--validate m:1"), 1, &["right table has the key (99)"]);
 }
+
+#[test]
+fn a_cast_or_product_after_a_subquery_still_chooses_the_rows_that_count() {
+    let shell = tables();
+    let command = |filter| {
+        format!(
+            "sql `FROM scans WHERE id IN (SELECT id FROM parcels WHERE id > 0) AND {filter}` --into out --replace --max-unmatched"
+        )
+    };
+    shell.fails(&format!("{} 2%", command("id::INT < 2")), 1, &["10 of the left table's 20"]);
+    assert_eq!(shell.json(&format!("{} 0", command("id * 2 > 0")))["rows"], 990);
+}

@@ -69,7 +69,7 @@ fn optimize(
         }
         Ok(plan)
     };
-    let (plan, mut shared) = subqueries::into_joins(plan, resolved)?;
+    let (plan, mut shared) = subqueries::into_joins(plan, resolved, checked.left || checked.right)?;
     let plan = move_filters(plan, &shared)?;
     shared.optimize(&plan, move_filters)?;
     Ok((plan, shared))

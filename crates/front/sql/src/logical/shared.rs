@@ -4,7 +4,7 @@
 //! All readers must see the same rows. Two runs of one plan may not give those, since ties and the order of
 //! a sum depend on timing. Such a relation gets a plan of its own, and each reader scans its result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -87,7 +87,8 @@ impl Shared {
                     Ok(TreeNodeRecursion::Continue)
                 })?;
             }
-            self.0[at].1 = optimize(filtered(plan, true_of_any(&filters))?, self)?;
+            let tests = true_of_any(&filters, &plan);
+            self.0[at].1 = optimize(filtered(plan, tests)?, self)?;
         }
         Ok(())
     }
@@ -102,9 +103,9 @@ fn may_vary(node: &LogicalPlan) -> bool {
     )
 }
 
-/// Tests that are true of any row which passes all conjuncts of one reader. Those of single columns come
-/// first, since only they can go on down through the groups of an aggregate.
-fn true_of_any(readers: &[Vec<Expr>]) -> Vec<Expr> {
+/// Tests that are true of any row which passes all conjuncts of one reader. There is one for each column that
+/// could skip partitions, and one for each node of the plan, of the conjuncts that can go down to it.
+fn true_of_any(readers: &[Vec<Expr>], plan: &LogicalPlan) -> Vec<Expr> {
     let any = |counts: &dyn Fn(&Expr) -> bool| {
         let each = readers
             .iter()
@@ -113,9 +114,46 @@ fn true_of_any(readers: &[Vec<Expr>]) -> Vec<Expr> {
     };
     let columns = BTreeSet::from_iter(readers.iter().flatten().filter_map(bounded_column));
     let bounds = columns.into_iter().map(|column| any(&|it| bounded_column(it) == Some(column)));
-    let mut room = FILTER_TEXT_BYTES_MAX;
+    let conjuncts =
+        readers.iter().flatten().map(|it| (it, it.column_refs().into_iter().cloned().collect()));
+    let sets = sinking(plan, conjuncts.collect());
+    let (mut seen, mut room) = (HashSet::new(), FILTER_TEXT_BYTES_MAX);
     let fits = |test: &Expr| room.checked_sub(text_bytes(test)).map(|rest| room = rest).is_some();
-    bounds.chain([any(&|_| true)]).flatten().filter(fits).collect()
+    let tests = bounds.chain(sets.iter().map(|set| any(&|it| set.contains(&it)))).flatten();
+    tests.filter(|it| seen.insert(it.to_string())).filter(fits).collect()
+}
+
+/// For each node, from the scans up, the conjuncts that can go down to it. Each comes with the columns of
+/// `plan` that it reads.
+fn sinking<'a>(
+    plan: &LogicalPlan,
+    conjuncts: Vec<(&'a Expr, BTreeSet<Column>)>,
+) -> Vec<Vec<&'a Expr>> {
+    let below = plan.inputs().into_iter().flat_map(|input| {
+        let lowered = conjuncts.iter().filter_map(|(conjunct, columns)| {
+            let each = columns.iter().map(|it| sources(plan, input, it));
+            Some((*conjunct, each.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect()))
+        });
+        sinking(input, lowered.collect())
+    });
+    below.chain([conjuncts.iter().map(|it| it.0).collect()]).collect()
+}
+
+/// The columns of `input` that a column of `plan` is made from, if a filter on it can go below `plan`.
+fn sources(plan: &LogicalPlan, input: &LogicalPlan, column: &Column) -> Option<Vec<Column>> {
+    let at = plan.schema().maybe_index_of_column(column)?;
+    let read_by = |expr: &Expr| expr.column_refs().into_iter().cloned().collect();
+    let is_divided = |window: &Expr| {
+        matches!(window.clone().unalias(), Expr::WindowFunction(it)
+            if it.params.partition_by.iter().any(|it| it.try_as_col() == Some(column)))
+    };
+    match plan {
+        LogicalPlan::Projection(it) => it.expr.get(at).map(read_by),
+        LogicalPlan::Aggregate(it) => it.group_expr.get(at).map(read_by),
+        LogicalPlan::Union(_) => Some(vec![input.schema().qualified_field(at).into()]),
+        LogicalPlan::Window(it) if !it.window_expr.iter().all(is_divided) => None,
+        _ => input.schema().has_column(column).then(|| vec![column.clone()]),
+    }
 }
 
 fn bounded_column(conjunct: &Expr) -> Option<&Column> {

@@ -19,13 +19,20 @@ use crate::SqlError;
 use crate::resolve::Resolved;
 use crate::template::{Kind, Template, Use};
 
-pub fn into_joins(plan: LogicalPlan, resolved: &Resolved) -> Result<(LogicalPlan, Shared)> {
-    let mut rewriter = Rewriter { resolved, shared: Shared::default(), names: 0 };
+pub fn into_joins(
+    plan: LogicalPlan,
+    resolved: &Resolved,
+    is_checked: bool,
+) -> Result<(LogicalPlan, Shared)> {
+    let mut rewriter = Rewriter { resolved, is_checked, shared: Shared::default(), names: 0 };
     Ok((rewriter.plan(plan)?, rewriter.shared))
 }
 
 struct Rewriter<'a> {
     resolved: &'a Resolved,
+    /// Whether a check counts the rows that pass their table's filters. It needs those tested on rows with no
+    /// partner too, so the join guards none of them.
+    is_checked: bool,
     shared: Shared,
     names: usize,
 }
@@ -106,12 +113,13 @@ impl Rewriter<'_> {
 
     fn filter(&mut self, input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
         let mut conjuncts = split_conjunction_owned(predicate);
-        let guarded = guards::take_guarded(&mut conjuncts, &input, self.resolved);
+        let guarded = match self.is_checked {
+            true => Vec::new(),
+            false => guards::take_guarded(&mut conjuncts, &input, self.resolved, &self.shared),
+        };
         let plan = self.apply(input, conjuncts)?;
         match conjunction(guarded) {
             None => Ok(plan),
-            // Its references to the outer query have yet to be pulled up.
-            Some(rest) if is_correlated(&plan)? => self.filter(plan, rest),
             Some(rest) => self.filter(guards::barrier(plan)?, rest),
         }
     }

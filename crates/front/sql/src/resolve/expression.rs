@@ -86,10 +86,10 @@ impl Resolver<'_> {
             _ => text.to_lowercase(),
         };
         let text = Template { text, ..Template::test("") }.fill(&fillings);
-        if !operands.is_empty() && can_fail(tree, &terms) {
+        let mut term = self.typed_call(text.clone(), kind(tree, &terms), &operands);
+        if !operands.is_empty() && can_fail(tree, &terms, &term.data_type()) {
             self.resolved.fallible.insert(text.clone());
         }
-        let mut term = self.typed_call(text.clone(), kind(tree, &terms), &operands);
         if let Ok(data_type) = &term.typed {
             let all = joined(terms.iter().map(|it| &it.sql), ", ");
             let meaning = xxh3_128(format!("{data_type} ({all}) {operator}").as_bytes());
@@ -118,10 +118,13 @@ impl Resolver<'_> {
     }
 
     fn reference(&mut self, path: &[Ident], scope: &Scope) -> Result<Term> {
-        let Some(found) = scope.find(path)? else {
-            let clock = self.clock(&joined(path, ".").to_lowercase(), false);
-            return clock.map_or_else(|| scope.missing(path), Ok);
-        };
+        if let [word] = path
+            && !scope.hides_clock(&word.value)
+            && let Some(clock) = self.clock(&word.value.to_lowercase(), false)
+        {
+            return Ok(clock);
+        }
+        let Some(found) = scope.find(path)? else { return scope.missing(path) };
         // Each use of an alias copies its expression.
         self.copied_bytes += found.term.sql.len();
         if self.copied_bytes > SQL_BYTES_MAX {
@@ -330,13 +333,15 @@ fn operands(tree: &mut Expr) -> Option<Vec<&mut Expr>> {
 
 /// Whether the tree's root fails on everyday values. Tests of dates and the like are not counted, since they
 /// must reach the scans to skip partitions.
-fn can_fail(tree: &Expr, terms: &[Term]) -> bool {
+fn can_fail(tree: &Expr, terms: &[Term], result: &DataType) -> bool {
     use BinaryOperator::{DuckIntegerDivide, Modulo, Multiply};
     const FUNCTIONS: &str =
         "chr error make_date make_time make_timestamp mod strptime to_timestamp";
     let converts = || terms.iter().any(|it| !it.data_type().is_temporal());
     match tree {
-        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => converts(),
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => {
+            converts() && *result != DataType::Utf8
+        }
         Expr::BinaryOp { op: DuckIntegerDivide | Modulo, .. } => !terms[1].is_constant(),
         Expr::BinaryOp { op: Multiply, .. } => true,
         Expr::Function(call) => match &*call.name.to_string().to_lowercase() {

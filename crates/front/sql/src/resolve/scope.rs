@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
-use sqlparser::ast::{Ident, NamedWindowDefinition};
+use sqlparser::ast::{Expr, Ident, NamedWindowDefinition};
 
+use super::expression::bare;
 use super::term::Term;
 use super::{Context, invalid};
 use crate::{Result, joined, quote};
@@ -27,6 +28,8 @@ pub struct Scope<'a> {
     pub aliases: &'a [(String, Term)],
     /// Present in `HAVING`, where only a column that is one of these wins over an alias.
     pub groups: Option<&'a [Term]>,
+    /// The items of `GROUP BY` as written. Present in `HAVING` and `QUALIFY`.
+    pub group_by: Option<&'a [Expr]>,
     pub windows: &'a [NamedWindowDefinition],
     /// As for a relation.
     pub is_ordered: bool,
@@ -46,6 +49,7 @@ impl<'a> Scope<'a> {
             columns,
             aliases: &[],
             groups: None,
+            group_by: None,
             windows: &[],
             is_ordered: false,
             context: context.clone(),
@@ -69,6 +73,16 @@ impl<'a> Scope<'a> {
             Some((name, term)) => Ok(Some(Found { name, term, fields })),
             None => self.context.outer.map_or(Ok(None), |outer| outer.find(path)),
         }
+    }
+
+    /// Whether a word such as `current_date` is a name here. As in DuckDB, no name of an outer query counts, and
+    /// in `HAVING` and `QUALIFY` an alias counts only if `GROUP BY` names it.
+    pub fn hides_clock(&self, word: &str) -> bool {
+        let is_word = |name: &str| name.eq_ignore_ascii_case(word);
+        let names_it = |tree| matches!(bare(tree), Expr::Identifier(it) if is_word(&it.value));
+        self.columns.iter().any(|it| is_word(&it.name))
+            || (self.aliases.iter().any(|it| is_word(&it.0))
+                && self.group_by.is_none_or(|it| it.iter().any(names_it)))
     }
 
     /// Whether the term names one of the columns, if only in a subquery.

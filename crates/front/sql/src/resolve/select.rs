@@ -100,15 +100,20 @@ impl Resolver<'_> {
         if !groups.is_empty() {
             clauses += &self.group_by(&groups);
         }
+        let group_by = match &select.group_by {
+            GroupByExpr::Expressions(trees, _) => &trees[..],
+            GroupByExpr::All(_) => &[],
+        };
+        let grouped = Scope { group_by: Some(group_by), ..scope.clone() };
         if let Some(condition) = &select.having {
             clauses += &self.condition(
                 "HAVING",
                 condition,
-                &Scope { groups: Some(&groups), ..scope.clone() },
+                &Scope { groups: Some(&groups), ..grouped.clone() },
             )?;
         }
         if let Some(condition) = &select.qualify {
-            clauses += &self.condition("QUALIFY", condition, &scope)?;
+            clauses += &self.condition("QUALIFY", condition, &grouped)?;
             // DataFusion looks for a window only in the clause itself.
             if let Some((_, numbered)) = items.iter().find(|it| it.1.has_window) {
                 clauses += &format!(" AND {}", self.call(Template::test("true"), &[numbered]).sql);
