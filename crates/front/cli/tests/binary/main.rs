@@ -71,6 +71,7 @@ mod predicates;
 mod priorities;
 mod queries;
 mod query_checks;
+mod query_guards;
 mod query_plans;
 mod query_repeats;
 mod query_tables;

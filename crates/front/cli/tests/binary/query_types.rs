@@ -36,6 +36,8 @@ fn char_keys_of_two_lengths_are_compared_at_the_greater() {
         ("JOIN b USING (id) WHERE a.code = b.code", "1 2"),
         ("FULL JOIN a x USING (id) JOIN b ON b.code = x.code", "1 2"),
         ("ASOF JOIN b USING (code, id)", "1 2"),
+        ("ASOF JOIN b ON a.id = b.id AND a.code <= b.code", "1 2 3"),
+        ("ASOF JOIN b ON a.id = b.id AND a.code > b.code", ""),
         ("WHERE NOT EXISTS (FROM b WHERE b.code = a.code)", "3"),
         ("WHERE id = (SELECT max(id) FROM b WHERE b.code = a.code)", "1 2"),
     ] {
@@ -43,7 +45,7 @@ fn char_keys_of_two_lengths_are_compared_at_the_greater() {
     }
     let united = shell.json("sql `FROM (FROM a UNION ALL FROM b) WHERE code = 'BG'` --into united");
     let check = || assert_ne!(united["rows"], 0, "the union is plain text");
-    lazyjoin_testbed::known_issue("A union of CHARs", "plain text", check);
+    lazyjoin_testbed::known_issue("B117", "plain text", check);
 }
 
 #[test]
@@ -106,6 +108,27 @@ fn a_merged_key_and_a_scalar_subquery_keep_their_zone_and_unit() {
     ] {
         assert_eq!(columns(query), columns("FROM a"), "{query}");
     }
+    let shared = "WITH t AS (FROM a FULL JOIN (SELECT DISTINCT * FROM b) USING (id, seen, wait)) SELECT x.* FROM t x JOIN t y USING (id)";
+    let (found, expected) = (columns(shared), columns("FROM a"));
+    lazyjoin_testbed::known_issue("B57", "a scan computes", || {
+        assert_eq!(found, expected, "a scan computes the key");
+    });
     let values = "SELECT epoch_ms(seen) * wait AS id FROM (SELECT DISTINCT seen, wait FROM a FULL JOIN b USING (seen, wait))";
     check_ids(&shell, &format!("sql `{values}`"), "1 4 9");
+}
+
+#[test]
+fn an_int96_is_compared_in_microseconds_as_a_key_and_as_a_group() {
+    let shell = written(
+        "os.mkdir('a')
+rows = pa.table({'t': pa.array([1001, 1002], pa.timestamp('ns'))})
+pq.write_table(rows, 'a/0.parquet', use_deprecated_int96_timestamps=True)",
+    );
+    let count = |from| format!("sql `SELECT count(*) AS id FROM {from}`");
+    check_ids(&shell, &count("a JOIN a b ON (a.t = b.t) IS TRUE"), "4");
+    for (from, rows) in [("a JOIN a b ON a.t = b.t", "4"), ("(SELECT DISTINCT t FROM a)", "1")] {
+        lazyjoin_testbed::known_issue("B118", "left: \"2\"", || {
+            check_ids(&shell, &count(from), rows)
+        });
+    }
 }

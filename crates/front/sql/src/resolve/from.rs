@@ -277,7 +277,19 @@ impl Resolver<'_> {
             return Ok(None);
         };
         let common = common_type(&[&near.left, &near.right]);
+        let lengths = [&near.left, &near.right].map(|it| char_length(&it.data_type()));
         let near = Sides::try_from_fn(|side| {
+            // Two `CHAR`s are compared at the greater length, and their common type is plain text.
+            if let [Some(left), Some(right)] = lengths
+                && left != right
+            {
+                let text = format!(
+                    "if(length({0}) < {1}, rpad({0}, {1}, ' '), {0})",
+                    hole(0),
+                    left.max(right)
+                );
+                return Ok(self.typed_call(text, Kind::Strict, &[&near[side]]));
+            }
             common.as_ref().and_then(|to| self.cast(&near[side], to)).ok_or(())
         });
         let Ok(near) = near else { return Ok(None) };
