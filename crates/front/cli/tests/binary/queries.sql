@@ -183,4 +183,4 @@ SELECT b.id FROM b JOIN c USING (k) WHERE b.k IN (SELECT k FROM a) AND b.j::BIGI
 SELECT x.id FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) AS x, c WHERE x.k IN (SELECT k FROM b) AND x.j::BIGINT = 3 AND x.s::INTEGER = c.k
 SELECT id, z FROM (SELECT *, 12 // j AS z FROM b) WHERE k IN (SELECT k FROM a) AND j * 2 > 0 AND z > 3
 SELECT id FROM b WHERE k IN (SELECT k FROM a) AND j * 2 > 0 AND EXISTS (FROM c WHERE c.j = 12 // b.j)
-WITH t AS (SELECT j, max(s::INTEGER) AS z FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) GROUP BY j) SELECT z FROM t WHERE j = 3 UNION ALL SELECT z FROM t WHERE j::TEXT LIKE '3%' AND z > 0
+WITH t AS (SELECT j, max(s::INTEGER) AS z FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) GROUP BY j) SELECT z FROM t WHERE j = 3 UNION ALL SELECT z FROM t WHERE j::TEXT LIKE '3' AND z > 0
