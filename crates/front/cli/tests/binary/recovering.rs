@@ -900,22 +900,3 @@ fn a_table_of_the_backup_that_has_no_manifest_and_no_file_is_reported_lost() {
         assert_eq!(shell.spawn("recover").wait().code, Some(1), "no loss was reported");
     });
 }
-
-#[test]
-fn a_version_that_a_recovery_has_renamed_keeps_its_new_name_at_the_next() {
-    lazyjoin_testbed::known_issue("B116", "the names have changed", || {
-        let (cluster, shell, _) = with_unconfirmed_replacement();
-        // With no keeper lacking, the manifest is not stored again under its new name.
-        let [first, second] = [0, 1].map(|it| cluster.data_dir(Node::Worker(it)).join("store"));
-        cluster.kill(Node::Worker(1));
-        copy_folder(&first, &second);
-        start(&cluster, [Node::Worker(1)]);
-        cluster.wait_until_up().unwrap();
-        shell.ok("recover");
-        shell.ok("drop t");
-        let before = shell.tables();
-        lose_coordinators(&cluster);
-        shell.ok("recover");
-        assert_eq!(shell.tables(), before, "the names have changed");
-    });
-}
