@@ -21,3 +21,5 @@ Azure, Google's store, HDFS and shared folders have clients of their own, which 
 **Cost.** One header. With unsigned payloads, each byte is now hashed once.
 
 **Test.** `a_write_that_is_cut_after_its_headers_leaves_no_empty_object` in `cli/tests/binary/commit_safety.rs`. It has moto treat the first write of every object as SeaweedFS treats a cut one.
+
+**A test that had become weaker.** A model that checked this fix saw that the unit test in `stores/s3.rs` had lost its case for a customer's key. A new one looks at both clients that `connect` builds.

@@ -13,3 +13,15 @@ Tables that a join creates have only nullable columns, so they are not affected.
 **Cost.** One test for null for each such struct and row. `deltalake` accepts such a null struct, and a join into its tables no longer does.
 
 **Test.** `a_null_struct_with_a_required_member_and_a_division_by_zero_are_refused_as_in_spark` in `cli/tests/binary/writing.rs`. The case `fitting_a_table` expected such a null struct to be written, and now has a value there.
+
+## Two more forms
+
+A model that tested this fix found both by giving the same rows to Spark. Its controls, a divisor of 2 and a `CHAR` of full length, held.
+
+**A remainder by zero.** Only `/` was guarded. For doubles, `x % 0` gave NaN, which passed `CHECK (x % z > 0)`. Now `%`, `mod` and `pmod` share the guard of a division.
+The test is `a_remainder_by_zero_is_refused_as_in_spark`.
+
+**A check of a `CHAR`, which is open.** Spark checks the value before it pads it, and we check it afterwards. So `length(c) = 5` refuses `'ab'` only in Spark, and `length(c) = 2` only here.
+No fix has been tried. `a_check_sees_a_char_before_it_is_padded` is expected to fail.
+
+The same model saw that `fitting_a_table` no longer sent a null struct through the fit. It now has one with a nullable member.

@@ -11,3 +11,12 @@ Some writers erase the id of an expired parent, so a snapshot with no parent mus
 **Cost.** In a table that had snapshots in version 1, an erased commit is not reported, as in any table of that version.
 
 **Test.** `an_iceberg_snapshot_that_expired_before_an_upgrade_is_not_called_lost` in `cli/tests/binary/writing.rs`.
+
+## After a table is replaced
+
+A model that tested this fix had Spark replace a table of version 1 by one of version 2, and then expire its snapshots. The one that is left has number 1, no parent and no inherited files,
+so the table looks whole, and the false report came back. The control, with no expiry, held.
+
+It proposed to record each commit's sequence number, but the records that exist have none. Instead, before a commit is called lost, we look for it in the earlier metadata files that the table lists.
+An overwritten commit is in none of them. This costs reads only while a loss is suspected. If those files have been deleted too, the false report remains.
+The test is `an_iceberg_snapshot_that_expired_after_its_table_was_replaced_is_not_called_lost`.

@@ -24,3 +24,6 @@ A `timestamp` partition value that is logged with no zone is read and replaced i
 The trial in `testbed/trials/lake/rules.py` compares the generated columns with Spark's own in four zones, at the changes of their clocks.
 All 48 expressions agreed with Spark 4.1.4 on 12 rows in each zone. Delta allows no interval in a generated column, so we compared 11 further expressions once with Spark's `SELECT`, and those agreed too.
 Our first version also cast an interval that met a timestamp, because Arrow calls both types temporal. The first of the tests found that.
+
+**Spark's spellings of an offset.** A model that tested this fix set the property to `GMT+8`, which Spark takes as a zone, and even reads were refused. Offsets may now have a prefix or single digits.
+Abbreviations such as `PST`, and offsets with seconds, are still refused. The test is `a_table_may_state_its_zone_as_an_offset_with_a_prefix`.

@@ -9,7 +9,7 @@ use arrow_array::timezone::Tz;
 use arrow_array::types::{Date32Type, Decimal128Type};
 use arrow_cast::parse::{Parser, parse_decimal, string_to_datetime};
 use arrow_schema::DataType;
-use chrono::DateTime;
+use chrono::{DateTime, NaiveDate, NaiveDateTime};
 use lazyjoin_model::{PartitionValues, Schema};
 use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::Type;
@@ -163,11 +163,11 @@ pub(crate) fn value(field: &Field, text: &str) -> Option<Column> {
             values.words.push(number as u64);
         }
         DataType::Int64 => values.words.push(text.parse::<i64>().ok()? as u64),
-        DataType::Date32 => values.words.push(ValueType::Date.number(text)? as u64),
+        DataType::Date32 => values.words.push(declared_days(text)? as u64),
         DataType::Timestamp(..) => {
             // A Delta log keeps the old values of a column that was widened from a date.
-            let midnight = || ValueType::Date.number(text)?.checked_mul(86_400_000_000);
-            values.words.push(ValueType::Timestamp.number(text).or_else(midnight)? as u64);
+            let midnight = || declared_days(text)?.checked_mul(86_400_000_000);
+            values.words.push(declared_micros(text).or_else(midnight)? as u64);
         }
         DataType::Boolean => values.words.push(text.to_lowercase().parse::<bool>().ok()?.into()),
         DataType::Float32 => values.words.push(text.parse::<f32>().ok()?.to_bits() as i32 as u64),
@@ -184,6 +184,20 @@ pub(crate) fn value(field: &Field, text: &str) -> Option<Column> {
     }
     column.nulls.push(false);
     Some(column)
+}
+
+/// A year outside 0 to 9999 has a sign. No type is inferred from it, but a column of dates may have it.
+fn declared_days(text: &str) -> Option<i64> {
+    let signed = || Some(text.parse::<NaiveDate>().ok()?.to_epoch_days().into());
+    if text.starts_with(['+', '-']) { signed() } else { ValueType::Date.number(text) }
+}
+
+/// The same for a column of timestamps.
+fn declared_micros(text: &str) -> Option<i64> {
+    ValueType::Timestamp.number(text).or_else(|| {
+        let time = text.strip_suffix('Z').unwrap_or(text).replacen(' ', "T", 1);
+        Some(time.parse::<NaiveDateTime>().ok()?.and_utc().timestamp_micros())
+    })
 }
 
 /// Whether the text is null in a column of numbers or times. In a column of text only Hive's marker

@@ -22,9 +22,9 @@ const LISTED_YEAR_MAX: i64 = 2090;
 pub struct Zone(Tz);
 
 impl Zone {
-    /// From a name such as `Europe/Paris`, or an offset such as `+02:00`.
+    /// From a name such as `Europe/Paris`, or an offset such as `+02:00` or `GMT+8`.
     pub fn named(name: &str) -> Option<Zone> {
-        name.parse().ok().map(Zone)
+        name.parse().ok().or_else(|| full_offset(name)?.parse().ok()).map(Zone)
     }
 
     fn clock_time(self, instant: i64) -> Option<i64> {
@@ -51,6 +51,18 @@ impl Zone {
         let time = DateTime::from_timestamp_micros(instant)?.naive_utc();
         Some(i64::from(self.0.offset_from_utc_datetime(&time).fix().local_minus_utc()) * 1_000_000)
     }
+}
+
+/// Spark also takes an offset with a prefix, or with single digits.
+fn full_offset(name: &str) -> Option<String> {
+    let offset = ["GMT", "UTC", "UT"].iter().find_map(|it| name.strip_prefix(it)).unwrap_or(name);
+    let offset = if matches!(name, "Z" | "UT") { "+0" } else { offset };
+    let (sign, digits) = offset.split_at_checked(1).filter(|it| matches!(it.0, "+" | "-"))?;
+    let parts = Vec::from_iter(digits.split(':').map(|it| match it.len() {
+        1 => format!("0{it}"),
+        _ => it.into(),
+    }));
+    Some(format!("{sign}{}", parts.join(":")))
 }
 
 /// The first argument of each is the zone's name.

@@ -47,6 +47,8 @@ use crate::schema::{self, Field, LayoutError, Leaf, partition_source, scalar_tex
 
 /// What is escaped in the name of a partition's folder. Every reader decodes at least this much.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+/// The longest name that file systems allow a folder.
+const NAME_BYTES_MAX: usize = 255;
 
 /// A layout that has been checked. Clones share their state, and are cheap.
 #[derive(Clone, Debug)]
@@ -221,14 +223,23 @@ impl ResolvedLayout {
     pub fn folders(&self, partition: &[Option<Scalar>]) -> String {
         let escape = |text: &str| utf8_percent_encode(text, ESCAPED).to_string();
         let folder = |(column, value): (&PartitionColumn, &Option<Scalar>)| {
+            let name = column.name.replace('/', "%2F").replace('=', "%3D");
             let value = match value.as_ref().and_then(scalar_text) {
                 None => PartitionValues::NULL.to_owned(),
                 Some(text) if text == PartitionValues::NULL => text.replace('_', "%5F"),
                 // Some stores refuse an empty value. Where files hold their own, nobody reads it.
                 Some(text) if text.is_empty() && self.0.stores_partition_columns => "_".into(),
-                Some(text) => escape(&text),
+                Some(text) if name.len() + escape(&text).len() < NAME_BYTES_MAX => escape(&text),
+                // An escape takes three times the room, and no reader needs one for a letter outside ASCII.
+                Some(text) => String::from_iter(text.chars().map(|it| {
+                    if it.is_ascii() || it.is_control() {
+                        escape(&it.to_string())
+                    } else {
+                        it.into()
+                    }
+                })),
             };
-            format!("{}={value}/", column.name.replace('/', "%2F").replace('=', "%3D"))
+            format!("{name}={value}/")
         };
         self.0.partitions.iter().zip(partition).map(folder).collect()
     }

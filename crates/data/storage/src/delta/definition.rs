@@ -171,7 +171,9 @@ impl Definition {
     }
 
     fn schema_checksum(&self) -> String {
-        format!("{:08x}", crc32fast::hash(self.schema_string().as_bytes()))
+        // Spark spells the same columns in its own way whenever it sets a property.
+        let schema: Value = serde_json::from_str(self.schema_string()).unwrap_or_default();
+        format!("{:08x}", crc32fast::hash(schema.to_string().as_bytes()))
     }
 
     fn set_columns(&mut self, result: &DeltaSchema, is_own: bool) -> Result<()> {

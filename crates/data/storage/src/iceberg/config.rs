@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use std::{env, fs};
 
 use lazyjoin_protocol::Fault;
-use yaml_rust2::{Yaml, YamlLoader};
+use yaml_rust2::parser::{MarkedEventReceiver, Parser};
+use yaml_rust2::scanner::{Marker, TScalarStyle};
+use yaml_rust2::{Event, Yaml, YamlLoader};
 
 use crate::Result;
 
@@ -124,16 +126,41 @@ fn catalogs() -> Result<BTreeMap<String, Properties>> {
 
 /// An error gives only a line number, since the parser's own message may quote a secret.
 fn from_yaml(text: &str) -> std::result::Result<BTreeMap<String, Properties>, String> {
-    let documents = YamlLoader::load_from_str(text);
-    let documents =
-        documents.map_err(|error| format!("line {} is not YAML", error.marker().line()))?;
-    let catalogs = documents.first().and_then(|it| it["catalog"].as_hash()).into_iter().flatten();
+    let (text, mut loader) = (text.trim_start_matches('\u{feff}'), TextLoader::default());
+    // Only the library's own entry point reports a repeated key.
+    YamlLoader::load_from_str(text)
+        .and_then(|_| Parser::new_from_str(text).load(&mut loader, false))
+        .map_err(|error| format!("line {} is not YAML", error.marker().line()))?;
+    let catalogs = loader
+        .0
+        .documents()
+        .iter()
+        .filter_map(Yaml::as_hash)
+        .flatten()
+        .filter(|(key, _)| key.as_str().is_some_and(|it| it.eq_ignore_ascii_case("catalog")))
+        .filter_map(|(_, it)| it.as_hash())
+        .flatten();
     let catalog = |(name, settings): (&Yaml, &Yaml)| {
         let mut properties = Properties::new();
         flatten("", settings, &mut properties);
         Some((normalised(&scalar(name)?), properties))
     };
     Ok(catalogs.filter_map(catalog).collect())
+}
+
+/// Takes every value as text, as pyiceberg does. As a number, an account's id would lose its leading zero.
+#[derive(Default)]
+struct TextLoader(YamlLoader);
+
+impl MarkedEventReceiver for TextLoader {
+    fn on_event(&mut self, mut event: Event, marker: Marker) {
+        if let Event::Scalar(text, style, ..) = &mut event
+            && !Yaml::from_str(text).is_null()
+        {
+            *style = TScalarStyle::SingleQuoted;
+        }
+        self.0.on_event(event, marker);
+    }
 }
 
 /// Nested mappings are the same as dotted names.
@@ -148,12 +175,7 @@ fn flatten(prefix: &str, mapping: &Yaml, properties: &mut Properties) {
 }
 
 fn scalar(yaml: &Yaml) -> Option<String> {
-    match yaml {
-        Yaml::String(text) | Yaml::Real(text) => Some(text.clone()),
-        Yaml::Integer(number) => Some(number.to_string()),
-        Yaml::Boolean(flag) => Some(flag.to_string()),
-        _ => None,
-    }
+    yaml.as_str().map(str::to_owned)
 }
 
 /// A variable's name can have neither lower case nor a dash.
@@ -164,6 +186,14 @@ fn normalised(name: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_file_is_read_as_pyiceberg_reads_it() {
+        for start in ["catalog", "Catalog", "\u{feff}catalog"] {
+            let catalogs = from_yaml(&format!("{start}:\n  k:\n    warehouse: 012\n    token:"));
+            assert_eq!(catalogs.unwrap()["k"], [("warehouse".into(), "012".into())].into());
+        }
+    }
 
     #[test]
     fn a_catalog_decides_for_its_own_bucket_and_elsewhere_only_fills_gaps() {

@@ -62,6 +62,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_clients_have_checksums_except_for_parts_under_a_customers_key() {
+        let checksums = |more: &[(&str, &str)]| {
+            let basic = [
+                ("AWS_ENDPOINT_URL", "http://127.0.0.1:1"),
+                ("AWS_ACCESS_KEY_ID", "a"),
+                ("AWS_SECRET_ACCESS_KEY", "b"),
+            ];
+            let variables = basic.iter().chain(more).map(|&(name, it)| (name.into(), it.into()));
+            let Client { store, multipart, .. } = connect("lake", variables.collect()).unwrap();
+            [store, multipart].map(|it| format!("{it:?}").contains("checksum: Some(SHA256)"))
+        };
+        assert_eq!(checksums(&[]), [true, true]);
+        assert_eq!(checksums(&[("AWS_CHECKSUM_ALGORITHM", "none")]), [false, false]);
+        let own_key =
+            [("AWS_SERVER_SIDE_ENCRYPTION", "sse-c"), ("AWS_SSE_CUSTOMER_KEY_BASE64", "a2V5")];
+        assert_eq!(checksums(&own_key), [true, false]);
+    }
+
+    #[test]
     fn every_bucket_gets_checksums_and_only_amazons_directory_buckets_get_sessions() {
         let defaults = |bucket, variables: &Variables| {
             (

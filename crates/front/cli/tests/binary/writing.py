@@ -187,6 +187,7 @@ def fitting_a_table():
         ("real", pa.float64()),
         ("price", pa.decimal128(22, 4)),
         ("s", pa.struct([("added", pa.list_(pa.int32())), pa.field("x", pa.int64(), nullable=False)])),
+        ("optional", element),
         ("l", pa.list_(element)),
         ("m", pa.map_(pa.string(), pa.float64())),
         ("absent", pa.struct({"a": pa.int32()})),
@@ -198,15 +199,16 @@ def fitting_a_table():
         "m": pa.array([[("k", 0.5), ("n", None)], [], None], pa.map_(pa.string(), pa.float32())),
         "l": pa.array([[{"n": 1}, None, {"n": None}], [], None], pa.list_(pa.struct({"n": pa.int16()}))),
         "s": pa.array([{"X": -1}, {"X": 2}, {"X": 3}], pa.struct({"X": pa.int32()})),
+        "optional": pa.array([{"N": -1}, None, {"N": None}], pa.struct({"N": pa.int32()})),
         "price": pa.array([Decimal("-1.25"), None, Decimal("0")], pa.decimal128(5, 2)),
         "real": pa.array([0.5, None, -2], pa.float32()),
         "note": ["a", None, "c"],
     })
     copy(rows, "t", "--append")
     expected = [
-        {"Note": "a", "id": 1, "real": 0.5, "price": Decimal("-1.25"), "s": {"x": -1}, "l": [{"n": 1}, None, {}], "m": [("k", 0.5), ("n", None)]},
+        {"Note": "a", "id": 1, "real": 0.5, "price": Decimal("-1.25"), "s": {"x": -1}, "optional": {"n": -1}, "l": [{"n": 1}, None, {}], "m": [("k", 0.5), ("n", None)]},
         {"id": 2, "s": {"x": 2}, "l": [], "m": []},
-        {"Note": "c", "id": 3, "real": -2.0, "price": Decimal("0"), "s": {"x": 3}},
+        {"Note": "c", "id": 3, "real": -2.0, "price": Decimal("0"), "s": {"x": 3}, "optional": {}},
     ]
     after = DeltaTable("t")
     check(after.to_pyarrow_table(), pa.Table.from_pylist(expected, schema), "appended")
@@ -646,3 +648,79 @@ def iceberg_retyped():
         table["current-schema-id"] = 1
     join("t@old", "ids.parquet", "--on=id", "--left-where=p > 4000000000", "--into=back")
     check(pq.read_table("back"), rows, "the tag")
+
+
+def read_back(table, columns):
+    join(table, table, "--on=id", "--how=semi", f"--into={table}-back")
+    return pq.read_table(f"{table}-back").sort_by("id").select(columns)
+
+
+def far_partitions():
+    days = pa.array([2932897, -800000, 20000], pa.date32())
+    rows = pa.table({"id": [1, 2, 3], "d": days, "t": days.cast(pa.timestamp("us", "UTC")), "n": days.cast(pa.timestamp("us"))})
+    copy(rows, "t", "--format=delta", "--partition-by=d,t,n")
+    copy(rows.slice(1), "t", "--replace-partitions")
+    assert read_back("t", rows.column_names).columns == rows.columns
+
+
+def remainders():
+    for at, text in enumerate(["x % id", "mod(x, id)", "pmod(7, id)"]):
+        define(f"t{at}", {"x": ("double", {})}, {"minWriterVersion": 3}, {"delta.constraints.k": f"{text} > 0"})
+        copy(pa.table({"id": [0], "x": [4.5]}), f"t{at}", "--append", code=2, says="division by zero")
+        copy(pa.table({"id": [2], "x": [4.5]}), f"t{at}", "--append")
+
+
+def zones_as_offsets():
+    columns = {"t": ("timestamp", {}), "g": ("integer", {"delta.generationExpression": "hour(t)"})}
+    for zone, hour in [("GMT+8", 8), ("UTC-3:30", 20), ("UT+0200", 2), ("+5", 5), ("Z", 0)]:
+        define(f"t{hour}", columns, {"minWriterVersion": 4}, {"lazyjoin.timeZone": zone})
+        copy(pa.table({"id": [1], "t": [dt.datetime(2027, 1, 1, tzinfo=UTC)]}), f"t{hour}", "--append")
+        check(read_back(f"t{hour}", ["g"]), [{"g": hour}], zone)
+
+
+def iceberg_replaced_and_upgraded():
+    write = lambda flag: copy(pa.table({"id": [1]}), "t", "--format=iceberg", flag, "--sole-writer")
+    write("--append"), write("--replace")
+    with edited_metadata("t") as table:
+        del table["snapshots"][0], table["snapshot-log"][0]
+        [left] = table["snapshots"]
+        table["last-sequence-number"] = left["sequence-number"] = 1
+        del left["parent-snapshot-id"], left["summary"]["deleted-data-files"]
+    assert write("--append")["warnings"] == []
+
+
+def long_partition_values():
+    rows = pa.table({"id": [1, 2], "p": ["仓" * 29, "/ %41" + "仓" * 65]})
+    for kind in ["parquet", "delta", "iceberg"]:
+        copy(rows, kind, f"--format={kind}", "--partition-by=p")
+        check(read_back(kind, ["id", "p"]), rows, kind)
+    check(query("delta"), rows, "deltalake")
+    check(pq.read_table("parquet"), rows, "pyarrow")
+
+
+def overlong_folder_name():
+    copy(pa.table({"id": [1], "p": ["/" * 100]}), "t", "--partition-by=p", "--stall-timeout=10s", code=2, says="too long")
+
+
+def respelled_schema():
+    copy(pa.table({"id": [1]}), "t", "--format=delta")
+    [metadata] = actions("t", "metaData")
+    metadata["schemaString"] = json.dumps(json.loads(metadata["schemaString"], object_pairs_hook=lambda it: dict(it[::-1])))
+    open(f"t/_delta_log/{1:020}.json", "w").write(json.dumps({"metaData": metadata}))
+    copy(pa.table({"id": [1], "v": [2]}), "t", "--format=delta", "--replace")
+    check(query("t"), [{"id": 1, "v": 2}], "replaced")
+
+
+def former_uuid_partition():
+    copy(pa.table({"id": [1], "u": pa.array([b"\xf7" * 16], pa.binary(16))}), "t", "--format=iceberg", "--partition-by=u")
+    with edited_metadata("t") as table:
+        table["schemas"][0]["fields"][1]["type"] = "uuid"
+        table["partition-specs"].append({"spec-id": 1, "fields": []})
+        table["default-spec-id"] = 1
+    copy(pa.table({"id": [2]}), "t", "--format=iceberg", "--replace", "--sole-writer")
+
+
+def check_of_a_char():
+    columns = {"c": ("string", {"__CHAR_VARCHAR_TYPE_STRING": "char(5)"})}
+    define("t", columns, {"minWriterVersion": 3}, {"delta.constraints.k": "length(c) = 5"})
+    copy(pa.table({"id": [1], "c": ["ab"]}), "t", "--append", code=2)

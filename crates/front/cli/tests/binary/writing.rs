@@ -108,6 +108,51 @@ fn an_iceberg_column_that_the_result_lacks_gets_its_write_default() {
 }
 
 #[test]
+fn partitions_outside_the_years_0_to_9999_are_read_and_replaced() {
+    case("far_partitions");
+}
+
+#[test]
+fn a_remainder_by_zero_is_refused_as_in_spark() {
+    case("remainders");
+}
+
+#[test]
+fn a_table_may_state_its_zone_as_an_offset_with_a_prefix() {
+    case("zones_as_offsets");
+}
+
+#[test]
+fn an_iceberg_snapshot_that_expired_after_its_table_was_replaced_is_not_called_lost() {
+    case("iceberg_replaced_and_upgraded");
+}
+
+#[test]
+fn a_partition_whose_name_the_file_system_refuses_fails_the_join_at_once() {
+    lazyjoin_testbed::known_issue("B93", "no progress for", || case("overlong_folder_name"));
+}
+
+#[test]
+fn a_long_partition_value_outside_ascii_is_written() {
+    case("long_partition_values");
+}
+
+#[test]
+fn a_replace_adds_a_column_after_another_writer_has_only_respelled_the_schema() {
+    case("respelled_schema");
+}
+
+#[test]
+fn an_iceberg_table_that_was_partitioned_by_a_uuid_is_replaced() {
+    lazyjoin_testbed::known_issue("B96", "vro", || case("former_uuid_partition"));
+}
+
+#[test]
+fn a_check_sees_a_char_before_it_is_padded() {
+    lazyjoin_testbed::known_issue("Padded checks", "exited with 0", || case("check_of_a_char"));
+}
+
+#[test]
 fn an_iceberg_snapshot_that_expired_before_an_upgrade_is_not_called_lost() {
     case("iceberg_upgraded");
 }

@@ -152,7 +152,7 @@ impl Translator {
             }
             Expr::BinaryOp { left, op, right } => match op {
                 Op::Divide => {
-                    // Spark rounds a quotient of decimals. By a zero it fails, unless its ANSI mode is off.
+                    // Spark rounds a quotient of decimals.
                     let [left, right] = [self.text(left)?, self.text(right)?];
                     let kinds = [self.kind(&left), self.kind(&right)];
                     if kinds.iter().any(DataType::is_decimal)
@@ -161,15 +161,12 @@ impl Translator {
                         return Ok(None);
                     }
                     let [left, right] = [left, right].map(|it| format!("CAST({it} AS DOUBLE)"));
-                    format!(
-                        "CASE WHEN {right} = 0 AND {left} IS NOT NULL THEN error('division by zero') \
-                         ELSE {left} / {right} END"
-                    )
+                    divided(&left, '/', &right)
                 }
+                Op::Modulo => return self.call("mod", &[left, right]),
                 Op::Spaceship => infix(left, " IS NOT DISTINCT FROM ", right)?,
                 Op::Plus | Op::Minus => return self.sum(left, op, right),
                 Op::Multiply
-                | Op::Modulo
                 | Op::And
                 | Op::Or
                 | Op::Eq
@@ -330,9 +327,10 @@ impl Translator {
             ("round", [it, _]) if is_natural(&arguments[1]) && !self.kind(it).is_floating() => {
                 Some(format!("round({it}, {})", arguments[1]))
             }
-            ("mod", [it, by]) => Some(format!("{it} % {by}")),
+            ("mod", [it, by]) => Some(divided(it, '%', by)),
             ("pmod", [it, by]) if texts.iter().all(is_integer) => Some(format!(
-                "CASE WHEN {it} % {by} < 0 THEN ({it} % {by} + {by}) % {by} ELSE {it} % {by} END"
+                "CASE WHEN {} < 0 THEN ({it} % {by} + {by}) % {by} ELSE {it} % {by} END",
+                divided(it, '%', by)
             )),
             ("md5", [it]) => Some(format!("md5({it})")),
             ("left" | "right", [it, length]) if is_natural(&arguments[1]) => {
@@ -491,6 +489,14 @@ fn interval_parts(text: &str) -> Option<(u64, &'static str)> {
     let [_, count, unit] = Vec::from_iter(text.split_whitespace())[..] else { return None };
     let (count, unit) = (count.parse::<u32>().ok()?, unit.trim_end_matches('s'));
     UNITS.iter().find(|it| it[0] == unit).map(|it| (count.into(), it[0]))
+}
+
+/// A quotient or a remainder. By a zero Spark fails, unless its ANSI mode is off.
+fn divided(left: &str, op: char, right: &str) -> String {
+    format!(
+        "CASE WHEN {right} = 0 AND {left} IS NOT NULL THEN error('division by zero') \
+         ELSE {left} {op} {right} END"
+    )
 }
 
 /// `value`, except that a row fails if its `text` `is_odd`.

@@ -31,7 +31,7 @@ use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
 /// As many as Iceberg lists by default.
-const EARLIER_FILES_MAX: usize = 100;
+pub(super) const EARLIER_FILES_MAX: usize = 100;
 const MANAGED: &str = "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE";
 
 pub(crate) async fn prepare(

@@ -7,10 +7,11 @@
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::objects::TableWrite;
 
-use super::prepare::has_every_snapshot;
+use super::prepare::{EARLIER_FILES_MAX, has_every_snapshot};
 use super::{JOB_NAME, summary};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::{Table, file_number, latest_file, load_file};
+use crate::iceberg::url;
 use crate::output::{CommitRecords, has_no_copy, refuse_rival};
 use crate::{Buckets, Result};
 
@@ -29,6 +30,14 @@ pub(super) async fn check(
     // Another job may have committed, and recorded that, since the table was read.
     if !lost.is_empty() {
         lost = table.load(buckets).await?.map(|it| lost_from(&it, &lost)).unwrap_or_default();
+    }
+    // A table that replaced one of version 1 shows no sign of an expiry. An overwritten commit is in no earlier file.
+    for earlier in metadata.table.metadata_log().iter().rev().take(EARLIER_FILES_MAX) {
+        if lost.is_empty() {
+            break;
+        }
+        let Some(earlier) = load_file(buckets, &url(&earlier.metadata_file)?).await? else { break };
+        lost.retain(|&id| earlier.table.snapshot_by_id(id as i64).is_none());
     }
     let losses = records.review(write, &versions, &lost).await?;
     if exposed_folder(table).is_some() && !write.is_sole_writer && has_other_writers(metadata) {
