@@ -99,3 +99,12 @@ def test_a_file_is_read_only_as_spark_reads_it(spark, tmp_path, columns, declare
     frame = spark.read.schema(f"id bigint, x {declared}").parquet(str(tmp_path))
     frame.createOrReplaceTempView("old")
     assert compare_outcomes(spark, "SELECT x FROM old JOIN keys USING (id)") == joins
+
+
+def test_both_zeros_are_one_group_of_a_window(spark):
+    columns = ["id", "id % 5 AS k", "if(id % 2 = 0, -0.0d, double(id div 1000)) AS f"]
+    spark.range(0, 100, 1, 1).selectExpr(*columns).write.saveAsTable("zeros")
+    spark.range(0, 5, 1, 1).selectExpr("id AS k", "id + 4294967296 AS big").write.saveAsTable("big")
+    latest = "SELECT *, row_number() OVER (PARTITION BY k, f ORDER BY id DESC) r FROM zeros"
+    query = f"SELECT id FROM big JOIN ({latest}) USING (k) WHERE r = 1 AND cast(big AS int) >= 0"
+    assert compare_outcomes(spark, query) == Joins()

@@ -2,6 +2,7 @@ package io.lazyjoin.spark.planner
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Window}
+import org.apache.spark.sql.types.{DoubleType, FloatType}
 
 /**
  * Keeps the first rows of each group of a table, as a filter on `row_number()` does.
@@ -28,6 +29,10 @@ final case class FirstRows(number: Alias, window: WindowSpecDefinition, filters:
       !keys.forall(key =>
         key.isInstanceOf[Attribute] && window.partitionSpec.exists(key.semanticEquals)),
       "one of its sides has a window that is not partitioned by the keys")
+    // If the join were given back, the window that `plan` builds would tell 0.0 from -0.0.
+    StaysInSpark.when(
+      window.partitionSpec.exists(it => it.dataType == FloatType || it.dataType == DoubleType),
+      "one of its sides has a window that is partitioned by a float")
   }
 
   /** Whether it asks for nothing but the first so many rows of each group. */

@@ -13,17 +13,17 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
         ("Request", digest::<Request>(), 2086140730),
-        ("Response", digest::<Response>(), 3182969755),
+        ("Response", digest::<Response>(), 1399762515),
         ("Hello", digest::<Hello>(), 2829405565),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 2181559296),
-        ("Event", digest::<Event>(), 4064373111),
+        ("Order", digest::<Order>(), 911931892),
+        ("Event", digest::<Event>(), 3599399274),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
-        ("Piece", digest::<Piece>(), 2927205238),
+        ("Piece", digest::<Piece>(), 2699205463),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 4076194730),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2617729900),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 4107513038),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1070087155),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -182,6 +182,12 @@ impl Credentials {
         })
     }
 
+    /// A folder that is swapped during a reading gives a mix of old and new files, and the next reading then differs.
+    pub fn read_settled(folder: &Path, role: Role) -> Result<Self, KeysError> {
+        let (first, second) = (Self::read(folder, role)?, Self::read(folder, role)?);
+        if first == second { Ok(second) } else { Self::read(folder, role) }
+    }
+
     fn files(&self, folder: &Path, role: Role) -> [NewFile; 2] {
         [
             (certificate_file(folder, role), self.certificate.clone(), PUBLIC),

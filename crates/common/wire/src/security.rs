@@ -26,7 +26,7 @@ impl Security {
         let serves = |held: &Role| role == Role::Client && key_file(folder, *held).exists();
         let role =
             [Role::Client, Role::Reader, Role::Node].into_iter().find(serves).unwrap_or(role);
-        let (credentials, revoked) = (Credentials::read(folder, role)?, Revoked::default());
+        let (credentials, revoked) = (Credentials::read_settled(folder, role)?, Revoked::default());
         let tls =
             Tls::new(&credentials, role, revoked.clone()).map_err(|it| it.of(folder, role))?;
         let keyring = Arc::new(Keyring::new(tls, revoked, Token::load(folder).ok()));

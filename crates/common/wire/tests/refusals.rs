@@ -120,3 +120,20 @@ fn files_from_two_folders_do_not_mix() {
         assert!(matches!(Security::load(&folder, Role::Node), Err(KeysError::Unusable { .. })));
     }
 }
+
+#[test]
+fn keys_that_are_swapped_between_two_of_their_files_are_read_again() {
+    let (folder, other) = (key_folder(), key_folder());
+    let (key, aside) = (folder.path().join("client.key"), folder.path().join("aside"));
+    fs::rename(&key, &aside).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&key).status().unwrap().success());
+    // The first reading gets the other folder's key through the pipe.
+    let swapping = std::thread::spawn(move || {
+        let mut pipe = fs::File::create(&key).unwrap();
+        fs::rename(aside, key).unwrap();
+        let foreign = fs::read(other.path().join("client.key")).unwrap();
+        std::io::Write::write_all(&mut pipe, &foreign).unwrap();
+    });
+    assert_eq!(Security::load(&folder, Role::Client).unwrap().role(), Role::Client);
+    swapping.join().unwrap();
+}

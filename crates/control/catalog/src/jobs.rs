@@ -322,9 +322,9 @@ impl Jobs {
         }
     }
 
-    pub(crate) fn await_client(&mut self, id: JobId) {
+    pub(crate) fn await_client(&mut self, id: JobId, awaits: bool) {
         if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
-            job.awaits_client = true;
+            job.awaits_client = awaits;
         }
     }
 

@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobRequest, Outcome, Summary};
+use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Summary};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request, Response};
 use lazyjoin_protocol::forecast::Forecast;
 
@@ -103,11 +103,7 @@ impl Client {
             }
             let answer = self.poll(&job.request).await;
             let next = answer.map_err(|error| error.leaving_unknown(&job.request.name))?;
-            if next.id != job.id && !next.request.has_arguments_of(&job.request) {
-                let taken = Error::from(Failure::JobNameTaken(job.request.name.clone()));
-                return Err(taken.leaving_unknown(&job.request.name));
-            }
-            job = next;
+            job = same_job(job.id, &job.request, next)?;
         }
     }
 
@@ -174,4 +170,16 @@ pub(crate) fn first_request_timeouts(request: &JobRequest) -> Timeouts {
 
 pub(crate) fn job_timeouts(request: &JobRequest) -> Timeouts {
     Timeouts::of(request.stall_timeout.max(STALL_TIMEOUT_MIN))
+}
+
+/// Jobs are asked for by name, which another job can take if a recovery forgets the first.
+pub(crate) fn same_job(
+    id: JobId,
+    request: &JobRequest,
+    found: JobStatus,
+) -> Result<JobStatus, Error> {
+    if found.id == id || found.request.has_arguments_of(request) {
+        return Ok(found);
+    }
+    Err(Error::from(Failure::JobNameTaken(request.name.clone())).leaving_unknown(&request.name))
 }

@@ -151,7 +151,7 @@ impl Client {
             ended = work => ended,
             ended = self.keep_alive(&job.request, || on_progress(&upload.progress())) => ended,
         };
-        let job = match outcome {
+        let ended = match outcome {
             Ok(job) => job,
             Err(error) if error.is_in_doubt() => return Err(error.leaving_unknown(name)),
             Err(error) => match self.cancel(name).await {
@@ -162,7 +162,7 @@ impl Client {
                 Err(_) => return Err(error.leaving_unknown(name)),
             },
         };
-        self.follow(job, on_progress).await
+        self.follow(crate::jobs::same_job(job.id, &job.request, ended)?, on_progress).await
     }
 
     /// Polls the job until it ends. The leader fails a load whose client stops polling.

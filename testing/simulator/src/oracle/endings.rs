@@ -11,10 +11,16 @@ use crate::scenario::AMPLE_STALL_TIMEOUT;
 use crate::world::World;
 
 pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
+    let is_unasked = matches!(failure, Failure::TableUnasked { .. });
+    if is_unasked {
+        world.env.history.left_open.insert(job.request.name.clone());
+    }
+    let has_layout = job.join.as_ref().is_some_and(|it| it.writing.is_some());
     let (history, name) = (&world.env.history, &job.request.name);
     let is_true = match (failure, &job.request.work) {
         // The stage's own failure has been checked.
         _ if job.stages.failure.as_ref().is_some_and(|(_, its)| **its == *failure) => true,
+        _ if is_unasked && (has_layout || job.request.destination().is_none()) => false,
         (Failure::Cancelled, _) => {
             history.requests.iter().any(|sent| sent.value == Request::Cancel(name.clone()))
         }

@@ -34,6 +34,8 @@ pub enum ComputeUnit {
 /// What has happened so far in a run, as far as the oracle needs to know.
 #[derive(Default)]
 pub struct History {
+    /// The names of the jobs that stalled before they had asked their tables, and so may run again.
+    pub left_open: BTreeSet<String>,
     pub has_seen_faults: bool,
     /// Whether any fault so far could have had a worker declared down, or a worker has begun to
     /// retire.

@@ -108,8 +108,9 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     match &command {
         Command::Job(JobCommand::Submit { job, request, .. }) => {
             env.history.record_disturbance(env.now);
-            // The catalog takes a name again only if its last run has left it open.
-            env.history.ended.remove(&request.name);
+            if env.history.left_open.remove(&request.name) {
+                env.history.ended.remove(&request.name);
+            }
             if let Work::Join(join) = &request.work {
                 let files = |name: &String| {
                     let files = catalog.tables().named(name).map(|it| &it.table.files);

@@ -24,6 +24,8 @@ pub enum QuorumCommand {
     Witnessed(u64),
     /// The new epoch may lack the entry that failed this job. See [`Job::awaits_client`](crate::Job).
     AwaitClient(JobId),
+    /// A client is still waiting for that job, so it goes on under every later leader too.
+    Claim(JobId),
 }
 
 impl Subject for QuorumCommand {
@@ -33,7 +35,9 @@ impl Subject for QuorumCommand {
             Self::Lead | Self::BeginEpoch(_) => Witnessing::Needed,
             // The leader has the beginning of a change witnessed, but no reply depends on that.
             Self::SetWitnesses(_) => Witnessing::NotNeeded,
-            Self::HandOver | Self::Witnessed(_) | Self::AwaitClient(_) => Witnessing::NotNeeded,
+            Self::HandOver | Self::Witnessed(_) | Self::AwaitClient(_) | Self::Claim(_) => {
+                Witnessing::NotNeeded
+            }
         }
     }
 }
@@ -49,7 +53,8 @@ impl Catalog {
                 self.epoch = epoch;
                 self.jobs.carry_over();
             }
-            AwaitClient(job) => self.jobs.await_client(job),
+            AwaitClient(job) => self.jobs.await_client(job, true),
+            Claim(job) => self.jobs.await_client(job, false),
             HandOver => self.jobs.count_handover(),
             ChangeMembership(membership) => {
                 if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {

@@ -29,9 +29,9 @@ mod stage_plan;
 mod unchanged;
 mod unclaimed;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Job, Past};
+use lazyjoin_catalog::{Catalog, Job, Past, QuorumCommand};
 use lazyjoin_model::{JobId, Policy, Role, SegmentId, Url, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Request;
@@ -66,8 +66,6 @@ pub(crate) struct Jobs {
     answering: Answering,
     contention: Contention,
     kept: KeptWork,
-    /// The jobs that [awaited their clients](unclaimed), which this leader has since heard.
-    claimed: BTreeSet<JobId>,
     /// Those of each join into object storage, until it is `Finishing`.
     indexes: BTreeMap<JobId, Indexes>,
 }
@@ -113,12 +111,12 @@ impl Jobs {
     /// Call this before a request is served. It lets a job go on that was held back for that client.
     pub fn note_claim(&mut self, request: &Request, role: Role, cluster: &mut Director) {
         let named = claimed_by(request, role).and_then(|name| cluster.catalog().jobs().named(name));
-        if let Some((&Job { id, awaits_client: true, .. }, None)) = named
-            && self.claimed.insert(id)
-            && let Some(runner @ Runner::Unclaimed(_)) = self.get_mut(id)
-        {
-            *runner = Runner::Queued;
-            self.start_waiting(cluster);
+        if let Some((&Job { id, awaits_client: true, .. }, None)) = named {
+            cluster.log.must_apply(QuorumCommand::Claim(id));
+            if let Some(runner @ Runner::Unclaimed(_)) = self.get_mut(id) {
+                *runner = Runner::Queued;
+                self.start_waiting(cluster);
+            }
         }
     }
 
@@ -222,7 +220,6 @@ impl Jobs {
         tracing::info!(%job, name, "a job has ended");
         self.answering.retain(|job| self.runners.contains_key(&job));
         self.indexes.remove(&job);
-        self.claimed.remove(&job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
             matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
@@ -308,7 +305,7 @@ impl Jobs {
                 let publishing = Publishing::new(job, timer, &self.contention.turns, cluster.log);
                 return Some(Runner::Publishing(publishing));
             }
-            _ if running.awaits_client && !self.claimed.contains(&job) => {
+            _ if running.awaits_client => {
                 return Some(Runner::Unclaimed(Unclaimed(timer)));
             }
             Some(writing) if writing.sealed.is_some() => {

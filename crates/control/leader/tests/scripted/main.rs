@@ -1,5 +1,6 @@
 //! Tests of the leader alone, in which each test plays the quorum and the workers.
 
+mod claims;
 mod copies;
 mod heavy_joins;
 mod hostile;

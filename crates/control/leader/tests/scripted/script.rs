@@ -64,6 +64,13 @@ impl Script {
         Script::after(self.logged, self.began_at + self.now, self.task_bytes_max, None)
     }
 
+    /// The same, after the coordinators have logged this by themselves.
+    pub fn with_next_leader_after(mut self, command: Command) -> Script {
+        let start = self.logged.last().unwrap().end();
+        self.logged.push(Batch { start, commands: vec![command] });
+        self.with_next_leader()
+    }
+
     /// The same after a restart of the whole quorum.
     pub fn in_next_epoch(self) -> Script {
         let epoch = Some(self.leader.catalog().epoch() + 1);

@@ -41,3 +41,19 @@ fn a_repeat_with_a_layout_does_not_list_files_that_are_gone() {
     let code = lake.shell.command(join).output().unwrap().status.code();
     known_issue("B92", "it confirms them", || assert_eq!(code, Some(2), "it confirms them"));
 }
+
+#[test]
+fn a_load_does_not_report_the_job_that_took_its_id_after_a_recovery() {
+    let (cluster, shell) = cluster_with_tables(2);
+    let away = lazyjoin_testbed::Node::Worker(0);
+    cluster.kill(away);
+    let first = shell.spawn_until_progress("load mine scans --job-id night --stall-timeout 10m");
+    first.signal(libc::SIGSTOP);
+    cluster.restart(away).unwrap();
+    crate::recovering::lose_coordinators(&cluster);
+    shell.ok("recover");
+    shell.ok("load theirs parcels --job-id night");
+    first.signal(libc::SIGCONT);
+    assert!(first.exits(3).stderr.contains("other arguments"));
+    assert_eq!(shell.tables(), ["parcels", "scans", "theirs"]);
+}
