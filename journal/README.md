@@ -328,3 +328,132 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A differential review of values](differential-review.md)
 - [An independent comparison with Spark and DuckDB](comparing-with-spark-and-duckdb.md)
 - [What stays of the work after 0.1](what-stays.md)
+
+## Decisions behind the fixes of 48ea14f5
+
+- [What those fixes cost](cost-of-the-fixes-of-48ea14f5.md)
+- [A request names the versions of its inputs](input-versions.md)
+- [A panic in a task fails its job](panics-in-tasks.md)
+- [Relations that a statement reads twice](shared-relations.md)
+- [Making CI small](small-ci.md)
+- [Random pipelines with the Spark plugin on and off](spark-random-pipelines.md)
+- [Stamps: how a refresh knows a file again](stamps.md)
+- [Types on the way through text](types-through-text.md)
+- [One rule for when a copy counts](when-a-copy-counts.md)
+- [The work that was set aside](work-set-aside.md)
+
+## The bugs of 48ea14f5
+
+- [B24: a load counted holders that had died](bug-b24-dead-holders-count.md)
+- [B25: an unchanged refresh asked no holder](bug-b25-unchanged-asks-no-holder.md)
+- [B26: with over half of the roster dead, nothing lost was ever made again](bug-b26-an-outage-without-end.md)
+- [B27: a refresh committed on a holder that had fallen silent](bug-b27-a-silent-holder-counts.md)
+- [A full refresh erased a table that a plain join had committed meanwhile](bug-b28-refresh-erases-foreign-table.md)
+- [Spark's rename erased a confirmed Delta commit in a file system](bug-b29-spark-rename-erases-commit.md)
+- [On SeaweedFS, one cut connection left an empty manifest, log entry or data file](bug-b30-cut-write-empties-object.md)
+- [Two joins created tables in one folder, or one inside the other](bug-b31-two-tables-in-one-folder.md)
+- [`--replace-partitions` kept the old rows of a `CHAR` partition](bug-b32-char-partition.md)
+- [A join committed rows that a Delta table's rules forbid](bug-b33-rules-unlike-spark.md)
+- [An Iceberg commit whose snapshot had expired was reported as lost](bug-b34-false-report-of-loss.md)
+- [`--replace-partitions` failed once a Delta partition column had been widened](bug-b35-widened-partition.md)
+- [An Iceberg table of version 1 was unreadable once a former partition column was dropped](bug-b36-dropped-partition-column.md)
+- [An Iceberg tag from before `CREATE OR REPLACE` was called malformed](bug-b37-tag-before-replace.md)
+- [B38: a join read another command's listing](bug-b38-another-commands-listing.md)
+- [B39: a statement ran its plan on the table that had replaced its input](bug-b39-plan-for-a-replaced-table.md)
+- [B40: a task appended twice after `recover`](bug-b40-a-task-appended-twice.md)
+- [B41: a drop let a join into its own input undo a replacement](bug-b41-a-drop-hid-a-replacement.md)
+- [B42: a refused repeat was recorded as its job's failure](bug-b42-a-refusal-became-the-outcome.md)
+- [B43: a repeat of a committed job exited with 1](bug-b43-failure-before-the-table-was-asked.md)
+- [B44: a repeat confirmed what was not there](bug-b44-a-repeat-confirmed-too-much.md)
+- [B45: a refreshed outer join lost unmatched rows if the table altered its key](bug-b45-an-altered-key.md)
+- [B46: a refresh missed a listed file that was written anew at its size](bug-b46-a-listed-file-written-anew.md)
+- [B47: after a crash before Iceberg's hint, `unchanged` confirmed rows that readers could not see](bug-b47-unchanged-behind-the-hint.md)
+- [B48: a Delta result that had lost a file of deletion vectors failed every refresh](bug-b48-a-lost-vector.md)
+- [B49: a `WITH` that was used twice was two different tables](bug-b49-a-with-was-two-tables.md)
+- [B50: a member of a struct key was read with the wrong levels](bug-b50-a-struct-key-read-with-other-levels.md)
+- [B51: in `sql`, `CHAR` keys of different lengths matched nothing](bug-b51-char-keys-of-two-lengths.md)
+- [B52: `round(price / 2, 2)` was a cent above DuckDB's](bug-b52-round-of-a-double.md)
+- [B53: `--max-unmatched` passed though 99% of the rows had no partner](bug-b53-checks-counted-other-rows.md)
+- [B54: spellings that the parser read otherwise than DuckDB](bug-b54-misread-spellings.md)
+- [B55: an order that came through `UNION ALL` was dropped](bug-b55-an-order-through-union-all.md)
+- [B56: `ASOF` and set operations rounded nanoseconds](bug-b56-nanoseconds-rounded.md)
+- [B57: the key of `FULL JOIN ... USING` lost its type](bug-b57-the-key-of-a-full-join.md)
+- [B58: nested `NOT IN` doubled the plan at each level](bug-b58-nested-not-in.md)
+- [B59: a subquery's constant took a narrower type](bug-b59-a-constant-column-narrowed.md)
+- [B60: `constant IN (subquery)` failed as a value](bug-b60-a-constant-in-a-subquery.md)
+- [B61: `AND` did not guard if the guard had a subquery](bug-b61-a-guard-with-a-subquery.md)
+- [B62: `sql` refused `INTERVAL (n) DAY`](bug-b62-interval-of-a-column.md)
+- [B63: wide integers were taken for decimals](bug-b63-wide-integers-as-decimals.md)
+- [B64: `QUALIFY` on a plain column was refused](bug-b64-qualify-on-a-column.md)
+- [B65: a shuffle above a join lost and doubled rows when segments were made again](bug-b65-segments-in-another-order.md)
+- [B66: the parts of a `randomSplit` after a join overlapped](bug-b66-random-split-overlaps.md)
+- [B67: a filter with a narrowing cast lost rows](bug-b67-statistics-hid-an-overflow.md)
+- [B68: a cancelled `INSERT` into Parquet kept its rows](bug-b68-a-cancelled-insert-kept-its-rows.md)
+- [B69: a result with a struct column failed at its second batch](bug-b69-a-struct-in-a-second-batch.md)
+- [B70: the plugin read files that Spark refuses, and a date moved](bug-b70-files-that-spark-refuses.md)
+- [B71: Delta's history said that no rows were written](bug-b71-delta-history-said-no-rows.md)
+- [B72: a Delta `INSERT` that left out a partition column failed](bug-b72-an-insert-without-its-partition-column.md)
+- [B73: Delta writes ignored the session's settings for Parquet](bug-b73-delta-ignored-parquet-settings.md)
+- [B74: a join to the latest rows was handed over, and then refused](bug-b74-latest-rows-refused.md)
+- [B75: a vacant seat blocked every start that needs all coordinators](bug-b75-empty-seat-blocks-restart.md)
+- [B76: after `recover`, a key could not be revoked](bug-b76-a-forgotten-key-cannot-be-revoked.md)
+- [B77: a signature in a URL reached the logs and every reader](bug-b77-signatures-in-urls.md)
+- [B80: after a replacement, `recover` failed with the usual command lines](bug-b80-recover-with-the-usual-peers.md)
+- [B84: a node's key alone could not run `status`](bug-b84-a-nodes-key-as-a-client.md)
+- [B87: Delta's properties were ignored unless they had one spelling](bug-b87-delta-properties-as-typed.md)
+- [B88: a checkpoint lost every file's statistics](bug-b88-checkpoints-without-statistics.md)
+- [B89: `--overwrite-schema` added a column that the change feed reserves](bug-b89-a-column-that-the-feed-reserves.md)
+- [B90: the manual's Polars frame was empty on its second use](bug-b90-polars-reads-a-stream-once.md)
+- [B91: the Python package cut a column's name in two, and could not pass a long statement](bug-b91-pythons-arguments.md)
+- [B92: a repeat of a `--layout` job lists files that are gone](bug-b92-a-repeat-lists-deleted-files.md)
+- [A partition value of 29 Chinese letters stalled a join](bug-b93-long-escaped-partition.md)
+- [After Spark set a property, `--replace` could not add a column](bug-b94-respelled-schema.md)
+- [`.pyiceberg.yaml` was not read as pyiceberg reads it](bug-b95-catalog-file.md)
+- [B96: an Iceberg table that was partitioned by a UUID cannot be replaced](bug-b96-a-former-uuid-partition.md)
+- [A Delta partition outside the years 0 to 9999 could be written and not read](bug-b97-far-date-partition.md)
+- [B98: a job that was reported as failed committed later](bug-b98-a-failed-job-commits-later.md)
+- [B99: after `recover`, an old list of coordinators ousted the present ones](bug-b99-an-old-list-ousts-the-coordinators.md)
+- [B100: `recover` took away a confirmed table for a job that was cancelled](bug-b100-recover-believes-an-unconfirmed-record.md)
+- [B101: a command exited with 0 for another command's job](bug-b101-a-command-followed-another-job.md)
+- [B102: ephemeral workers chose which cluster was recovered](bug-b102-ephemeral-workers-choose-the-cluster.md)
+- [B103: foreign disks outvoted nodes that had never stopped](bug-b103-foreign-disks-outvote-running-nodes.md)
+- [B104: a leader whose address had moved kept the cluster down](bug-b104-a-displaced-leader-holds-its-follower.md)
+- [B105: a second name of a coordinator got a seat](bug-b105-one-coordinator-in-two-seats.md)
+- [B106: a hosted worker handed nothing over if SIGTERM reached its node too](bug-b106-sigterm-reaches-a-hosted-node.md)
+- [B107: `hosted coordinator -- COMMAND` exited with 0 for a command that it had killed](bug-b107-a-killed-command-counted-as-success.md)
+- [B108: `keys revoke NAME` took the old key](bug-b108-revoke-takes-the-old-key.md)
+- [B109: a dropped table returned at a second `recover`](bug-b109-a-recovery-forgets-earlier-drops.md)
+- [B110: a load took the name of a table in a catalog](bug-b110-a-load-into-a-catalog.md)
+- [B111: a pass of the scrub skipped the files that a refresh had renamed](bug-b111-the-scrub-skips-renamed-files.md)
+- [B112: the scrub checked no file's presence while it read manifests](bug-b112-manifests-hold-up-the-scrubs-checks.md)
+- [B113: `recover` exits with 0 over a table that has lost every file](bug-b113-recover-calls-a-lost-table-fine.md)
+- [B114: `local --data` cannot start again](bug-b114-local-cannot-restart.md)
+- [B115: after `recover`, a repeated full refresh says `unchanged`](bug-b115-a-recovered-refresh-says-unchanged.md)
+- [B117: more places where the padding of `CHAR`s counted](bug-b117-chars-of-two-lengths.md)
+- [B118: INT96 keys have nanoseconds, and expressions do not](bug-b118-int96-keys.md)
+- [B119: a command failed if its key folder was swapped as it started](bug-b119-keys-swapped-while-they-are-read.md)
+- [B120: a join that was given back to Spark kept too many latest rows](bug-b120-two-zeros-in-a-fallback.md)
+- [K6: a worker went on reading its copy of a damaged object after the repair](bug-k6-a-kept-damaged-object.md)
+- [K7: refreshes succeeded over a result whose file was cut short or zeroed](bug-k7-a-damaged-file-is-kept.md)
+- [K8: a refresh missed a Delta or Iceberg file that was rewritten with no commit](bug-k8-a-rewritten-data-file.md)
+- [Generated partitions were computed in UTC, so a Spark in another zone missed rows](bug-k14-rules-in-utc.md)
+- [K21: merging that outlasts its leaders](bug-k21-merging-outlasts-its-leaders.md)
+- [K26: a retirement's copies waited behind others](bug-k26-late-retirements.md)
+- [K28: tasks bounced between workers after all links had slowed](bug-k28-old-rates.md)
+- [K29: the buffers of pulls were outside the bound on memory](bug-k29-buffers-of-pulls.md)
+- [K35: after a restart of the coordinators, a query's lost stage was not made again](bug-k35-a-stage-lost-after-a-restart.md)
+- [K66: a join ended just after a worker's drain](bug-k66-a-join-ends-with-a-drain.md)
+- [K67: a cancelled `INSERT` into Delta had committed](bug-k67-a-cancelled-insert-had-committed.md)
+- [K68: a command aborts if it cannot start a thread](bug-k68-no-threads-left.md)
+- [A `WHERE` was ignored after a comment that ended in a lone CR](bug-new-a-comment-that-ends-in-cr.md)
+- [`a < b IN (SELECT ...)` was read as `(a < b) IN ...`](bug-new-a-comparison-before-a-subquery.md)
+- [A hot key was joined to several "latest" rows](bug-new-a-hot-key-had-several-latest-rows.md)
+- [`-k^2` and `-(k^2)` in one statement had the same value](bug-new-a-sign-before-a-power.md)
+- [A staging folder that came back](bug-new-a-staging-folder-came-back.md)
+- [An inspection outlasted its job](bug-new-an-inspection-outlasts-its-job.md)
+- [An attach blamed a file for an I/O error of one worker's disk](bug-new-attach-blames-a-file-for-a-disk.md)
+- [`SELECT E'x'` gave the column `e`](bug-new-escape-strings.md)
+- [Files as editors save them were refused](bug-new-files-as-editors-save-them.md)
+- [An executor kept a worker whose supervisor had been killed](bug-new-spark-kept-a-dead-worker.md)
+- [W12: a refresh counted a copy that had rotted](bug-w12-a-refresh-keeps-a-rotten-copy.md)
+- [An empty string in a Delta partition column became null](bug-w25-empty-partition-value.md)

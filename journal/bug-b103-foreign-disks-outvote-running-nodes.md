@@ -6,9 +6,10 @@
 
 **Cause.** Once the workers named two clusters, `Evidence::cluster` went by the majority of the disks, and `is_disowned` by the majority of the witnesses. A running process counted no more than a disk.
 
-**Fix.** If a coordinator and a stable worker of just one cluster have run on, that cluster is meant, and it is not disowned. Its log must still be backed like any other.
-Workers that all name one cluster still decide first, so the restored disks of the right cluster win over a coordinator that runs on after an `init` by mistake.
+**A fix that was undone.** If a coordinator and a stable worker of just one cluster had run on, that cluster was taken as meant. Both cases above then held, and the model check passed.
+But a model that tried to break it made a cluster by a mistaken `init`, with one new worker. That cluster then ousted two current disks and all three of their witnesses, and `tables` was empty with exit code 0, in 3 of 3 runs.
+A mistaken `init` is likelier than foreign disks on several machines, so the rule was taken out again.
 
-**Limit.** If every coordinator has restarted, only disks are left, and their majority decides as before.
+**What is left to try.** In B103, some witness of the foreign log names the running cluster, and after the mistaken `init` none does. That may tell the two apart, unless the new worker has a witness's address.
 
-**Cost.** None. **Tests.** `foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on`. The model check has running nodes and foreign disks in every combination, and runs the new rule.
+It is open. `foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on` is expected to fail.

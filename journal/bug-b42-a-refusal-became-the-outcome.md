@@ -12,3 +12,5 @@ A new kind of outcome was considered. Reading the stored failure in this way nee
 **Cost.** Each such repeat lists its inputs and reads the table again.
 
 **Test.** `a_refused_repeat_is_not_recorded_as_the_outcome_of_a_forgotten_job`, in `cli/tests/binary/earlier_runs.rs`.
+
+Two models that tried to break the fix found forms that are open, and have no test. After `recover` and a changed input, a build from before the second half of this fix still said `failed`, which was not run again. And a job that failed a check stays `failed` after the same command, on a mended input, has committed with no cluster.

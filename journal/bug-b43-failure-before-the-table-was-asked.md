@@ -17,3 +17,5 @@ Ending the job with the existing unknown outcome was considered. That outcome ne
 **Cost.** A first run with a chosen id also exits with 3 during an outage, since it cannot know that it is the first.
 
 **Tests.** `a_chosen_id_is_not_reported_as_failed_before_its_table_was_asked` and `a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere`, in `cli/tests/binary/earlier_runs.rs`.
+
+A model that reviewed the simulator's oracle found both of its changes weaker than before. It now accepts `TableUnasked` only for a job into a store that has no layout yet, and lets a name run again only after it has itself seen that failure.

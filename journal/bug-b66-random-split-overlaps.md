@@ -23,3 +23,5 @@ A limit at the very top is an exception, or no `show()` would be handed over.
 
 **Tests.** `test_the_parts_of_a_random_split_have_every_row_once`, `test_a_row_has_one_generated_id_throughout_a_query` and `test_a_join_stays_in_spark_if_the_positions_of_its_rows_matter`.
 The first passed without the fix at first, with 200,000 rows and the default size of partitions. It now has more rows and small partitions, and fails without the fix.
+
+A model that tried to break the fix showed what the exemption of a final limit costs: of `df.limit(1000)`, 915 rows were also in `df.offset(1000)`, and none with the plugin off. Spark promises no order there. It is open, and has no test.

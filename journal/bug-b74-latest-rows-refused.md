@@ -14,3 +14,5 @@ A further condition leads there because Spark derives an `IS NOT NULL` from it.
 **Fix.** Such a join stays in Spark, and `EXPLAIN` says why. A write by the workers keeps no cuts, and is still handed over. The window now names its columns as the keys do. The cost is nil, since Spark ran these joins in the end before.
 
 **Test.** `test_latest_rows_are_handed_over_only_if_lazyjoin_takes_them`. Of its 24 cases, 15 fail without the fix.
+
+A model that tried to break the fix found that latest rows on both sides of a join are still handed over and then refused. That is open, and has no test. With the default fallback, Spark then runs the join.

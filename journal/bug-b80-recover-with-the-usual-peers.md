@@ -14,3 +14,6 @@ For that reason this does not help with backups from before a replacement, whose
 **Cost.** None in a running cluster. Such a coordinator checks every 2 s, and until then `status` can still advise `init`, which refuses.
 
 **Test.** `empty_coordinators_are_recovered_with_the_peers_that_they_had_before_a_replacement`.
+
+**The attempt to break it.** Another model found two gaps, which are open and have no test. If the operator recovers onto other addresses while all of the old list still answer, and the empty coordinators boot seconds apart, they can end with different lists, and `recover` exits with 1.
+That worked before. The fix was kept, since B80 takes only the usual command lines. And a list with a vacant seat is ignored, so a half-finished replacement cannot be recovered from empty disks with the old `--peers`.

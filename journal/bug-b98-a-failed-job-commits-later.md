@@ -31,3 +31,6 @@ a repeat with the same `--job-id`.
 **Cost.** Nothing in a running cluster. After a restart in which fewer than a majority of the disks know a job, it waits for its client's next poll, and fails if that client has gone.
 
 **Tests.** `cli/tests/binary/unwitnessed_failures.rs`, and the search in `quorum/tests/model/failures.rs`, which also finds the first limit.
+
+**The attempt to break it.** Another model found that a claim lived only in one leader's memory. If the client then died, the next change of leader failed a job that 48ea14f5 would have committed.
+The claim is now logged, which also removes the leader's own set. The test is `a_claim_outlasts_its_leader`. By reading, that model also doubts a forgotten failure after a job's intent, which was not run.

@@ -8,3 +8,5 @@ A full run of CI failed with "No space left on device" while it wrote `target/de
 - In CI, Cargo's and Maven's downloads go into `target/`, and pip keeps no cache. Only the packages of the operating system are installed outside the clone.
 
 No test was left out.
+
+With those changes, the clone reached 17.5 GB in a run that already had the environments of Spark, Python and the cases, and the artifacts of an earlier commit.
