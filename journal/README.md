@@ -457,3 +457,6 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [An executor kept a worker whose supervisor had been killed](bug-new-spark-kept-a-dead-worker.md)
 - [W12: a refresh counted a copy that had rotted](bug-w12-a-refresh-keeps-a-rotten-copy.md)
 - [An empty string in a Delta partition column became null](bug-w25-empty-partition-value.md)
+- [B121: a second `recover` trusts what the first restored](bug-b121-a-second-recovery-trusts-the-first.md)
+
+[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. Each takes a binary, and `--control`.

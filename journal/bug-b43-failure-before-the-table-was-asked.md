@@ -19,3 +19,6 @@ Ending the job with the existing unknown outcome was considered. That outcome ne
 **Tests.** `a_chosen_id_is_not_reported_as_failed_before_its_table_was_asked` and `a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere`, in `cli/tests/binary/earlier_runs.rs`.
 
 A model that reviewed the simulator's oracle found both of its changes weaker than before. It now accepts `TableUnasked` only for a job into a store that has no layout yet, and lets a name run again only after it has itself seen that failure.
+
+Another model ran 135 commands of rival and killed clients through outages, and each table got exactly one append. It found one form that is open, and has no test: if a job fails on the cluster and then commits with none, the cluster's repeat exits with 1 while the store is down.
+It judged the oracle as strict as before for jobs. For a stage, the oracle should look at its owner's layout, and does not.

@@ -12,3 +12,5 @@ Jobs of 48ea14f5 have no identity, and are checked by the version alone.
 **Cost.** The repeat of an unchanged refresh reads the table's metadata once.
 
 **Tests.** `a_job_id_is_bound_to_the_names_of_its_lists`, in `cli/tests/binary/input_versions.rs`, and `a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_gone`, in `earlier_runs.rs`.
+
+A model that tried to break the fix restored the table from an older backup. The repeat of an `unchanged` refresh then reported 30 rows of a table with 10, in 2 of 2 runs, since a restored table keeps its identity. Delta shows it only once another commit has reused the version's number. That is open, and has no test.

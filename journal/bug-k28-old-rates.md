@@ -27,3 +27,5 @@ The refresh itself was not run again. When under half of the links are at work, 
 
 A model that tested the core made a script on real processes, whose links all fall from 1 Gbit/s to 3 Mbit/s between two nights. On 48ea14f5 the first slow night took 12 to 28 s with 51 to 136 moves, against 8 s.
 With both rules, one run on a busy machine took 29 s with 66 moves, against 10 s. So they help the projection, and **do not mend that case**. Its cluster may be too small for the second rule, which takes five crawling links.
+
+A second run, with all the other fixes, took 10 s against 8 s, which that script accepts. It still made 68 moves.

@@ -25,3 +25,6 @@ Limits of 110 s and 70 s on the last two commands cut off the nights of one run 
 The cost grows with the table and not with the night's changes.
 
 Not timed: shared relations and checks in SQL, the Spark plugin's commits, the stamps of a table with many files, and `recover`.
+
+A second series alternated 48ea14f5 with 53cfc4dc, on `testbed scenario slow-both --calm-seconds 28 --size standard --runs 1 --seed 1 --no-check`.
+It took 32.8, 32.7 and 32.9 s before, and 33.0, 32.5 and 33.0 s after. The CPU seconds were 379, 371 and 382, against 387, 364 and 391.

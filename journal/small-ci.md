@@ -9,4 +9,5 @@ A full run of CI failed with "No space left on device" while it wrote `target/de
 
 No test was left out.
 
-With those changes, the clone reached 17.5 GB in a run that already had the environments of Spark, Python and the cases, and the artifacts of an earlier commit.
+A run on a fresh clone of 53cfc4dc was sampled every 20 s. It left 1 MiB outside the clone, with the system's packages already installed. Its peak was 22.7 GiB, of which 18.0 were in the clone and 4.7 in the temporary folder.
+That **misses the aim of 20 GB**. To delete the test programs once they have run, or to build with no line tables, was not tried.
