@@ -1,6 +1,7 @@
 import java.io.File;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.metrics2.lib.MutableCounterLong;
 
 /** Runs a real name node and three data nodes in a folder, and prints the URLs of HDFS and WebHDFS. It ends when its input does. */
 public class MiniHdfs {
@@ -12,7 +13,20 @@ public class MiniHdfs {
             cluster.waitActive();
             int webPort = cluster.getNameNode().getHttpAddress().getPort();
             System.out.println("hdfs://127.0.0.1:" + cluster.getNameNodePort() + " http://127.0.0.1:" + webPort);
-            System.in.readAllBytes();
+            while (System.in.read() >= 0) {
+                System.out.println("replicas " + total(cluster, "blocksWritten") + " " + total(cluster, "fsyncCount"));
+            }
         }
+    }
+
+    /** The data nodes publish their counters only seconds later. */
+    static long total(MiniDFSCluster cluster, String counter) throws Exception {
+        long total = 0;
+        for (var node : cluster.getDataNodes()) {
+            var field = node.getMetrics().getClass().getDeclaredField(counter);
+            field.setAccessible(true);
+            total += ((MutableCounterLong) field.get(node.getMetrics())).value();
+        }
+        return total;
     }
 }

@@ -33,6 +33,8 @@ class Store:
     aliases: list = field(default_factory=list)
     # Variables with which a join must be refused, and words that its error must have.
     refusal: tuple | None = None
+    # How many replicas of blocks the store has written so far, and how many it has synced.
+    syncs: Callable[[], list[int]] | None = None
 
 
 def free_port():
@@ -155,7 +157,13 @@ def mini_hdfs(tools, home):
             data_node = json.loads(request("PUT", address(key, "CREATE&overwrite=true&noredirect=true")))["Location"]
             request("PUT", data_node, data)
 
+        def syncs() -> list[int]:
+            print(file=process.stdin, flush=True)
+            counts = next(line for line in process.stdout if line.startswith("replicas "))
+            return [int(count) for count in counts.split()[1:]]
+
         yield Store(
+            syncs=syncs,
             url=url,
             env={"HADOOP_CONF_DIR": str(home)},
             put=put,

@@ -122,6 +122,21 @@ def check_writing(store, home, client):
     assert not DeltaTable.is_deltatable(*store.for_deltalake("refused"))
 
 
+def check_syncs(store, home):
+    """The data nodes have Hadoop's defaults, with which they sync only what a client asks them to."""
+    def added_by(write):
+        before = store.syncs()
+        write()
+        return [now - then for now, then in zip(store.syncs(), before)]
+
+    for kind in ["delta", "iceberg"]:
+        join = f"join {home}/big.parquet {home}/parcels.parquet --on id --how semi --into {store.url}/synced-{kind} --format {kind}"
+        written, synced = added_by(lambda: lazyjoin(store.env, join))
+        assert synced >= written > 0, f"{synced} of {written} replicas were synced"
+        print(f"  {synced} of {written} replicas were synced")
+    assert added_by(lambda: store.put("unsynced", b"x"))[1] == 0
+
+
 def check_pinning(store, home, client):
     key, file = "in/scans/day=1/data_0.parquet", home / "scans/day=1/data_0.parquet"
     into = f"{store.url}/unpublished" if store.for_deltalake else "unpublished"
@@ -139,6 +154,8 @@ for name in sys.argv[3:] or SERVERS:
         with tempfile.TemporaryDirectory() as home, tempfile.TemporaryDirectory() as server_home:
             write_tables(home := Path(home))
             with server(TOOLS, Path(server_home)) as store, cluster(store.env) as client:
+                if store.syncs:
+                    check_syncs(store, home)
                 check_reading(store, home, client)
                 if store.for_deltalake:
                     check_writing(store, home, client)

@@ -50,7 +50,8 @@ pub(crate) fn transient(reason: &str) -> Error {
 /// [`Fault::StorageUnavailable`].
 pub(crate) fn fault(error: Error) -> Fault {
     use ErrorKind::{
-        IsADirectory, NotADirectory, PermissionDenied, ReadOnlyFilesystem, Unsupported,
+        InvalidFilename, IsADirectory, NotADirectory, PermissionDenied, ReadOnlyFilesystem,
+        Unsupported,
     };
     let mut cause: &(dyn std::error::Error + 'static) = &error;
     while let Some(deeper) = cause.source() {
@@ -66,6 +67,11 @@ pub(crate) fn fault(error: Error) -> Fault {
                 IsADirectory | NotADirectory | PermissionDenied | ReadOnlyFilesystem | Unsupported,
             ),
         ) => Fault::StorageRefused(cause.to_string()),
+        (_, Some(InvalidFilename)) => Fault::Unreadable(
+            "a name is too long for the file system; a partition's `column=value` may have 255 bytes, \
+             of which each punctuation mark takes three"
+                .into(),
+        ),
         _ => classify(&error.to_string(), &cause.to_string()),
     }
 }

@@ -16,14 +16,43 @@ use crate::{PredicateError, Result, excerpt};
 const DAY_MICROS: i64 = time::DAY_NANOS / 1000;
 /// The library lists each change of a zone's clocks until this year.
 const LISTED_YEAR_MAX: i64 = 2090;
+/// What Java, and so Spark, takes these for. The library itself knows `EST`, `HST` and `MST`.
+const ABBREVIATIONS: [(&str, &str); 25] = [
+    ("ACT", "Australia/Darwin"),
+    ("AET", "Australia/Sydney"),
+    ("AGT", "America/Argentina/Buenos_Aires"),
+    ("ART", "Africa/Cairo"),
+    ("AST", "America/Anchorage"),
+    ("BET", "America/Sao_Paulo"),
+    ("BST", "Asia/Dhaka"),
+    ("CAT", "Africa/Harare"),
+    ("CNT", "America/St_Johns"),
+    ("CST", "America/Chicago"),
+    ("CTT", "Asia/Shanghai"),
+    ("EAT", "Africa/Addis_Ababa"),
+    ("ECT", "Europe/Paris"),
+    ("IET", "America/Indiana/Indianapolis"),
+    ("IST", "Asia/Kolkata"),
+    ("JST", "Asia/Tokyo"),
+    ("MIT", "Pacific/Apia"),
+    ("NET", "Asia/Yerevan"),
+    ("NST", "Pacific/Auckland"),
+    ("PLT", "Asia/Karachi"),
+    ("PNT", "America/Phoenix"),
+    ("PRT", "America/Puerto_Rico"),
+    ("PST", "America/Los_Angeles"),
+    ("SST", "Pacific/Guadalcanal"),
+    ("VST", "Asia/Ho_Chi_Minh"),
+];
 
 /// Its times are in microseconds since 1970.
 #[derive(Clone, Copy)]
 pub struct Zone(Tz);
 
 impl Zone {
-    /// From a name such as `Europe/Paris`, or an offset such as `+02:00` or `GMT+8`.
+    /// From a name such as `Europe/Paris` or `PST`, or an offset such as `+02:00` or `GMT+8`.
     pub fn named(name: &str) -> Option<Zone> {
+        let name = ABBREVIATIONS.iter().find(|it| it.0 == name).map_or(name, |it| it.1);
         name.parse().ok().or_else(|| full_offset(name)?.parse().ok()).map(Zone)
     }
 

@@ -30,6 +30,8 @@ pub(super) const MATCHES_LABEL: &str = "matches/";
 /// The `appId` of the `txn` action whose version is the id of the last refresh, or 0 once another job has
 /// replaced its rows. A property would do too, but a change of `metaData` fails every concurrent writer.
 pub(super) const LAST_REFRESH: &str = "lazyjoin-refresh";
+/// The same for the [`id_hash`] of the table as that refresh left it. Earlier releases wrote none.
+pub(super) const REFRESHED_TABLE: &str = "lazyjoin-refreshed-table";
 /// The end of the year 9999. A table may ask for `txn` actions to be dropped once they are old, and a
 /// receipt must stay, since its absence is taken for proof that the job has not committed.
 const NEVER_OLD_MILLIS: i64 = 253_402_300_799_000;
@@ -48,6 +50,10 @@ pub(super) struct OldJob {
 /// outlives the clean-up of the log.
 pub(super) fn receipt_prefix(job_name: &str) -> String {
     format!("{ENGINE}:{job_name}/")
+}
+
+pub(super) fn id_hash(table_id: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(table_id.as_bytes())
 }
 
 pub(super) fn build(
@@ -91,6 +97,8 @@ pub(super) fn build(
         None => replaced_refresh(write, earlier)?.map(|_| 0),
     };
     let old_ids = old_ids.chain(last_refresh.map(|job| (LAST_REFRESH.to_owned(), job)));
+    let table = write.refreshes.map(|_| id_hash(metadata["id"].as_str().unwrap_or_default()));
+    let old_ids = old_ids.chain(table.map(|hash| (REFRESHED_TABLE.to_owned(), hash)));
     for (id, version) in own_ids.map(|id| (id, intent.version)).into_iter().chain(old_ids) {
         let version = version as i64;
         append(

@@ -65,8 +65,7 @@ pub(super) fn check_schema(text: &str, other_bytes: usize) -> Result<(), &'stati
     SchemaSize::beside(PROPERTY_EXPANSION * other_bytes).add(&schema)
 }
 
-/// The same for a `.crc` file or a `_last_checkpoint`. They may repeat the table's metadata, and the
-/// kernel parses them without its engine.
+/// The same for a `.crc` file. It may repeat the table's metadata, and the kernel parses it without its engine.
 pub(super) fn check_summary(text: &[u8]) -> Result<(), &'static str> {
     fn check(json: &Value) -> Result<(), &'static str> {
         json.as_array().into_iter().flatten().try_for_each(check)?;

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use delta_kernel::EngineData;
 use delta_kernel::actions::LOG_TXN_SCHEMA;
 use delta_kernel::arrow::array::{Array, AsArray};
 use delta_kernel::arrow::json::WriterBuilder;
@@ -10,11 +9,14 @@ use delta_kernel::arrow::json::writer::JsonArray;
 use delta_kernel::commit_range::{CommitRange, DeltaAction};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
+use delta_kernel::{EngineData, Snapshot};
 use lazyjoin_model::JobId;
 use lazyjoin_protocol::Fault;
 use serde_json::Value;
 
-use super::commit::{ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, receipt_prefix};
+use super::commit::{
+    ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, REFRESHED_TABLE, id_hash, receipt_prefix,
+};
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
 use super::replaced::Replaced;
@@ -64,9 +66,28 @@ impl Log {
         other.map_or(Ok(None), |name| self.receipt(&name))
     }
 
+    /// The refresh that made the table. Spark's `REPLACE TABLE` keeps the `txn` actions, but gives the table a new id.
     pub fn last_refresh(&self) -> Result<Option<JobId>> {
-        let version = guarded(|| self.snapshot.get_app_id_version(LAST_REFRESH, &*self.engine))?;
-        Ok(version.filter(|&it| it != 0).map(|it| JobId(it as u64)))
+        let number = |name| {
+            let version = guarded(|| self.snapshot.get_app_id_version(name, &*self.engine))?;
+            Result::Ok(version.filter(|&it| it != 0).map(|it| it as u64))
+        };
+        let Some(job) = number(LAST_REFRESH)?.map(JobId) else { return Ok(None) };
+        let is_same_table = match number(REFRESHED_TABLE)? {
+            Some(hash) => hash == id_hash(self.id()),
+            None => self.id_at_commit_of(job)?.is_none_or(|it| it == self.id()),
+        };
+        Ok(is_same_table.then_some(job))
+    }
+
+    /// The table's id when a job committed, if the log still has that version.
+    fn id_at_commit_of(&self, job: JobId) -> Result<Option<String>> {
+        let Some((_, version)) = self.commit_of(job)? else { return Ok(None) };
+        let then = Snapshot::builder_for(self.snapshot.table_root()).at_version(version);
+        match guarded(|| then.build(&*self.engine)) {
+            Err(Fault::Unreadable(_)) => Ok(None),
+            then => Ok(Some(then?.table_configuration().metadata().id().to_owned())),
+        }
     }
 
     /// The name of a job that has a receipt, and the version that it committed.

@@ -112,6 +112,14 @@ impl Log {
         let engine = Arc::new(BoundedEngine::new(engine(whole), engine(outlined).json_handler()));
         let builder = delta_kernel::Snapshot::builder_for(url).at_version(version);
         let stated = guarded(|| builder.build(&*engine))?;
+        // The kernel would take the oldest commit that is left for the table's first.
+        let files = &stated.log_segment().listed;
+        let first = files.ascending_commit_files.first().map_or(0, |it| it.version);
+        if files.checkpoint_parts.is_empty() && first > 0 {
+            return Err(unreadable(format!(
+                "version {version} needs the commits before {first}, which have been removed"
+            )));
+        }
         Ok(Log { snapshot: respelt(&stated)?, stated, engine, outlines })
     }
 

@@ -3,12 +3,11 @@
 //! The kernel has no limit on its memory, so each action is sized up here. It also reads every commit again for
 //! each question, though most are not about files. So the few other actions are kept, as the commit's *outline*.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{DELTA_LOG_FOLDER, Url};
+use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{json_memory_bytes, list_bytes_max, metadata_bytes_max, oversized_bytes_max};
 use object_store::{Error, ObjectStoreExt};
@@ -18,8 +17,8 @@ use serde_json::value::RawValue;
 
 use super::bounded::NAME_OVERHEAD_BYTES;
 use super::log::unreadable;
-use super::{is_checkpoint, version_name, version_of, version_url};
-use crate::bucket::{Entry, path};
+use super::{version_name, version_url};
+use crate::bucket::path;
 use crate::fault::fault;
 use crate::steps::{hold_fetched, step};
 use crate::{Bucket, Result, blocking};
@@ -57,7 +56,7 @@ impl Outlines {
     /// Reads the commits that the kernel will replay for `version`, and that are large enough to matter.
     pub async fn read(bucket: &Bucket, table: &Url, version: u64) -> Result<Outlines> {
         let bytes_max = oversized_bytes_max().min(metadata_bytes_max());
-        let large = large_commits(bucket, table, version, bytes_max / JSON_EXPANSION_MAX).await?;
+        let large = bucket.large_commits(table, version, bytes_max / JSON_EXPANSION_MAX).await?;
         let kept_bytes_max = list_bytes_max() / KEPT_DIVISOR / large.len().max(1);
         let read = async |version, action_bytes_max| {
             let reading = Reading { action_bytes_max, kept_bytes_max, ..Reading::default() };
@@ -86,27 +85,6 @@ impl Outlines {
         }
         Ok(outlines)
     }
-}
-
-/// The versions since the checkpoint whose commits are empty, or longer than `small_bytes`.
-async fn large_commits(
-    bucket: &Bucket,
-    table: &Url,
-    version: u64,
-    small_bytes: usize,
-) -> Result<BTreeSet<u64>> {
-    let mut entries = pin!(bucket.entries(&table.join(DELTA_LOG_FOLDER))?);
-    let (mut large, mut checkpoint) = (BTreeSet::new(), None);
-    while let Some(Entry { relative, meta }) = entries.try_next().await? {
-        let found = version_of(&relative).filter(|&it| it <= version);
-        if is_checkpoint(&relative) {
-            checkpoint = checkpoint.max(found);
-        } else if relative.ends_with(".json") && !(1..=small_bytes as u64).contains(&meta.size) {
-            large.extend(found);
-        }
-    }
-    large.retain(|&it| Some(it) > checkpoint);
-    Ok(large)
 }
 
 /// One commit, as far as it has been read.

@@ -147,6 +147,11 @@ impl VerifiedStore {
 #[async_trait]
 impl ObjectStore for VerifiedStore {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        // The kernel would fail if this hint's checkpoint has gone or lacks a part. Without it, it takes a whole one.
+        if location.filename() == Some("_last_checkpoint") {
+            let (path, source) = (location.to_string(), "it is not used".into());
+            return Err(object_store::Error::NotFound { path, source });
+        }
         let (is_whole, bytes_max) = (options.range.is_none(), lazyjoin_rows::metadata_bytes_max());
         let mut found = self.get_counting_steps(location, options).await?;
         if let GetResultPayload::Stream(mut pieces) = found.payload {
@@ -160,10 +165,8 @@ impl ObjectStore for VerifiedStore {
                     ready(verdict.map(|()| piece).map_err(|why| unusable(&name, why)))
                 };
                 pieces = pieces.and_then(check).boxed();
-                if location.extension() == Some("crc")
-                    || location.filename() == Some("_last_checkpoint")
-                {
-                    // The gauge starts again at each value, and these files are held whole.
+                if location.extension() == Some("crc") {
+                    // The gauge starts again at each value, and this file is held whole.
                     if found.meta.size > definition_bytes_max() as u64 / 2 {
                         return Err(unusable(
                             location,

@@ -23,13 +23,14 @@ use super::authors::{Author, author};
 use super::commit::{self, OldJob};
 use super::definition::Target;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
+use super::listing::Newest;
 use super::log::{self, Log};
 use super::opened::{Opened, open};
 use super::replaced::Replaced;
 use super::rivals::{
     RECENT_VERSIONS, Survey, can_be_overwritten, final_version, outlast_drafts, records,
 };
-use super::{Newest, blocking, checkpoint, version_url};
+use super::{blocking, checkpoint, version_url};
 use crate::output::{
     Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
     read_version, refuse_rival,
@@ -392,7 +393,7 @@ async fn is_by_0_1(bucket: &Bucket, write: &ForgottenWrite, version: u64) -> Res
 /// Makes a commit that was seen in the log durable, and records it. Whoever reports one calls this first.
 async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> Result<()> {
     bucket.sync_folder(&table.join(DELTA_LOG_FOLDER)).await?;
-    records(bucket, table).add(version, job_name).await
+    records(bucket, table).add(version, job_name, None).await
 }
 
 /// A refresh that changes nothing reports the commit of the last one, whose writer may have stopped short.

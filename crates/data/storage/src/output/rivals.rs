@@ -17,10 +17,11 @@ use crate::{Bucket, Result};
 const PREFIX: &str = "commit-";
 /// A rival's write may still be on its way when the next job looks, so a commit is checked this often.
 const RECORDS_KEPT: usize = 16;
-const JOB_NAME_BYTES_MAX: usize = 1024;
+const RECORD_BYTES_MAX: usize = 1024;
 const LOSSES_NAMED_MAX: usize = 10;
 
-/// The records of the commits to one table that were reported. Each holds the name of its job.
+/// The records of the commits to one table that were reported. Each holds the name of its job, and in
+/// Iceberg a second line with its sequence number.
 pub(crate) struct CommitRecords {
     bucket: Bucket,
     folder: Url,
@@ -32,8 +33,14 @@ impl CommitRecords {
         CommitRecords { bucket: bucket.clone(), folder: metadata.hidden_folder() }
     }
 
-    pub async fn add(&self, version: u64, job_name: &str) -> Result<()> {
-        match self.bucket.create(&self.url(version), job_name.into()).await {
+    pub async fn add(
+        &self,
+        version: u64,
+        job_name: &str,
+        sequence_number: Option<i64>,
+    ) -> Result<()> {
+        let text = sequence_number.map_or(job_name.into(), |it| format!("{job_name}\n{it}"));
+        match self.bucket.create(&self.url(version), text.into()).await {
             // The commit stands, and a store that refuses the record would keep it from being reported.
             Err(Fault::StorageRefused(reason)) => {
                 tracing::warn!(version, reason, "a commit was made, but not recorded");
@@ -41,6 +48,15 @@ impl CommitRecords {
             }
             outcome => outcome.map(drop),
         }
+    }
+
+    /// The job's name and the sequence number, unless the record has been deleted.
+    pub async fn read(&self, version: u64) -> Result<Option<(String, Option<i64>)>> {
+        Ok(self.bucket.get(&self.url(version), RECORD_BYTES_MAX).await?.map(|bytes| {
+            let text = String::from_utf8_lossy(&bytes);
+            let (job_name, number) = text.split_once('\n').unwrap_or((&text, ""));
+            (job_name.to_owned(), number.parse().ok())
+        }))
     }
 
     /// The recorded versions, the latest first.
@@ -65,9 +81,8 @@ impl CommitRecords {
     ) -> Result<Vec<String>> {
         let mut warnings = Vec::new();
         for &version in lost {
-            let url = self.url(version);
-            let Some(name) = self.bucket.get(&url, JOB_NAME_BYTES_MAX).await? else { continue };
-            let (job, table) = (String::from_utf8_lossy(&name).into_owned(), &write.table);
+            let Some((job, _)) = self.read(version).await? else { continue };
+            let (url, table) = (self.url(version), &write.table);
             let change = format!(
                 "another writer has overwritten its version {version} of `{table}`, and its rows are lost"
             );

@@ -215,9 +215,6 @@ fn a_costly_delta_schema_is_refused_before_it_is_parsed() {
         COMMIT,
         commit(metadata(&json!({ "type": "struct", "fields": [] }), many_properties())),
     ));
-    let hint = json!({ "version": 0, "size": 2, "checkpointSchema": schemas[3] });
-    cases.push(("_delta_log/_last_checkpoint", hint.to_string()));
-    cases.push(("_delta_log/_last_checkpoint", "{}".repeat(50 << 20)));
     let cases = cases.into_iter().map(|(name, text)| (name, text.into(), TOO_LARGE));
     assert_each_is_refused(delta, cases.collect());
 }
@@ -273,7 +270,6 @@ fn a_delta_log_can_neither_kill_nor_fill_a_worker() {
         (COMMIT, deep.into(), "nested too deeply"),
         (COMMIT, bushy_json().into(), TOO_LARGE),
         (json_checkpoint, bushy_json().into(), TOO_LARGE),
-        ("_delta_log/_last_checkpoint", bushy_json().into(), TOO_LARGE),
         (CHECKPOINT, nested(20_000).into_bytes(), "nested too deeply"),
         (CHECKPOINT, disguised().into_bytes(), "footer"),
         (CHECKPOINT, bomb().into_bytes(), TOO_LARGE),

@@ -114,6 +114,7 @@ mod table_formats;
 mod table_logs;
 mod table_marks;
 mod table_obligations;
+mod table_upkeep;
 mod throttling;
 mod transfers;
 mod trials;

@@ -608,11 +608,18 @@ def edited_metadata(name):
     open(path, "w").write(json.dumps(metadata))
 
 
+def unnumber_records(name):
+    """Leaves the records of an Iceberg table's commits as earlier releases wrote them, also in format version 1."""
+    for path in glob.glob(f"{name}/metadata/_lazyjoin/commit-*"):
+        job = open(path).readline().strip()
+        open(path, "w").write(job)
+
+
 def iceberg_upgraded():
     append = lambda name: copy(pa.table({"id": [1]}), name, "--format=iceberg", "--append", "--sole-writer")
     # The snapshot that is left was made before the upgrade from version 1, or after it.
     for name, number, has_parent in [("before", 0, True), ("after", 1, True), ("orphaned", 1, False)]:
-        append(name), append(name)
+        append(name), append(name), unnumber_records(name)
         with edited_metadata(name) as table:
             del table["snapshots"][0], table["snapshot-log"][0]
             table["last-sequence-number"] = table["snapshots"][0]["sequence-number"] = number
@@ -672,7 +679,7 @@ def remainders():
 
 def zones_as_offsets():
     columns = {"t": ("timestamp", {}), "g": ("integer", {"delta.generationExpression": "hour(t)"})}
-    for zone, hour in [("GMT+8", 8), ("UTC-3:30", 20), ("UT+0200", 2), ("+5", 5), ("Z", 0)]:
+    for zone, hour in [("GMT+8", 8), ("UTC-3:30", 20), ("UT+0200", 2), ("+5", 5), ("Z", 0), ("PST", 16), ("EST", 19)]:
         define(f"t{hour}", columns, {"minWriterVersion": 4}, {"lazyjoin.timeZone": zone})
         copy(pa.table({"id": [1], "t": [dt.datetime(2027, 1, 1, tzinfo=UTC)]}), f"t{hour}", "--append")
         check(read_back(f"t{hour}", ["g"]), [{"g": hour}], zone)
@@ -680,12 +687,14 @@ def zones_as_offsets():
 
 def iceberg_replaced_and_upgraded():
     write = lambda flag: copy(pa.table({"id": [1]}), "t", "--format=iceberg", flag, "--sole-writer")
-    write("--append"), write("--replace")
+    write("--append"), write("--replace"), unnumber_records("t")
     with edited_metadata("t") as table:
         del table["snapshots"][0], table["snapshot-log"][0]
         [left] = table["snapshots"]
         table["last-sequence-number"] = left["sequence-number"] = 1
         del left["parent-snapshot-id"], left["summary"]["deleted-data-files"]
+    assert write("--append")["warnings"] == []
+    os.remove("t/metadata/v1.metadata.json")
     assert write("--append")["warnings"] == []
 
 
@@ -699,7 +708,9 @@ def long_partition_values():
 
 
 def overlong_folder_name():
-    copy(pa.table({"id": [1], "p": ["/" * 100]}), "t", "--partition-by=p", "--stall-timeout=10s", code=2, says="too long")
+    for kind in ["parquet", "delta", "iceberg"]:
+        rows = pa.table({"id": [1], "p": ["/" * 100]})
+        copy(rows, kind, f"--format={kind}", "--partition-by=p", "--stall-timeout=10s", code=2, says="too long")
 
 
 def respelled_schema():
@@ -711,6 +722,17 @@ def respelled_schema():
     check(query("t"), [{"id": 1, "v": 2}], "replaced")
 
 
+def iceberg_table(name):
+    from pyiceberg.table import StaticTable
+
+    return StaticTable.from_metadata(os.path.abspath(name))
+
+
+def iceberg_entries(name):
+    table = iceberg_table(name)
+    return [it for manifest in table.current_snapshot().manifests(table.io) for it in manifest.fetch_manifest_entry(table.io, False)]
+
+
 def former_uuid_partition():
     copy(pa.table({"id": [1], "u": pa.array([b"\xf7" * 16], pa.binary(16))}), "t", "--format=iceberg", "--partition-by=u")
     with edited_metadata("t") as table:
@@ -718,6 +740,9 @@ def former_uuid_partition():
         table["partition-specs"].append({"spec-id": 1, "fields": []})
         table["default-spec-id"] = 1
     copy(pa.table({"id": [2]}), "t", "--format=iceberg", "--replace", "--sole-writer")
+    check(read_back("t", ["id"]), [{"id": 2}], "replaced")
+    [removed] = [it.data_file.partition[0] for it in iceberg_entries("t") if it.status == 2]
+    assert str(removed) == "f7f7f7f7-f7f7-f7f7-f7f7-f7f7f7f7f7f7", removed
 
 
 def check_of_a_char():

@@ -11,10 +11,16 @@ use crate::samples::{self, numbers, texts};
 
 #[track_caller]
 fn case(name: &str) {
+    case_among("", name);
+}
+
+/// Runs a function of `writing.py`, or of these further `cases`.
+#[track_caller]
+pub fn case_among(cases: &str, name: &str) {
     let (lake, spark_tables) =
         (Lake::alone(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/spark-delta"));
     let code = format!(
-        "BINARY, SPARK_TABLES = {BINARY:?}, {spark_tables:?}\n{}\n\
+        "BINARY, SPARK_TABLES = {BINARY:?}, {spark_tables:?}\n{}\n{cases}\n\
          try:\n    {name}()\n\
          except Exception:\n    raise Exception(__import__('traceback').format_exc())",
         include_str!("writing.py")
@@ -129,7 +135,7 @@ fn an_iceberg_snapshot_that_expired_after_its_table_was_replaced_is_not_called_l
 
 #[test]
 fn a_partition_whose_name_the_file_system_refuses_fails_the_join_at_once() {
-    lazyjoin_testbed::known_issue("B93", "no progress for", || case("overlong_folder_name"));
+    case("overlong_folder_name");
 }
 
 #[test]
@@ -144,7 +150,7 @@ fn a_replace_adds_a_column_after_another_writer_has_only_respelled_the_schema() 
 
 #[test]
 fn an_iceberg_table_that_was_partitioned_by_a_uuid_is_replaced() {
-    lazyjoin_testbed::known_issue("B96", "vro", || case("former_uuid_partition"));
+    case("former_uuid_partition");
 }
 
 #[test]

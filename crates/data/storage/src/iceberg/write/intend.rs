@@ -19,7 +19,7 @@ use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
 use super::{
-    Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, REPLACES_TABLE, check_defaults,
+    Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, Numbered, REPLACES_TABLE, check_defaults,
     committed_earlier, conflict, decode, encode, last_refresh, receipt_property, refused, rivals,
     secure, snapshot_id, summary,
 };
@@ -50,10 +50,10 @@ pub(crate) async fn intend(
 ) -> Result<Found<Intent>> {
     let (base, table): (Base, _) = (decode(&output.base)?, destination(write).await?);
     let metadata = rivals::load_final(buckets, &table).await?;
-    if let Some(commit) =
-        metadata.as_ref().map(|it| committed_earlier(write, it)).transpose()?.flatten()
+    if let Some(metadata) = &metadata
+        && let Some(commit) = committed_earlier(write, metadata)?
     {
-        secure(buckets, &table, &write.job_name, commit.version).await?;
+        secure(buckets, &table, &write.job_name, Numbered::of(commit.version, metadata)).await?;
         return Ok(Found::CommittedEarlier(commit));
     }
     let current = metadata.as_ref().map(|it| &it.table);
@@ -363,9 +363,11 @@ fn definition_updates(
         let is_known = current.is_some_and(|it| it.sort_order_by_id(0).is_some());
         define(is_known, add, "set-default-sort-order", "sort-order-id", 0);
     }
-    updates.extend(
-        current.is_none().then(|| json!({ "action": "set-location", "location": base.location })),
-    );
+    if current.is_none() {
+        updates.push(json!({ "action": "set-location", "location": base.location }));
+        let properties = Some(&base.properties).filter(|it| !it.is_empty());
+        updates.extend(properties.map(|it| json!({ "action": "set-properties", "updates": it })));
+    }
     updates
 }
 

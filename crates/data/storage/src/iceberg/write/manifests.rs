@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use iceberg::io::FileIO;
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileBuilder, DataFileFormat, FormatVersion, Literal,
-    ManifestContentType, ManifestEntry, ManifestFile, ManifestListWriter, ManifestWriter,
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, FieldSummary, FormatVersion,
+    Literal, ManifestContentType, ManifestEntry, ManifestFile, ManifestListWriter, ManifestWriter,
     ManifestWriterBuilder, PartitionSpec, PrimitiveType, Schema, Struct, Type,
 };
 use lazyjoin_model::{JOB_FOLDER_PREFIX, Url};
@@ -16,6 +16,7 @@ use uuid::Uuid;
 
 use super::Base;
 use super::definition::plain_name;
+use super::uuid_partitions::{UuidPartitions, with_uuids_as_bytes};
 use crate::iceberg::{parse, unreadable, url, values};
 use crate::{Buckets, Result};
 
@@ -92,12 +93,12 @@ impl ManifestsWriter<'_> {
             };
             for entry in removed {
                 let (of_data, of_file) = numbers(&entry);
-                writer.add_delete_file(entry.data_file, of_data, of_file)?;
+                writer.add_delete_file(with_uuids_as_bytes(entry.data_file), of_data, of_file)?;
             }
             for entry in kept {
                 let (of_data, of_file) = numbers(&entry);
                 writer.add_existing_file(
-                    entry.data_file,
+                    with_uuids_as_bytes(entry.data_file),
                     entry.snapshot_id.unwrap_or_default(),
                     of_data,
                     of_file,
@@ -131,8 +132,11 @@ impl ManifestsWriter<'_> {
         };
         let next_row_id = writing.await.map_err(unreadable)?;
         Ok((
-            self.store(&memory, &format!("snap-{id}-1-{JOB_FOLDER_PREFIX}{}", Uuid::new_v4()))
-                .await?,
+            self.store(
+                written(&memory).await?,
+                &format!("snap-{id}-1-{JOB_FOLDER_PREFIX}{}", Uuid::new_v4()),
+            )
+            .await?,
             next_row_id,
         ))
     }
@@ -146,10 +150,11 @@ impl ManifestsWriter<'_> {
     ) -> Result<()> {
         let memory = FileIO::new_with_memory();
         let file = memory.new_output(IN_MEMORY).map_err(unreadable)?;
+        let uuids = UuidPartitions::of(spec, schema)?;
         let builder = ManifestWriterBuilder::new(
             file,
             Some(self.snapshot_id),
-            Arc::new(schema.clone()),
+            Arc::new(uuids.disguised(schema)?),
             with_avro_names(spec)?,
         );
         let mut writer = match (self.version, content) {
@@ -165,19 +170,21 @@ impl ManifestsWriter<'_> {
                 .and_then(|()| runtime.block_on(writer.write_manifest_file()))
                 .map_err(unreadable)
         };
-        let manifest = parse(encode).await?;
+        let mut manifest = parse(encode).await?;
+        // Readers would skip a NaN by these ranges, and disagree on the order of UUIDs.
+        let has_nan = |all: &[FieldSummary]| all.iter().any(|it| it.contains_nan == Some(true));
+        manifest.partitions.take_if(|it| has_nan(it) || !uuids.is_empty());
+        let bytes = uuids.restored(written(&memory).await?, schema)?;
         let manifest_path =
-            self.store(&memory, &format!("{JOB_FOLDER_PREFIX}{}-m0", Uuid::new_v4())).await?;
+            self.store(bytes, &format!("{JOB_FOLDER_PREFIX}{}-m0", Uuid::new_v4())).await?;
         self.manifests.push(ManifestFile { manifest_path, ..manifest });
         Ok(())
     }
 
-    async fn store(&self, memory: &FileIO, stem: &str) -> Result<String> {
-        let bytes =
-            memory.new_input(IN_MEMORY).map_err(unreadable)?.read().await.map_err(unreadable)?;
+    async fn store(&self, bytes: Vec<u8>, stem: &str) -> Result<String> {
         let location = format!("{}/{stem}.avro", self.folder);
         let url = url(&location)?;
-        self.buckets.of(&url)?.put(&url, bytes.into()).await?;
+        self.buckets.of(&url)?.put(&url, bytes).await?;
         Ok(location)
     }
 
@@ -188,6 +195,10 @@ impl ManifestsWriter<'_> {
             *self.counts.entry(name).or_default() += count;
         }
     }
+}
+
+async fn written(memory: &FileIO) -> Result<Vec<u8>> {
+    Ok(memory.new_input(IN_MEMORY).map_err(unreadable)?.read().await.map_err(unreadable)?.into())
 }
 
 /// Describes the job's files as a manifest does.
@@ -213,12 +224,18 @@ pub(super) fn describe(
             Struct::from_iter(file.partition.iter().zip(partition_type.fields()).map(value));
         // Readers take counts and bounds to be about rows, which those inside a list or a map are not.
         let columns = || leaves.iter().zip(&file.columns).filter(|(leaf, _)| !leaf.is_repeated);
-        let floats = columns()
-            .filter(|(leaf, _)| matches!(leaf.kind, PrimitiveType::Float | PrimitiveType::Double));
+        // For Spark, NaN is greater than any number. But its Iceberg reader would skip a file for `x > 3` by bounds,
+        // which leave NaN out, or by a count that shows nothing else.
+        let floats = columns().filter(|(leaf, stats)| {
+            matches!(leaf.kind, PrimitiveType::Float | PrimitiveType::Double)
+                && stats.nans < stats.values
+        });
         let bounds = columns().filter_map(|(leaf, stats)| {
             // Readers disagree on the order of UUIDs.
-            let (least, greatest) =
-                stats.bounds.as_ref().filter(|_| leaf.kind != PrimitiveType::Uuid)?;
+            let (least, greatest) = stats
+                .bounds
+                .as_ref()
+                .filter(|_| leaf.kind != PrimitiveType::Uuid && stats.nans == 0)?;
             Some((
                 (leaf.id, values::of_scalar(least, &leaf.kind)?),
                 (leaf.id, values::of_scalar(greatest, &leaf.kind)?),

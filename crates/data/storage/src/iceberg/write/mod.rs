@@ -21,10 +21,14 @@ mod prepare;
 mod publish;
 mod rivals;
 mod true_partition;
+mod uuid_partitions;
+
+use std::collections::BTreeMap;
+use std::iter::successors;
 
 use iceberg::spec::{
     Literal, MAIN_BRANCH, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
-    Snapshot, TableMetadata, Type,
+    Snapshot, SnapshotRef, TableMetadata, Type,
 };
 use lazyjoin_model::{Commit, Failure, JobId};
 use lazyjoin_protocol::Fault;
@@ -66,6 +70,9 @@ struct Base {
     /// Whether rows are deleted by vectors, and not by position deletes.
     #[serde(default)]
     takes_vectors: bool,
+    /// Those that the catalog gives a new table.
+    #[serde(default)]
+    properties: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +82,21 @@ struct Existing {
     is_input: bool,
     schema_id: i32,
     spec_id: i32,
+}
+
+/// A commit that was seen in a table.
+struct Numbered {
+    snapshot_id: u64,
+    /// `None` in format version 1, and once the snapshot has expired. Its loss could then never be proved.
+    sequence_number: Option<i64>,
+}
+
+impl Numbered {
+    fn of(snapshot_id: u64, metadata: &Metadata) -> Numbered {
+        let snapshot = metadata.table.snapshot_by_id(snapshot_id as i64);
+        let sequence_number = snapshot.map(|it| it.sequence_number()).filter(|&it| it > 0);
+        Numbered { snapshot_id, sequence_number }
+    }
 }
 
 /// All of a job's intents have the same snapshot id, which is as random as the job's own id.
@@ -104,10 +126,10 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
 }
 
 /// Shows a commit to readers of the version hint, and records it. Whoever reports one calls this first.
-async fn secure(buckets: &Buckets, table: &Table, job_name: &str, snapshot_id: u64) -> Result<()> {
+async fn secure(buckets: &Buckets, table: &Table, job_name: &str, commit: Numbered) -> Result<()> {
     hint::update_hint(buckets, table).await?;
-    match rivals::records(buckets, table)? {
-        Some(records) => records.add(snapshot_id, job_name).await,
+    match rivals::records(buckets, table)?.zip(commit.sequence_number) {
+        Some((records, number)) => records.add(commit.snapshot_id, job_name, Some(number)).await,
         None => Ok(()),
     }
 }
@@ -116,7 +138,9 @@ async fn secure(buckets: &Buckets, table: &Table, job_name: &str, snapshot_id: u
 async fn secure_current(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Result<()> {
     let current = metadata.table.current_snapshot();
     match current.and_then(|it| Some((summary(it, JOB_NAME)?, it.snapshot_id()))) {
-        Some((job_name, id)) => secure(buckets, table, job_name, id as u64).await,
+        Some((job_name, id)) => {
+            secure(buckets, table, job_name, Numbered::of(id as u64, metadata)).await
+        }
         None => hint::update_hint(buckets, table).await,
     }
 }
@@ -152,8 +176,21 @@ fn receipt_of_any_try(
     receipt(job_name, table).or_else(|| receipt(tries.min()?, table))
 }
 
+/// The refresh that made the table. Spark's `REPLACE TABLE` keeps the properties, but begins the main branch anew.
 fn last_refresh(table: &TableMetadata) -> Option<JobId> {
-    u64::from_str_radix(table.properties().get(LAST_REFRESH)?, 16).ok().map(JobId)
+    let job = u64::from_str_radix(table.properties().get(LAST_REFRESH)?, 16).ok()?;
+    let parent = |it: &&SnapshotRef| table.snapshot_by_id(it.parent_snapshot_id()?);
+    let main = successors(table.current_snapshot(), parent).take(table.snapshots().len());
+    let is_ours = main.clone().any(|it| summary(it, JOB_NAME).is_some());
+    (is_ours || !begins_a_history(main.last()?)).then_some(JobId(job))
+}
+
+/// Some writers erase the id of a parent that expires, so the snapshot must also have inherited no files.
+fn begins_a_history(snapshot: &Snapshot) -> bool {
+    let count = |name| summary(snapshot, name).unwrap_or("0");
+    snapshot.parent_snapshot_id().is_none()
+        && count("total-data-files") == count("added-data-files")
+        && count("deleted-data-files") == "0"
 }
 
 fn summary<'a>(snapshot: &'a Snapshot, key: &str) -> Option<&'a str> {

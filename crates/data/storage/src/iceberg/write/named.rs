@@ -11,7 +11,7 @@ use lazyjoin_protocol::objects::{ForgottenWrite, StandIn};
 
 use super::prepare::{data_folder, has_every_snapshot};
 use super::rivals::load_final;
-use super::{commit_in, receipt_of_any_try, secure, snapshot_id};
+use super::{Numbered, commit_in, receipt_of_any_try, secure, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
@@ -67,7 +67,13 @@ pub(crate) async fn find_commit(
     let id = write.reported_version.map_or(snapshot_id(write.job), |it| it as i64);
     let commit = commit.or_else(|| table.snapshot_by_id(id).map(|it| commit_in(it)));
     if let Some(commit) = commit {
-        secure(buckets, &table_of(write).await?, &write.job_name, commit.version).await?;
+        secure(
+            buckets,
+            &table_of(write).await?,
+            &write.job_name,
+            Numbered::of(commit.version, &metadata),
+        )
+        .await?;
     }
     Ok(commit)
 }

@@ -1,11 +1,13 @@
 //! Looks at a job's destination before any work is done, and commits nothing there.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema, SnapshotRef, TableMetadata,
+    TableProperties,
 };
 use lazyjoin_model::{
     Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
@@ -17,8 +19,8 @@ use uuid::Uuid;
 
 use super::hint::STAGED_HINT;
 use super::{
-    Base, Existing, JOB_NAME, committed_earlier, definition, encode, last_refresh, refused, rivals,
-    secure, summary,
+    Base, Existing, JOB_NAME, Numbered, begins_a_history, committed_earlier, definition, encode,
+    last_refresh, refused, rivals, secure, summary,
 };
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
@@ -49,7 +51,13 @@ pub(crate) async fn prepare(
             let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {
                 if !is_managed && !write.is_dry_run {
-                    secure(buckets, &table, &write.job_name, commit.version).await?;
+                    secure(
+                        buckets,
+                        &table,
+                        &write.job_name,
+                        Numbered::of(commit.version, &metadata),
+                    )
+                    .await?;
                 }
                 return Ok(Found::CommittedEarlier(commit));
             } else if is_managed {
@@ -74,7 +82,11 @@ pub(crate) async fn prepare(
             });
             (base, property("write.data.path").cloned())
         }
-        None => (new_table(buckets, write, &table).await?, None),
+        None => {
+            let base = new_table(buckets, write, &table).await?;
+            let data_path = base.properties.get("write.data.path").cloned();
+            (base, data_path)
+        }
     };
     let folder = data_folder(&base.location, data_path)?;
     warnings.extend(check_outside_tables(buckets, &folder, &base).await?);
@@ -138,12 +150,7 @@ pub(super) fn data_folder(location: &str, data_path: Option<String>) -> Result<U
 pub(super) fn has_every_snapshot(table: &TableMetadata) -> bool {
     let has_whole_past = |it: &SnapshotRef| match it.parent_snapshot_id() {
         Some(parent) => table.snapshot_by_id(parent).is_some(),
-        // Some writers erase the id of a parent that expires.
-        None => {
-            let count = |name| summary(it, name).unwrap_or("0");
-            count("total-data-files") == count("added-data-files")
-                && count("deleted-data-files") == "0"
-        }
+        None => begins_a_history(it),
     };
     table.format_version() > FormatVersion::V1
         && table.snapshots().len() as i64 >= table.last_sequence_number()
@@ -275,7 +282,15 @@ fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
     };
     let (uuid, location) = (table.uuid().to_string(), table.location().to_owned());
     let takes_vectors = table.format_version() >= FormatVersion::V3;
-    Ok(Base { uuid, location, schema, spec, existing: Some(existing), takes_vectors })
+    Ok(Base {
+        uuid,
+        location,
+        schema,
+        spec,
+        existing: Some(existing),
+        takes_vectors,
+        properties: BTreeMap::new(),
+    })
 }
 
 /// The write default of each column that the result lacks.
@@ -318,7 +333,15 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
     let Table::InCatalog { catalog, namespace, name } = table else {
         check_vacant(buckets, write, &write.table).await?;
         let (uuid, location) = (Uuid::new_v4().to_string(), write.table.to_string());
-        return Ok(Base { uuid, location, schema, spec, existing: None, takes_vectors: false });
+        return Ok(Base {
+            uuid,
+            location,
+            schema,
+            spec,
+            existing: None,
+            takes_vectors: false,
+            properties: BTreeMap::new(),
+        });
     };
     // Staging creates no table. It asks where it would be, and which ids its fields and spec would have.
     let version = schema.calc_min_compatible_format().max(FormatVersion::V2) as u8;
@@ -337,6 +360,8 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
         }
         _ => return Err(catalog.refusal(&response)),
     };
+    let is_stored =
+        |(name, _): &(String, _)| !TableProperties::RESERVED_PROPERTIES.contains(&&**name);
     Ok(Base {
         uuid: staged.uuid().to_string(),
         location: staged.location().into(),
@@ -344,6 +369,7 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
         spec: PartitionSpec::clone(staged.default_partition_spec()),
         existing: None,
         takes_vectors: false,
+        properties: BTreeMap::from_iter(staged.properties().clone().into_iter().filter(is_stored)),
     })
 }
 

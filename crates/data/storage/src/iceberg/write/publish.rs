@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::hint::update_hint;
 use super::prepare::{check_site, destination};
 use super::rivals::load_final;
-use super::{Base, decode, encode, receipt, secure, snapshot_id};
+use super::{Base, Numbered, decode, encode, receipt, secure, snapshot_id};
 use crate::formats::is_free;
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::{Members, Metadata};
@@ -84,6 +85,10 @@ pub(crate) async fn publish(
                 }
             }
             Table::InFolder(folder) | Table::MetadataFile(folder) => {
+                // Its creator may have stopped short of the hint, and a second file with none looks like a catalog's.
+                if proposal.built_on.as_deref().and_then(file_number) == Some(1) {
+                    update_hint(buckets, &table).await?;
+                }
                 proposal.write_next_file(buckets, folder, metadata, &base).await?;
             }
         }
@@ -98,9 +103,10 @@ pub(crate) async fn publish(
     let metadata = metadata.filter(is_same_table);
     let metadata = metadata.ok_or_else(|| unknown("the table has been dropped or renamed"))?;
     if proposal.was_applied(write, buckets, &metadata).await? {
+        let commit = Numbered::of(intent.version, &metadata);
         drop(metadata);
         proposal.check_foundation(buckets, &table).await?;
-        secure(buckets, &table, &write.job_name, intent.version).await?;
+        secure(buckets, &table, &write.job_name, commit).await?;
         return Ok(StorageResponse::Published(intent.version));
     }
     let is_reversible =
@@ -142,6 +148,7 @@ impl Proposal {
         Ok(current.is_none_or(|it| {
             (self.parent.is_none() || it.next_sequence_number() == self.sequence_number)
                 && it.next_row_id() == self.first_row_id
+                && !self.is_for_older_format(it)
         }))
     }
 
@@ -167,6 +174,13 @@ impl Proposal {
             ["assert-create", "assert-last-assigned-field-id", "assert-last-assigned-partition-id"];
         lasting.iter().any(|kind| self.fails(kind, table))
             || (self.parent.is_some() && self.is_number_taken(table))
+            || self.is_for_older_format(table)
+    }
+
+    /// Whether the table has been upgraded to version 3, whose snapshots state their row ids.
+    fn is_for_older_format(&self, table: &TableMetadata) -> bool {
+        table.format_version() >= FormatVersion::V3
+            && self.updates.iter().all(|it| it["snapshot"]["first-row-id"].is_null())
     }
 
     /// Whether the commit has a requirement of this kind, which the table does not meet.

@@ -26,19 +26,7 @@ pub(super) async fn check(
 ) -> Result<Vec<String>> {
     let Some(records) = records(buckets, table)? else { return Ok(Vec::new()) };
     let versions = records.versions().await?;
-    let mut lost = lost_from(metadata, &versions);
-    // Another job may have committed, and recorded that, since the table was read.
-    if !lost.is_empty() {
-        lost = table.load(buckets).await?.map(|it| lost_from(&it, &lost)).unwrap_or_default();
-    }
-    // A table that replaced one of version 1 shows no sign of an expiry. An overwritten commit is in no earlier file.
-    for earlier in metadata.table.metadata_log().iter().rev().take(EARLIER_FILES_MAX) {
-        if lost.is_empty() {
-            break;
-        }
-        let Some(earlier) = load_file(buckets, &url(&earlier.metadata_file)?).await? else { break };
-        lost.retain(|&id| earlier.table.snapshot_by_id(id as i64).is_none());
-    }
+    let lost = erased(buckets, table, metadata, &records, &versions).await?;
     let losses = records.review(write, &versions, &lost).await?;
     if exposed_folder(table).is_some() && !write.is_sole_writer && has_other_writers(metadata) {
         let danger = "another program has committed to it, and with no catalog, two programs that \
@@ -86,11 +74,50 @@ fn exposed_folder(table: &Table) -> Option<&Url> {
     (!matches!(folder.store(), StoreKind::Azure | StoreKind::Gcs)).then_some(folder)
 }
 
-/// Once a snapshot has expired, the lack of one proves nothing.
-fn lost_from(Metadata { table, .. }: &Metadata, snapshot_ids: &[u64]) -> Vec<u64> {
-    let is_lost =
-        |id: &u64| has_every_snapshot(table) && table.snapshot_by_id(*id as i64).is_none();
-    snapshot_ids.iter().copied().filter(is_lost).collect()
+/// Those of the recorded snapshots that were overwritten. Any other that the table lacks may have expired.
+async fn erased(
+    buckets: &Buckets,
+    table: &Table,
+    metadata: &Metadata,
+    records: &CommitRecords,
+    recorded: &[u64],
+) -> Result<Vec<u64>> {
+    let lacks = |it: &Metadata, id: u64| it.table.snapshot_by_id(id as i64).is_none();
+    let mut suspects = Vec::new();
+    for id in Vec::from_iter(recorded.iter().copied().filter(|&id| lacks(metadata, id))) {
+        suspects.extend(records.read(id).await?.map(|(_, number)| (id, number)));
+    }
+    let is_suspect = |it: &Metadata, (id, number): (u64, Option<i64>)| {
+        lacks(it, id)
+            && (has_every_snapshot(&it.table) || number.is_some_and(|number| is_reused(it, number)))
+    };
+    if !suspects.iter().any(|&it| is_suspect(metadata, it)) {
+        return Ok(Vec::new());
+    }
+    // Another job may have committed, and recorded that, since the table was read.
+    let Some(latest) = table.load(buckets).await? else { return Ok(Vec::new()) };
+    suspects.retain(|&it| is_suspect(&latest, it));
+    // A record with no number is of an earlier release, and may be of a snapshot of version 1, whose expiry leaves
+    // no gap. It counts only if its snapshot is in none of the table's metadata files.
+    let (mut oldest_read, log) =
+        (file_number(&latest.location).unwrap_or(0), latest.table.metadata_log());
+    for earlier in log.iter().rev().take(EARLIER_FILES_MAX) {
+        if suspects.iter().all(|(_, number)| number.is_some()) {
+            break;
+        }
+        let Some(earlier) = load_file(buckets, &url(&earlier.metadata_file)?).await? else { break };
+        suspects.retain(|&(id, _)| lacks(&earlier, id));
+        oldest_read = file_number(&earlier.location).unwrap_or(0);
+    }
+    let is_proved =
+        |(id, number): (_, Option<_>)| (number.is_some() || oldest_read == 1).then_some(id);
+    Ok(suspects.into_iter().filter_map(is_proved).collect())
+}
+
+/// A table gives each sequence number once. So it has lost the commit that took one which is free, or another's.
+fn is_reused(Metadata { table, .. }: &Metadata, sequence_number: i64) -> bool {
+    table.last_sequence_number() < sequence_number
+        || table.snapshots().any(|it| it.sequence_number() == sequence_number)
 }
 
 /// Each commit of lazyjoin adds one metadata file and one snapshot, and expires none.

@@ -1,0 +1,132 @@
+"""The cases of `table_upkeep.rs`, which follow those of `writing.py` and use its functions."""
+# ruff: noqa: F821, SIM115
+
+
+def ids(*values):
+    return pa.table({"id": values})
+
+
+def entry(version, suffix="json"):
+    return f"t/_delta_log/{version:020}.{suffix}"
+
+
+def holds(table, *values):
+    shutil.rmtree(f"{table}-back", ignore_errors=True)
+    check(read_back(table, ["id"]), ids(*values), table)
+
+
+def is_refreshed_only_with_replace(*flags):
+    copy(ids(2), "t", "--refresh", *flags, code=2, says="exists")
+    copy(ids(2), "t", "--refresh", "--replace", *flags)
+    copy(ids(3), "t", "--refresh", *flags)
+    holds("t", 3)
+    shutil.rmtree("t")
+
+
+def delta_replaced():
+    for is_of_earlier_release in [False, True]:
+        copy(ids(1), "t", "--format=delta", "--refresh")
+        [metadata], [add] = actions("t", "metaData"), actions("t", "add")
+        copy(ids(1), "t", "--append")
+        if is_of_earlier_release:
+            lines = [it for it in open(entry(0)) if "lazyjoin-refreshed-table" not in it]
+            open(entry(0), "w").writelines(lines)
+            copy(ids(2), "t", "--refresh", "--dry-run")
+        lines = [
+            {"metaData": {**metadata, "id": "new"}},
+            {"remove": {"path": add["path"], "dataChange": True}},
+        ]
+        open(entry(2), "w").write("\n".join(map(json.dumps, lines)))
+        if not is_of_earlier_release:
+            DeltaTable("t").create_checkpoint()
+            os.remove(entry(0))
+        is_refreshed_only_with_replace("--format=delta")
+
+
+def iceberg_replaced():
+    flags = ["--format=iceberg", "--sole-writer"]
+    copy(ids(1), "t", "--refresh", *flags)
+    with edited_metadata("t") as table:
+        [first] = table["snapshots"]
+        summary = {key: value for key, value in first["summary"].items() if "lazyjoin" not in key}
+        table["snapshots"].append(
+            {**first, "snapshot-id": 7, "sequence-number": 2, "summary": summary}
+        )
+        table["current-snapshot-id"] = table["refs"]["main"]["snapshot-id"] = 7
+        table |= {"last-sequence-number": 2, "snapshot-log": []}
+    is_refreshed_only_with_replace(*flags)
+
+
+def orphans_removed():
+    refresh = ["t", "--format=iceberg", "--refresh"]
+    first = copy(ids(1, 2), *refresh, "--job-id=first")
+    for folder in ["t/data/_lazyjoin", "t/metadata/_lazyjoin"]:
+        shutil.rmtree(folder)
+    words = ["rows.parquet", "ids.parquet", "--on=id", "--how=semi", "--into", *refresh]
+    assert join(*words, "--job-id=first")["iceberg_snapshot_id"] == first["iceberg_snapshot_id"]
+    assert copy(ids(2, 3), *refresh)["warnings"] == []
+    holds("t", 2, 3)
+
+
+def three_versions():
+    for id in range(3):
+        copy(ids(id), "t", "--format=delta", "--append")
+
+
+def stray_files():
+    three_versions()
+    for suffix in ["json.tmp", "json.bak", "checkpoint.parquet.tmp", "checkpoint.old.json"]:
+        open(entry(5, suffix), "w").write("{}")
+    holds("t", 0, 1, 2)
+    assert copy(ids(3), "t", "--append")["delta_version"] == 3
+
+
+def hinted_checkpoints():
+    three_versions()
+    DeltaTable("t").create_checkpoint()
+    os.rename(entry(2, "checkpoint.parquet"), entry(2, f"checkpoint.{1:010}.{2:010}.parquet"))
+    for hint in ['{"version": 2, "size": 5, "parts": 2}', "[" * 100_000, "{}" * (50 << 20)]:
+        open("t/_delta_log/_last_checkpoint", "w").write(hint)
+        holds("t", 0, 1, 2)
+    open(entry(1), "w").close()
+    join("t", "t", "--on=id", "--into=no", code=2, says="version 1 of its log is empty")
+
+
+def log_without_its_start():
+    copy(ids(0), "t", "--format=delta")
+    lines = [{kind: actions("t", kind)[0]} for kind in ["protocol", "metaData"]]
+    copy(ids(1), "t", "--append")
+    open(entry(2), "w").write("\n".join(map(json.dumps, lines)))
+    copy(ids(3), "t", "--append")
+    DeltaTable("t").create_checkpoint()
+    os.remove(entry(0))
+    holds("t", 0, 1, 3)
+    join("t@v2", "t", "--on=id", "--into=no", code=2, says="have been removed")
+
+
+def iceberg_nans():
+    nan = float("nan")
+    rows = pa.table(
+        {"id": [1, 2], "some": [1.0, nan], "only": [nan, nan], "none": [1.0, 2.0], "p": [nan, nan]}
+    )
+    copy(rows, "t", "--format=iceberg", "--partition-by=p")
+    [file], table = [it.data_file for it in iceberg_entries("t")], iceberg_table("t")
+    assert (sorted(file.upper_bounds), dict(file.nan_value_counts)) == ([1, 4], {2: 1, 4: 0})
+    assert [it.partitions for it in table.current_snapshot().manifests(table.io)] == [None]
+    copy(rows, "t", "--replace-partitions")
+    check(iceberg_table("t").scan(row_filter="only is nan").to_arrow(), rows, "replaced")
+
+
+def erased_before_an_expiry():
+    append = ["t", "--format=iceberg", "--append", "--sole-writer"]
+    copy(ids(1), *append)
+    copy(ids(2), *append, "--job-id=night")
+    with edited_metadata("t") as table:
+        table["current-snapshot-id"] = table["refs"]["main"]["snapshot-id"] = 7
+        table |= {
+            "snapshots": [{**table["snapshots"][1], "snapshot-id": 7}],
+            "snapshot-log": [],
+            "properties": {},
+        }
+    [warning] = copy(ids(3), *append)["warnings"]
+    assert "job `night` committed earlier" in warning
