@@ -4,10 +4,10 @@ use std::panic::{self, AssertUnwindSafe};
 
 /// Runs a test of the open bug `number`, which is expected to panic with `reason` in its message.
 ///
-/// Any other panic fails the test. A run with no panic does not, since the bug may be a race.
+/// Any other panic fails the test, and so does a run with none.
 pub fn known_issue(number: &str, reason: &str, test: impl FnOnce()) {
     let Err(panic) = panic::catch_unwind(AssertUnwindSafe(test)) else {
-        return println!("known issue {number} did not show this time");
+        panic!("known issue {number} did not show: it is fixed, or its test has gone blind");
     };
     let message = panic.downcast_ref::<String>().map(String::as_str);
     let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
@@ -22,8 +22,13 @@ mod tests {
     use super::known_issue;
 
     #[test]
-    fn the_expected_failure_and_a_lucky_pass_are_accepted() {
+    fn the_expected_failure_is_accepted() {
         known_issue("F1", "stuck", || panic!("the join is {}", String::from("stuck")));
+    }
+
+    #[test]
+    #[should_panic(expected = "did not show")]
+    fn a_pass_is_not() {
         known_issue("F1", "stuck", || ());
     }
 
