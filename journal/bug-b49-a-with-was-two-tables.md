@@ -20,7 +20,7 @@ Looking for other places that choose the same rows twice found two: [the tasks o
 ## The tests
 
 `a_relation_that_is_read_twice_is_one_table` and `a_shared_relation_is_one_stage_with_only_the_rows_and_columns_that_some_reader_wants` in `cli/tests/binary/query_repeats.rs` fail on 48ea14f5.
-`random_queries_over_a_shared_relation_agree_with_duckdb` passes there too, so it only guards the new plans.
+The random statements with a `WITH` pass there too, so they only guard the new plans.
 DuckDB 2.0.1 could not judge the case of an alias: it gave `false` for `SELECT id IN (...) AS x ... WHERE x`.
 
 ## A bug that the fix caused

@@ -56,7 +56,8 @@ impl Shell {
 
     /// `line` is split at spaces, apart from those between backticks.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(BINARY);
+        let mut command =
+            Command::new(std::env::var_os("LAZYJOIN_BINARY").unwrap_or(BINARY.into()));
         let words = line.split('`').enumerate().flat_map(|(at, part)| match at % 2 {
             0 => part.split(' ').filter(|word| !word.is_empty()).collect(),
             _ => vec![part],

@@ -79,6 +79,7 @@ mod query_types;
 mod random_joins;
 mod random_predicates;
 mod random_queries;
+mod random_statements;
 mod random_tables;
 mod reading;
 mod records_of_drops;

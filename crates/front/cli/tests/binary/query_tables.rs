@@ -11,6 +11,11 @@ pub const TABLES: [(&str, u64); 4] = [("a", 3000), ("b", 500), ("c", 30), ("e", 
 
 impl Shell {
     pub fn write_query_tables(&self, seed: u64) {
+        self.write_query_tables_as(seed, |_| "*".into());
+    }
+
+    /// `select` gives the `SELECT` list for a table's name.
+    pub fn write_query_tables_as(&self, seed: u64, select: impl Fn(&str) -> String) {
         for (name, rows) in TABLES {
             let below =
                 |salt, end| format!("(hash(i, {seed}, '{name}{salt}') >> 8)::BIGINT % {end}");
@@ -41,7 +46,10 @@ impl Shell {
                 .collect();
             self.write_query_table(
                 name,
-                &format!("SELECT i AS id{columns} FROM range({rows}) AS r(i)"),
+                &format!(
+                    "SELECT {} FROM (SELECT i AS id{columns} FROM range({rows}) AS r(i))",
+                    select(name)
+                ),
             );
         }
     }
@@ -60,6 +68,12 @@ impl Shell {
     /// Runs each statement with its flags, here or on the shell's cluster, and checks its result.
     #[track_caller]
     pub fn check_queries(&self, cases: &[(&str, &str)], tables: &[&str]) {
+        let faults = self.faults_of_queries(cases, tables);
+        assert!(faults.is_empty(), "{}", faults.join("\n"));
+    }
+
+    /// Describes each statement that fails, or whose result is not DuckDB's.
+    pub fn faults_of_queries(&self, cases: &[(&str, &str)], tables: &[&str]) -> Vec<String> {
         let (results, failures) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
         in_parallel(cases, |&(query, flags)| {
             let out = format!("out{:x}", rand::random::<u64>());
@@ -76,8 +90,7 @@ impl Shell {
             results.lock().unwrap().push((out, query));
         });
         let wrong = self.differences_from_duckdb(&results.into_inner().unwrap(), tables);
-        let all = [failures.into_inner().unwrap(), wrong].concat();
-        assert!(all.is_empty(), "{}", all.join("\n"));
+        [failures.into_inner().unwrap(), wrong].concat()
     }
 
     /// Compares the names, types and rows of each folder with those of its statement. Parquet has no `HUGEINT`,
