@@ -13,8 +13,9 @@ Treating every `coalesce` so would have changed the types of users' own columns.
 
 Once a chain has a full join, its key comes from all tables of the chain, until a right join takes it from its own. That rule fits DuckDB's types in the nine chains that were tried.
 
-The type is still lost where a scan computes the key, which takes a full join in a [shared relation](shared-relations.md) that is joined again.
+The type was still lost where a scan computed the key, as the reader of a [shared relation](shared-relations.md) did. Such a choice is now never part of a scan (`Operation::fits_a_scan`). A reader that is joined again takes one more stage for it.
+Computing it in the shared stage would save that, but a scalar subquery could then fail on a row that no reader wants.
 
 ## The tests
 
-`a_merged_key_and_a_scalar_subquery_keep_their_zone_and_unit`, and two chains in `cli/tests/binary/queries.sql`, fail on 48ea14f5.
+`a_merged_key_and_a_scalar_subquery_keep_their_zone_and_unit`, and two chains in `cli/tests/binary/queries.sql`, fail on 48ea14f5. The two with a `WITH` fail on 18353fb6.

@@ -2,6 +2,8 @@
 
 A model that tested SQL found it. `n > (SELECT min(n) FROM a) AND total % n = 0` failed with a division by zero. The guard becomes a join, and the later conjunct was pushed below that.
 
+## The first fix
+
 A conjunct that can fail, and that follows one with a subquery, now stays above a barrier (`logical/guards.rs`). Holding back every later conjunct would keep `k IN (...) AND year(day) = 2027` from skipping partitions.
 So only these count: casts of anything but times, products, `%` and `//` by a column, and the functions that reject values, such as `strptime`. Those conjuncts, and the filters of outer queries, no longer reach the scan in such a statement.
 
@@ -20,7 +22,27 @@ A model that tested the fix found both.
 
 Two other ways were weighed and not built. Undoing the fix would have brought back the plain cases. Pushing down a copy of the conjunct that is true wherever it fails would keep every filter at its scan, but the evaluator has no such form.
 
-So the job still exits with 2 in those cases with no barrier, and where the guard is in a subquery of `FROM` and the division outside it. `query_guards.rs` has them as tests that are expected to fail.
-A test such as `year(day) = 2027` skips no partitions if it follows a conjunct that is held back.
+## The second fix
 
-`a_cast_or_product_after_a_subquery_still_chooses_the_rows_that_count` and the further statements under "Guards" fail with the first fix.
+The job still exited with 2 wherever there was no barrier, so the second of those ways was built, and the barrier is gone.
+The evaluator has `true_on_error(c)`. It halves a batch that fails until the failing rows are alone, and lets those pass.
+
+`logical/guards.rs` follows each conjunct that can fail down the plan. If it would get below an earlier conjunct, a subquery's filter or a semi join, it is tested twice.
+The lenient copy goes where the conjunct went, so it skips the same files and guards the same later conjuncts. That removes the cause of the second bug above. The conjunct itself stays above its guards, and fails the job if a bad row gets that far.
+It is held there by a dummy operand, and not by a barrier, so other filters pass it. Sums and differences now count as fallible. Casts that only widen, and products of floats, do not.
+
+| Case | Treatment |
+|---|---|
+| The conjunct is in `ON` | Its dummy operand is a column of the other side. |
+| It is a key or an inequality between two tables | It must keep its form. Guards with a subquery go down to their own table, and a key repeats the guards of its own side in a `CASE`. |
+| It is copied into a shared `WITH` | The copy is lenient. |
+| The join would be rotated, or a filter would wait until after it | Neither happens if the join can fail. |
+
+Reading the evaluator showed one more case. A guard that was null guarded nothing, as in `kind = 1 AND s::INT > 5` with a null `kind`. In a filter and in `WHEN`, a null now settles the row.
+
+**The cost.** The columns of such a conjunct cross the exchange, and it is evaluated twice. A semi or outer join with one in its `ON` has a condition, so `--refresh` runs it in full. Rows that fail are evaluated one by one.
+
+**What no guard holds for.** A key is computed before its row meets another table, so a guard that reads the other table cannot protect it. The only alternative tests every pair. A subquery's own filters come before its reference to the outer row in the same way.
+A check counts rows without partners, so it needs each table's filters on all rows. The manual states these.
+
+The first four tests of `query_guards.rs` fail on 18353fb6. The fifth shows that no error is swallowed.

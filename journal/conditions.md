@@ -45,4 +45,4 @@ On ordinary keys the search gains little. Q4, with two periods for each key and 
 ## What is left
 
 - A condition such as `abs(a.t - b.t) < 5`, or an `OR` of ranges, is tested on every pair of a key. Written as `a.t BETWEEN b.t - 5 AND b.t + 5`, it is searched.
-- The parts that read only the build side are evaluated on rows whose key has no partner, too. A cast that fails on such a row fails the join, and which side is built depends on the sizes.
+- A cast on a row with no partner [could fail the join](bug-k36-a-row-with-no-partner.md).

@@ -41,5 +41,5 @@ These were refused, and now run: a subquery in an outer join's `ON`, `EXISTS` as
 - **`(a, b) NOT IN`** is refused. Without testing every pair, it takes an anti join for each pattern of nulls.
 - Structs and lists cannot be ordered or chosen by `coalesce`, and one cannot be selected twice in a branch of `EXCEPT`.
 - The limit on expressions does not add up over stages. Sixty stages with 1.5 MB of literals each took 3 s, and 22 MiB more than one.
-- The differential test of expressions differs on 8 of seeds 1 to 19, in 11 expressions. In ten, an argument fails here while DuckDB skips it, because another is null. One is `%` of decimals with over 38 digits between them. `docs/expressions.md` states both.
+- The differential test of expressions [differed on 8 of seeds 1 to 19](bug-k16-expressions-that-differ.md).
 - A value that overflows its narrow type in the middle of an expression is exact here, and an error in DuckDB. That is documented too.

@@ -121,7 +121,19 @@ fn of_decimals(kind: Arithmetic, left: Expr, right: Expr) -> Result<Expr> {
     };
     // Each keeps its own scale, since a product's is the sum of the two.
     let exact = |it, scale| convert(it, &types::decimal(scale as i8));
-    call(Op::Arithmetic(kind), vec![exact(left, a.1)?, exact(right, b.1)?], returns)
+    let (operands, scale) = (vec![exact(left, a.1)?, exact(right, b.1)?], a.1.max(b.1));
+    match kind == Remainder && a.0.max(b.0) + scale > PRECISION {
+        true => wide_remainder(scale as i8).call(operands, returns),
+        false => call(Op::Arithmetic(kind), operands, returns),
+    }
+}
+
+/// At their common scale the operands may need 76 digits, but the remainder is no longer than the shorter.
+fn wide_remainder(scale: i8) -> Function {
+    Function::new(move |it| {
+        let wide = |at: usize| arrow_cast::cast(&it.arrays[at], &Decimal256(2 * PRECISION, scale));
+        Ok(arrow_cast::cast(&numeric::rem(&wide(0)?, &wide(1)?)?, &types::decimal(scale))?)
+    })
 }
 
 /// Arrow would give the quotient of two decimals more places.

@@ -35,6 +35,8 @@ pub struct Bound {
     pub weight: usize,
     /// Whether its values may come as dictionary arrays.
     pub may_be_coded: bool,
+    /// Whether it only matters where it is true. It then gives false for null.
+    pub is_filter: bool,
 }
 
 /// Binds one expression, and collects the columns that it reads and the totals that are limited.
@@ -57,7 +59,7 @@ pub fn bind(term: &Term, columns: &Columns) -> Result<Bound> {
     let root = binder.bind(term)?;
     let weight = 1 + binder.calls + binder.value_bytes / BYTES_PER_CALL;
     let Binder { operands, field_paths, names, .. } = binder;
-    Ok(Bound { root, operands, field_paths, names, weight, may_be_coded: false })
+    Ok(Bound { root, operands, field_paths, names, weight, may_be_coded: false, is_filter: false })
 }
 
 impl Bound {
@@ -231,6 +233,13 @@ pub fn common_char_length(operands: &[Expr]) -> Option<usize> {
     columns.into_iter().chain(constants).max().filter(|_| is_padded)
 }
 
+/// Binds [`AS_CHAR`](crate::AS_CHAR).
+pub fn as_char(operands: Vec<Expr>) -> Result<Expr> {
+    let length = operands[1].constant_integer("the length")?;
+    let length = length.clamp(0, VALUE_BYTES_MAX as i64) as usize;
+    Ok(Expr { char_length: Some(length), ..pad(expect(only(operands), &Utf8)?, length)? })
+}
+
 /// Pads text with spaces to at least `length` characters.
 pub fn pad(text: Expr, length: usize) -> Result<Expr> {
     match text.padded_length() {
@@ -256,7 +265,7 @@ fn find(
 /// Checks the operands' types for `op`, casts them as needed, and builds the call.
 fn typed(op: Op, operands: Vec<Expr>) -> Result<Expr> {
     let operands = match &op {
-        Op::And | Op::Or | Op::Not => expect_all(operands, &[Boolean])?,
+        Op::And | Op::Or | Op::Not | Op::TrueOnError => expect_all(operands, &[Boolean])?,
         Op::Like(_) => expect_all(operands, &[Utf8])?,
         Op::IsNull => operands,
         Op::Compare(_) | Op::NullSafeEqual | Op::In | Op::Between | Op::Coalesce => {

@@ -19,7 +19,7 @@ impl Predicate {
         while let Some(expr) = unseen.pop() {
             match &expr.node {
                 Node::Call(Op::And, operands) => unseen.extend(operands.iter().rev()),
-                _ => found.push(Predicate(self.0.part(expr))),
+                _ => found.push(Predicate(Bound { is_filter: true, ..self.0.part(expr) })),
             }
         }
         found
@@ -43,7 +43,7 @@ impl Bound {
         let operands = read.iter().map(|&it| self.operands[it]).collect();
         let field_paths = read.iter().map(|&it| self.field_paths[it].clone()).collect();
         let names = read.iter().map(|&it| self.names[it].clone()).collect();
-        Bound { root, operands, field_paths, names, ..*self }
+        Bound { root, operands, field_paths, names, is_filter: false, ..*self }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Computes an expression for a batch of rows, with Arrow's kernels.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -8,8 +9,9 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Float32Type, Float64Type, Int64Type, IntervalMonthDayNanoType};
 use arrow_array::{
     Array, ArrayRef, BooleanArray, Datum, DictionaryArray, Scalar, StringArray, UInt32Array,
+    new_null_array,
 };
-use arrow_buffer::BooleanBuffer;
+use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use arrow_ord::cmp;
 use arrow_ord::ord::make_comparator;
 use arrow_schema::DataType;
@@ -58,21 +60,24 @@ impl Bound {
             {
                 return Ok(Arc::new(DictionaryArray::new(codes, literals)) as ArrayRef);
             }
-            rows.array(&self.root)
+            match self.is_filter {
+                true => Ok(Arc::new(BooleanArray::from(rows.passing(&self.root)?)) as ArrayRef),
+                false => rows.array(&self.root),
+            }
         };
         let mut start = 0;
         while start < rows {
             let count = self.root.cost.peak.rows_within(memory_bytes, operands, start..rows)?;
-            sink(evaluate(start, count).map_err(|error| {
-                // Kernels do not say which row they failed on.
-                let row = start + partition_point(count - 1, |at| evaluate(start, at + 1).is_ok());
-                match evaluate(row, 1).err().unwrap_or(error) {
+            for (piece, values) in
+                in_pieces(start..start + count, |it| evaluate(it.start, it.len()))
+            {
+                sink(values.map_err(|error| match error {
                     PredicateError::Value(why) => {
-                        PredicateError::Value(why + &self.shown(operands, row))
+                        PredicateError::Value(why + &self.shown(operands, piece.start))
                     }
                     error => error,
-                }
-            })?);
+                })?);
+            }
             start += count;
         }
         Ok(())
@@ -134,13 +139,53 @@ impl<'a> Rows<'a> {
         }
     }
 
-    /// Evaluates one side of a comparison. A literal stays a scalar, instead of being repeated for
-    /// each row.
-    fn comparand(&self, expr: &Expr) -> Result<Box<dyn Datum>> {
-        Ok(match &expr.node {
-            Node::Literal(value) => Box::new(Scalar::new(comparable(value.clone()))),
-            _ => Box::new(comparable(self.array(expr)?)),
-        })
+    /// The rows in which a condition is true. A null is then as good as false, and guards as that does.
+    fn passing(&self, condition: &Expr) -> Result<BooleanBuffer> {
+        match &condition.node {
+            Node::Call(Op::And, parts) => {
+                parts.iter().try_fold(BooleanBuffer::new_set(self.len()), |all, part| {
+                    Ok(&all & &self.without(&!&all).passing(part)?)
+                })
+            }
+            Node::Call(Op::Or, parts) => {
+                parts.iter().try_fold(BooleanBuffer::new_unset(self.len()), |any, part| {
+                    Ok(&any | &self.without(&any).passing(part)?)
+                })
+            }
+            _ => Ok(rows_where(self.array(condition)?.as_boolean(), true)),
+        }
+    }
+
+    /// The operands of an operation that is null if any of them is. A row that has a null needs no other
+    /// operand, so those cannot fail it. That is decided once [`in_pieces`] has singled the row out.
+    fn strict(
+        &self,
+        operands: &[Expr],
+        evaluate: impl Fn(&Expr) -> Result<ArrayRef>,
+    ) -> Result<Vec<ArrayRef>> {
+        let values = Vec::from_iter(operands.iter().map(evaluate));
+        let is_null =
+            self.len() == 1 && values.iter().flatten().any(|it| it.logical_null_count() > 0);
+        let excused = |(value, operand): (_, &Expr)| match value {
+            Err(PredicateError::Value(_)) if is_null => Ok(new_null_array(&operand.data_type, 1)),
+            value => value,
+        };
+        values.into_iter().zip(operands).map(excused).collect()
+    }
+
+    /// As [`Rows::strict`], for a binary kernel. A literal stays a scalar, instead of being repeated for each row.
+    fn pair(
+        &self,
+        operands: &[Expr],
+        evaluate: fn(&Self, &Expr) -> Result<ArrayRef>,
+        prepare: fn(ArrayRef) -> ArrayRef,
+    ) -> Result<[Box<dyn Datum>; 2]> {
+        let values = self
+            .strict(operands, |it| it.constant().cloned().map_or_else(|| evaluate(self, it), Ok))?;
+        Ok([0, 1].map(|at| match (operands[at].constant(), prepare(values[at].clone())) {
+            (Some(_), value) => Box::new(Scalar::new(value)) as Box<dyn Datum>,
+            (None, values) => Box::new(values),
+        }))
     }
 
     /// For a `CASE` whose results are all literals: which of them each row gets, and the literals.
@@ -151,7 +196,7 @@ impl<'a> Rows<'a> {
         let Some(literals) = literals else { return Ok(None) };
         let (mut rest, mut codes) = (self.clone(), vec![branches.len() as u32; self.len()]);
         for (code, [condition, _]) in (0..).zip(branches) {
-            let taken = &rows_where(rest.array(condition)?.as_boolean(), true) & &!&rest.settled;
+            let taken = &rest.passing(condition)? & &!&rest.settled;
             taken.set_indices().for_each(|row| codes[row] = code);
             rest = rest.without(&taken);
         }
@@ -184,6 +229,21 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
             }
             Arc::new(results)
         }
+        Op::TrueOnError => {
+            let test = |piece: &Range<usize>| {
+                let slices = rows.operands.iter().map(|it| it.slice(piece.start, piece.len()));
+                let settled = rows.settled.slice(piece.start, piece.len());
+                Rows { operands: &Vec::from_iter(slices), settled, ..*rows }.passing(first)
+            };
+            let mut passing = BooleanBufferBuilder::new(rows.len());
+            for (piece, outcome) in in_pieces(0..rows.len(), test) {
+                match outcome {
+                    Err(PredicateError::Value(_)) => passing.append_n(piece.len(), true),
+                    outcome => passing.append_buffer(&outcome?),
+                }
+            }
+            Arc::new(BooleanArray::from(passing.finish()))
+        }
         Op::Not => Arc::new(boolean::not(rows.array(first)?.as_boolean())?),
         Op::IsNull => Arc::new(boolean::is_null(&rows.array(first)?)?),
         Op::Like(pattern) => {
@@ -197,7 +257,8 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
                 Op::Compare(Comparison::LessOrEqual) => cmp::lt_eq,
                 _ => cmp::not_distinct,
             };
-            Arc::new(kernel(&*rows.comparand(first)?, &*rows.comparand(&operands[1])?)?)
+            let [left, right] = rows.pair(operands, Rows::array, comparable)?;
+            Arc::new(kernel(&*left, &*right)?)
         }
         Op::In | Op::Between | Op::Named(..) => unreachable!("it is bound as something else"),
         Op::Case if let Some((codes, literals)) = rows.choice(operands)? => {
@@ -207,7 +268,7 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
             let (branches, otherwise) = operands.as_chunks();
             let (mut rest, mut chosen) = (rows.clone(), Vec::new());
             for [condition, result] in branches {
-                let taken = rows_where(rest.array(condition)?.as_boolean(), true);
+                let taken = rest.passing(condition)?;
                 chosen.push((rest.without(&!&taken).array(result)?, taken.clone()));
                 rest = rest.without(&taken);
             }
@@ -234,13 +295,8 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
                 Arithmetic::Divide | Arithmetic::Quotient => numeric::div,
                 Arithmetic::Remainder => numeric::rem,
             };
-            let operand = |it: &Expr| -> Result<Box<dyn Datum>> {
-                Ok(match it.constant() {
-                    Some(value) => Box::new(Scalar::new(value.clone())),
-                    None => Box::new(rows.guarded(it)?),
-                })
-            };
-            kernel(&*operand(first)?, &*operand(&operands[1])?)?
+            let [left, right] = rows.pair(operands, Rows::guarded, std::convert::identity)?;
+            kernel(&*left, &*right)?
         }
         Op::Pad(length) => {
             let pad = |it: &str| [it, &" ".repeat(padding(it.as_bytes(), *length))].concat();
@@ -252,9 +308,35 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
                 Some(value) if function.takes_scalars => Ok(value.clone()),
                 _ => rows.guarded(it),
             };
-            let arrays = operands.iter().map(argument).collect::<Result<_>>()?;
+            let arrays = match function.is_strict {
+                true => rows.strict(operands, argument)?,
+                false => operands.iter().map(argument).collect::<Result<_>>()?,
+            };
             (function.kernel)(&Arguments { arrays, rows: rows.len(), cancelled: rows.cancelled })?
         }
+    })
+}
+
+/// Evaluates all the rows, in order. Kernels do not say which row they have failed on, so a piece that fails is
+/// halved until it is one row.
+fn in_pieces<T>(
+    mut rest: Range<usize>,
+    evaluate: impl Fn(&Range<usize>) -> Result<T>,
+) -> impl Iterator<Item = (Range<usize>, Result<T>)> {
+    let mut count = rest.len();
+    std::iter::from_fn(move || {
+        while !rest.is_empty() {
+            let piece = rest.start..rest.end.min(rest.start + count);
+            match evaluate(&piece) {
+                Err(PredicateError::Value(_)) if piece.len() > 1 => count = piece.len() / 2,
+                outcome => {
+                    (rest.start, count) =
+                        (piece.end, if outcome.is_ok() { 2 * piece.len() } else { 1 });
+                    return Some((piece, outcome));
+                }
+            }
+        }
+        None
     })
 }
 

@@ -61,7 +61,7 @@ pub use names::{Columns, Names, Unresolved};
 pub use parse::is_comparison;
 pub use prune::Bounds;
 pub use statistics::Statistics;
-pub use syntax::{AS_STORED, Syntax};
+pub use syntax::{AS_CHAR, AS_STORED, Syntax, TRUE_ON_ERROR};
 pub use text::padding;
 pub use types::{
     COLLATED, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal, instant, opaque,
@@ -131,7 +131,8 @@ impl Predicate {
     /// arrays have the [`widened`] form of that type.
     pub fn bind(syntax: &Syntax, columns: &Columns) -> Result<Predicate> {
         let bound = bind::bind(&syntax.0, columns)?;
-        Ok(Predicate(Bound { root: coerce::expect(bound.root, &DataType::Boolean)?, ..bound }))
+        let root = coerce::expect(bound.root, &DataType::Boolean)?;
+        Ok(Predicate(Bound { root, is_filter: true, ..bound }))
     }
 
     /// The indexes, in the table, of the columns that it reads. The other methods take one array or

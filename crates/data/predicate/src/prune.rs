@@ -67,6 +67,8 @@ pub fn may_be(wanted: bool, condition: &Expr, columns: &[Bounds]) -> bool {
     let bounds = |expr| bounds(expr, columns);
     match &condition.node {
         Node::Call(Op::Not, operands) => may_be(!wanted, &operands[0], columns),
+        // As for the bare condition, rows that are never read cannot fail.
+        Node::Call(Op::TrueOnError, operands) if wanted => may_be(true, &operands[0], columns),
         Node::Call(op @ (Op::And | Op::Or), operands) => {
             let mut each = operands.iter().map(|operand| may_be(wanted, operand, columns));
             if wanted == matches!(op, Op::And) { each.all(|may| may) } else { each.any(|may| may) }

@@ -14,6 +14,10 @@ use crate::literals::literal;
 
 /// The planner's name for a function that returns its argument. See [`Syntax::as_choice`].
 pub const AS_STORED: &str = "as_stored";
+/// The planner's function that has text compared as a `CHAR` of the length that is its second argument.
+pub const AS_CHAR: &str = "as_char";
+/// The planner's function that is true where its argument is true or fails.
+pub const TRUE_ON_ERROR: &str = "true_on_error";
 
 /// A parsed expression that uses only supported syntax. Its column names and types have not been
 /// checked yet.
@@ -103,6 +107,7 @@ pub(crate) enum Op {
     And,
     Or,
     Not,
+    TrueOnError,
     IsNull,
     Compare(Comparison),
     /// `IS NOT DISTINCT FROM`.

@@ -14,6 +14,8 @@ use crate::cost::Growth;
 use crate::expr::Expr;
 use crate::{PredicateError, Result, excerpt, types};
 
+/// These skip a null argument.
+const NOT_STRICT: [&str; 4] = ["concat", "concat_ws", "greatest", "least"];
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
 
 /// For a function whose text, if it returns any, is no longer than its first argument.
@@ -39,6 +41,7 @@ pub fn growing(
     let return_field = function
         .return_field_from_args(ReturnFieldArgs { arg_fields: &fields, scalar_arguments })?;
     let are_scalars = Vec::from_iter(operands.iter().map(|it| it.constant().is_some()));
+    let is_strict = !NOT_STRICT.contains(&function.name());
     let kernel = Function::new(move |it| {
         let value = |(array, &is_scalar): (&ArrayRef, &bool)| match is_scalar {
             false => Ok(ColumnarValue::Array(array.clone())),
@@ -53,7 +56,7 @@ pub fn growing(
         })?;
         Ok(arrow_cast::cast(&result.into_array(it.rows)?, &wide)?)
     });
-    Function { takes_scalars: true, growth, ..kernel }.call(operands, returns)
+    Function { takes_scalars: true, is_strict, growth, ..kernel }.call(operands, returns)
 }
 
 impl From<DataFusionError> for PredicateError {

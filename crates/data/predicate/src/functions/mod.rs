@@ -58,6 +58,8 @@ pub struct Function {
     pub growth: Growth,
     /// Whether a literal is passed as an array of one value, and not repeated for each row.
     pub takes_scalars: bool,
+    /// Whether it is null if any argument is.
+    pub is_strict: bool,
     /// What it counts for among the literals of an expression, whose total is limited.
     pub constant_bytes: usize,
 }
@@ -92,7 +94,7 @@ impl Function {
         kernel: impl Fn(&Arguments) -> Result<ArrayRef> + Send + Sync + 'static,
     ) -> Function {
         let (kernel, growth) = (Arc::new(kernel), Growth::Times(1));
-        Function { kernel, growth, takes_scalars: false, constant_bytes: 0 }
+        Function { kernel, growth, takes_scalars: false, is_strict: true, constant_bytes: 0 }
     }
 
     pub fn growing(self, growth: Growth) -> Function {

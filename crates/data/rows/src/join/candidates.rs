@@ -33,6 +33,8 @@ pub struct Candidates<'a> {
     values: Vec<Values>,
     /// The levels of the tree, from the lowest.
     strongest: Vec<Vec<u64>>,
+    /// The group and the number of each row on which a part of the condition fails, sorted. It matches nothing.
+    failing: Vec<(u32, u32)>,
 }
 
 impl<'a> Candidates<'a> {
@@ -45,17 +47,27 @@ impl<'a> Candidates<'a> {
         context: ExecContext<'_>,
     ) -> Result<Candidates<'a>, JoinError> {
         let reader = PairReader::new(matching, Sides::from_fn(|it| (it == side).then_some(batch)));
-        let mut both = Sides::<Vec<u32>>::default();
-        both[side].extend((0..groups.len() as u32).filter(|&row| groups[row as usize] != NO_MATCH));
-        reader.retain(&matching.own[side], &mut both, context)?;
+        let mut rows = Vec::from_iter(
+            (0..groups.len() as u32).filter(|&row| groups[row as usize] != NO_MATCH),
+        );
+        let (screen, mut failing) =
+            (|rows: &[u32]| reader.screen(matching, side, rows, context), Vec::new());
+        let (kept, columns) = match screen(&rows) {
+            Err(JoinError::Unfit(_)) if matching.whole.is_some() => {
+                find_failing(&rows, &|rows| screen(rows).map(drop), &mut failing)?;
+                rows.retain(|row| failing.binary_search(row).is_err());
+                screen(&rows)?
+            }
+            outcome => outcome?,
+        };
+        drop(rows);
+        let mut failing =
+            Vec::from_iter(failing.into_iter().map(|row| (groups[row as usize], row)));
+        failing.sort_unstable();
 
-        let mut groups = Vec::from_iter(both[side].iter().map(|&row| groups[row as usize]));
+        let mut groups = Vec::from_iter(kept.iter().map(|&row| groups[row as usize]));
         let mut values = Vec::new();
-        for limit in &matching.limits {
-            let (expression, mut column) = (&limit.values[side], Column::new(limit.leaf.kind()));
-            let operands = expression.operands(&reader.rows(&both));
-            expression
-                .evaluate(&operands, context, |it| append_array(&it, &limit.leaf, &mut column))?;
+        for column in columns {
             groups.iter_mut().zip(&column.nulls).filter(|it| *it.1).for_each(|it| *it.0 = NO_MATCH);
             values.push(column.values);
         }
@@ -73,9 +85,9 @@ impl<'a> Candidates<'a> {
         for Values { words, .. } in &mut values {
             *words = groups.all_rows().iter().map(|&at| words[at as usize]).collect();
         }
-        let rows = groups.all_rows().iter().map(|&at| both[side][at as usize]).collect();
+        let rows = groups.all_rows().iter().map(|&at| kept[at as usize]).collect();
         let mut candidates =
-            Candidates { limits, side, rows, groups, values, strongest: Vec::new() };
+            Candidates { limits, side, rows, groups, values, strongest: Vec::new(), failing };
         if is_build && limits.len() > 1 {
             candidates.grow_tree();
         }
@@ -91,7 +103,30 @@ impl<'a> Candidates<'a> {
             one
         });
         let (groups, strongest) = (Groups::of(Vec::new(), 0), Vec::new());
-        Some(Candidates { rows: vec![0], groups, values: values.collect(), strongest, ..*self })
+        Some(Candidates {
+            rows: vec![0],
+            groups,
+            values: values.collect(),
+            strongest,
+            failing: Vec::new(),
+            ..*self
+        })
+    }
+
+    pub fn has_failing(&self) -> bool {
+        !self.failing.is_empty()
+    }
+
+    /// Each of its rows on which a part of the condition fails, with each row of the `other` side that has its key.
+    pub fn failing_pairs(&self, other: &Candidates<'_>) -> impl Iterator<Item = Sides<u32>> {
+        self.failing.iter().flat_map(move |&(group, ours)| {
+            let failing = &other.failing[other.failing.partition_point(|it| it.0 < group)..];
+            let failing = failing.iter().take_while(move |it| it.0 == group).map(|it| &it.1);
+            let partners = other.rows[other.positions(group)].iter().chain(failing);
+            partners.map(move |&theirs| {
+                Sides::from_fn(|it| if it == self.side { ours } else { theirs })
+            })
+        })
     }
 
     pub fn string_bytes(&self) -> usize {
@@ -168,6 +203,22 @@ impl Limit {
     }
 }
 
+/// Halves the rows until each on which `evaluate` fails is found.
+fn find_failing(
+    rows: &[u32],
+    evaluate: &impl Fn(&[u32]) -> Result<(), JoinError>,
+    found: &mut Vec<u32>,
+) -> Result<(), JoinError> {
+    match evaluate(rows) {
+        Err(JoinError::Unfit(_)) if rows.len() <= 1 => found.extend(rows),
+        Err(JoinError::Unfit(_)) => rows
+            .chunks(rows.len().div_ceil(2))
+            .try_for_each(|half| find_failing(half, evaluate, found))?,
+        outcome => outcome?,
+    }
+    Ok(())
+}
+
 fn value_of(values: &Values, word: u64) -> Value<'_> {
     Value { word, is_null: false, data: &values.data }
 }
@@ -182,6 +233,28 @@ impl<'a> PairReader<'a> {
             Some((side, column, column.has_nulls()))
         });
         PairReader(leaves.collect())
+    }
+
+    /// Those of one side's `rows` that pass its own conditions, and their values for each limit.
+    fn screen(
+        &self,
+        matching: &Matching,
+        side: Side,
+        rows: &[u32],
+        context: ExecContext<'_>,
+    ) -> Result<(Vec<u32>, Vec<Column>), JoinError> {
+        let mut both = Sides::<Vec<u32>>::default();
+        both[side].extend(rows);
+        self.retain(&matching.own[side], &mut both, context)?;
+        let mut columns = Vec::new();
+        for limit in &matching.limits {
+            let (expression, mut column) = (&limit.values[side], Column::new(limit.leaf.kind()));
+            let operands = expression.operands(&self.rows(&both));
+            expression
+                .evaluate(&operands, context, |it| append_array(&it, &limit.leaf, &mut column))?;
+            columns.push(column);
+        }
+        Ok((std::mem::take(&mut both[side]), columns))
     }
 
     /// Keeps the pairs for which all `conditions` hold. Each sees only what those before it have left.

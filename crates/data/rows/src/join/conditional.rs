@@ -163,17 +163,11 @@ impl<'a> Joiner<'a, '_> {
         }
         let groups =
             Vec::from_iter(matched.iter().map(|&it| if it && wants_one { NO_MATCH } else { 1 }));
-        let open = match Candidates::of(
-            matching,
-            (*side, false),
-            batch,
-            (&groups, 2),
-            self.evaluation(),
-        ) {
-            // A row may fail the join only once its key has been found.
-            Err(JoinError::Unfit(_)) => return Ok(Prospect::Unknown),
-            outcome => outcome?,
-        };
+        let open =
+            Candidates::of(matching, (*side, false), batch, (&groups, 2), self.evaluation())?;
+        if open.has_failing() {
+            return Ok(Prospect::Unknown);
+        }
         let Some(strongest) = open.strongest_of(1) else { return Ok(Prospect::Nothing) };
         let mut key = Batch::new(self.resolved.kinds(*side, Content::Keys));
         key.columns.iter_mut().zip(keys).for_each(|(to, from)| to.push_from(from, 0));
@@ -233,6 +227,13 @@ impl<'a> Joiner<'a, '_> {
         let batches =
             Sides::from_fn(|it| Some(if it == side { &build.batch } else { &probe.batch }));
         let reader = PairReader::new(matching, batches);
+        // A row fails the join only if it has a partner with which the parts before the failing one hold.
+        let mut doubtful = ours.failing_pairs(theirs).chain(theirs.failing_pairs(ours)).peekable();
+        while doubtful.peek().is_some() {
+            let (left, right) =
+                doubtful.by_ref().take(TESTED_PAIRS).map(|it| (it.left, it.right)).unzip();
+            reader.retain(matching.whole.as_slice(), &mut Sides { left, right }, context)?;
+        }
         let mut emitter = Emitter::new(
             self.resolved,
             context,
@@ -327,7 +328,8 @@ impl Prospect<'_> {
         let (key, row) = &**summary;
         keys.find(key, 0..1).filter(|&group| group != NO_MATCH).any(|group| {
             let among = build.positions(group);
-            build.find(build.start(among.clone(), row, 0)..among.end, row, 0).is_some()
+            build.has_failing()
+                || build.find(build.start(among.clone(), row, 0)..among.end, row, 0).is_some()
         })
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Matching {
     pub limits: Vec<Limit>,
     /// These are tested pair by pair.
     pub rest: Vec<RowCondition>,
+    /// All parts in the order of the text, for the pairs of a row on which one of them fails.
+    pub whole: Option<RowCondition>,
     /// Whether it is `ASOF`, whose inequality is the first limit.
     pub is_nearest: bool,
     /// How to sort each side by key, and then from weak to strong in the first limit. It goes by a column
@@ -112,7 +114,8 @@ impl Matching {
             matching.is_nearest = true;
         }
         if let Some(text) = condition {
-            for part in binder.scope.predicate(text)?.conjuncts() {
+            let whole = binder.scope.predicate(text)?;
+            for part in whole.conjuncts() {
                 match binder.limit(text, &part).filter(|_| matching.limits.len() < LIMITS_MAX) {
                     Some(limit) => matching.limits.push(limit),
                     None => {
@@ -122,6 +125,7 @@ impl Matching {
                     }
                 }
             }
+            matching.whole = Some(binder.scope.bound_condition(text, whole));
         }
         let collations = Vec::from_iter(fields.iter().flat_map(Collation::of));
         matching.sorted = Sides::from_fn(|side| {

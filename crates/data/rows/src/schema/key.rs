@@ -239,6 +239,13 @@ fn int96_of_both(fields: Sides<&Field>, stored_nanos: Sides<i64>) -> Common {
     (field, Sides::from_fn(cast))
 }
 
+impl Field {
+    /// Whether it may have digits below the microseconds that an expression sees.
+    pub fn hides_nanoseconds(&self) -> bool {
+        leaf::is_int96(&self.node) && !has_whole_microseconds(self)
+    }
+}
+
 /// Whether an INT96 column is known to have no digits below a microsecond.
 fn has_whole_microseconds(int96: &Field) -> bool {
     let is_coarse = |unit: &TimeUnit| unit_nanos(*unit) >= MICROSECOND_NANOS;

@@ -51,6 +51,11 @@ pub fn column_types(schema: &Schema) -> Result<Vec<(String, DataType)>, SchemaEr
     Ok(schema::decode(schema)?.iter().map(typed).collect())
 }
 
+/// Whether some column is an INT96 that may have digits below the microseconds that an expression sees.
+pub fn hides_nanoseconds(schema: &Schema) -> bool {
+    schema::decode(schema).is_ok_and(|it| it.iter().any(Field::hides_nanoseconds))
+}
+
 /// The schema that a `Step::Project` yields.
 pub fn project_schema(input: &Schema, columns: &[Named]) -> Result<Schema, AnalysisError> {
     let project = Project::resolve(columns, &schema::decode(input)?)?;

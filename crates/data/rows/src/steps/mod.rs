@@ -28,7 +28,7 @@ use crate::{AnalysisError, ExecContext, JoinError};
 use aggregate::Aggregate;
 pub use aggregate::{aggregate_types, is_aggregate};
 pub(crate) use bridge::{RowCondition, RowExpression, RowScope};
-pub use bridge::{column_types, project_schema};
+pub use bridge::{column_types, hides_nanoseconds, project_schema};
 use filter::Filter;
 use firsts::FirstsStep;
 pub(crate) use firsts::resolve_firsts;

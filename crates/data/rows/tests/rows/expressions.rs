@@ -25,7 +25,27 @@ const REFUSALS: [&str; 3] =
 
 #[test]
 fn every_operator_and_function_has_the_type_and_the_values_that_it_has_in_duckdb() {
-    let seed = std::env::var("LAZYJOIN_SEED").map_or(0, |it| it.parse().unwrap());
+    let only = std::env::var("LAZYJOIN_SEED").map(|it| it.parse().unwrap());
+    only.map_or(0..20, |seed| seed..seed + 1).for_each(check_seed);
+}
+
+/// DuckDB computes these in doubles. It is asked for the same remainder in integers, which it gets right.
+#[test]
+fn a_remainder_of_long_decimals_is_exact() {
+    let (checker, folder) = (Checker::install().unwrap(), tempfile::tempdir().unwrap());
+    let table = Table(Columns::new(&[]), Vec::new(), Vec::new());
+    for whole in ["7", "18446744073709551615", &"9".repeat(38)] {
+        let text = format!("({whole}::DECIMAL(38, 0) % 0.7)::VARCHAR");
+        let both = format!("SELECT {text}, '0.' || {whole} % 7 * 10 % 7");
+        let [theirs, exact] =
+            checker.run(folder.path(), &both).unwrap().remove(0).try_into().unwrap();
+        let ours = table.evaluate(&Expression::bind(&text, &table.0).unwrap(), &[0]).unwrap();
+        assert_eq!(ours.as_string::<i32>().value(0), exact);
+        assert_ne!(theirs, exact);
+    }
+}
+
+fn check_seed(seed: u64) {
     let (mut rng, folder) = (StdRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
     let forms = GRAMMAR.lines().filter_map(|it| it.strip_prefix('$')?[1..].strip_prefix("= "));
     let forms = Vec::from_iter(forms.flat_map(|it| it.split(';')));
@@ -114,7 +134,7 @@ impl Table {
     }
 
     /// `theirs` has the type and the value of each row. Where DuckDB fails, any outcome will do, unless a
-    /// single operation overflows.
+    /// single operation overflows. That must fail, or be null if an operand is.
     fn compare(&self, text: &str, theirs: &[Vec<String>]) -> anyhow::Result<()> {
         let kind = theirs[0][0].replace("\"NULL\"", "INTEGER");
         let has_values = theirs.iter().any(|it| ![FAILED, NULL].contains(&&*it[1]));
@@ -124,6 +144,14 @@ impl Table {
         };
         let expected = Expression::bind(&format!("NULL::{kind}"), &self.0);
         let expected = expected.map_or(instant(TimeUnit::Nanosecond), |it| it.data_type().clone());
+        // See `a_remainder_of_long_decimals_is_exact`.
+        let is_remainder = text.contains(" % ") || text.contains("mod(");
+        if is_remainder
+            && kind == "DOUBLE"
+            && matches!(value.data_type(), DataType::Decimal128(38, _))
+        {
+            return Ok(());
+        }
         // DuckDB gives up the type of much that it can tell is always null.
         ensure!(
             *value.data_type() == expected || !has_values,
@@ -149,10 +177,11 @@ impl Table {
             }
             let ours = self.evaluate(&value, &[row]);
             if theirs == FAILED {
-                ensure!(
-                    ours.is_err() || !is_one_operation(text),
-                    "it does not fail on {operands:?}"
-                );
+                let is_right = match operands.iter().any(|it| *it == NULL) {
+                    true => ours.as_ref().is_ok_and(|it| it.is_null(0)),
+                    false => ours.is_err(),
+                };
+                ensure!(is_right || !is_one_operation(text), "it gives {ours:?} for {operands:?}");
                 continue;
             }
             alone.push((row, ours?));

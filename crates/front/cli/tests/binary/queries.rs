@@ -110,6 +110,7 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("FROM a TABLESAMPLE (10)", "TABLESAMPLE"),
         ("FROM a POSITIONAL JOIN b", "needs ON or USING"),
         ("FROM a ASOF JOIN b ON a.k = b.k", "ASOF JOIN b"),
+        ("FROM a ASOF JOIN b ON a.id > b.id AND b.j > 3", "otherwise only by `=`"),
         ("FROM (FROM a ORDER BY id) LIMIT 3", "`LIMIT` that takes its order"),
         ("SELECT first(t) FROM (FROM b UNION ALL (FROM a ORDER BY id))", "takes its order"),
         ("SELECT (SELECT max(j) FROM b WHERE b.k < a.k) FROM a", "other than `=`"),

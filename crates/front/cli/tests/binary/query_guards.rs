@@ -1,20 +1,106 @@
-//! Guards that the planner still lets a division overtake. Those that hold are in `queries.sql`.
-
-use lazyjoin_testbed::known_issue;
+//! `AND` guards from left to right, wherever the planner and the join test its parts. `queries.sql` has more.
 
 use crate::harness::Shell;
 
 const GUARD: &str = "j IN (SELECT j FROM a WHERE abs(j) > 0)";
 
+/// In `a`, the text is a number unless `j` is 0. `b` tells those rows by `is_sound`, and `c` lacks them.
+fn tables() -> Shell {
+    let shell = Shell::empty();
+    let rows = "FROM range(30) AS r(i)";
+    shell.write_query_table(
+        "a",
+        &format!("SELECT i AS id, i % 5 AS j, if(j = 0, 'none', i::TEXT) AS s {rows}"),
+    );
+    shell.write_query_table("b", &format!("SELECT i AS k, i % 5 > 0 AS is_sound {rows}"));
+    shell.write_query_table(
+        "c",
+        &format!("SELECT i AS k, n {rows}, range(9) AS q(n) WHERE i % 5 > 0"),
+    );
+    shell
+}
+
+/// DuckDB fails on some of these itself, so it is given forms that cannot fail.
+fn check(queries: &[&str]) {
+    let (shell, mut results) = (tables(), Vec::new());
+    for query in queries.iter().map(|it| it.replace("GUARD", GUARD)) {
+        for flags in ["", "--lookup-size 0"] {
+            let out = format!("out{}", results.len());
+            assert_ne!(
+                shell.json(&format!("sql `{query}` --into {out} {flags}"))["rows"],
+                0,
+                "{query}"
+            );
+            results.push((
+                out,
+                query.replace("s::INT", "TRY_CAST(s AS INT)").replace("// j", "// nullif(j, 0)"),
+            ));
+        }
+    }
+    let results = Vec::from_iter(results.iter().map(|it| (it.0.clone(), &*it.1)));
+    assert_eq!(shell.differences_from_duckdb(&results, &["a", "b", "c"]), [""; 0]);
+}
+
 #[test]
 fn a_guard_with_a_subquery_holds_wherever_the_division_is() {
-    let shell = Shell::empty();
-    shell.write_query_table("a", "SELECT i AS id, i % 5 AS j FROM range(30) AS r(i)");
+    check(&[
+        "FROM (FROM a WHERE GUARD) WHERE 12 // j > 3",
+        "FROM (SELECT 12 // j AS z FROM a WHERE GUARD) WHERE z > 3",
+        "FROM (SELECT j, id * 2 AS twice FROM a) WHERE GUARD AND 12 // j > 3",
+        "FROM a, b WHERE GUARD AND 12 // j = k",
+        "FROM b JOIN (FROM a WHERE GUARD) ON s::INT > 3 AND id = k",
+        "FROM b WHERE EXISTS (FROM a WHERE id = k AND GUARD AND s::INT > 3)",
+    ]);
+}
+
+#[test]
+fn a_guard_holds_if_it_reads_another_table_a_group_or_a_shared_relation() {
+    check(&[
+        "FROM a JOIN b ON id = k WHERE is_sound AND s::INT > 3",
+        "FROM a, c WHERE id = k AND s::INT > 3",
+        "FROM a, b, b x WHERE id = b.k AND id = x.k AND x.is_sound AND b.k // j = 2",
+        "SELECT j FROM a GROUP BY j HAVING min(id) > 0 AND 12 // j > 3",
+        "WITH t AS (SELECT j, min(id) AS least FROM a GROUP BY j) \
+         FROM t WHERE least > 0 AND 12 // j > 3 UNION ALL FROM t WHERE least > 1 AND 12 // j > 4",
+    ]);
+}
+
+#[test]
+fn a_condition_fails_on_no_row_that_lacks_a_partner() {
+    check(&[
+        "FROM a JOIN c ON id = k AND s::INT > n",
+        "FROM a JOIN (FROM b WHERE is_sound) ON id = k AND s::INT >= k",
+        "FROM a JOIN c ON id = k AND s::INT > 3",
+        "FROM a FULL JOIN c ON id = k AND s::INT > 3",
+        "FROM c LEFT JOIN a ON id = k AND s::INT > 3",
+        "FROM c ANTI JOIN a ON id = k AND s::INT > n",
+        "FROM a FULL JOIN b ON id = k AND j + k > id AND s::INT > 3",
+        "FROM a LEFT JOIN b ON j > 0 AND s::INT = k",
+    ]);
+}
+
+#[test]
+fn a_null_guards_too() {
+    check(&[
+        "FROM a WHERE nullif(j, 0) > 0 AND s::INT > 3",
+        "SELECT if(id = 1 OR (nullif(j, 0) > 0 AND s::INT > 3), 1, 2) AS z FROM a",
+        "SELECT s::INT + nullif(j, 0) AS z FROM a",
+    ]);
+}
+
+#[test]
+fn a_row_that_passes_its_guards_still_fails_the_job() {
+    let shell = tables();
     for query in [
-        format!("FROM (FROM a WHERE {GUARD}) WHERE 12 // j > 3"),
-        format!("FROM (SELECT j, id * 2 AS twice FROM a) WHERE {GUARD} AND 12 // j > 3"),
-        format!("FROM a, (SELECT id AS k FROM a) WHERE {GUARD} AND 12 // j = k"),
+        "FROM a WHERE id IN (SELECT k FROM b) AND s::INT > 3",
+        "FROM a JOIN b ON id = k WHERE NOT is_sound AND s::INT > 3",
+        "FROM a JOIN b ON id = k AND s::INT > 3",
+        "FROM a JOIN b ON id = k AND s::INT > k",
+        "FROM b SEMI JOIN a ON id = k AND s::INT > k",
+        "FROM a FULL JOIN a x ON a.id = x.id AND a.s::INT <= x.s::INT",
+        "WITH t AS (SELECT DISTINCT s FROM a) FROM t WHERE s::INT > 3 UNION ALL FROM t WHERE s::INT > 4",
+        "SELECT greatest(s::INT, nullif(j, 0)) FROM a",
     ] {
-        known_issue("B61", "by zero", || shell.check_queries(&[(&query, "")], &["a"]));
+        shell.fails(&format!("sql `{query}` --into out"), 2, &["'none'"]);
     }
 }

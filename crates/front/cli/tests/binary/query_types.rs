@@ -43,9 +43,37 @@ fn char_keys_of_two_lengths_are_compared_at_the_greater() {
     ] {
         check_ids(&shell, &format!("sql `SELECT a.id FROM a {rest}`"), expected);
     }
-    let united = shell.json("sql `FROM (FROM a UNION ALL FROM b) WHERE code = 'BG'` --into united");
-    let check = || assert_ne!(united["rows"], 0, "the union is plain text");
-    lazyjoin_testbed::known_issue("B117", "plain text", check);
+    let united = "(FROM a UNION ALL SELECT id + 3, code FROM b UNION ALL SELECT 7, NULL) u";
+    for (rest, expected) in [
+        ("WHERE code = 'BG'", "2 5"),
+        ("WHERE code IN ('X', 'Y      ')", "3 6"),
+        ("WHERE 'BG' < code", "1 3 4 6"),
+        ("WHERE CASE code WHEN 'BG' THEN length(code) = 3 END", "5"),
+        ("WHERE code LIKE 'BG '", "5"),
+        ("GROUP BY id, code HAVING code IS DISTINCT FROM 'OSL'", "2 3 5 6 7"),
+        ("JOIN b USING (code)", "1 2 4 5 6"),
+        ("JOIN a ON a.code = u.code WHERE a.code = 'BG'", "2 5"),
+        ("JOIN (SELECT code || '' AS code FROM b) USING (code)", "4 5 6"),
+        ("WHERE code IN (SELECT code FROM b)", "1 2 4 5 6"),
+    ] {
+        check_ids(&shell, &format!("sql `SELECT u.id FROM {united} {rest}`"), expected);
+    }
+    // A filter on one key must reach the other only if it means the same there.
+    for (from, expected) in [
+        ("a JOIN (SELECT code || '' AS code FROM a) x USING (code)", "2"),
+        (
+            "a JOIN (SELECT (SELECT code FROM a y WHERE y.id = b.id) AS code FROM b) x USING (code)",
+            "2",
+        ),
+        ("a JOIN (SELECT max(code) AS code FROM a GROUP BY id) x USING (code)", "2"),
+        ("a JOIN (SELECT code FROM a UNION ALL SELECT NULL LIMIT 9) x USING (code)", "2"),
+        (
+            &format!("(FROM a WHERE (SELECT count(*) FROM {united} WHERE u.code = a.code) = 2) a"),
+            "2",
+        ),
+    ] {
+        check_ids(&shell, &format!("sql `SELECT a.id FROM {from} WHERE a.code = 'BG'`"), expected);
+    }
 }
 
 #[test]
@@ -90,6 +118,12 @@ fn a_member_of_a_struct_key_is_read_with_the_levels_of_its_own_table() {
     ] {
         check_ids(&shell, &format!("join l r --how full {flags}"), expected);
     }
+    shell.fails(
+        "sql `SELECT (SELECT k FROM r WHERE other = id) FROM l` --into new",
+        2,
+        &["yields a struct"],
+    );
+    shell.ok("sql `SELECT (SELECT any_value(k) FROM r WHERE other = id) AS k FROM l` --into new");
 }
 
 #[test]
@@ -105,14 +139,11 @@ fn a_merged_key_and_a_scalar_subquery_keep_their_zone_and_unit() {
         "FROM a FULL JOIN b USING (id, seen, wait)",
         "FROM a FULL JOIN b USING (id, seen, wait) FULL JOIN a c USING (id, seen, wait)",
         "SELECT id, (SELECT seen FROM b WHERE b.id = a.id) AS seen, (SELECT wait FROM b WHERE id = 3) AS wait FROM a",
+        "WITH t AS (FROM a FULL JOIN (SELECT DISTINCT * FROM b) USING (id, seen, wait)) SELECT x.* FROM t x JOIN t y USING (id)",
+        "WITH t AS (SELECT id, (SELECT seen FROM b WHERE b.id = a.id) AS seen, wait FROM a) FROM t UNION FROM t",
     ] {
         assert_eq!(columns(query), columns("FROM a"), "{query}");
     }
-    let shared = "WITH t AS (FROM a FULL JOIN (SELECT DISTINCT * FROM b) USING (id, seen, wait)) SELECT x.* FROM t x JOIN t y USING (id)";
-    let (found, expected) = (columns(shared), columns("FROM a"));
-    lazyjoin_testbed::known_issue("B57", "a scan computes", || {
-        assert_eq!(found, expected, "a scan computes the key");
-    });
     let values = "SELECT epoch_ms(seen) * wait AS id FROM (SELECT DISTINCT seen, wait FROM a FULL JOIN b USING (seen, wait))";
     check_ids(&shell, &format!("sql `{values}`"), "1 4 9");
 }
@@ -121,14 +152,29 @@ fn a_merged_key_and_a_scalar_subquery_keep_their_zone_and_unit() {
 fn an_int96_is_compared_in_microseconds_as_a_key_and_as_a_group() {
     let shell = written(
         "os.mkdir('a')
-rows = pa.table({'t': pa.array([1001, 1002], pa.timestamp('ns'))})
+times = pa.array([1001, 1002], pa.timestamp('ns'))
+rows = pa.table({'t': times, 's': pa.StructArray.from_arrays([times], ['t'])})
 pq.write_table(rows, 'a/0.parquet', use_deprecated_int96_timestamps=True)",
     );
     let count = |from| format!("sql `SELECT count(*) AS id FROM {from}`");
     check_ids(&shell, &count("a JOIN a b ON (a.t = b.t) IS TRUE"), "4");
-    for (from, rows) in [("a JOIN a b ON a.t = b.t", "4"), ("(SELECT DISTINCT t FROM a)", "1")] {
-        lazyjoin_testbed::known_issue("B118", "left: \"2\"", || {
-            check_ids(&shell, &count(from), rows)
-        });
+    for (from, rows) in [
+        ("a JOIN a b ON a.t = b.t", "4"),
+        ("a FULL JOIN a b USING (t) JOIN a c USING (t)", "8"),
+        ("a WHERE t IN (SELECT min(t) FROM a)", "2"),
+        ("a WHERE (SELECT count(*) FROM a b WHERE a.t = b.t) = 2", "2"),
+        ("(SELECT DISTINCT t FROM a)", "1"),
+        ("(SELECT t FROM a UNION SELECT t FROM a)", "1"),
+        ("(SELECT t FROM a EXCEPT SELECT max(t) FROM a)", "0"),
+        ("(SELECT count(DISTINCT t) AS n FROM a) WHERE n = 1", "1"),
+        ("(SELECT DISTINCT ON (t) t FROM a)", "1"),
+    ] {
+        check_ids(&shell, &count(from), rows);
     }
+    let columns =
+        |query| shell.json(&format!("sql `{query}` --into new --dry-run"))["columns"].clone();
+    assert_eq!(columns("SELECT DISTINCT t FROM a JOIN a b USING (t)"), columns("SELECT t FROM a"));
+    lazyjoin_testbed::known_issue("B118", "left: \"2\"", || {
+        check_ids(&shell, &count("(SELECT DISTINCT s FROM a)"), "1")
+    });
 }

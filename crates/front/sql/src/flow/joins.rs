@@ -32,7 +32,7 @@ impl Planner<'_> {
                 true => Sides { left: next, right: all },
                 false => Sides { left: all, right: next },
             };
-            let on = On::new(JoinType::Inner, ready, &flows);
+            let on = self.on(JoinType::Inner, ready, &flows);
             all = self.join(flows, on);
         }
         assert!(conjuncts.is_empty(), "each conjunct reads only the joined flows");
@@ -40,6 +40,9 @@ impl Planner<'_> {
     }
 
     pub(super) fn join(&self, flows: Sides<Flow>, mut on: On) -> Flow {
+        for key in on.keys.iter_mut().flat_map(|it| [&mut it.sides.left, &mut it.sides.right]) {
+            *key = key.as_column().and_then(|it| self.sql_value(it)).unwrap_or(key.clone());
+        }
         let can_look_up = |side: Side| {
             on.nearest.is_none()
                 && !on.keys.iter().any(Key::is_nested)
@@ -75,7 +78,10 @@ impl Planner<'_> {
         let columns = &left.columns | &right.columns;
         // A check must read the very rows that are joined, so a stage of its own chooses those.
         let input = |flow: Flow, side| {
-            if self.is_checked { flow.into_scan() } else { flow }.into_input(side, &on)
+            // A filter that waited until after the join would guard nothing in it.
+            let may_guard = flow.after.iter().any(|it| matches!(it, Operation::Filter(_)));
+            let is_apart = self.is_checked || (may_guard && self.can_fail(&on));
+            if is_apart { flow.into_scan() } else { flow }.into_input(side, &on)
         };
         let ((left, mut after), (right, others)) =
             (input(left, Side::Left), input(right, Side::Right));
@@ -86,6 +92,35 @@ impl Planner<'_> {
             columns,
             ..Exchange { left, right: Some(right), on, keeps_keys_whole }.into_flow()
         }
+    }
+
+    pub(super) fn can_fail(&self, on: &On) -> bool {
+        let keys = on.keys.iter().flat_map(|it| [&it.sides.left, &it.sides.right]);
+        keys.chain(&on.conditions).any(|it| it.can_fail(self.resolved))
+    }
+
+    /// Divides the conjuncts into keys and conditions.
+    pub(super) fn on(&self, how: JoinType, conjuncts: Vec<Scalar>, flows: &Sides<Flow>) -> On {
+        let mut on = On { how, keys: Vec::new(), conditions: Vec::new(), nearest: None };
+        for conjunct in conjuncts.into_iter().filter(|it| *it != Scalar::truth(true)) {
+            let Some(mut key) = Key::of(&conjunct, flows.map(|it| it)) else {
+                on.conditions.push(conjunct);
+                continue;
+            };
+            // A key is computed before any condition is tested, so it repeats its own side's guards.
+            for side in Side::BOTH {
+                for guard in on.conditions.iter().rev().filter(|it| flows[side].has(it)) {
+                    let value = &mut key.sides[side];
+                    if value.can_fail(self.resolved) {
+                        let case =
+                            Template::new("CASE WHEN $0 THEN $1 END", value.data_type().clone());
+                        *value = Scalar::call(case, [guard.clone(), value.clone()]);
+                    }
+                }
+            }
+            on.keys.push(key);
+        }
+        on
     }
 }
 
@@ -134,17 +169,6 @@ impl Flow {
 }
 
 impl On {
-    pub(super) fn new(how: JoinType, conjuncts: Vec<Scalar>, flows: &Sides<Flow>) -> On {
-        let mut on = On { how, keys: Vec::new(), conditions: Vec::new(), nearest: None };
-        for conjunct in conjuncts.into_iter().filter(|it| *it != Scalar::truth(true)) {
-            match Key::of(&conjunct, flows.map(|it| it)) {
-                Some(key) => on.keys.push(key),
-                None => on.conditions.push(conjunct),
-            }
-        }
-        on
-    }
-
     /// What it reads of the rows, once their keys have matched.
     pub(super) fn columns(&self) -> BTreeSet<Column> {
         let near =

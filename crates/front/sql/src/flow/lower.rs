@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use arrow_schema::DataType;
+use arrow_schema::{DataType, TimeUnit};
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{self as logical, Expr, LogicalPlan};
 use lazyjoin_model::{JoinRequest, JoinType, Side, Sides};
@@ -17,13 +17,15 @@ use crate::template::{Ceiling, Kind, Template};
 use crate::{Result, Setting};
 
 pub(super) struct Planner<'a> {
-    resolved: &'a Resolved,
+    pub resolved: &'a Resolved,
     shared: &'a Shared,
     /// The flow and the row of each shared relation that has been read so far, by its position.
     results: HashMap<usize, (Rc<Flow>, Row)>,
     pub lookup_bytes_max: u64,
     /// Whether a check repeats the join, with its scans but without its later steps.
     pub is_checked: bool,
+    /// Whether a stored `TIMESTAMP` may have more digits than that type has, as an INT96 can.
+    hides_nanoseconds: bool,
     names: Unique,
     count: usize,
     /// What the user calls the values that DataFusion names after their expressions.
@@ -41,8 +43,19 @@ pub fn request(
 ) -> Result<JoinRequest> {
     let (results, names, hints) = Default::default();
     let (lookup_bytes_max, is_checked) = (setting.lookup_bytes_max, setting.checks.need_stages());
-    let mut planner =
-        Planner { resolved, shared, results, lookup_bytes_max, is_checked, names, count: 0, hints };
+    let hides_nanoseconds =
+        resolved.scans.iter().any(|it| lazyjoin_rows::hides_nanoseconds(&it.table.schema));
+    let mut planner = Planner {
+        resolved,
+        shared,
+        results,
+        lookup_bytes_max,
+        is_checked,
+        hides_nanoseconds,
+        names,
+        count: 0,
+        hints,
+    };
     let (flow, row) = planner.lower(plan)?;
     let result = Vec::from_iter(
         resolved.names.iter().cloned().zip(names_of(plan).map(|it| row[it].clone())),
@@ -99,7 +112,7 @@ impl Planner<'_> {
                 row.extend(others);
                 let conjuncts = self.scalars(it.filter.iter().flat_map(split_conjunction), &row)?;
                 let flows = Sides { left, right };
-                let on = On::new(how, conjuncts, &flows);
+                let on = self.on(how, conjuncts, &flows);
                 Ok((self.join(flows, on), row))
             }
             other => unreachable!("nothing writes {}", other.display()),
@@ -126,10 +139,7 @@ impl Planner<'_> {
             .cloned()
             .map_or_else(|| self.lower(plan).map(|(flow, row)| (Rc::new(flow), row)), Ok)?;
         let column = |name: &String| {
-            // Only `Kind::NoGroup` is missing, which nothing reads.
-            let Some(it) = stored.get(name) else {
-                return (name.clone(), self.new_column(name, &DataType::Null));
-            };
+            let it = &stored[name];
             let info =
                 ColumnInfo { stored_name: it.name.clone(), ..self.describe(name, &it.data_type) };
             (name.clone(), Rc::new(info))
@@ -176,7 +186,9 @@ impl Planner<'_> {
             let Expr::WindowFunction(call) = expr.clone().unalias() else {
                 unreachable!("it is a window")
             };
-            let mut column = |expr| self.column(&mut flow, expr, &row, "");
+            let mut column = |expr| {
+                self.column(&mut flow, expr, &row, "").map(|it| self.comparable(&mut flow, &it))
+            };
             let within = call.params.partition_by.iter().map(&mut column).collect::<Result<_>>()?;
             let order = call.params.order_by.iter().map(|it| {
                 Ok(SortKey {
@@ -199,15 +211,32 @@ impl Planner<'_> {
         let mut names = aggregate.schema.fields().iter().map(|it| it.name());
         for (expr, name) in aggregate.group_expr.iter().zip(&mut names) {
             if as_call(expr).is_none_or(|it| it.0.kind != Kind::NoGroup) {
-                groups.push(self.column(&mut flow, expr, &below, name)?);
-                row.insert(name.clone(), groups[groups.len() - 1].clone());
+                let mut shown = self.column(&mut flow, expr, &below, name)?;
+                groups.push(self.comparable(&mut flow, &shown));
+                if groups.last() != Some(&shown) {
+                    let any =
+                        Template::plain_aggregate("min", std::slice::from_ref(&shown.data_type));
+                    values.push(self.value(&any, vec![shown], name));
+                    shown = values[values.len() - 1].column.clone();
+                }
+                row.insert(name.clone(), shown);
+            } else {
+                // It may be passed on, but nothing reads it.
+                let (name, data_type) = (name.clone(), DataType::Null);
+                row.insert(
+                    name.clone(),
+                    ColumnInfo { number: 0, stored_name: name.clone(), name, data_type }.into(),
+                );
             }
         }
         for (expr, name) in aggregate.aggr_expr.iter().zip(names) {
             let (template, operands) = as_call(expr).expect("it is an aggregate");
             let operands = operands.iter().map(|it| self.column(&mut flow, it, &below, ""));
             let operands = operands.collect::<Result<_>>()?;
-            let value = self.value(template, operands, name);
+            let mut value = self.value(template, operands, name);
+            if value.is_distinct && value.function == "count" {
+                value.arguments.iter_mut().for_each(|it| *it = self.comparable(&mut flow, it));
+            }
             row.insert(name.clone(), value.column.clone());
             values.push(value);
         }
@@ -297,7 +326,7 @@ impl Planner<'_> {
         });
         let nearest =
             Some(Nearest { columns, is_below: as_of.is_below, may_equal: as_of.may_equal });
-        let on = On { nearest, ..On::new(as_of.how, equalities.collect::<Result<_>>()?, &flows) };
+        let on = On { nearest, ..self.on(as_of.how, equalities.collect::<Result<_>>()?, &flows) };
         Ok((self.join(flows, on), row))
     }
 
@@ -305,6 +334,20 @@ impl Planner<'_> {
     fn column(&mut self, flow: &mut Flow, expr: &Expr, row: &Row, name: &str) -> Result<Column> {
         let scalar = self.scalar(expr, row)?;
         Ok(self.computed(flow, scalar, name))
+    }
+
+    /// Keys, groups and orders go by stored values. Returns the column's value in SQL, if that may be another.
+    pub fn sql_value(&self, column: &Column) -> Option<Scalar> {
+        let is_cut = self.hides_nanoseconds
+            && column.data_type == DataType::Timestamp(TimeUnit::Microsecond, None);
+        is_cut.then(|| {
+            Scalar::call(Template::new("coalesce($0)", column.data_type.clone()), [column.into()])
+        })
+    }
+
+    /// A column that stores its [`Planner::sql_value`].
+    fn comparable(&mut self, flow: &mut Flow, column: &Column) -> Column {
+        self.sql_value(column).map_or(column.clone(), |it| self.computed(flow, it, ""))
     }
 
     pub fn computed(&mut self, flow: &mut Flow, scalar: Scalar, name: &str) -> Column {

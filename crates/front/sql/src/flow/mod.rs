@@ -15,8 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
+use lazyjoin_predicate::AS_STORED;
 
 use crate::Table;
+use crate::template::Kind;
 pub use lower::request;
 use scalar::{Column, Scalar};
 
@@ -188,7 +190,10 @@ impl Exchange {
 impl Operation {
     fn fits_a_scan(&self) -> bool {
         match self {
-            Operation::Compute(_, Scalar::Call(it, _)) => it.kind != crate::template::Kind::Fence,
+            // Only a projection can choose among stored values.
+            Operation::Compute(_, Scalar::Call(it, _)) => {
+                it.kind != Kind::Fence && !it.text.starts_with(AS_STORED)
+            }
             other => matches!(other, Operation::Filter(_) | Operation::Compute(..)),
         }
     }

@@ -28,8 +28,10 @@ impl Planner<'_> {
         let is_left_smaller = flows.left.size.bytes < flows.right.size.bytes;
         let b = if is_left_smaller && on.how.emits_pairs() { Side::Left } else { Side::Right };
         let turned = if b == Side::Right { on.clone() } else { on.clone().swapped() };
-        let Some(Rotation { a, lower, upper }) = rotation(&flows[b.other()], &flows[b], turned)
-        else {
+        // The second join would see rows that the first drops.
+        let rotation =
+            rotation(&flows[b.other()], &flows[b], turned).filter(|_| !self.can_fail(&on));
+        let Some(Rotation { a, lower, upper }) = rotation else {
             return ControlFlow::Continue((flows, on));
         };
         let (Sides { left: Flow { start, after, mut columns, .. }, right: b }, _) =

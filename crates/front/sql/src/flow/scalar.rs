@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow_schema::DataType;
 
+use crate::resolve::Resolved;
 use crate::template::{Template, identifier};
 
 /// It has one name in all stages of a query, which no other column has.
@@ -51,6 +52,11 @@ impl Scalar {
             Scalar::Column(column) => [column.clone()].into(),
             Scalar::Call(_, operands) => operands.iter().flat_map(Scalar::columns).collect(),
         }
+    }
+
+    pub fn can_fail(&self, resolved: &Resolved) -> bool {
+        matches!(self, Scalar::Call(it, operands)
+            if resolved.fallible.contains(&it.text) || operands.iter().any(|it| it.can_fail(resolved)))
     }
 
     pub fn replacing(&self, replace: &impl Fn(&Column) -> Option<Scalar>) -> Scalar {

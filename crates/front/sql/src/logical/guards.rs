@@ -1,75 +1,168 @@
-//! Keeps a conjunct that can fail above the join which an earlier conjunct has become, so that `AND` guards
-//! from left to right in `kind IN (SELECT ...) AND text::INTEGER > 5` too.
+//! Lets `AND` guard from left to right, though its conjuncts are pushed down to different places.
 //!
-//! Such a conjunct may be a guard itself. So it is held back only if all that it could guard is too.
+//! A conjunct that can fail, and that would get below one of its guards, is tested twice. A [`lenient`] copy,
+//! which is true wherever it fails, goes down as the conjunct would have, and so skips the same files and guards
+//! the same later ones. The conjunct itself is [`pinned`] above its guards.
 
-use datafusion_common::Result;
+use std::collections::BTreeSet;
+
 use datafusion_common::tree_node::TreeNode;
-use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion_common::{Column, Result};
+use datafusion_expr::expr_rewriter::strip_outer_reference;
+use datafusion_expr::utils::{conjunction, split_conjunction};
+use datafusion_expr::{Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, col};
+use lazyjoin_predicate::TRUE_ON_ERROR;
 
-use super::Shared;
-use super::opaque::as_call;
+use super::opaque::{as_call, call};
+use super::sinking::lowered;
+use super::subqueries::filtered;
 use crate::resolve::Resolved;
-use crate::template::{Equality, Kind};
+use crate::template::{Kind, Template};
 
-/// No filter is pushed below it. It is a limit, which planning otherwise ignores.
-pub fn barrier(plan: LogicalPlan) -> Result<LogicalPlan> {
-    LogicalPlanBuilder::from(plan).limit(0, Some(1))?.build()
+type Columns = BTreeSet<Column>;
+
+pub fn lenient(conjunct: Expr) -> Expr {
+    call(Template::test(&format!("{TRUE_ON_ERROR}($0)")).of_kind(Kind::Strict), [conjunct])
 }
 
-/// Removes the first conjunct that can fail and follows one with a subquery, and all later ones but plain
-/// comparisons. References to the outer query go with them, since those cannot be pulled up through a barrier.
-pub fn take_guarded(
-    conjuncts: &mut Vec<Expr>,
-    input: &LogicalPlan,
-    resolved: &Resolved,
-    shared: &Shared,
-) -> Vec<Expr> {
-    let Some(guard) = conjuncts.iter().position(has_subquery) else { return Vec::new() };
-    if has_fallible(input, resolved, shared)
-        || conjuncts.iter().any(|it| it.contains_outer() && has_subquery(it))
-    {
-        return Vec::new();
+/// The same test, which goes no further down than the `anchors` can.
+fn pinned(conjunct: Expr, anchors: impl IntoIterator<Item = Expr>) -> Expr {
+    call(Template::test("$0"), [conjunct].into_iter().chain(anchors))
+}
+
+/// Tests the conjuncts right above the plan. Other filters may pass them. `anchor` is a name for a new column.
+pub fn pin_above(plan: LogicalPlan, conjuncts: Vec<Expr>, anchor: &str) -> Result<LogicalPlan> {
+    let fence = call(Template::test("true").of_kind(Kind::Fence), []).alias(anchor);
+    let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([fence]);
+    let plan = LogicalPlanBuilder::from(plan).project(columns)?.build()?;
+    filtered(plan, conjuncts.into_iter().map(|it| pinned(it, [col(anchor)])).collect())
+}
+
+/// The join's condition, in which each conjunct that would overtake an earlier one stays in the join.
+pub fn guarded_condition(join: &Join, resolved: &Resolved) -> Option<Expr> {
+    let mut all = Vec::new();
+    for conjunct in split_conjunction(join.filter.as_ref()?) {
+        let columns = columns_of(conjunct);
+        let has_all = |side: &&LogicalPlan| columns.iter().all(|it| side.schema().has_column(it));
+        let side = [&*join.left, &join.right].into_iter().find(has_all);
+        let read = Columns::from_iter(all.iter().flat_map(columns_of));
+        let anchor = side.and_then(|side| {
+            let mut anchors = read.iter().cloned().chain(columns_of(join.filter.as_ref()?));
+            anchors
+                .find(|it| !side.schema().has_column(it))
+                .filter(|_| overtakes(conjunct, &all, side, resolved))
+        });
+        match anchor {
+            Some(it) => all
+                .extend([lenient(conjunct.clone()), pinned(conjunct.clone(), [Expr::Column(it)])]),
+            None => all.push(conjunct.clone()),
+        }
     }
-    let last_to_stay = conjuncts.iter().rposition(|it| !is_plain(it) && joins(it, input));
-    let start = (guard.max(last_to_stay.unwrap_or(0)) + 1..conjuncts.len())
-        .find(|&at| can_fail(&conjuncts[at], resolved));
-    let Some(start) = start else { return Vec::new() };
-    let guarded = Vec::from_iter(conjuncts.extract_if(start.., |it| !is_plain(it)));
-    [conjuncts.extract_if(.., |it| it.contains_outer()).collect(), guarded].concat()
+    conjunction(all)
 }
 
-fn can_fail(expr: &Expr, resolved: &Resolved) -> bool {
+/// Whether the conjunct could fail on a row that the `earlier` ones, or the filters within the plan, drop.
+pub fn overtakes(
+    conjunct: &Expr,
+    earlier: &[Expr],
+    plan: &LogicalPlan,
+    resolved: &Resolved,
+) -> bool {
+    let descent = Descent {
+        resolved,
+        may_be_key: as_call(conjunct).is_some_and(|(it, _)| match it.kind {
+            Kind::Equal(_) | Kind::Unequal(_) => true,
+            _ => it.kind == Kind::Other && it.text.contains(" BETWEEN "),
+        }),
+    };
+    let guards = earlier.iter().map(|it| Some(columns_of(it))).collect();
+    !conjunct.contains_outer()
+        && conjunct.any_column_refs()
+        && descent.overtakes(plan, &columns_of(conjunct), can_fail(conjunct, resolved), guards)
+}
+
+/// Whether it can fail once it has been pushed into the plan, whose computed columns it then takes over.
+pub fn may_fail_in(conjunct: &Expr, plan: &LogicalPlan, resolved: &Resolved) -> bool {
+    let descent = Descent { resolved, may_be_key: false };
+    descent.overtakes(plan, &columns_of(conjunct), can_fail(conjunct, resolved), vec![None])
+}
+
+/// Follows one conjunct down a plan.
+struct Descent<'a> {
+    resolved: &'a Resolved,
+    /// Whether a join whose two sides it reads could match or search by it. It must then stay as it is.
+    may_be_key: bool,
+}
+
+impl Descent<'_> {
+    /// `guards` has the columns of `plan` that each guard reads, or `None` for one that has stayed behind.
+    fn overtakes(
+        &self,
+        plan: &LogicalPlan,
+        columns: &Columns,
+        mut is_fallible: bool,
+        mut guards: Vec<Option<Columns>>,
+    ) -> bool {
+        match plan {
+            LogicalPlan::Filter(it) => guards.push(Some(columns_of(&it.predicate))),
+            LogicalPlan::Join(Join {
+                join_type: JoinType::LeftSemi | JoinType::LeftAnti, ..
+            }) => guards.push(None),
+            LogicalPlan::Projection(it) => {
+                let mut read =
+                    columns.iter().filter_map(|it| plan.schema().maybe_index_of_column(it));
+                is_fallible |= read.any(|at| can_fail(&it.expr[at], self.resolved));
+            }
+            _ => {}
+        }
+        let inputs =
+            plan.inputs().into_iter().filter_map(|it| Some((it, lowered(plan, it, columns)?)));
+        let inputs = Vec::from_iter(inputs);
+        if inputs.is_empty() {
+            let is_here = |guard: &Columns| guard.iter().all(|it| plan.schema().has_column(it));
+            return is_fallible
+                && !(self.may_be_key && matches!(plan, LogicalPlan::Join(_)))
+                && !guards.iter().all(|it| it.as_ref().is_some_and(is_here));
+        }
+        inputs.into_iter().any(|(input, columns)| {
+            let guards = guards.iter().map(|it| lowered(plan, input, it.as_ref()?));
+            self.overtakes(input, &columns, is_fallible, guards.collect())
+        })
+    }
+}
+
+pub fn can_fail(expr: &Expr, resolved: &Resolved) -> bool {
     expr.exists(|it| Ok(as_call(it).is_some_and(|it| resolved.fallible.contains(&it.0.text))))
         .expect("the test cannot fail")
-}
-
-/// Whether the plan computes something that can fail, from which a filter that is pushed into it may keep rows.
-fn has_fallible(plan: &LogicalPlan, resolved: &Resolved, shared: &Shared) -> bool {
-    let inputs = match plan {
-        LogicalPlan::TableScan(it) => Vec::from_iter(shared.named(&it.table_name).map(|it| it.1)),
-        _ => plan.inputs(),
-    };
-    plan.expressions().iter().any(|it| can_fail(it, resolved))
-        || inputs.into_iter().any(|it| has_fallible(it, resolved, shared))
-}
-
-/// Whether it only compares columns, with constants or with each other, and so needs no guard.
-fn is_plain(conjunct: &Expr) -> bool {
-    as_call(conjunct).is_some_and(|(template, operands)| {
-        matches!(template.kind, Kind::Bound(_) | Kind::Equal(Equality { is_alike: true, .. }))
-            && operands.iter().all(|it| it.try_as_col().is_some())
-    })
 }
 
 pub fn has_subquery(expr: &Expr) -> bool {
     expr.exists(|it| Ok(matches!(it, Expr::Exists(_)))).expect("the test cannot fail")
 }
 
-/// Whether it reads both sides of a join, which could be a cross product without it.
-fn joins(conjunct: &Expr, plan: &LogicalPlan) -> bool {
-    let has_all =
-        |side: &&LogicalPlan| conjunct.column_refs().iter().all(|it| side.schema().has_column(it));
+/// The side of an inner join that has all that the conjunct reads.
+pub fn side_of(conjunct: &Expr, plan: &LogicalPlan) -> Option<usize> {
+    let LogicalPlan::Join(Join { join_type: JoinType::Inner, .. }) = plan else { return None };
+    let columns = columns_of(conjunct);
+    plan.inputs().iter().position(|side| columns.iter().all(|it| side.schema().has_column(it)))
+}
+
+/// Whether it reads both sides of one of the inner joins at the top of the plan.
+pub fn joins(conjunct: &Expr, plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Join(_))
-        && plan.inputs().into_iter().find(has_all).is_none_or(|side| joins(conjunct, side))
+        && side_of(conjunct, plan).is_none_or(|side| joins(conjunct, plan.inputs()[side]))
+}
+
+/// With those that its subqueries read of the outer row.
+fn columns_of(expr: &Expr) -> Columns {
+    let mut columns = Columns::from_iter(expr.column_refs().into_iter().cloned());
+    let note = |it: &Expr| {
+        if let Expr::Exists(it) = it {
+            let outer = it.subquery.subquery.all_out_ref_exprs().into_iter();
+            columns.extend(outer.flat_map(|it| columns_of(&strip_outer_reference(it))));
+        }
+        Ok(false)
+    };
+    expr.exists(note).expect("the test cannot fail");
+    columns
 }

@@ -6,13 +6,14 @@ mod guards;
 mod implied;
 mod opaque;
 mod shared;
+mod sinking;
 mod subqueries;
 
 use std::sync::Arc;
 
 use datafusion_common::DataFusionError;
 use datafusion_common::tree_node::{Transformed, TreeNode};
-use datafusion_expr::LogicalPlan;
+use datafusion_expr::{LogicalPlan, LogicalPlanBuilder};
 use datafusion_optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion_optimizer::push_down_filter::PushDownFilter;
 use datafusion_optimizer::{Optimizer, OptimizerContext};
@@ -71,7 +72,7 @@ fn optimize(
     };
     let (plan, mut shared) = subqueries::into_joins(plan, resolved, checked.left || checked.right)?;
     let plan = move_filters(plan, &shared)?;
-    shared.optimize(&plan, move_filters)?;
+    shared.optimize(&plan, resolved, move_filters)?;
     Ok((plan, shared))
 }
 
@@ -80,7 +81,8 @@ fn optimize(
 fn guard_total(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>, DataFusionError> {
     match &plan {
         LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => {
-            guards::barrier(plan).map(Transformed::yes)
+            // No filter is pushed below a limit, which planning otherwise ignores.
+            LogicalPlanBuilder::from(plan).limit(0, Some(1))?.build().map(Transformed::yes)
         }
         _ => Ok(Transformed::no(plan)),
     }

@@ -12,9 +12,12 @@ use datafusion_common::{Column, Result, TableReference};
 use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use sqlparser::tokenizer::Span;
 
+use super::guards::{lenient, may_fail_in};
 use super::opaque::{as_call, call, table_of};
+use super::sinking::sinking;
 use super::subqueries::{filtered, substitute};
 use crate::joined;
+use crate::resolve::Resolved;
 use crate::template::{Kind, Template, hole};
 
 const PREFIX: &str = "shared";
@@ -70,6 +73,7 @@ impl Shared {
     pub(super) fn optimize(
         &mut self,
         last: &LogicalPlan,
+        resolved: &Resolved,
         optimize: impl Fn(LogicalPlan, &Shared) -> Result<LogicalPlan>,
     ) -> Result<()> {
         for at in (0..self.0.len()).rev() {
@@ -87,7 +91,12 @@ impl Shared {
                     Ok(TreeNodeRecursion::Continue)
                 })?;
             }
-            let tests = true_of_any(&filters, &plan);
+            // A test may lack the guards of its conjuncts. The readers repeat those conjuncts, and fail if they must.
+            let mut tests = true_of_any(&filters, &plan);
+            tests
+                .iter_mut()
+                .filter(|it| may_fail_in(it, &plan, resolved))
+                .for_each(|it| *it = lenient(it.clone()));
             self.0[at].1 = optimize(filtered(plan, tests)?, self)?;
         }
         Ok(())
@@ -121,39 +130,6 @@ fn true_of_any(readers: &[Vec<Expr>], plan: &LogicalPlan) -> Vec<Expr> {
     let fits = |test: &Expr| room.checked_sub(text_bytes(test)).map(|rest| room = rest).is_some();
     let tests = bounds.chain(sets.iter().map(|set| any(&|it| set.contains(&it)))).flatten();
     tests.filter(|it| seen.insert(it.to_string())).filter(fits).collect()
-}
-
-/// For each node, from the scans up, the conjuncts that can go down to it. Each comes with the columns of
-/// `plan` that it reads.
-fn sinking<'a>(
-    plan: &LogicalPlan,
-    conjuncts: Vec<(&'a Expr, BTreeSet<Column>)>,
-) -> Vec<Vec<&'a Expr>> {
-    let below = plan.inputs().into_iter().flat_map(|input| {
-        let lowered = conjuncts.iter().filter_map(|(conjunct, columns)| {
-            let each = columns.iter().map(|it| sources(plan, input, it));
-            Some((*conjunct, each.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect()))
-        });
-        sinking(input, lowered.collect())
-    });
-    below.chain([conjuncts.iter().map(|it| it.0).collect()]).collect()
-}
-
-/// The columns of `input` that a column of `plan` is made from, if a filter on it can go below `plan`.
-fn sources(plan: &LogicalPlan, input: &LogicalPlan, column: &Column) -> Option<Vec<Column>> {
-    let at = plan.schema().maybe_index_of_column(column)?;
-    let read_by = |expr: &Expr| expr.column_refs().into_iter().cloned().collect();
-    let is_divided = |window: &Expr| {
-        matches!(window.clone().unalias(), Expr::WindowFunction(it)
-            if it.params.partition_by.iter().any(|it| it.try_as_col() == Some(column)))
-    };
-    match plan {
-        LogicalPlan::Projection(it) => it.expr.get(at).map(read_by),
-        LogicalPlan::Aggregate(it) => it.group_expr.get(at).map(read_by),
-        LogicalPlan::Union(_) => Some(vec![input.schema().qualified_field(at).into()]),
-        LogicalPlan::Window(it) if !it.window_expr.iter().all(is_divided) => None,
-        _ => input.schema().has_column(column).then(|| vec![column.clone()]),
-    }
 }
 
 fn bounded_column(conjunct: &Expr) -> Option<&Column> {

@@ -81,12 +81,15 @@ impl Rewriter<'_> {
     }
 
     fn node(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
-        if !node.expressions().iter().any(has_subquery) {
-            return node.recompute_schema();
-        }
-        let mut input = node.inputs()[0].clone();
+        let has_subquery = node.expressions().iter().any(has_subquery);
+        let Some(mut input) = node.inputs().first().copied().cloned() else { return Ok(node) };
         match node {
             LogicalPlan::Filter(filter) => self.filter(input, filter.predicate),
+            LogicalPlan::Join(mut join) if !has_subquery && !self.is_checked => {
+                join.filter = guards::guarded_condition(&join, self.resolved);
+                LogicalPlan::Join(join).recompute_schema()
+            }
+            node if !has_subquery => node.recompute_schema(),
             LogicalPlan::Join(mut join) if join.join_type == JoinType::Inner => {
                 let condition = join.filter.take().expect("it has a subquery");
                 self.filter(LogicalPlan::Join(join), condition)
@@ -97,7 +100,7 @@ impl Rewriter<'_> {
                     self.values_on_sides(outer.filter.expect("it has a subquery"), &mut sides)?;
                 let [mut left, right] = sides;
                 join(&mut left, right, outer.join_type, vec![condition])?;
-                Ok(left)
+                self.node(left)
             }
             LogicalPlan::AsOfJoin(_) => refuse("a subquery in the ON of an ASOF join"),
             node => {
@@ -111,31 +114,63 @@ impl Rewriter<'_> {
         }
     }
 
-    fn filter(&mut self, input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
-        let mut conjuncts = split_conjunction_owned(predicate);
-        let guarded = match self.is_checked {
-            true => Vec::new(),
-            false => guards::take_guarded(&mut conjuncts, &input, self.resolved, &self.shared),
-        };
-        let plan = self.apply(input, conjuncts)?;
-        match conjunction(guarded) {
-            None => Ok(plan),
-            Some(rest) => self.filter(guards::barrier(plan)?, rest),
+    fn filter(&mut self, mut input: LogicalPlan, predicate: Expr) -> Result<LogicalPlan> {
+        let (conjuncts, mut rest) = (split_conjunction_owned(predicate), Vec::new());
+        // What joins two tables cannot wait for its guards, so those go down to their own tables.
+        let is_key = |it: &Expr| guards::can_fail(it, self.resolved) && guards::joins(it, &input);
+        let guard_count = conjuncts.iter().rposition(is_key).unwrap_or(0);
+        for (at, conjunct) in conjuncts.into_iter().enumerate() {
+            let can_sink = at < guard_count
+                && has_subquery(&conjunct)
+                && !guards::joins(&conjunct, &input)
+                && !guards::overtakes(&conjunct, &rest, &input, self.resolved);
+            match can_sink {
+                true => input = self.apply_below(input, conjunct)?,
+                false => rest.push(conjunct),
+            }
+        }
+        self.apply(input, rest)
+    }
+
+    /// Applies the conjunct to the one table of an inner join that it reads.
+    fn apply_below(&mut self, plan: LogicalPlan, conjunct: Expr) -> Result<LogicalPlan> {
+        match (guards::side_of(&conjunct, &plan), plan) {
+            (Some(at), LogicalPlan::Join(mut join)) => {
+                let side = if at == 0 { &mut join.left } else { &mut join.right };
+                *side = self.apply_below(LogicalPlan::clone(side), conjunct)?.into();
+                LogicalPlan::Join(join).recompute_schema()
+            }
+            (_, table) => self.apply(table, vec![conjunct]),
         }
     }
 
     fn apply(&mut self, mut input: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
-        let mut rest = Vec::new();
+        let (mut rest, mut held) = (Vec::new(), Vec::new());
         for conjunct in conjuncts {
             let conjunct = conjunct
                 .map_children(|it| self.values_in(it, &mut input).map(Transformed::yes))
                 .data()?;
-            match Subquery::of(&conjunct).filter(|it| *it.kind != Use::Scalar) {
-                Some(test) => rest.extend(self.sift(&test, &mut input)?),
-                None => rest.push(self.values_in(conjunct, &mut input)?),
+            let test = match Subquery::of(&conjunct).filter(|it| *it.kind != Use::Scalar) {
+                Some(test) => self.sift(&test, &mut input)?,
+                None => Some(self.values_in(conjunct, &mut input)?),
+            };
+            match test {
+                Some(test)
+                    if !self.is_checked
+                        && guards::overtakes(&test, &rest, &input, self.resolved) =>
+                {
+                    rest.push(guards::lenient(test.clone()));
+                    held.push(test);
+                }
+                test => rest.extend(test),
             }
         }
-        filtered(input, rest)
+        if held.is_empty() {
+            return filtered(input, rest);
+        }
+        // References to the outer query are pulled up later, which would take the anchor away.
+        let (outer, own) = rest.into_iter().partition(Expr::contains_outer);
+        filtered(guards::pin_above(filtered(input, own)?, held, &self.new_name())?, outer)
     }
 
     /// Applies a test as a semi or anti join. Returns what must be true of a row besides.
@@ -258,6 +293,11 @@ impl Rewriter<'_> {
             let right = LogicalPlanBuilder::from(pulled.plan).project(named)?.build()?;
             join(input, right, JoinType::Left, conditions.collect())?;
             return Ok(strip_outer_reference(substitute(&value, &columns, &renamed)));
+        }
+        if let DataType::Struct(_) = data_type {
+            return refuse(
+                "a scalar subquery that yields a struct, a list or a map, other than by `any_value`,",
+            );
         }
         let first =
             call(Template::plain_aggregate("first", std::slice::from_ref(data_type)), [value]);
@@ -399,11 +439,15 @@ impl Rewriter<'_> {
         Ok(Pulled { plan, values, conditions, is_total })
     }
 
+    fn new_name(&mut self) -> String {
+        self.names += 1;
+        format!("s{}", self.names)
+    }
+
     /// Each expression under a new name, and the columns of those names.
     fn named(&mut self, exprs: impl IntoIterator<Item = Expr>) -> (Vec<Expr>, Vec<Expr>) {
         let name = |expr: Expr| {
-            self.names += 1;
-            let name = format!("s{}", self.names);
+            let name = self.new_name();
             (expr.alias(&name), col(name))
         };
         exprs.into_iter().map(name).unzip()

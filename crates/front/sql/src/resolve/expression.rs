@@ -1,7 +1,7 @@
 //! Turns an expression into calls of templates.
 
 use arrow_schema::DataType;
-use lazyjoin_predicate::{PredicateError, excerpt, is_comparison};
+use lazyjoin_predicate::{PredicateError, char_length, excerpt, is_comparison};
 use sqlparser::ast::{
     BinaryOperator, CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
     InTarget, Query, UnaryOperator, Value,
@@ -66,7 +66,10 @@ impl Resolver<'_> {
             _ => split(tree).ok_or_else(|| unsupported(tree))?,
         };
         let terms = trees.iter().map(|it| self.term(it, scope, depth + 1));
-        let terms = terms.collect::<Result<Vec<_>>>()?;
+        let mut terms = terms.collect::<Result<Vec<_>>>()?;
+        self.compare(
+            terms.iter_mut().enumerate().filter(|it| is_compared(tree, it.0)).map(|it| it.1),
+        );
 
         // Constants stay in the text, where the evaluator can tell that they are literals.
         let (mut operands, mut fillings) = (Vec::new(), Vec::new());
@@ -174,8 +177,16 @@ impl Resolver<'_> {
             _ => return Ok(None),
         };
         let subjects = subjects.iter().map(|it| self.value(it, scope));
-        let subjects = subjects.collect::<Result<Vec<_>>>()?;
-        let inner = self.query(query, &Context { outer: Some(scope), ..scope.context.clone() })?;
+        let mut subjects = subjects.collect::<Result<Vec<_>>>()?;
+        let mut inner =
+            self.query(query, &Context { outer: Some(scope), ..scope.context.clone() })?;
+        subjects
+            .iter_mut()
+            .zip(&mut inner.columns)
+            .for_each(|(it, (_, column))| self.compare([it, column]));
+        if !inner.columns.iter().all(|it| it.1.is_column()) {
+            inner = self.project(&inner.columns, &format!("FROM ({})", inner.sql))?;
+        }
         let (kind, data_type) = match tree {
             Expr::Exists { .. } => (Use::Exists, DataType::Boolean),
             _ if inner.columns.len() != subjects.len().max(1) => {
@@ -193,7 +204,12 @@ impl Resolver<'_> {
         let kind = Kind::Subquery { kind, is_negated, number: self.count_relation()? };
         let query = Term { sql: format!("EXISTS ({})", inner.sql), ..inner.columns[0].1.clone() };
         let operands = Vec::from_iter(subjects.iter().chain([&query]));
-        Ok(Some(self.call(Template::new("", data_type).of_kind(kind), &operands).into_operand()))
+        let term = self.call(Template::new("", data_type).of_kind(kind), &operands).into_operand();
+        // As in Spark, a scalar subquery of a `CHAR` is plain text.
+        Ok(match char_length(&term.data_type()) {
+            Some(_) => self.cast(&term, &DataType::Utf8),
+            None => Some(term),
+        })
     }
 }
 
@@ -331,19 +347,37 @@ fn operands(tree: &mut Expr) -> Option<Vec<&mut Expr>> {
     })
 }
 
-/// Whether the tree's root fails on everyday values. Tests of dates and the like are not counted, since they
-/// must reach the scans to skip partitions.
+/// Whether the tree compares this one of its [`operands`] in a way that ignores the padding of a `CHAR`.
+fn is_compared(tree: &Expr, at: usize) -> bool {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
+    match tree {
+        Expr::BinaryOp { op, .. } => matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship),
+        Expr::In { .. } | Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => true,
+        Expr::Case { operand: Some(_), conditions, .. } => {
+            at.is_multiple_of(2) && at <= 2 * conditions.len()
+        }
+        _ => false,
+    }
+}
+
+/// Whether the tree's root fails on some values. The arithmetic of times does not count, since it overflows only
+/// after thousands of years.
 fn can_fail(tree: &Expr, terms: &[Term], result: &DataType) -> bool {
-    use BinaryOperator::{DuckIntegerDivide, Modulo, Multiply};
+    use BinaryOperator::{DuckIntegerDivide, Minus, Modulo, Multiply, Plus};
     const FUNCTIONS: &str =
         "chr error make_date make_time make_timestamp mod strptime to_timestamp";
     let converts = || terms.iter().any(|it| !it.data_type().is_temporal());
     match tree {
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => {
-            converts() && *result != DataType::Utf8
+            let from = terms[0].data_type();
+            let widens = (from.is_signed_integer() && *result == DataType::Int64)
+                || (from.is_numeric() && *result == DataType::Float64);
+            converts() && !widens && *result != DataType::Utf8
         }
         Expr::BinaryOp { op: DuckIntegerDivide | Modulo, .. } => !terms[1].is_constant(),
-        Expr::BinaryOp { op: Multiply, .. } => true,
+        Expr::BinaryOp { op: Multiply | Plus | Minus, .. } => {
+            converts() && result.is_numeric() && !result.is_floating()
+        }
         Expr::Function(call) => match &*call.name.to_string().to_lowercase() {
             "date" => converts(),
             name => FUNCTIONS.split(' ').any(|it| it == name),

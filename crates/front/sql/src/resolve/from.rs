@@ -150,7 +150,9 @@ impl Resolver<'_> {
             _ => return invalid(format!("{} needs ON or USING", quote(written))),
         };
 
-        let pairs = keys.iter().map(|key| key.map(|it| it.term.clone()));
+        let mut pairs = Vec::from_iter(keys.iter().map(|key| key.map(|it| it.term.clone())));
+        pairs.iter_mut().for_each(|it| self.compare([&mut it.left, &mut it.right]));
+        let pairs = pairs.into_iter();
         let condition = if join.global {
             let comparisons = match on {
                 Some(tree) => self.comparisons(tree, &left.columns, &scope)?,
@@ -162,7 +164,10 @@ impl Resolver<'_> {
                 }
             };
             let condition = comparisons.map(|it| self.as_of(how, it, &written)).transpose()?;
-            condition.flatten().ok_or_else(|| unsupported(&written))?
+            condition.flatten().ok_or_else(|| {
+ let rule = "an ASOF join must be inner or left, and compare its two tables by one inequality and otherwise only by `=`";
+ SqlError::Unsupported(format!("{rule}, so {}", quote(&written)))
+ })?
         } else if let Some(tree) = on {
             self.condition("ON", tree, &scope)?
         } else {
@@ -244,7 +249,8 @@ impl Resolver<'_> {
                 Expr::IsNotDistinctFrom(left, right) => (left, Spaceship, right),
                 _ => return Ok(None),
             };
-            let (first, second) = (self.value(first, scope)?, self.value(second, scope)?);
+            let (mut first, mut second) = (self.value(first, scope)?, self.value(second, scope)?);
+            self.compare([&mut first, &mut second]);
             all.push(if is_of(&first, true) && is_of(&second, false) {
                 (Sides { left: first, right: second }, operator)
             } else if is_of(&first, false) && is_of(&second, true) {

@@ -4,6 +4,7 @@
 //! `USING` merges columns. So each column gets a name of its own here, such as `c7`, and each operator
 //! becomes a call of its [`Template`]. This is an allow-list: syntax that is not named here is refused.
 
+mod chars;
 mod expression;
 mod from;
 mod functions;
@@ -129,7 +130,7 @@ impl Resolver<'_> {
             let column = self.column(name, data_type, weight)?;
             sql +=
                 &format!("{} {value} AS {}", if columns.is_empty() { "" } else { "," }, column.sql);
-            columns.push((name.clone(), column));
+            columns.push((name.clone(), Term { longest_char: term.longest_char, ..column }));
             if sql.len() + clauses.len() > SQL_BYTES_MAX {
                 return Err(SqlError::TooLarge);
             }

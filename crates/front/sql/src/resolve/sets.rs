@@ -4,6 +4,7 @@ use arrow_schema::DataType;
 use lazyjoin_predicate::UUID;
 use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
+use super::chars::longest_char;
 use super::term::{Term, common_type, equal};
 use super::{Context, Relation, Resolver, invalid};
 use crate::template::Template;
@@ -128,6 +129,7 @@ impl Resolver<'_> {
             let text = Some(DataType::Utf8)
                 .filter(|_| has(DataType::Utf8) && !has(UUID) && !has(DataType::Binary));
             let common = common_type(&terms).or(text);
+            let longest_char = longest_char(&terms).filter(|_| common == Some(DataType::Utf8));
             for (name, term) in branches.iter_mut().map(|it| &mut it.columns[at]) {
                 let Some(cast) = common.as_ref().and_then(|to| self.cast(term, to)) else {
                     let name = quote(name);
@@ -135,7 +137,7 @@ impl Resolver<'_> {
                         "the branches of {operator} differ in the type of {name}; cast it"
                     ));
                 };
-                *term = cast;
+                *term = Term { longest_char, ..cast };
             }
         }
         branches.iter().map(|it| self.project(&it.columns, &format!("FROM ({})", it.sql))).collect()

@@ -24,6 +24,8 @@ pub struct Term {
     /// How many operators it has, and how many more it would have with its columns' expressions in it.
     pub weight: usize,
     pub inherited_weight: usize,
+    /// If it is text that unites [`CHAR`s of several lengths](super::chars), the greatest of those.
+    pub longest_char: Option<usize>,
 }
 
 impl Term {
@@ -37,6 +39,7 @@ impl Term {
             has_window: false,
             weight: 0,
             inherited_weight,
+            longest_char: None,
         }
     }
 
@@ -91,6 +94,7 @@ impl Resolver<'_> {
             has_window: operands.iter().any(|it| it.has_window),
             weight: 1 + operands.iter().map(|it| it.weight).sum::<usize>(),
             inherited_weight: operands.iter().map(|it| it.inherited_weight).sum(),
+            longest_char: None,
         };
         self.resolved.templates.insert(name, template);
         term
