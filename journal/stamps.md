@@ -46,6 +46,20 @@ A table of 240,000 files costs 240,000 requests a night, at up to 64 at once on 
 
 ## What it cannot show
 
-- HDFS keeps no time of change. A rewrite there that keeps the size, and then has its time set back, is missed unless the table adds the file again. That is why the hash of a file's addition stays in its identity.
 - Bits that flip inside a store or a disk change neither an ETag nor a time. A full join reads them too.
-- A table that is attached in a shared folder has the stamps of that moment. A rewrite with its time of modification set back is noticed at the next attach, and not before.
+
+## Two gaps that were closed later
+
+**A table that is attached by name in a shared folder** has the stamps of that moment. After a rewrite that kept time and size, a refresh said `unchanged`, while a full join read the new rows.
+A refresh and its dry run now have those files stamped again before they are planned (`leader/objects/restamping.rs`), and are refused if one differs. That costs one `stat` for each such file, and nothing for other tables.
+
+- To use the new stamps would need a new logged version of the table, which is what `attach --replace` makes. A full join after a `touch` is refused with the same words.
+- To check the time of change in every read would break tables that were attached before a `chown`, and a refresh with nothing to do reads nothing.
+- To take every attached table for unproved would make each of its nights full.
+
+`a_file_that_is_rewritten_under_an_attached_table_is_noticed` was the expected failure.
+
+**HDFS** has an inode number and a checksum for each file, and either would do. But the client library exposes neither, in 0.14 or 0.16, and keeps its messages private. WebHDFS has both, on another port that need not be open.
+The time of access moves with each read, and a hash of the footer misses a changed value. So time and size are all that is known, which had already been judged no proof for plain folders.
+A refresh whose big table or result is in HDFS now joins in full, and says why. **That costs such users every incremental night,** until the library tells a file's inode number.
+`a_stamp_in_hdfs_proves_nothing` tests the inputs. Neither case was run against a name node.

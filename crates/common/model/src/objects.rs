@@ -35,7 +35,7 @@ impl Object {
     }
 
     /// Such a file with its *stamp*: the ETag that its store gave when it was asked, and in a shared folder
-    /// its time of change, which no program can put back. Two equal ones have the same bytes.
+    /// its time of change, which no program can put back.
     ///
     /// Reads do not check the time of change, since a new owner or hard link also moves it.
     pub fn stamped(url: Url, etag: &str, changed: &str) -> Object {
@@ -55,9 +55,13 @@ impl Object {
         matches!(self.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs)
     }
 
-    /// Whether an equal object, listed at another time, has the same bytes. The time and size of a
-    /// plain folder's file do not show that, since programs that copy files keep both.
+    /// Whether an equal object, listed at another time, has the same bytes. A time of modification and a
+    /// size do not show that, since programs that copy files keep both, and HDFS tells no more.
     pub fn identifies_bytes(&self) -> bool {
-        self.is_stamped() || (self.pinned_etag().is_some() && !self.is_in_file_system())
+        match self.url.store() {
+            StoreKind::Hdfs => false,
+            StoreKind::SharedFolder => self.is_stamped(),
+            _ => self.pinned_etag().is_some(),
+        }
     }
 }

@@ -119,6 +119,8 @@ pub enum Reason {
     Query,
     #[error("a table that rows are looked up in has changed, or cannot be proved unchanged")]
     LookupChanged,
+    #[error("HDFS tells only times and sizes, which proves no file of the result unchanged")]
+    ResultUnproved,
 }
 
 /// What a refresh did, or is expected to do.

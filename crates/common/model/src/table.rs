@@ -72,6 +72,16 @@ impl Table {
         self.files.iter().chain(&self.hidden)
     }
 
+    /// Its data files, delete files and files of deletion vectors that lie in a store. Some may repeat.
+    pub fn objects(&self) -> impl Iterator<Item = &Object> {
+        let vectors = self.files.iter().filter_map(TableFile::vector).map(|it| &it.file);
+        let locations = self.files.iter().map(|it| &it.location).chain(vectors);
+        let deletes = self.delete_files.iter().flat_map(|it| &it.files).map(|it| &it.object);
+        locations
+            .filter_map(|it| if let Location::Object(it) = it { Some(&**it) } else { None })
+            .chain(deletes)
+    }
+
     pub fn all_files_mut(&mut self) -> impl Iterator<Item = &mut TableFile> {
         self.files.iter_mut().chain(&mut self.hidden)
     }

@@ -116,6 +116,13 @@ fn what_cannot_be_proved_or_would_not_pay_is_joined_in_full() {
 }
 
 #[test]
+fn a_stamp_in_hdfs_proves_nothing() {
+    let (mut table, url) = (scans("a"), Url::parse("hdfs://name/a").unwrap());
+    table.files[0].location = Location::Object(Object::stamped(url, "1", "").into());
+    assert_eq!(second(&table, &table), Err(Reason::Unproved(Side::Left)));
+}
+
+#[test]
 fn a_file_of_a_table_format_is_known_only_by_its_stamp_and_those_of_its_deletes() {
     let with_stamps = |stamps: [Option<&str>; 2]| {
         let [data, object] = stamps.map(|changed| {

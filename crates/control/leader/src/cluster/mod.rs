@@ -5,6 +5,7 @@ pub mod announcements;
 pub mod arrivals;
 mod early_drops;
 mod first_manifests;
+pub mod lingering;
 pub mod log;
 pub mod manifests;
 pub mod outbox;

@@ -97,6 +97,8 @@ pub(crate) enum Inquiry {
     Preview,
     /// The commit of a repeated join.
     Search,
+    /// This batch of the files of a refresh's attached tables.
+    Stamps(usize),
 }
 
 /// What one worker was asked for the plan.

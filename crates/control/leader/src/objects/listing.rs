@@ -13,7 +13,7 @@ use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageRe
 use lazyjoin_protocol::session::Answer;
 
 use super::hedged_request::HedgedRequest;
-use super::stamping::Stamping;
+use super::stamping::{BATCHES_PER_WORKER, Stamping};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Proposer};
 use crate::progress::stall_timer::StallTimer;
@@ -21,7 +21,6 @@ use crate::schemas::{Schemas, evolution_warning};
 
 /// Reading this many footers is a few seconds of work for one worker.
 const BATCH_OBJECTS: usize = 64;
-const BATCHES_PER_WORKER: usize = 2;
 /// A table with more files than this keeps a cluster busy even if none of them is cut into splits.
 const FEW_FILES_MAX: usize = 1024;
 
@@ -38,7 +37,7 @@ pub(crate) struct Listing {
     /// Whether the client is yet to send the list, in which case there is no `lister`.
     awaits_client: bool,
     /// The list, while it waits for its stamps.
-    stamping: Option<Box<Stamping>>,
+    stamping: Option<(Stamping, Box<Listed>)>,
     /// Whether every file is known, and the table waits for its schemas to be unified or for witnesses.
     is_concluding: bool,
     /// The objects that are yet to be described.
@@ -87,14 +86,14 @@ impl Listing {
             return self.conclude(&mut cluster.proposer());
         }
         let overdue =
-            self.stamping.as_deref().filter(|_| self.timer.is_half_spent(cluster.fleet.now()));
-        if let Some(error) = overdue.and_then(Stamping::error) {
+            self.stamping.as_ref().filter(|_| self.timer.is_half_spent(cluster.fleet.now()));
+        if let Some(error) = overdue.and_then(|(it, _)| it.error()) {
             self.warnings.push(format!(
                 "the versions of some files are unknown, so a refresh that reads them may join in \
                  full: {error}"
             ));
-            let stamping = self.stamping.take().expect("it was just found");
-            self.take_list(stamping.finish());
+            let (stamping, listed) = self.stamping.take().expect("it was just found");
+            self.take_list(stamping.finish(*listed));
             return self.proceed(cluster);
         }
         if let Some(lister) = &mut self.lister {
@@ -117,8 +116,8 @@ impl Listing {
         // A table's files bear its marks.
         let marks = if self.schemas.snapshot.is_some() { Marks::Ignored } else { self.marks };
         let batches_max = BATCHES_PER_WORKER * cluster.fleet.live().count();
-        if let Some(stamping) = &mut self.stamping {
-            stamping.send(self.job, batches_max, &mut cluster.asker());
+        if let Some((stamping, _)) = &mut self.stamping {
+            stamping.send(|it| Topic::Job(self.job, Subject::Stamps(it)), &mut cluster.asker());
         }
         for (&number, FooterBatch { request, objects }) in self.batches.iter_mut().take(batches_max)
         {
@@ -128,7 +127,7 @@ impl Listing {
             });
         }
         let awaited = self.lister.as_ref().or(self.batches.values().next().map(|it| &it.request));
-        let awaited = awaited.or(self.stamping.as_deref().and_then(Stamping::awaited));
+        let awaited = awaited.or(self.stamping.as_ref().and_then(|(it, _)| Some(it.awaited()?.0)));
         if let Some(request) = awaited.filter(|_| self.timer.has_expired(cluster.fleet.now())) {
             let obstacle = request.obstacle(&self.folder, cluster.observer());
             self.timer.give_up(vec![obstacle], &mut cluster.proposer());
@@ -144,7 +143,9 @@ impl Listing {
     ) {
         let request = match subject {
             Subject::Footers(number) => self.batches.get_mut(&number).map(|it| &mut it.request),
-            Subject::Stamps(number) => self.stamping.as_mut().and_then(|it| it.request(number)),
+            Subject::Stamps(number) => {
+                self.stamping.as_mut().and_then(|(it, _)| Some(it.request(number)?.0))
+            }
             _ => self.lister.as_mut(),
         };
         // Another worker may have been quicker.
@@ -152,7 +153,7 @@ impl Listing {
         match (request.receive(worker, answer, &self.folder, cluster.observer()), subject) {
             (Ok(Some(StorageResponse::Listed(listed))), Subject::Files) => self.hear_list(listed),
             (Ok(Some(StorageResponse::Stamped(objects))), Subject::Stamps(number)) => {
-                let stamping = self.stamping.as_mut().expect("it was just found");
+                let (stamping, _) = self.stamping.as_mut().expect("it was just found");
                 stamping.take(number, worker, objects, cluster.observer())
             }
             (
@@ -182,11 +183,11 @@ impl Listing {
         }
     }
 
-    fn hear_list(&mut self, listed: Listed) {
+    fn hear_list(&mut self, mut listed: Listed) {
         self.lister = None;
         match self.skips_stamps {
             true => self.take_list(listed),
-            false => self.stamping = Some(Stamping::new(listed).into()),
+            false => self.stamping = Some((Stamping::of(&mut listed), listed.into())),
         }
     }
 
@@ -209,8 +210,8 @@ impl Listing {
 
     fn proceed(&mut self, cluster: &mut Decider) {
         self.timer.advance(cluster.fleet.now());
-        if let Some(stamping) = self.stamping.take_if(|it| it.awaited().is_none()) {
-            self.take_list(stamping.finish());
+        if let Some((stamping, listed)) = self.stamping.take_if(|(it, _)| it.awaited().is_none()) {
+            self.take_list(stamping.finish(*listed));
         }
         if self.stamping.is_none() && self.batches.is_empty() {
             self.conclude(&mut cluster.proposer())

@@ -6,46 +6,54 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{Deletes, DeletionVector, JobId, Location, Object, Url, WorkerId};
+use lazyjoin_model::{Deletes, DeletionVector, Location, Object, Url, WorkerId};
 use lazyjoin_protocol::objects::{Listed, StorageRequest};
 
 use super::hedged_request::HedgedRequest;
-use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::outbox::Topic;
 use crate::cluster::views::{Asker, Observer};
 
 /// A worker holds the names of a batch several times over, and each may be long.
 const BATCH_FILES: usize = 64;
+pub(super) const BATCHES_PER_WORKER: usize = 2;
 
 pub(super) struct Stamping {
-    listed: Listed,
     /// The files that are yet to be stamped.
     batches: BTreeMap<usize, (HedgedRequest, Vec<Url>)>,
     etags: BTreeMap<Url, String>,
 }
 
 impl Stamping {
-    pub fn new(mut listed: Listed) -> Stamping {
-        let unpinned = objects_of(&mut listed).filter(|it| it.pinned_etag().is_none());
-        let urls = Vec::from_iter(BTreeSet::from_iter(unpinned.map(|it| it.url.clone())));
+    pub fn new(urls: BTreeSet<Url>) -> Stamping {
+        let urls = Vec::from_iter(urls);
         let batches = urls.chunks(BATCH_FILES).map(|it| (HedgedRequest::default(), it.to_vec()));
-        Stamping { listed, batches: batches.enumerate().collect(), etags: BTreeMap::new() }
+        Stamping { batches: batches.enumerate().collect(), etags: BTreeMap::new() }
     }
 
-    pub fn send(&mut self, job: JobId, batches_max: usize, cluster: &mut Asker) {
+    pub fn of(listed: &mut Listed) -> Stamping {
+        let unpinned = objects_of(listed).filter(|it| it.pinned_etag().is_none());
+        Stamping::new(unpinned.map(|it| it.url.clone()).collect())
+    }
+
+    pub fn send(&mut self, topic: impl Fn(usize) -> Topic, cluster: &mut Asker) {
+        let batches_max = BATCHES_PER_WORKER * cluster.fleet.live().count();
         for (&number, (request, urls)) in self.batches.iter_mut().take(batches_max) {
-            let topic = Topic::Job(job, Subject::Stamps(number));
-            request.send(topic, cluster, |_| StorageRequest::Stamp(urls.clone()));
+            request.send(topic(number), cluster, |_| StorageRequest::Stamp(urls.clone()));
         }
     }
 
-    /// It is `None` once the batch has been answered.
-    pub fn request(&mut self, batch: usize) -> Option<&mut HedgedRequest> {
-        self.batches.get_mut(&batch).map(|(request, _)| request)
+    /// The batch's request and first file. It is `None` once the batch has been answered.
+    pub fn request(&mut self, batch: usize) -> Option<(&mut HedgedRequest, &Url)> {
+        self.batches.get_mut(&batch).map(|(request, urls)| (request, &urls[0]))
     }
 
     /// It is `None` once every batch has been answered.
-    pub fn awaited(&self) -> Option<&HedgedRequest> {
-        self.batches.values().next().map(|(request, _)| request)
+    pub fn awaited(&self) -> Option<(&HedgedRequest, &Url)> {
+        self.batches.values().next().map(|(request, urls)| (request, &urls[0]))
+    }
+
+    pub fn etag(&self, url: &Url) -> Option<&String> {
+        self.etags.get(url)
     }
 
     /// An error that holds up some batch.
@@ -69,13 +77,13 @@ impl Stamping {
         }
     }
 
-    pub fn finish(mut self) -> Listed {
-        for object in objects_of(&mut self.listed) {
-            if let Some(etag) = self.etags.get(&object.url) {
+    pub fn finish(self, mut listed: Listed) -> Listed {
+        for object in objects_of(&mut listed) {
+            if let Some(etag) = self.etag(&object.url) {
                 object.etag.clone_from(etag);
             }
         }
-        self.listed
+        listed
     }
 }
 

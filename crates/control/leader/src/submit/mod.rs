@@ -31,7 +31,7 @@ use crate::cluster::outbox::{Inquiry, Outbox};
 use crate::cluster::views::{Asker, Decider, Observer};
 use crate::interface::Ticket;
 use crate::jobs::{Jobs, refresh};
-use crate::objects::{Preview, Searches};
+use crate::objects::{Preview, Restampings, Searches};
 use crate::progress::history::note_submission;
 
 const NAME_CHARS_MAX: usize = 200;
@@ -45,6 +45,7 @@ pub(crate) struct Submissions {
     pending: Vec<Submission>,
     relistings: Relistings,
     searches: Searches,
+    restampings: Restampings,
     stages: StagePlans,
 }
 
@@ -57,8 +58,9 @@ struct Submission {
     await_workers_until: Option<Duration>,
     planning: Planning,
     preview: Option<Preview>,
-    /// What became of the comparison of a repeated attach's files, or of the search for a commit.
+    /// What became of the comparison of a repeated attach's files or a refresh's stamps, or of the search for a commit.
     relisting: Result<(), Refusal>,
+    awaits_stamps: bool,
     submitted_at: Duration,
 }
 
@@ -86,6 +88,7 @@ impl Submissions {
             Planning::new(ticket, cluster.random.random(), &request, cluster.log.catalog());
         self.pending.push(Submission {
             ticket,
+            awaits_stamps: request.is_refresh(),
             request,
             mode,
             await_workers_until,
@@ -115,6 +118,10 @@ impl Submissions {
             self.searches.answer(ticket, worker, answer, &mut cluster.proposer());
             return self.review(jobs, cluster);
         }
+        if let (Inquiry::Stamps(batch), Some(it)) = (inquiry, self.restampings.get_mut(ticket)) {
+            it.answer(batch, worker, answer, cluster.observer());
+            return self.review(jobs, cluster);
+        }
         if let (Inquiry::Plan(asked), Some(planning)) = (inquiry, self.stages.planning(ticket)) {
             return planning.hear(asked, answer);
         }
@@ -124,7 +131,8 @@ impl Submissions {
         match (inquiry, &mut submission.preview) {
             (Inquiry::Plan(asked), _) => submission.planning.hear(asked, answer),
             (Inquiry::Preview, Some(preview)) => preview.answer(worker, answer, cluster.observer()),
-            (Inquiry::Preview, None) | (Inquiry::Relisting | Inquiry::Search, _) => return,
+            (Inquiry::Preview, None)
+            | (Inquiry::Relisting | Inquiry::Search | Inquiry::Stamps(_), _) => return,
         }
         self.review(jobs, cluster);
     }
@@ -169,9 +177,14 @@ impl Submissions {
     pub fn review(&mut self, jobs: &mut Jobs, cluster: &mut Decider) {
         self.relistings.stop_unwanted(cluster.fleet.now(), cluster.outbox);
         self.searches.stop_unwanted(cluster.fleet.now(), cluster.outbox);
+        self.restampings.stop_unwanted(cluster.fleet.now(), cluster.outbox);
         self.pending.retain_mut(|submission| {
-            let is_ready =
-                submission.advance(&mut self.relistings, &mut self.searches, &mut cluster.asker());
+            let is_ready = submission.advance(
+                &mut self.relistings,
+                &mut self.searches,
+                &mut self.restampings,
+                &mut cluster.asker(),
+            );
             if is_ready {
                 let reply = submission.accept(jobs, cluster);
                 cluster.log.reply(submission.ticket, reply);
@@ -201,6 +214,7 @@ impl Submission {
         &mut self,
         relistings: &mut Relistings,
         searches: &mut Searches,
+        restampings: &mut Restampings,
         cluster: &mut Asker,
     ) -> bool {
         let (now, request) = (cluster.fleet.now(), &self.request);
@@ -212,6 +226,12 @@ impl Submission {
                 Work::Join(join)
                     if is_new(request, cluster.catalog()) || self.mode == Mode::Forecast =>
                 {
+                    if self.awaits_stamps {
+                        match restampings.advance(request, self.ticket, cluster) {
+                            Some(Ok(())) => (self.awaits_stamps, self.relisting) = (false, Ok(())),
+                            verdict => return self.note(verdict, now),
+                        }
+                    }
                     self.planning.advance(join, cluster)
                 }
                 Work::Join(_) => {

@@ -6,7 +6,6 @@
 //! request that began it. The client sends the same request again until there is a verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU64;
 use std::time::Duration;
 
 use lazyjoin_model::{
@@ -17,24 +16,18 @@ use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
 use lazyjoin_scheduler::Fleet;
 
 use super::resubmission::{check, outdated, repeated_commit};
+use crate::cluster::lingering::Lingering;
 use crate::cluster::outbox::{Inquiry, Outbox, Topic};
 use crate::cluster::views::{Asker, Observer};
 use crate::interface::Ticket;
 
-const RELISTINGS_MAX: usize = 64;
 const FILES_AT_ONCE: usize = 256;
-/// A comparison stops when its client has not asked about it for this long.
-const UNWANTED_AFTER: Duration = Duration::from_secs(15);
 /// An idle worker's heartbeats are too rare to show progress in less.
 const STALL_TIMEOUT_MIN: Duration = Duration::from_secs(5);
 
-/// The comparisons under way, by the ticket of the request that began each.
-#[derive(Default)]
-pub(super) struct Relistings(BTreeMap<Ticket, Relisting>);
+pub(super) type Relistings = Lingering<Relisting>;
 
-struct Relisting {
-    /// The job's name and the submission's token.
-    of: (String, Option<NonZeroU64>),
+pub(super) struct Relisting {
     files: BTreeMap<String, FileStats>,
     /// The files of which no sound copy has been read yet, and whether any copy has been listed.
     unproven: BTreeMap<String, bool>,
@@ -44,7 +37,6 @@ struct Relisting {
     faults: BTreeMap<WorkerId, String>,
     change: Option<String>,
     advanced_at: Duration,
-    wanted_at: Duration,
 }
 
 impl Relistings {
@@ -64,14 +56,8 @@ impl Relistings {
         let Some(version) = catalog.tables().named(&request.into).filter(|_| is_repeat) else {
             return Some(Ok(()));
         };
-        let of = (request.name.clone(), request.token);
-        let known = self.0.iter().find(|(_, it)| it.of == of).map(|(&ticket, _)| ticket);
-        if known.is_none() && self.0.len() >= RELISTINGS_MAX {
-            return None;
-        }
-        let id = known.unwrap_or(ticket);
-        let relisting = self.0.entry(id).or_insert_with(|| Relisting::new(of, &version.table, now));
-        relisting.wanted_at = now;
+        let (id, relisting) =
+            self.resume(request, ticket, now, || Relisting::new(&version.table, now))?;
         let verdict = relisting.verdict(request, options, &version.table, cluster.observer());
         match verdict {
             Some(_) => self.stop(id, cluster.outbox),
@@ -81,7 +67,7 @@ impl Relistings {
     }
 
     pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, now: Duration) {
-        if let Some(relisting) = self.0.get_mut(&id) {
+        if let Some(relisting) = self.get_mut(id) {
             relisting.advanced_at = now;
             relisting.answer(worker, answer);
         }
@@ -91,33 +77,21 @@ impl Relistings {
         for &number in &heartbeat.advancing_questions {
             if let Some(Topic::Submission(id, Inquiry::Relisting)) =
                 cluster.outbox.topic(worker, number)
-                && let Some(relisting) = self.0.get_mut(id)
+                && let Some(relisting) = self.get_mut(*id)
             {
                 relisting.advanced_at = cluster.fleet.now();
             }
         }
     }
-
-    pub fn stop_unwanted(&mut self, now: Duration, outbox: &mut Outbox) {
-        let unwanted = self.0.iter().filter(|(_, it)| now > it.wanted_at + UNWANTED_AFTER);
-        for id in Vec::from_iter(unwanted.map(|(&id, _)| id)) {
-            self.stop(id, outbox);
-        }
-    }
-
-    fn stop(&mut self, id: Ticket, outbox: &mut Outbox) {
-        self.0.remove(&id);
-        outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Relisting));
-    }
 }
 
 impl Relisting {
-    fn new(of: (String, Option<NonZeroU64>), table: &Table, now: Duration) -> Relisting {
+    fn new(table: &Table, now: Duration) -> Relisting {
         let files = table.files.iter().filter_map(|it| Some((path(it)?.clone(), it.stats)));
         let files = BTreeMap::from_iter(files);
         let unproven = files.keys().map(|path| (path.clone(), false)).collect();
         let (unread, faults, change) = Default::default();
-        Relisting { of, files, unproven, unread, faults, change, advanced_at: now, wanted_at: now }
+        Relisting { files, unproven, unread, faults, change, advanced_at: now }
     }
 
     fn is_awaited(&self, worker: WorkerId) -> bool {

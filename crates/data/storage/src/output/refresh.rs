@@ -19,7 +19,7 @@ use futures::TryStreamExt;
 use futures::future::try_join;
 use lazyjoin_model::{
     Deletes, FileStats, JobId, Layout, Location, Origin, Output, OutputFormat, Reason, Record,
-    ResultFile, Table, TableFile, Url,
+    ResultFile, StoreKind, Table, TableFile, Url,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Base, ListedObject, TableWrite};
@@ -77,6 +77,9 @@ impl StoredRecord {
         }
         if layout != output.layout || !has_same_files(&record, table) {
             return Err(Reason::ResultChanged);
+        }
+        if output.folder.store() == StoreKind::Hdfs {
+            return Err(Reason::ResultUnproved);
         }
         if record.locations().any(|it| matches!(it, Location::Object(it) if !it.is_stamped())) {
             return Err(Reason::OtherRelease);

@@ -174,15 +174,19 @@ fn a_file_that_is_rewritten_under_an_attached_table_is_noticed() {
     let cluster = Cluster::start(ClusterSpec { worker_args, ..spec(2) }).unwrap();
     let (shell, refresh) =
         (shell.on(&cluster), "join big small --on id --into out --refresh --json");
-    shell.ok(&format!("attach big file://{}", shell.path("big").display()));
+    let attach = format!("attach big file://{} --replace", shell.path("big").display());
+    shell.ok(&attach);
     shell.ok("load small small");
-    shell.ok(refresh);
+    let night = || shell.spawn(refresh).wait().json().unwrap();
+    for kind in ["full", "unchanged"] {
+        assert_eq!(night()["refresh"], kind);
+    }
     replace_text(&shell.path("big/0.parquet"), "old-77.", "new-77.");
-    // It may join again, or fail and ask for another attach.
-    let night = shell.spawn(refresh).wait().json().unwrap();
-    known_issue("A rewrite under an attached table", "it keeps the old rows", || {
-        assert_ne!(night["refresh"], "unchanged", "it keeps the old rows");
-    });
+    let refusal = night().to_string();
+    assert!(refusal.contains("0.parquet` has changed or gone"), "{refusal}");
+    shell.ok(&attach);
+    shell.ok(refresh);
+    assert!(shell.ok("head out -n 100000").stdout.contains("new-77."));
 }
 
 #[test]
