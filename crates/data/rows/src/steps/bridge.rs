@@ -47,7 +47,8 @@ pub(crate) struct RowCondition(RowExpression);
 
 /// The name of each column, and the type that it has in expressions.
 pub fn column_types(schema: &Schema) -> Result<Vec<(String, DataType)>, SchemaError> {
-    let typed = |field: &Field| (field.name().to_owned(), Operand::type_of(field));
+    let type_of = |it: &Field| if it.is_untyped() { DataType::Null } else { Operand::type_of(it) };
+    let typed = |field: &Field| (field.name().to_owned(), type_of(field));
     Ok(schema::decode(schema)?.iter().map(typed).collect())
 }
 

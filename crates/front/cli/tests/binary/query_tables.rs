@@ -1,6 +1,7 @@
 //! Tables for the tests of SQL, and the comparison of a result with DuckDB's.
 
 use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 use crate::harness::{Shell, in_parallel};
@@ -77,7 +78,10 @@ impl Shell {
         let (results, failures) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
         in_parallel(cases, |&(query, flags)| {
             let out = format!("out{:x}", rand::random::<u64>());
-            let outcome = self.spawn(&format!("sql `{query}` --into {out} {flags}")).wait();
+            let running = self.spawn(&format!("sql `{query}` --into {out} {flags}"));
+            let Ok(outcome) = catch_unwind(AssertUnwindSafe(|| running.wait())) else {
+                return failures.lock().unwrap().push(format!("{query} {flags}\n  never ended"));
+            };
             if outcome.code != Some(0) {
                 return failures
                     .lock()
@@ -104,7 +108,9 @@ impl Shell {
             format!("CREATE OR REPLACE VIEW {name} AS FROM '{folder}/**/*.parquet';")
         };
         let mut script = String::from_iter(tables.iter().map(|it| view(it, it)));
-        script += "SET threads = 2; CREATE TABLE wrong (position INTEGER, what TEXT);
+        // With this rule, DuckDB 2.0 can give a null the first row number of `ORDER BY x DESC`.
+        script += "SET disabled_optimizers = 'top_n_window_elimination';";
+        script += "SET memory_limit = '4GB'; SET threads = 2; CREATE TABLE wrong (position INTEGER, what TEXT);
             CREATE MACRO shown(x) AS if(typeof(x) = 'DOUBLE', printf('%.9g', TRY_CAST(x::TEXT AS DOUBLE) + 1e-3 / 7), x::TEXT);";
         let entries = |name, sign| {
             format!(

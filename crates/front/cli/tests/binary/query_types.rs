@@ -178,3 +178,23 @@ pq.write_table(rows, 'a/0.parquet', use_deprecated_int96_timestamps=True)",
         check_ids(&shell, &count("(SELECT DISTINCT s FROM a)"), "1")
     });
 }
+
+#[test]
+fn a_column_of_untyped_nulls_meets_any_type() {
+    let shell = written(
+        "write('a', pa.table({'id': [1, 2], 'x': pa.nulls(2)}))
+write('b', pa.table({'id': [2, 3], 'x': pa.array(['p', None]).dictionary_encode()}))",
+    );
+    let queries = [
+        "FROM a UNION ALL FROM b",
+        "SELECT x FROM b EXCEPT SELECT x FROM a",
+        "SELECT a.id, b.x FROM a LEFT JOIN b USING (x)",
+        "SELECT a.id, x FROM a FULL JOIN b USING (x)",
+        "SELECT a.id, b.x FROM a JOIN b ON a.x IS NOT DISTINCT FROM b.x",
+        "SELECT id, coalesce(x, 'none') AS x FROM a WHERE x IS NULL",
+        "SELECT count(*), count(x), count(DISTINCT x), max(x) IS NULL AS m FROM a GROUP BY x",
+        "SELECT count(*) FROM (SELECT x FROM a UNION SELECT NULL)",
+        "SELECT id, x NOT IN (SELECT x FROM a) AS lacks FROM b",
+    ];
+    shell.check_queries(&queries.map(|it| (it, "")), &["a", "b"]);
+}

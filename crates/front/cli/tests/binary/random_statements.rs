@@ -7,6 +7,8 @@ use crate::query_tables::TABLES;
 
 pub const NAMES: [&str; 4] = [TABLES[0].0, TABLES[1].0, TABLES[2].0, TABLES[3].0];
 const ROWS_MAX: usize = 30_000;
+/// Of rows with equal keys, on which a condition may be tested.
+const PAIRS_MAX: usize = 1_000_000;
 /// Relations whose rows are left open, by ties or by the order of a sum of floats.
 const OPEN: [&str; 3] = [
     "SELECT DISTINCT ON (k) * FROM a ORDER BY d",
@@ -43,11 +45,13 @@ impl Shell {
         while writers.iter().any(|it| !it.unsized_joins.is_empty()) {
             let open = writers.iter_mut().zip(&mut drawn);
             let mut open = Vec::from_iter(open.filter(|it| !it.0.unsized_joins.is_empty()));
-            let mut probes = vec![format!("SET threads = 1; {views}")];
+            let mut probes = vec![format!(
+                "SET threads = 1; SET memory_limit = '500MB'; SET temp_directory = ''; SET disabled_optimizers = 'join_order'; {views}"
+            )];
             probes.extend(open.iter_mut().map(|it| it.0.unsized_joins.remove(0)));
             let answers = CHECKER.try_each(&self.path(""), &probes).unwrap();
-            for ((writer, statement), beyond) in open.into_iter().zip(&answers[1..]) {
-                if !beyond.is_empty() {
+            for ((writer, statement), answer) in open.into_iter().zip(&answers[1..]) {
+                if answer.is_empty() {
                     *statement = writer.statement();
                 }
             }
@@ -63,7 +67,7 @@ struct Writer {
     rng: StdRng,
     /// The `WITH` that defines `w`, or nothing.
     with: String,
-    /// For each join, from the innermost, a query that has a row if it is too large.
+    /// For each join, from the innermost, a query that has a row unless it is too large.
     unsized_joins: Vec<String>,
 }
 
@@ -220,14 +224,11 @@ impl Writer {
     /// `FROM` and `WHERE`, and the aliases that they make.
     fn from(&mut self, depth: u32) -> (String, Vec<Alias>) {
         let (mut text, aliases) = self.joins(depth);
-        if aliases.len() > 1 {
-            self.unsized_joins
-                .push(format!("{} SELECT 1 {text} LIMIT 1 OFFSET {ROWS_MAX}", self.with));
-        }
+        let tables = text.clone();
         for word in
             ["WHERE", "AND"].into_iter().take(self.rng.random_range(0..5usize).saturating_sub(2))
         {
-            text += &format!(" {word} {}", self.filter(&aliases, depth));
+            text += &format!(" {word} {}", self.filter(&tables, &aliases, depth));
         }
         (text, aliases)
     }
@@ -267,16 +268,26 @@ impl Writer {
                 }
                 false => {
                     let (right, alias) = self.relation(name, depth);
-                    (right, alias, self.matching(&aliases, alias))
+                    let on = self.matching(&format!("{text} JOIN {right}"), &aliases, alias);
+                    (right, alias, on)
                 }
             };
             text += &format!(" {how} JOIN {right} ON {on}");
+            self.limit_rows(&text, ROWS_MAX);
             aliases.extend(Some(alias).filter(|_| !["SEMI", "ANTI"].contains(&how)));
         }
         (text, aliases)
     }
 
-    fn matching(&mut self, left: &[Alias], alias: Alias) -> String {
+    fn limit_rows(&mut self, from: &str, most: usize) {
+        let with = &self.with;
+        self.unsized_joins.push(format!(
+            "{with} SELECT 1 FROM (SELECT 1 {from} LIMIT {most}) HAVING count(*) < {most}"
+        ));
+    }
+
+    /// A condition for the `join`.
+    fn matching(&mut self, join: &str, left: &[Alias], alias: Alias) -> String {
         let (right, equals) = (alias.name, self.pick(&["=", "=", "=", "IS NOT DISTINCT FROM"]));
         let (k, j, t) = (self.column(left, &["@.k"]), self.column(left, &["@.j"]), self.text(left));
         let key = match self.rng.random_range(0..18) {
@@ -297,6 +308,7 @@ impl Writer {
             }
             _ => format!("{k} = {right}.k"),
         };
+        self.limit_rows(&format!("{join} ON {key}"), PAIRS_MAX);
         match self.rng.random_range(0..9) {
             0 => format!("{key} AND {j} {} {right}.j", self.pick(&["<", ">=", "<>"])),
             1 => format!("{key} AND {}", self.test(&[left, &[alias]].concat())),
@@ -305,18 +317,19 @@ impl Writer {
         }
     }
 
-    fn filter(&mut self, aliases: &[Alias], depth: u32) -> String {
+    fn filter(&mut self, tables: &str, aliases: &[Alias], depth: u32) -> String {
         let (test, not, subject) =
             (self.test(aliases), self.pick(&["", "NOT "]), self.integer(aliases));
         if self.rng.random_bool(0.55) {
             return test;
         }
         let (other, z) = self.relation("z", depth.min(1));
+        let join = format!("{tables} JOIN {other}");
         let (other, own) = (format!("FROM {other}"), self.test(&[z]));
         let correlated = format!("{other} WHERE z.k = {}", self.integer(aliases));
         match self.rng.random_range(0..9) {
             0 | 1 => {
-                format!("{not}EXISTS (SELECT 1 {other} WHERE {})", self.matching(aliases, z))
+                format!("{not}EXISTS (SELECT 1 {other} WHERE {})", self.matching(&join, aliases, z))
             }
             2 => format!("{subject} {not}IN (SELECT z.k {other} WHERE {own})"),
             3 => format!("{subject} {not}IN (SELECT z.j {correlated})"),
@@ -347,6 +360,9 @@ impl Writer {
             "@.t LIKE 'x%'",
             "@.f > 2",
             "coalesce(@.j, 0) < 9",
+            // The planner takes these to need guards.
+            "@.k % nullif(@.j, 0) < 9",
+            "@.j::INTEGER + 1 > 4",
         ];
         let [first, second] = [(); 2].map(|()| self.column(aliases, &tests));
         if self.rng.random_bool(0.25) { format!("({first} OR NOT {second})") } else { first }

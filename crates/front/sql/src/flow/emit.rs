@@ -266,7 +266,7 @@ impl Emitter {
         let wanted = Vec::from_iter(read.into_iter().map(|it| (it.name.clone(), it)));
         let stages = flows.iter().map(|it| self.stage(it, &wanted));
         let (mut stages, schemas): (Vec<_>, Vec<_>) = stages.collect::<Result<_>>()?;
-        let schema = unify(&mut stages, &schemas)?;
+        let schema = unify(&mut stages, &schemas, &wanted)?;
         self.results += 1;
         let name = format!("#{}", self.results);
         self.earlier.extend(stages.into_iter().map(|it| QueryStage { name: name.clone(), ..it }));
@@ -291,7 +291,7 @@ fn check_types(wanted: &Wanted, schema: &Schema) -> Result<()> {
 
 /// Gives the branches of a union one schema. Columns of one type may be stored differently, as timestamps are
 /// with and without INT96. Such a column is computed, since each type is then stored in one way.
-fn unify(branches: &mut [QueryStage], schemas: &[Schema]) -> Result<Schema> {
+fn unify(branches: &mut [QueryStage], schemas: &[Schema], wanted: &Wanted) -> Result<Schema> {
     let stored = schemas.iter().map(|it| lazyjoin_rows::columns(it).expect("it has been resolved"));
     let stored = Vec::from_iter(stored);
     let types = lazyjoin_rows::column_types(&schemas[0]).expect("it has been resolved");
@@ -304,7 +304,11 @@ fn unify(branches: &mut [QueryStage], schemas: &[Schema]) -> Result<Schema> {
         let own = identifier(name);
         Named {
             name: name.clone(),
-            expression: if differs(at) { format!("coalesce({own})") } else { own },
+            expression: match differs(at) {
+                false => own,
+                true if wanted[at].1.data_type.is_null() => "NULL".into(),
+                true => format!("coalesce({own})"),
+            },
         }
     }));
     branches.iter_mut().for_each(|it| it.spec.steps.after.push(Step::Project(columns.clone())));
