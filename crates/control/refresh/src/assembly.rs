@@ -17,6 +17,7 @@ use crate::{Course, Finished, Purpose, Stages};
 /// All of the course's stages must have ended.
 pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
     let mut record = course.record.clone();
+    check_keys_listed(record.big, finished)?;
     if lone_classes(course, finished).is_none() {
         record.lone = Files::default();
     }
@@ -40,6 +41,19 @@ pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
 /// An index that has lost rows would hide the keys that were deleted.
 pub(crate) fn check_tally(course: &Course, tally: &Finished) -> Result<(), Reason> {
     require(digest_sum(tally, Side::Right) == course.record.index_sum)
+}
+
+/// If the small table is sieved, a file that is joined whole finds partners only for the keys that were listed.
+fn check_keys_listed(big: Side, finished: &Stages) -> Result<(), Reason> {
+    let Some(splits) = finished.get(Purpose::Join).map(|it| &it.plan.splits) else { return Ok(()) };
+    let listings =
+        [Purpose::Keys, Purpose::KeysAgain].into_iter().filter_map(|it| finished.get(it));
+    let listed =
+        BTreeSet::from_iter(listings.flat_map(|it| &it.plan.splits.left).map(|it| it.file));
+    require(
+        splits[big.other()].iter().all(|it| !it.only_dirty)
+            || splits[big].iter().all(|it| it.only_dirty || listed.contains(&it.file)),
+    )
 }
 
 /// Rows would be lost or doubled if any scan had no set, or another than the rest.

@@ -140,7 +140,8 @@ impl Planner<'_> {
         if self.has(Part::New) || !dropped.is_empty() {
             self.add(Purpose::Keys, StageKind::Keys, new, self.kept(dropped));
         }
-        if self.has(Part::Again) {
+        // The tally can add files to those that are joined again.
+        if dirty.is_some() && self.has(Part::Again) {
             self.add(Purpose::KeysAgain, StageKind::Keys, again, nothing());
         }
     }

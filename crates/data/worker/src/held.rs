@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lazyjoin_model::{TableFile, WorkerId};
+use lazyjoin_model::{Location, TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX};
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, FileError, ReadAt, Remote};
@@ -135,6 +135,14 @@ impl Remote for HeldFile {
     }
 }
 
+/// The workers to ask once all of a file's holders have failed. A join names those when it starts, and a
+/// repair or a retirement may have moved a stored file since.
+pub fn possible_heirs(node: &Node, file: &Location, holders: &[WorkerId]) -> Vec<WorkerId> {
+    let mut workers = node.peers.ids();
+    workers.retain(|it| file.segment().is_some() && !holders.contains(it));
+    workers
+}
+
 async fn fetch<T>(
     node: &Node,
     file: &TableFile,
@@ -143,12 +151,20 @@ async fn fetch<T>(
 ) -> Result<T, Fault> {
     let (mut untried, mut asked) = (file.holders.clone(), FuturesUnordered::new());
     rand::seq::SliceRandom::shuffle(&mut untried[..], &mut rand::rng());
-    let mut reason = "no worker has it".to_owned();
+    let (mut reason, mut reason_of_holders) = ("no worker has it".to_owned(), None);
     loop {
         asked.extend(untried.pop().map(|holder| fetch_from(node, holder, requests)));
         reason = match tokio::time::timeout(HEDGE_AFTER, asked.next()).await {
             Err(_) => continue,
-            Ok(None) => return Err(Fault::Transfer(format!("{}: {reason}", file.location))),
+            Ok(None) => match reason_of_holders.replace(reason.clone()) {
+                Some(reason) => {
+                    return Err(Fault::Transfer(format!("{}: {reason}", file.location)));
+                }
+                None => {
+                    untried = possible_heirs(node, &file.location, &file.holders);
+                    continue;
+                }
+            },
             Ok(Some(Ok(bytes))) => match check(bytes) {
                 Some(checked) => return Ok(checked),
                 None => Fault::Changed.to_string(),

@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use lazyjoin_model::{JobId, Location, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, Piece};
@@ -21,6 +21,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::OnceCell;
 
 use crate::compute::{Steps, read_for_planner};
+use crate::held;
 use crate::node::Node;
 use crate::pool::{Lane, lock};
 use crate::quota::Reservation;
@@ -109,7 +110,13 @@ impl JobSieve {
                 |&&it: &&WorkerId| Some(it) != me && !sources.contains(&Source::Holder(it));
             let others = Vec::from_iter(relays.iter().filter(is_other).take(RELAYS_MAX));
             sources.extend(others.into_iter().copied().map(Source::Relay));
-            async move { (split, self.fetch(node, split, sources).await) }
+            let ask_heirs = move |fault| {
+                let (scan, holders) = &self.descriptor().splits[split as usize];
+                let heirs = held::possible_heirs(node, &scan.location, holders);
+                self.fetch(node, split, heirs.into_iter().map(Source::Holder).collect())
+                    .map_err(|_| fault)
+            };
+            async move { (split, self.fetch(node, split, sources).or_else(ask_heirs).await) }
         };
         let mut fetched = futures::stream::iter(splits).map(fetch).buffer_unordered(SPLITS_AT_ONCE);
         let mut builder = SieveBuilder::new(self.descriptor().plan);

@@ -1,9 +1,10 @@
 //! Loads the tables in which a join's tasks look rows up. A worker does so once for the join, while the
 //! scans run. It reads each file itself: from its own disk, from object storage, or from the file's holders.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lazyjoin_model::{Failure, Location, MIB, TableFile, WorkerId};
@@ -18,7 +19,7 @@ use super::{Steps, file_fault, for_question, page_spiller};
 use crate::held::HeldFile;
 use crate::node::Node;
 use crate::objects::{DeleteCache, resolve_deletes};
-use crate::pool::Lane;
+use crate::pool::{Lane, lock};
 use crate::quota::Reservation;
 use crate::waits::InputWatch;
 
@@ -28,6 +29,8 @@ pub struct Lookups {
     resolved: ResolvedJoin,
     steps: Steps,
     loaded: OnceCell<Reservation>,
+    /// The files whose copies here have failed their checksums. Later tries fetch them.
+    damaged_here: Mutex<BTreeSet<Location>>,
 }
 
 impl Lookups {
@@ -38,8 +41,14 @@ impl Lookups {
         node: &Arc<Node>,
     ) -> Option<(Arc<Lookups>, AbortOnDropHandle<()>)> {
         resolved.lookups().next()?;
-        let (steps, loaded) = Default::default();
-        let own = Arc::new(Lookups { job: job.clone(), resolved: resolved.clone(), steps, loaded });
+        let (steps, loaded, damaged_here) = Default::default();
+        let own = Arc::new(Lookups {
+            job: job.clone(),
+            resolved: resolved.clone(),
+            steps,
+            loaded,
+            damaged_here,
+        });
         let (lookups, shared) = (own.clone(), node.clone());
         let loading = async move { drop(lookups.ready(&shared, &Steps::default()).await) };
         Some((own, AbortOnDropHandle::new(node.objects.runtime.spawn(loading))))
@@ -76,6 +85,9 @@ impl Lookups {
                     continue;
                 }
                 let added = self.add(&mut rows, file, &deletes, node, cancelled);
+                if matches!(added, Err(Fault::Changed)) && scan.location.url().is_none() {
+                    lock(&self.damaged_here).insert(scan.location.clone());
+                }
                 if !added.map_err(|fault| of_the_task(fault, &scan.location))? {
                     return Err(Fault::Unreadable(format!(
                         "the small tables that every worker must hold, such as that of `{}`, take more \
@@ -101,8 +113,8 @@ impl Lookups {
     ) -> Result<bool, Fault> {
         let steps = &self.steps;
         let file = match ScanFile::of(node, scan, cancelled, &Steps::default()) {
-            Ok(here) => here,
-            Err(_) => {
+            Ok(here) if !lock(&self.damaged_here).contains(&scan.location) => here,
+            _ => {
                 let Scan { location, stats, partition_values, deletes, .. } = scan.clone();
                 let holders = holders.clone();
                 let file = TableFile { location, stats, partition_values, deletes, holders };

@@ -59,6 +59,7 @@ mod links;
 mod listing;
 mod local;
 mod long_lists;
+mod lookup_copies;
 mod match_counts;
 mod memory_bound;
 mod monitoring;

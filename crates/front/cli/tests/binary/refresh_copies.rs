@@ -206,3 +206,41 @@ fn a_refresh_joins_again_what_it_would_keep_if_neither_holder_can_read_it() {
     assert_eq!(night["refresh"], "full");
     site.shell.check_table("out", "inner");
 }
+
+#[test]
+fn a_refresh_that_mends_one_file_and_compacts_others_keeps_all_rows() {
+    let site = Site::new("ab");
+    let (shell, refresh) = (&site.shell, "join a b --on k --into out --refresh");
+    shell.sql(
+        "COPY (SELECT i // 10000 AS day, i // 10 AS k, (hash(i) >> 2)::BIGINT AS v FROM range(120000) t(i))
+         TO 'a' (FORMAT parquet, PARTITION_BY day);
+         COPY (SELECT i AS k, i AS w FROM range(12000) t(i)) TO 'old.parquet';
+         COPY (SELECT i AS k, i + (i % 4 = 0)::INT AS w FROM range(12000) t(i)) TO 'new.parquet'",
+    );
+    for command in ["attach a a", "load b old.parquet", refresh, "load b new.parquet --replace"] {
+        shell.ok(command);
+    }
+    let mut copies = Vec::from_iter(site.cluster.workers().flat_map(|it| site.copies_on(it)));
+    let has_rows = |path: &&PathBuf| {
+        !shell
+            .sql(&format!("FROM parquet_schema('{}') WHERE name = 'v'", path.display()))
+            .is_empty()
+    };
+    let lost = segment_at(copies.iter().find(has_rows).unwrap());
+    copies.retain(|it| segment_at(it) == lost);
+    copies.iter().for_each(|it| fs::remove_file(it).unwrap());
+    shell.spawn("export out unread --stall-timeout 1s").wait();
+    wait_until(|| {
+        let segments = shell.json("segments out")["segments"].take();
+        segments.as_array().unwrap().iter().any(|it| it["holders"][0].is_null())
+    });
+    let night = shell.json(refresh);
+    assert_eq!(
+        (&night["refresh"], &night["rows"]),
+        (&"incremental".into(), &120000.into()),
+        "{night}"
+    );
+    shell.ok("export out read");
+    shell
+        .check_sql("read", "SELECT k, v, day, w FROM 'a/*/*.parquet' JOIN 'new.parquet' USING (k)");
+}
