@@ -1,6 +1,7 @@
 # A coordinator that runs twice
 
 [N6](bug-n6-a-standby-and-a-sleeper.md#what-is-still-open) left five cases open. Two are now fixed, and three are assumptions of the guarantees.
+Those were later taken up as [K11](bug-k11-a-replaced-coordinator-answers.md) and [K2](bug-k2-a-snapshot-of-memory.md).
 
 | Case | Outcome |
 |---|---|

@@ -9,6 +9,7 @@
 mod block_level;
 mod build;
 mod checks;
+mod clocks;
 mod cover;
 mod cuts;
 mod deletes;
@@ -59,6 +60,7 @@ mod workers;
 pub use block_level::BlockLevel;
 pub use build::Build;
 pub use checks::{Checks, UniqueKeys};
+pub use clocks::Clocks;
 pub use cover::{Cover, Extent};
 pub use cuts::{Cuts, EarlierCuts};
 pub use deletes::{DeleteFile, DeleteFiles, Deletes, DeletionVector};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use lazyjoin_model::{Address, Failure, KeyInfo, RecoveryState};
-use lazyjoin_protocol::client::{CoordinatorStatus, Refusal, Reply, Request, Response};
+use lazyjoin_protocol::client::{CoordinatorStatus, Refusal, Reply, Request, Response, Retirement};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
-use lazyjoin_quorum::MemberState;
+use lazyjoin_quorum::{MemberState, RollCallError};
 use lazyjoin_wire::{Connection, Role, WireError};
 use rand::seq::IteratorRandom;
 use tokio::sync::{SemaphorePermit, oneshot};
@@ -55,7 +55,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
                 let is_dry_run = matches!(request, Request::Forecast(_));
                 let reply = async {
                     let request = node.admission.check_schemas(request).await?;
-                    ask_leader(node, request, caller.clone()).await
+                    ask_as_latest(node, request, caller.clone()).await
                 };
                 tokio::select! {
                     reply = reply => reply,
@@ -167,6 +167,38 @@ pub(crate) async fn ask_leader(node: &Node, request: Request, caller: Option<Key
         job.coordinators = node.quorum.membership().addresses().cloned().collect();
     }
     reply
+}
+
+/// Keeps a leader that a standby may have replaced from acting on its old state, or answering from it.
+async fn ask_as_latest(node: &Node, request: Request, caller: Option<KeyInfo>) -> Reply {
+    // With this an operator goes on without the workers that do not answer.
+    let is_way_out = matches!(request, Request::Retire(..));
+    let is_read_only = request.is_read_only();
+    if !(is_read_only || is_way_out)
+        && let Err(error @ RollCallError::Unanswered { .. }) = node.quorum.call_roll().await
+    {
+        return Err(Refusal::NotReady(error.to_string()));
+    }
+    let reply = ask_leader(node, request, caller).await;
+    let is_an_answer = match &reply {
+        Ok(Response::Retirement(Retirement::UnderWay { .. })) => false,
+        Ok(_) | Err(Refusal::Failed(_)) => true,
+        Err(_) => false,
+    };
+    if !is_an_answer {
+        return reply;
+    }
+    match (node.quorum.call_roll().await, reply) {
+        (Ok(()), reply) => reply,
+        (Err(RollCallError::NotLeading), _) => Err(Refusal::Interrupted),
+        (Err(error), Ok(Response::Status(mut status))) => {
+            let reasons = status.unconfirmed.into_iter().chain([error.to_string()]);
+            status.unconfirmed = Some(Vec::from_iter(reasons).join("; also, "));
+            Ok(Response::Status(status))
+        }
+        (Err(error), _) if is_read_only => Err(Refusal::NotReady(error.to_string())),
+        (Err(error), _) => Err(Refusal::Unconfirmed(error.to_string())),
+    }
 }
 
 /// Takes one step in replacing a coordinator, and has the client ask again until it is done. Each

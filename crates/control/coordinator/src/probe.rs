@@ -13,7 +13,8 @@ impl Probe {
         self.0.member_state()
     }
 
-    /// Sends a read-only request, which is refused unless this coordinator leads.
+    /// Sends a read-only request, which is refused unless this coordinator leads. It waits for no roll
+    /// call, since metrics must show an outage.
     pub async fn ask(&self, request: Request) -> Reply {
         assert!(request.is_read_only(), "a probe only looks");
         clients::ask_leader(&self.0, request, None).await

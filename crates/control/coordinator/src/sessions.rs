@@ -7,7 +7,7 @@ use lazyjoin_protocol::session::{Event, Heartbeat, Hello, HelloReply, Order};
 use lazyjoin_protocol::sizes::frames;
 use lazyjoin_quorum::rules::WorkerReport;
 use lazyjoin_wire::{Connection, Receiver, Sender, WireError};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::term::{Call, Session, SessionId, Term};
@@ -24,6 +24,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
     while let Ok(hello) = timeout(SILENCE_MAX, connection.recv::<Hello>()).await {
         let hello = hello?;
         let (address, place) = (hello.address.clone(), hello.incarnation.place());
+        let is_stable = !hello.site.is_ephemeral();
         node.note_caller(&hello);
         let outcome = admit(node, hello, &mut first_heard).await;
         if let Outcome::Refused(HelloReply::Retired | HelloReply::WrongCluster { .. }) = outcome {
@@ -31,11 +32,16 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
         }
         match outcome {
             Outcome::Session(term, session) => {
-                let on_echo = |sent_at| {
-                    let age = term.started_at.elapsed().saturating_sub(sent_at);
-                    node.quorum.note_follower(&address, place, age)
+                let overhear = |event: &Event| match event {
+                    Event::Heartbeat(Heartbeat { times: Some(times), .. }) => {
+                        let age = term.started_at.elapsed().saturating_sub(times.leader_sent_at);
+                        node.quorum.note_follower(&address, place, age)
+                    }
+                    Event::Present(number) => node.quorum.note_present(&address, *number),
+                    _ => {}
                 };
-                return carry(connection, &term, session, on_echo).await;
+                let roll_calls = is_stable.then(|| node.quorum.roll_calls());
+                return carry(connection, &term, session, roll_calls, overhear).await;
             }
             Outcome::Refused(reply) => connection.send(&reply).await?,
             Outcome::Deposed => break,
@@ -106,7 +112,8 @@ async fn admit(
         });
     }
     let (sender, session) = oneshot::channel();
-    let _closed_if_deposed = term.calls.send(Call::Hello(hello, sender)).await;
+    let call = Call::Hello { hello, may_have_rival: node.quorum.may_have_rival(), session: sender };
+    let _closed_if_deposed = term.calls.send(call).await;
     match session.await {
         Ok(Ok(session)) => Outcome::Session(term, session),
         Ok(Err(reply)) => Outcome::Refused(reply),
@@ -114,13 +121,13 @@ async fn admit(
     }
 }
 
-/// Runs a session until either side ends it. `on_echo` is told when the leader sent each heartbeat that
-/// the worker answers.
+/// Runs a session until either side ends it. `overhear` sees each event before the leader does.
 async fn carry(
     connection: Connection,
     term: &Term,
     session: Session,
-    on_echo: impl Fn(Duration),
+    roll_calls: Option<watch::Receiver<u64>>,
+    overhear: impl Fn(&Event),
 ) -> Result<(), WireError> {
     let Session { id, orders, ended } = session;
     let welcome =
@@ -131,8 +138,8 @@ async fn carry(
     let (sender, receiver) = connection.split();
     let outcome = tokio::select! {
         () = ended.cancelled() => Ok(()),
-        outcome = send_orders(sender, welcome, orders) => outcome,
-        outcome = receive_events(receiver, id, &term.calls, on_echo) => outcome,
+        outcome = send_orders(sender, welcome, orders, roll_calls) => outcome,
+        outcome = receive_events(receiver, id, &term.calls, overhear) => outcome,
     };
     let _closed_if_deposed = term.calls.send(Call::SessionEnded(id)).await;
     outcome
@@ -142,14 +149,26 @@ async fn send_orders(
     mut sender: Sender,
     welcome: HelloReply,
     mut orders: mpsc::Receiver<Order>,
+    mut roll_calls: Option<watch::Receiver<u64>>,
 ) -> Result<(), WireError> {
     sender.send(&welcome).await?;
     let mut batch = Vec::new();
-    while orders.recv_many(&mut batch, ORDERS_PER_FRAME_MAX).await > 0 {
+    // A worker takes its first frame for the leader's greeting, so the latest roll call comes after that.
+    orders.recv_many(&mut batch, ORDERS_PER_FRAME_MAX).await;
+    roll_calls.iter_mut().for_each(watch::Receiver::mark_changed);
+    while !batch.is_empty() {
         for frame in frames(&batch) {
             sender.send(frame).await?;
         }
         batch.clear();
+        let roll_call = async {
+            let roll_calls = roll_calls.as_mut()?;
+            roll_calls.changed().await.ok().map(|()| *roll_calls.borrow_and_update())
+        };
+        tokio::select! {
+            _ = orders.recv_many(&mut batch, ORDERS_PER_FRAME_MAX) => {}
+            Some(number) = roll_call => batch.push(Order::RollCall(number)),
+        }
     }
     Ok(())
 }
@@ -158,17 +177,13 @@ async fn receive_events(
     mut receiver: Receiver,
     id: SessionId,
     calls: &mpsc::Sender<Call>,
-    on_echo: impl Fn(Duration),
+    overhear: impl Fn(&Event),
 ) -> Result<(), WireError> {
     let Ok(retained) = timeout(SILENCE_MAX, receiver.recv()).await else { return Ok(()) };
     let mut call = Call::RetainedWork(id, retained?);
     while calls.send(call).await.is_ok() {
         let events: Vec<Event> = receiver.recv().await?;
-        for event in &events {
-            if let Event::Heartbeat(Heartbeat { times: Some(times), .. }) = event {
-                on_echo(times.leader_sent_at);
-            }
-        }
+        events.iter().for_each(&overhear);
         call = Call::Events(id, events);
     }
     Ok(())

@@ -44,7 +44,11 @@ pub(crate) struct Term {
 /// A message from a connection to the task that owns the leader.
 pub(crate) enum Call {
     /// Answered with a session, or with the reply that turns the worker away.
-    Hello(Hello, oneshot::Sender<Result<Session, HelloReply>>),
+    Hello {
+        hello: Hello,
+        may_have_rival: bool,
+        session: oneshot::Sender<Result<Session, HelloReply>>,
+    },
     /// A worker's witnessed log position shows that this epoch of the quorum began on old disks.
     StaleFounding {
         epoch: u64,
@@ -217,7 +221,9 @@ impl Driver {
         let is_current =
             |id: SessionId| self.sessions.get(&id.worker).is_some_and(|handle| handle.id == id);
         match call {
-            Call::Hello(hello, session) => drop(session.send(self.open_session(hello))),
+            Call::Hello { hello, may_have_rival, session } => {
+                drop(session.send(self.open_session(hello, may_have_rival)))
+            }
             Call::StaleFounding { epoch } => self.leader.note_stale_founding(epoch),
             Call::RetainedWork(id, retained) if is_current(id) => {
                 self.handle(Input::RetainedWork(id.worker, retained));
@@ -249,9 +255,12 @@ impl Driver {
         }
     }
 
-    fn open_session(&mut self, hello: Hello) -> Result<Session, HelloReply> {
+    fn open_session(&mut self, hello: Hello, may_have_rival: bool) -> Result<Session, HelloReply> {
         if let Some(reply) = self.leader.turn_away(self.started_at.elapsed(), &hello) {
             return Err(reply);
+        }
+        if may_have_rival {
+            self.leader.doubt_if_restarted(&hello);
         }
         self.renumber_membership(!hello.coordinators.is_empty());
         let worker = self.leader.welcome(self.started_at.elapsed(), hello);

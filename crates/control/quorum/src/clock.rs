@@ -5,6 +5,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use lazyjoin_model::Clocks;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -15,28 +16,37 @@ const STEP_MAX: Duration = Duration::from_secs(60);
 
 /// Compare this only with other readings of this clock. No wait may be measured by it, since it can jump.
 pub(crate) fn now() -> Instant {
-    static CLOCK: Mutex<Clock> = Mutex::new(Clock::new());
     CLOCK.lock().read(Instant::now(), SystemTime::now())
 }
 
+/// How often the wall clock has [leapt](Clocks::have_leapt_since).
+pub(crate) fn leaps() -> u64 {
+    now();
+    CLOCK.lock().leaps
+}
+
+static CLOCK: Mutex<Clock> = Mutex::new(Clock::new());
+
 struct Clock {
-    last: Option<(Instant, SystemTime)>,
+    last: Option<Clocks>,
     /// The time that the monotonic clock has missed.
     missed: Duration,
+    leaps: u64,
 }
 
 impl Clock {
     const fn new() -> Self {
-        Self { last: None, missed: Duration::ZERO }
+        Self { last: None, missed: Duration::ZERO, leaps: 0 }
     }
 
     fn read(&mut self, monotonic: Instant, wall: SystemTime) -> Instant {
-        if let Some((last, last_wall)) = self.last.replace((monotonic, wall)) {
-            let passed = wall.duration_since(last_wall).unwrap_or_default();
-            let step = passed.saturating_sub(monotonic - last);
+        let clocks = Clocks { monotonic: monotonic.into_std(), wall };
+        if let Some(last) = self.last.replace(clocks) {
+            let step = clocks.step_since(last);
             if step >= STEP_MIN {
                 self.missed += step.min(STEP_MAX);
             }
+            self.leaps += u64::from(clocks.have_leapt_since(last));
         }
         monotonic + self.missed
     }

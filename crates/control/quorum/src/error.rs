@@ -72,6 +72,19 @@ pub enum ConfirmLeadershipError {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RollCallError {
+    #[error("this coordinator does not lead")]
+    NotLeading,
+    #[error(
+        "this coordinator's state may be out of date, since too few nodes answer to show that no \
+         standby has replaced it; start worker {}. If they are gone for good, run `lazyjoin retire \
+         --stopped`, or `lazyjoin retire --force`, which gives up whatever only they have",
+        list(workers)
+    )]
+    Unanswered { workers: Vec<Address> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReplaceError {
     #[error(
         "a lone coordinator has no others to approve its replacement; copy its --data to the new one instead"

@@ -30,24 +30,30 @@ pub(crate) async fn reconfigure_while_leading<M: StateMachine>(
     loop {
         let metrics = node.metrics();
         if node.leader_contact(&metrics) == LeaderContact::Leading && node.is_sure() {
-            timeout(STEP_TIME_MAX, step(node, &metrics, &supervisor.statuses())).await.ok();
+            timeout(STEP_TIME_MAX, step(node, &metrics, supervisor)).await.ok();
         }
         sleep(TICK).await;
     }
 }
 
-async fn step<M: StateMachine>(node: &RaftNode<M>, metrics: &Metrics, statuses: &[Status]) {
+async fn step<M: StateMachine>(node: &RaftNode<M>, metrics: &Metrics, supervisor: &Supervisor<M>) {
+    let statuses = supervisor.statuses();
     let active = statuses.iter().filter(|status| status.active_in(&node.epoch_info).is_some());
     let active: Vec<_> = active.map(|status| status.node_id).collect();
     // Raft still has this node as leader of a term that it has given up, so force a new term.
     if *node.abandoned_term.lock() == Some(metrics.current_term) {
         transfer_leadership(node, metrics, &active).await;
     }
-    invite_pending(node, statuses).await;
+    let (ahead, others) = statuses.iter().partition(|it| it.has_log_beyond(&node.epoch_info));
+    invite_pending(node, others).await;
     if let Some(change) = next_change(metrics, &active)
         && let Err(error) = node.raft.change_membership(change, false).await
     {
         tracing::debug!(%error, "a change of membership will be tried again");
+    }
+    // Such a log may be the last copy of what a standby's epoch has confirmed beside this one.
+    if !Vec::is_empty(&ahead) && supervisor.roll_calls.call(node, supervisor).await.is_ok() {
+        invite_pending(node, ahead).await;
     }
 }
 
@@ -90,7 +96,7 @@ async fn transfer_leadership<M: StateMachine>(
 /// Entering an epoch overwrites the node's disk. A ReadIndex that succeeds after the node's id was
 /// drawn shows that this epoch was still running then, so the disk cannot hold anything from a
 /// later epoch.
-async fn invite_pending<M: StateMachine>(node: &RaftNode<M>, statuses: &[Status]) {
+async fn invite_pending<M: StateMachine>(node: &RaftNode<M>, statuses: Vec<&Status>) {
     let pending_nodes = statuses.iter().filter(|status| status.report().is_some());
     let uninvited: Vec<_> = pending_nodes
         .map(|status| (status.node_id.member(), status.node_id))

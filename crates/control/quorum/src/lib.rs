@@ -37,6 +37,11 @@
 //! `journal/returning-coordinators.md` has the full argument, and `tests/model` checks it
 //! exhaustively.
 //!
+//! # Answering a client
+//!
+//! `confirm` shows only that a coordinator leads its own epoch. A later one can run beside that, if a
+//! standby has taken a seat. So whatever a client is told waits for [`Quorum::call_roll`] too.
+//!
 //! # Where things are
 //!
 //! ```text
@@ -64,10 +69,13 @@ mod pending;
 mod quorum;
 mod raft;
 mod raft_node;
+mod roll_call;
 pub mod rules;
 mod serve;
 mod store;
 
-pub use error::{ConfirmLeadershipError, InitError, ProposeError, ReplaceError, StartError};
+pub use error::{
+    ConfirmLeadershipError, InitError, ProposeError, ReplaceError, RollCallError, StartError,
+};
 pub use quorum::{Config, MemberState, Quorum, StateMachine};
 pub use store::Migration;

@@ -115,6 +115,8 @@ pub(crate) struct ActiveStatus {
     pub searching_workers: usize,
     /// Whether it can call enough voters to win an election.
     pub is_electable: bool,
+    /// The nodes that it knows to be [cleared](crate::rules::leave_no_rival).
+    pub cleared: Vec<NodeId>,
 }
 
 impl Status {
@@ -124,6 +126,13 @@ impl Status {
             NodeState::Pending { report, .. } => Some(report),
             NodeState::Active(_) => None,
         }
+    }
+
+    /// Whether the node is pending, and its disk has entries of a later epoch of the same cluster.
+    pub fn has_log_beyond(&self, epoch_info: &EpochInfo) -> bool {
+        let log = self.report().and_then(|report| report.history.as_ref());
+        let end = log.filter(|it| it.cluster == epoch_info.base.cluster).and_then(|it| it.end());
+        end.is_some_and(|end| end.epoch() > epoch_info.epoch)
     }
 
     /// Whether the node is in an epoch that has a leader.

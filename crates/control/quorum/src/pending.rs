@@ -19,7 +19,7 @@ use crate::raft::{EpochInfo, LogId, RaftMembership, Snapshot, SnapshotMeta};
 use crate::rules::{
     BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
     LogHistory, Touch, choose_bootstrapper, detect_loss, doubtful_work, majority, may_lend,
-    missing_promises, more_than_majority,
+    missing_promises, more_than_majority, number_epoch,
 };
 use crate::store::{Disk, Stored, replay};
 use crate::supervisor::{Supervisor, TICK};
@@ -242,6 +242,7 @@ pub(crate) async fn await_start<M: StateMachine>(
     let (mut ticked_at, mut borrower) = (began, Borrower::default());
     let mut together = ((Vec::new(), false), began);
     let mut wanted: Option<(Promise, Instant)> = None;
+    let mut is_second_round = false;
     loop {
         let since_last = std::mem::replace(&mut ticked_at, Instant::now()).elapsed();
         supervisor.note_listening(since_last.min(LISTENING_PER_TICK_MAX));
@@ -295,7 +296,14 @@ pub(crate) async fn await_start<M: StateMachine>(
         {
             let Epoch(epoch) = next_epoch(&statuses, &evidence, None);
             let promise = Promise { cluster: log.cluster, epoch, token: rand::random() };
-            wanted = Some((promise, Instant::now()));
+            (wanted, is_second_round) = (Some((promise, Instant::now())), false);
+        }
+        // An early promise may have been lost with its disk before the last one was given.
+        if let Some((first, _)) =
+            wanted.filter(|it| !is_second_round && missing(Some(it.0)).is_none())
+        {
+            let second = Promise { epoch: first.epoch + 1, ..first };
+            (wanted, is_second_round) = (Some((second, Instant::now())), true);
         }
         let promise = wanted.map(|it| it.0);
         supervisor.ask_for_promise(wanted, promise.or(evidence.wanted_promise()));
@@ -380,10 +388,9 @@ async fn are_still_pending(members: &PeerSet, pending_nodes: &[&Status]) -> bool
 /// A number beyond every epoch that these nodes have, that a worker has promised, or that a recovery continues.
 fn next_epoch(statuses: &[Status], evidence: &Evidence, recovered: Option<&LogHistory>) -> Epoch {
     let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let promised = evidence.given_promises().map(|it| Epoch(it.epoch));
     let witnessed = recovered.and_then(LogHistory::end).map(|end| end.epoch());
-    let epochs = statuses.iter().filter_map(Status::epoch).chain(promised).chain(witnessed);
-    Epoch::after(epochs.max(), clock, rand::random())
+    let epochs = statuses.iter().filter_map(Status::epoch).chain(witnessed);
+    number_epoch(evidence, epochs.max(), clock, rand::random())
 }
 
 /// Gives every member a vote in the new epoch, whether present or not.

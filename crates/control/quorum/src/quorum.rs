@@ -34,7 +34,9 @@ use crate::rules::{
 };
 use crate::store::{decode, off_runtime};
 use crate::supervisor::{Supervisor, TICK};
-use crate::{ConfirmLeadershipError, InitError, ProposeError, ReplaceError, StartError, clock};
+use crate::{
+    ConfirmLeadershipError, InitError, ProposeError, ReplaceError, RollCallError, StartError, clock,
+};
 
 /// A call ends when the leadership does, so it waits this long only if a majority's disks stall.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
@@ -90,7 +92,7 @@ pub struct Config {
     pub data: PathBuf,
     pub build: Build,
     /// Whether another process could take this one's seat while it lives, at any address. If not, a
-    /// lone coordinator needs no worker after a pause.
+    /// lone coordinator needs no worker after a pause, and none heeds a leap of its clock.
     pub may_have_standby: bool,
 }
 
@@ -324,6 +326,30 @@ impl<M: StateMachine> Quorum<M> {
             None if self.leader_of(term).is_some() => Err(ConfirmLeadershipError::NoMajority),
             _ => Err(ConfirmLeadershipError::NotLeading),
         }
+    }
+
+    /// Shows that no later epoch than this leader's had begun before the call, even with a standby in one
+    /// of the seats. A lone coordinator or a bare majority needs its witnesses for that.
+    pub async fn call_roll(&self) -> Result<(), RollCallError> {
+        let term = self.supervisor.led_term().ok_or(RollCallError::NotLeading)?;
+        let raft_node = self.leader_of(term).ok_or(RollCallError::NotLeading)?;
+        let call = self.supervisor.roll_calls.call(&raft_node, &self.supervisor);
+        self.while_leading(term, call).await.unwrap_or(Err(RollCallError::NotLeading))
+    }
+
+    /// Whether the coordinators that have lately answered are too few to pass a roll call by themselves.
+    pub fn may_have_rival(&self) -> bool {
+        self.supervisor.raft_node().is_none_or(|node| node.may_have_rival(&self.supervisor))
+    }
+
+    /// The number of the latest roll call, to put to every stable worker that follows this coordinator.
+    pub fn roll_calls(&self) -> watch::Receiver<u64> {
+        self.supervisor.roll_calls.to_witnesses.subscribe()
+    }
+
+    /// Records that a worker still followed this coordinator when it got the roll call with this number.
+    pub fn note_present(&self, worker: &Address, number: u64) {
+        self.supervisor.roll_calls.hear_witness(worker, number);
     }
 
     /// Reads this coordinator's copy of the state, and blocks `apply` meanwhile. The copy may be

@@ -21,8 +21,10 @@ use crate::network::Network;
 use crate::peer::Peer;
 use crate::pending::StartParams;
 use crate::raft::{EpochInfo, Metrics, Raft, Vote, position, settings};
+use crate::roll_call::clear_newcomers;
 use crate::rules::{
-    Heard, LeaderContact, LogPosition, ReachableMember, Touch, can_elect, epoch_has_ended, majority,
+    Heard, LeaderContact, LogPosition, ReachableMember, Touch, can_elect, epoch_has_ended,
+    leave_no_rival, majority,
 };
 use crate::store::{AppliedState, Log, Stored, Writer};
 use crate::supervisor::{Supervisor, TICK};
@@ -46,6 +48,8 @@ pub(crate) struct RaftNode<M: StateMachine> {
     /// proposals is still in flight.
     pub abandoned_term: Mutex<Option<u64>>,
     pub touch: Arc<Mutex<Touch>>,
+    /// For each member, its latest node that is known to be [cleared](leave_no_rival).
+    cleared: Mutex<BTreeMap<MemberIndex, NodeId>>,
     writer: Writer,
     /// Whether the quorum has a single member, which needs no acknowledgements to lead.
     is_alone: bool,
@@ -67,7 +71,7 @@ impl<M: StateMachine> RaftNode<M> {
         log.save_vote(&Vote::new(term, NodeId::vacant(node_id.member()))).await?;
 
         let voters = bootstrap.iter().flat_map(|first| first.meta.last_membership.voter_ids());
-        let invited = voters.map(|voter| (voter.member(), voter)).collect();
+        let founders = BTreeMap::from_iter(voters.map(|voter| (voter.member(), voter)));
         if let Some(first) = &bootstrap {
             log.begin_with(first);
         }
@@ -81,7 +85,8 @@ impl<M: StateMachine> RaftNode<M> {
             epoch_info,
             raft: raft.map_err(io::Error::other)?,
             state,
-            invited: Mutex::new(invited),
+            invited: Mutex::new(founders.clone()),
+            cleared: Mutex::new(founders),
             barrier: Barrier::default(),
             abandoned_term: Mutex::new(None),
             touch,
@@ -95,6 +100,7 @@ impl<M: StateMachine> RaftNode<M> {
         tokio::select! {
             ended = self.watch(supervisor) => ended,
             never = reconfigure_while_leading(self, supervisor) => match never {},
+            never = clear_newcomers(self, supervisor) => match never {},
             never = self.follow_membership(supervisor) => match never {},
         }
     }
@@ -124,6 +130,12 @@ impl<M: StateMachine> RaftNode<M> {
             metrics.running_state.clone().map_err(io::Error::other)?;
             if !self.writer.is_healthy() {
                 return Err(io::Error::other("the disk does not complete writes"));
+            }
+            if supervisor.may_have_forgotten() {
+                tracing::warn!(
+                    "the clock has leapt, so this coordinator catches up as after a restart"
+                );
+                return Ok(());
             }
             if self.review_touch(supervisor, &metrics) {
                 tracing::warn!(
@@ -222,6 +234,25 @@ impl<M: StateMachine> RaftNode<M> {
         self.touch.lock().is_sure(clock::now())
     }
 
+    pub fn clear(&self, nodes: Vec<NodeId>) {
+        self.cleared.lock().extend(nodes.into_iter().map(|it| (it.member(), it)));
+    }
+
+    /// Whether this node and these peers, all in its epoch, show that there is no later one.
+    pub fn leaves_no_rival_with(&self, peers: Vec<NodeId>) -> bool {
+        let is_present = |it: &&NodeId| **it == self.node_id || peers.contains(it);
+        let cleared = self.cleared.lock().values().filter(is_present).count();
+        leave_no_rival(self.epoch_info.membership.members.len(), cleared)
+    }
+
+    /// Whether the peers that have lately answered are too few to show that.
+    pub fn may_have_rival(&self, supervisor: &Supervisor<M>) -> bool {
+        let members = supervisor.members();
+        let statuses = members.peers().filter_map(Peer::prompt_status).map(|it| it.1);
+        let here = statuses.filter(|it| it.active_in(&self.epoch_info).is_some());
+        !self.leaves_no_rival_with(here.map(|it| it.node_id).collect())
+    }
+
     fn publish_state(&self, supervisor: &Supervisor<M>, metrics: &Metrics) {
         let term = metrics.current_term;
         let applied = self.state.applied();
@@ -302,7 +333,9 @@ impl<M: StateMachine> RaftNode<M> {
     pub fn status(&self, members: &PeerSet, searching_workers: usize) -> NodeState {
         let (metrics, others) = (self.metrics(), members.peers().filter_map(Peer::status));
         let present = others.map(|other| other.node_id).chain([self.node_id]).collect();
+        let cleared = self.cleared.lock().values().copied().collect();
         let active = ActiveStatus {
+            cleared,
             searching_workers,
             is_electable: can_elect(metrics.membership_config.get_joint_config(), &present),
             epoch_info: self.epoch_info.clone(),

@@ -26,7 +26,7 @@ use lazyjoin_model::{
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::loan::Loan;
@@ -37,9 +37,10 @@ use crate::peer::{CallError, Peer, STATUS_AGE_MAX};
 use crate::pending::{LoadedStore, LogOrigin, PendingNode, StartMode, await_start};
 use crate::raft::EpochInfo;
 use crate::raft_node::RaftNode;
+use crate::roll_call::RollCalls;
 use crate::rules::{
-    BACKLOG_TIME, Heard, LISTEN_MIN, LogHistory, LogPosition, LogReport, Touch, WorkerReport,
-    is_replaced, is_vouched_for, majority,
+    BACKLOG_TIME, Epoch, Heard, LISTEN_MIN, LogHistory, LogPosition, LogReport, Touch,
+    WorkerReport, is_replaced, is_vouched_for, majority,
 };
 use crate::serve::serve;
 use crate::store::{Disk, WriterThread, off_runtime};
@@ -70,6 +71,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
     pub membership: LocalMembership,
     pub member_state: watch::Sender<MemberState>,
     pub stop: CancellationToken,
+    pub roll_calls: RollCalls,
     /// An operator's `init` or `recover` expires, so that it cannot take effect long afterwards,
     /// in a situation that the operator never saw.
     pub init_wanted_until: Mutex<Instant>,
@@ -87,12 +89,16 @@ pub(crate) struct Supervisor<M: StateMachine> {
     unseated: Mutex<Option<(Address, Instant)>>,
     /// The last entry that an earlier node of this process applied.
     applied_earlier: Mutex<Option<WitnessedPosition>>,
+    /// The latest epoch that a node of this process was in, even if nothing of it reached the disk.
+    entered: Mutex<Option<Epoch>>,
     folder: PathBuf,
     build: Build,
     phase: Mutex<Phase<M>>,
     memory: Mutex<ProcessMemory>,
     /// This process's touch with the others while it is in no epoch.
     touch: Mutex<Touch>,
+    /// The [`clock::leaps`] that `memory` allows for.
+    leaps_noted: Mutex<u64>,
 }
 
 enum Phase<M: StateMachine> {
@@ -161,6 +167,7 @@ impl<M: StateMachine> Supervisor<M> {
             membership,
             member_state: watch::Sender::new(MemberState::CatchingUp),
             stop: CancellationToken::new(),
+            roll_calls: RollCalls::default(),
             init_wanted_until: Mutex::new(Instant::now()),
             recovery_wanted_until: Mutex::new(Instant::now()),
             disk_error: Mutex::default(),
@@ -169,11 +176,13 @@ impl<M: StateMachine> Supervisor<M> {
             claim: Mutex::default(),
             unseated: Mutex::default(),
             applied_earlier: Mutex::default(),
+            entered: Mutex::default(),
             folder,
             build,
             phase: Mutex::new(Phase::Loading),
             memory: Mutex::new(ProcessMemory::blank()),
             touch: Mutex::new(Touch::new(size, clock::now())),
+            leaps_noted: Mutex::new(clock::leaps()),
         }
     }
 
@@ -259,7 +268,7 @@ impl<M: StateMachine> Supervisor<M> {
                     places: pending.places.clone(),
                     voters: pending.voters.clone(),
                     earlier_ids: memory.earlier_ids.clone(),
-                    has_caught_up: memory.has_caught_up,
+                    has_caught_up: memory.has_caught_up && !self.may_have_forgotten(),
                     was_out_of_touch: memory.back_in_touch_at.is_some(),
                     workers: memory.witnessed.clone(),
                     outdated: memory.outdated_workers(),
@@ -343,6 +352,15 @@ impl<M: StateMachine> Supervisor<M> {
         touch.hear(clock::now(), &peers);
         let memory = &mut *self.memory.lock();
         memory.back_in_touch_at = memory.back_in_touch_at.max(touch.doubted_at());
+        if self.may_have_forgotten() {
+            (memory.has_caught_up, *self.leaps_noted.lock()) = (false, clock::leaps());
+        }
+    }
+
+    /// Whether this process may have been resumed from a snapshot of its memory. Its node must then end,
+    /// since it may have forgotten votes and entries, and the next knows no more than after a restart.
+    pub fn may_have_forgotten(&self) -> bool {
+        self.may_have_standby && *self.leaps_noted.lock() != clock::leaps()
     }
 
     /// Keeps a bootstrapper's lease while disks are slow to enter the epoch, for as long as it runs and hears
@@ -509,10 +527,15 @@ impl<M: StateMachine> Supervisor<M> {
 
     /// Keeps a peer's status fresh, and delivers its invitation when it has one.
     async fn poll(&self, peer: &Peer, membership: &Membership) {
-        let mut warned = false;
+        let (mut warned, mut roll_calls) = (false, self.roll_calls.to_coordinators.subscribe());
         loop {
-            let asked_at = clock::now();
+            let (asked_at, roll_call) = (clock::now(), *roll_calls.borrow_and_update());
             let status = peer.ask_status(membership).await;
+            if let (Ok(status), Some(node)) = (&status, self.raft_node())
+                && status.active_in(&node.epoch_info).is_some()
+            {
+                self.roll_calls.hear_coordinator(status.node_id, roll_call);
+            }
             if let Err(CallError::OtherMembership(theirs)) = &status {
                 self.adopt_from_peer(theirs.clone()).await;
                 // If that changed the membership, this future is dropped here and restarted.
@@ -534,7 +557,7 @@ impl<M: StateMachine> Supervisor<M> {
                 // A lost invitation is sent again, because the peer then still reports as pending.
                 peer.call(&invitation, &[]).await.ok();
             }
-            sleep(TICK).await;
+            timeout(TICK, roll_calls.changed()).await.ok();
         }
     }
 
@@ -653,7 +676,9 @@ impl<M: StateMachine> Supervisor<M> {
             return Ok(store.disk);
         };
         let node_id = NodeId::draw(member);
-        *self.phase.lock() = Phase::Pending(store.pending_node(node_id));
+        let mut pending = store.pending_node(node_id);
+        pending.epoch = pending.epoch.and_then(|on_disk| Some(on_disk).max(*self.entered.lock()));
+        *self.phase.lock() = Phase::Pending(pending);
         let Some(mode) = self.while_member(member, await_start(self, node_id)).await else {
             return Ok(store.disk);
         };
@@ -676,6 +701,8 @@ impl<M: StateMachine> Supervisor<M> {
         *self.obstacle.lock() = None;
         let (disk, params) = off_runtime(move || store.prepare_start(node_id, mode)).await?;
         *self.origin.lock() = Some(LogOrigin::new(&params.epoch_info, None));
+        let entered = Some(params.epoch_info.epoch).max(*self.entered.lock());
+        *self.entered.lock() = entered;
         let thread = WriterThread::start(disk, params.epoch_info.clone())?;
         let served = async {
             let raft_node =

@@ -10,10 +10,10 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::{Instant, SystemTime};
 
-use lazyjoin_model::{ClusterId, Promise, WitnessedPosition};
+use lazyjoin_model::{Clocks, ClusterId, Promise, WitnessedPosition};
 use lazyjoin_protocol::Fault;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,7 +26,8 @@ const FIRST_NAME: &str = "mark";
 
 pub struct Witness {
     position: Mark,
-    has_witnessed: AtomicBool,
+    /// When this process was last given a position.
+    witnessed_at: Mutex<Option<Clocks>>,
     /// It has the epoch for a term, and the token for an index.
     promise: Mark,
     synced_promise: Mutex<Option<WitnessedPosition>>,
@@ -37,17 +38,17 @@ impl Witness {
         let position = Mark::load(disk.clone(), FIRST_NAME)?;
         let promise = Mark::load(disk, "promise")?;
         let synced_promise = Mutex::new(promise.get());
-        Ok(Witness { position, has_witnessed: AtomicBool::new(false), promise, synced_promise })
+        Ok(Witness { position, witnessed_at: Mutex::default(), promise, synced_promise })
     }
 
     pub fn newest(&self) -> Option<WitnessedPosition> {
         self.position.get()
     }
 
-    /// Whether this process has been given a position, and its promise would outlast a restart. Ask
-    /// before [`Witness::newest`].
+    /// Whether this process has been given a position since its memory may last have gone back, and its
+    /// promise would outlast a restart. Ask before [`Witness::newest`].
     pub fn has_witnessed(&self) -> bool {
-        self.has_witnessed.load(Ordering::SeqCst)
+        lock(&self.witnessed_at).is_some_and(|at| !read_clocks().have_leapt_since(at))
             && *lock(&self.synced_promise) == self.promise.get()
     }
 
@@ -103,9 +104,13 @@ impl Witness {
     fn store(&self, path: &mut PathBuf, newest: WitnessedPosition) -> Result<(), Fault> {
         // Even if the write fails, this process can still report the position to coordinators.
         self.position.set(newest);
-        self.has_witnessed.store(true, Ordering::SeqCst);
+        *lock(&self.witnessed_at) = Some(read_clocks());
         self.position.write(path, newest)
     }
+}
+
+fn read_clocks() -> Clocks {
+    Clocks { monotonic: Instant::now(), wall: SystemTime::now() }
 }
 
 /// A value that is kept in the name of a file.

@@ -336,6 +336,7 @@ impl Process {
             Order::IsolateNext => {}
             Order::DrainComplete => self.is_drain_complete = true,
             Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
+            Order::RollCall(_) => unreachable!("the quorum calls the roll, and not the leader"),
             Order::InputHistory(_) => {}
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}

@@ -51,4 +51,7 @@ pub enum Event {
     // Object storage
     /// A short index that has been written for a segment, so that nobody need read it back.
     Indexed(SegmentId, Vec<u8>),
+
+    /// The answer to the [`Order::RollCall`](super::Order::RollCall) with this number.
+    Present(u64),
 }

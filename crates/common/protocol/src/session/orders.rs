@@ -101,4 +101,7 @@ pub enum Order {
     EarlierRecords(super::RecordsPage),
     /// What the catalog knows of the worker's input, if the worker's disk has forgotten some of that.
     InputHistory(InputHistory),
+
+    /// Asks whether the worker still follows this leader. It answers with [`Event::Present`](super::Event::Present).
+    RollCall(u64),
 }

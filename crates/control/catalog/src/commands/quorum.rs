@@ -26,6 +26,8 @@ pub enum QuorumCommand {
     AwaitClient(JobId),
     /// A client is still waiting for that job, so it goes on under every later leader too.
     Claim(JobId),
+    /// This witness may have lost a promise to a standby, so it counts as [moved](lazyjoin_model::Moves).
+    DoubtWitness(WorkerId),
 }
 
 impl Subject for QuorumCommand {
@@ -34,7 +36,7 @@ impl Subject for QuorumCommand {
             Self::ChangeMembership(_) => Witnessing::Decision,
             Self::Lead | Self::BeginEpoch(_) => Witnessing::Needed,
             // The leader has the beginning of a change witnessed, but no reply depends on that.
-            Self::SetWitnesses(_) => Witnessing::NotNeeded,
+            Self::SetWitnesses(_) | Self::DoubtWitness(_) => Witnessing::NotNeeded,
             Self::HandOver | Self::Witnessed(_) | Self::AwaitClient(_) | Self::Claim(_) => {
                 Witnessing::NotNeeded
             }
@@ -55,6 +57,7 @@ impl Catalog {
             }
             AwaitClient(job) => self.jobs.await_client(job, true),
             Claim(job) => self.jobs.await_client(job, false),
+            DoubtWitness(worker) => self.moves.note(worker),
             HandOver => self.jobs.count_handover(),
             ChangeMembership(membership) => {
                 if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {

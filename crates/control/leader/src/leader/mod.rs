@@ -158,6 +158,17 @@ impl Leader {
         worker
     }
 
+    /// Call this before a [`Leader::welcome`], if a standby may have replaced this leader. A witness that
+    /// has restarted may have promised to follow that one, and have lost the promise with its disk.
+    pub fn doubt_if_restarted(&mut self, hello: &Hello) {
+        let (catalog, roster) = (self.cluster.catalog(), self.cluster.catalog().roster());
+        let has_run_on = |it| hello.has_witnessed && roster[it].incarnation == hello.incarnation;
+        let witness = roster.find(&hello.address).filter(|it| catalog.witnesses().contains(it));
+        if let Some(worker) = witness.filter(|&it| !has_run_on(it)) {
+            self.cluster.log.must_apply(QuorumCommand::DoubtWitness(worker));
+        }
+    }
+
     /// Call this first, with the quorum's epoch.
     pub fn begin_in_epoch(&mut self, epoch: u64) {
         if self.cluster.catalog().epoch() != epoch {
@@ -341,6 +352,8 @@ impl Leader {
             Event::RecordsWanted(cursor) => {
                 self.sessions.send_records(worker, cursor, cluster.log.catalog(), cluster.outbox)
             }
+            // The coordinator has passed it to the quorum.
+            Event::Present(_) => {}
             Event::Lost(segment) => self.lost(worker, [segment]),
             Event::Uploaded(job) if jobs.get(job).is_some() => {}
             Event::Uploaded(job) => maintenance.sweep_soon(job, worker, cluster.fleet.now()),

@@ -27,7 +27,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{LogHistory, majority};
+use super::{LogHistory, leave_no_rival, majority};
 use crate::members::NodeId;
 
 /// How long a coordinator collects workers' reports before they count. It is longer than a worker's
@@ -226,7 +226,34 @@ impl Evidence {
         let Some(cluster) = self.cluster()? else { return Ok(None) };
         let ours = self.logs().filter(|(_, log)| log.cluster == cluster);
         let best = ours.max_by_key(|(_, log)| log.end());
-        Ok(best.filter(|&(at, _)| !self.is_disowned(cluster, &self.reports[at].witnesses)))
+        let is_disowned = |at: usize| self.is_disowned(cluster, &self.reports[at].witnesses);
+        Ok(best.filter(|&(at, _)| !is_disowned(at) || self.has_taken_over(cluster)))
+    }
+
+    /// Whether this cluster has run on, on the machines to which other clusters' disks have come. It must
+    /// have a coordinator and a witness that never stopped, and have had those clusters' witnesses as its
+    /// own: most of each log's, and all that still name that log's cluster. One that a mistaken `init` has
+    /// formed has not, since those workers refuse it.
+    fn has_taken_over(&self, cluster: ClusterId) -> bool {
+        let (ours, others): (Vec<_>, Vec<_>) = self.logs().partition(|it| it.1.cluster == cluster);
+        let mut running = ours.iter().map(|it| &self.reports[it.0]).filter(|it| it.has_caught_up);
+        !others.is_empty()
+            && running.any(|own| {
+                let has_run_on = |worker: &Address| {
+                    let report = own.workers.get(worker).filter(|it| it.is_from_memory);
+                    report.and_then(|it| it.position).is_some_and(|it| it.cluster == cluster)
+                };
+                let is_taken_over = |&(at, log): &(usize, &LogHistory)| {
+                    let theirs = self.reports[at].witnesses.members().into_iter();
+                    let (taken, left): (Vec<_>, Vec<_>) =
+                        theirs.partition(|it| own.witnesses.contains(it));
+                    let mut loyal =
+                        self.witnessed_positions().filter(|it| it.1.cluster == log.cluster);
+                    taken.len() > left.len() && !loyal.any(|(worker, _)| left.contains(&worker))
+                };
+                own.witnesses.members().into_iter().any(has_run_on)
+                    && others.iter().all(is_taken_over)
+            })
     }
 
     /// Whether the process that gave `report` knows by itself that `log` has all that its seat has logged.
@@ -243,9 +270,16 @@ impl Evidence {
     /// Whether no standby can have bootstrapped an epoch behind the backs of the nodes that remember this
     /// log. Without witnesses, that would have taken every coordinator.
     pub(super) fn is_only_epoch(&self, log: &LogHistory, holder: &LogReport) -> bool {
-        let remembering = self.reports.iter().filter(|it| it.remembers(log, holder)).count();
-        remembering > majority(self.members)
+        self.is_widely_remembered(log, holder)
             || (holder.witnesses.members().is_empty() && self.members > 1)
+    }
+
+    /// Whether more than a bare majority of the coordinators have run on since they voted in this log.
+    pub(super) fn is_widely_remembered(&self, log: &LogHistory, holder: &LogReport) -> bool {
+        leave_no_rival(
+            self.members,
+            self.reports.iter().filter(|it| it.remembers(log, holder)).count(),
+        )
     }
 
     /// Whether the workers belong to another cluster than this log's, which must then not take that
@@ -282,8 +316,10 @@ impl Evidence {
         let clusters: BTreeSet<_> = self.logs().filter(is_at_home).map(|it| it.1.cluster).collect();
         if clusters.len() > 1 {
             let named = self.clusters_of_workers();
+            let running = Vec::from_iter(clusters.iter().filter(|&&it| self.has_taken_over(it)));
             let is_meant = |cluster: &ClusterId| match named.len() {
                 1 if named.is_subset(&clusters) => named.contains(cluster),
+                _ if running.len() == 1 => running == [cluster],
                 _ => disks(*cluster) >= majority(self.members),
             };
             return clusters
@@ -447,33 +483,44 @@ mod tests {
         assert!(is_founded(2, 3, false) && is_founded(3, 3, true) && is_founded(1, 1, false));
     }
 
-    /// Two of three coordinators have the disks of cluster 2, and the workers belong to these clusters.
-    #[test]
-    #[should_panic(expected = "known issue B103")]
-    fn foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on() {
+    /// The first of three coordinators has run on in cluster 1, with so many of the first workers as its
+    /// witnesses. The others have disks of cluster 2. The workers belong to these clusters, or are silent.
+    fn chosen_cluster(workers: &[Option<u64>], witnesses_of_first: usize) -> Option<u64> {
         let end = LogPosition { term: Epoch(1).bootstrap_term() + 1, index: 1 };
-        for clusters in [&[1, 2, 1, 1, 1][..], &[1, 2, 2]] {
-            let workers = (0..clusters.len()).map(|it| Address(format!("w{it}:1")));
-            let heard = clusters.iter().map(|&cluster| WorkerReport {
-                position: Some(end.in_cluster(ClusterId(cluster))),
-                is_from_memory: cluster == 1,
-                ..WorkerReport::default()
-            });
-            let reports = [1, 2, 2].map(|cluster| LogReport {
-                history: Some(LogHistory::new(ClusterId(cluster)).continued_to(end)),
-                has_caught_up: cluster == 1,
-                witnesses: WitnessSets::of(workers.clone()),
-                workers: workers.clone().zip(heard.clone()).collect(),
-                listened: LISTEN_MAX,
-                ..LogReport::default()
-            });
-            let decision =
-                decide(&Evidence { members: 3, reports: reports.into(), ..Evidence::default() });
-            assert!(
-                matches!(decision, Ok(BootstrapDecision::Bootstrapper { at: 0, .. })),
-                "known issue B103: {decision:?}"
-            );
+        let addresses = (0..workers.len()).map(|it| Address(format!("w{it}:1")));
+        let report = |cluster| WorkerReport {
+            position: Some(end.in_cluster(ClusterId(cluster))),
+            is_from_memory: cluster == 1,
+            ..WorkerReport::default()
+        };
+        let heard = addresses.clone().zip(workers).filter_map(|(at, &it)| Some((at, report(it?))));
+        let disks = [(1, witnesses_of_first), (2, workers.len()), (2, workers.len())];
+        let reports = disks.map(|(cluster, witnesses)| LogReport {
+            history: Some(LogHistory::new(ClusterId(cluster)).continued_to(end)),
+            has_caught_up: cluster == 1,
+            witnesses: WitnessSets::of(addresses.clone().take(witnesses)),
+            workers: heard.clone().collect(),
+            listened: LISTEN_MAX,
+            ..LogReport::default()
+        });
+        match decide(&Evidence { members: 3, reports: reports.into(), ..Evidence::default() }) {
+            Ok(BootstrapDecision::Bootstrapper { at, .. }) => Some(disks[at].0),
+            _ => None,
         }
+    }
+
+    #[test]
+    fn foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on() {
+        assert_eq!(chosen_cluster(&[1, 2, 1, 1, 1].map(Some), 5), Some(1));
+        assert_eq!(chosen_cluster(&[1, 2, 2].map(Some), 3), Some(1));
+    }
+
+    /// Its only worker has even taken the address of one of the other's witnesses.
+    #[test]
+    fn a_cluster_that_was_formed_by_mistake_does_not_oust_the_one_whose_disks_return() {
+        assert_eq!(chosen_cluster(&[1, 2, 2].map(Some), 1), Some(2));
+        assert_eq!(chosen_cluster(&[Some(1), Some(2), None], 1), None);
+        assert_eq!(chosen_cluster(&[1, 1, 2].map(Some), 2), None);
     }
 
     #[test]

@@ -20,6 +20,8 @@ impl Epoch {
     const ELECTION_BITS: u32 = WitnessedPosition::ELECTION_BITS;
     /// Caps a clock that is centuries ahead, so that half of the numbers remain for later epochs.
     const CLOCK_MAX: u64 = u64::MAX >> (Self::ELECTION_BITS + 1);
+    /// Left free for the epochs that [continue](super::number_epoch) the one before from memory.
+    const GAP: u64 = 64;
 
     /// A number for the epoch after `newest`. It comes from the clock, so that it also exceeds any
     /// epoch that all those present have forgotten. If the clock is behind, the random `chance` at
@@ -27,8 +29,9 @@ impl Epoch {
     pub fn after(newest: Option<Epoch>, clock_ms: u64, chance: u16) -> Self {
         let clock = Epoch(clock_ms.min(Self::CLOCK_MAX));
         match newest {
-            Some(newest) if newest >= clock => Epoch(newest.0 + 1 + u64::from(chance)),
-            _ => clock,
+            Some(newest) if newest >= clock => Epoch(newest.0 + Self::GAP + u64::from(chance)),
+            Some(newest) => clock.max(Epoch(newest.0 + Self::GAP)),
+            None => clock,
         }
     }
 

@@ -5,9 +5,11 @@ mod bootstrap;
 mod epoch_end;
 mod history;
 mod loss;
+mod numbering;
 mod open_work;
 mod promises;
 mod renumbering;
+mod roll_call;
 mod touch;
 
 pub(crate) use bootstrap::is_vouched_for;
@@ -20,9 +22,11 @@ pub(crate) use epoch_end::{
 };
 pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss};
+pub use numbering::number_epoch;
 pub use open_work::doubtful_work;
 pub use promises::missing_promises;
 pub use renumbering::renumbered;
+pub use roll_call::{leave_no_rival, missing_witnesses};
 pub(crate) use touch::{BACKLOG_TIME, BARE_MAJORITY_WAIT, Heard, Touch, more_than_majority};
 
 pub fn majority(of: usize) -> usize {

@@ -4,6 +4,10 @@
 //! runs on, the workers that vouched can go back and confirm a commit there. So the bootstrapper picks
 //! the epoch's number first, and counts only the reports that come with its [`Promise`]. As in Paxos,
 //! a commit of an earlier epoch then has a witness that either reported it or will never record it.
+//!
+//! A worker can lose its promise with its disk. The original then takes one more witness, which it cannot
+//! find if the other promises are all given. Before that it can, so the bootstrapper collects them twice:
+//! a promise of the second round can be lost only after the first is complete.
 
 use lazyjoin_model::{Address, Promise};
 

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Backup, Cluster, Write, noise};
 
-fn stays_leaderless(cluster: &Cluster) {
+pub fn stays_leaderless(cluster: &Cluster) {
     let is_catching_up = |member| {
         matches!(cluster.member_state(member), MemberState::CatchingUp | MemberState::Uninitialized)
     };
@@ -225,6 +225,24 @@ fn a_standby_does_not_go_on_without_a_commit_that_the_original_confirmed_after_t
 
     (cluster.workers, cluster.do_workers_promise) = (later, true);
     until_lost(&cluster, true);
+}
+
+/// The first to give its promise may have lost it, and have confirmed a commit with the original, before
+/// the last gave its own.
+#[test]
+fn a_standby_does_not_go_on_with_promises_that_it_has_heard_only_once() {
+    let mut cluster = Cluster::formed(1, 3);
+    cluster.kill(0);
+    cluster.do_workers_promise = false;
+    cluster.start(0);
+    let first = cluster.until("it asks for promises", || cluster.quorum(0).wanted_promise());
+    cluster.promises.lock().extend(cluster.workers.keys().map(|it| (it.clone(), first)));
+    cluster.until_true("it asks again", || {
+        assert_eq!(cluster.find_leader(), None);
+        cluster.quorum(0).wanted_promise().is_some_and(|it| it != first)
+    });
+    cluster.do_workers_promise = true;
+    cluster.recovers();
 }
 
 /// The standby that asked for the promise has died before it could bootstrap.

@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use lazyjoin_model::{Address, ClusterId, Place, WitnessSets};
 use lazyjoin_quorum::rules::{
     BootstrapDecision, Epoch, Evidence, LISTEN_MAX, LogHistory, LogPosition, LogReport,
-    WorkerReport, choose_bootstrapper, majority,
+    WorkerReport, choose_bootstrapper, leave_no_rival, majority,
 };
 
 use crate::world::{FIRST_EPOCH, Member, Point, WitnessedPositions, World};
@@ -21,7 +21,7 @@ pub type Bootstrap = (Vec<usize>, usize, Epoch);
 /// positions.
 type CacheKey = (
     Vec<Option<(Option<Point>, bool, WitnessedPositions)>>,
-    Vec<(Epoch, Option<Point>)>,
+    Vec<(Epoch, Option<Point>, bool)>,
     WitnessedPositions,
 );
 
@@ -41,7 +41,7 @@ impl BootstrapOracle {
         };
         let key = (
             world.members.iter().map(if_pending).collect(),
-            world.epochs.iter().map(|epoch| (epoch.number, epoch.base)).collect(),
+            world.epochs.iter().map(|epoch| (epoch.number, epoch.base, epoch.length > 0)).collect(),
             world.witnessed,
         );
         self.answers.entry(key).or_insert_with(|| bootstraps(&self.bounds, world)).clone()
@@ -108,14 +108,23 @@ fn first_report() -> WorkerReport {
 }
 
 /// The numbers that the new epoch may get. If the clock has jumped back, the number may be below
-/// that of an epoch that nobody present knows of.
+/// that of an epoch that nobody present knows of. More than a bare majority that has run on has been
+/// in every epoch that had a leader, and may take the next number.
 fn numbers(bounds: &Bounds, world: &World, present: &[usize]) -> Vec<Epoch> {
     let disks = present.iter().filter_map(|&at| world.members[at].disk);
     let newest = disks.map(|disk| world.order(disk).0).max();
     let count = world.epochs.len() as u64;
     let by_clock = Epoch::after(newest, 1000 * (count + 1), 0);
     let by_chance = Epoch::after(newest, 0, 100 >> count);
-    [by_clock].into_iter().chain(bounds.clocks_jump.then_some(by_chance)).collect()
+    let remembering = present.iter().filter(|&&at| world.members[at].has_caught_up).count();
+    let entered = world.epochs.iter().filter(|it| it.length > 0).map(|it| it.number);
+    let from_memory = entered.chain(newest).max().map(|it| Epoch(it.0 + 1));
+    let from_memory = from_memory.filter(|_| leave_no_rival(bounds.members, remembering));
+    [by_clock]
+        .into_iter()
+        .chain(bounds.clocks_jump.then_some(by_chance))
+        .chain(from_memory)
+        .collect()
 }
 
 /// Whether every majority could bootstrap an epoch after restarting, while the workers that are

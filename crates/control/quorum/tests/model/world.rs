@@ -59,7 +59,7 @@ pub struct Member {
 pub struct Group {
     pub number: Epoch,
     pub base: Option<Point>,
-    length: u8,
+    pub length: u8,
     committed: u8,
 }
 

@@ -227,7 +227,7 @@ impl Dispatcher {
             Order::Scrub => node.store.request_scrub(),
             Order::DrainComplete => self.is_drain_complete = true,
             // The session has already applied these.
-            Order::Revoked(_) | Order::EarlierRecords(_) => {}
+            Order::Revoked(_) | Order::EarlierRecords(_) | Order::RollCall(_) => {}
             Order::AllowReads { version, files } => node.authorizer.allow_reads(version, files),
             Order::RevokeReads(version) => node.authorizer.revoke_reads(version),
             Order::Authorization { number, is_allowed } => {

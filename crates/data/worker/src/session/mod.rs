@@ -118,12 +118,13 @@ impl Sessions {
         let (events, queued) = mpsc::channel(EVENTS_QUEUED_MAX);
         let (pages, received_pages) = mpsc::channel(1);
         // The sender is weak, because the dispatcher ends a session by dropping its own.
-        let records = follow_earlier_records(&self.search.node, events.downgrade(), received_pages);
+        let answers = events.downgrade();
+        let records = follow_earlier_records(&self.search.node, answers.clone(), received_pages);
         self.signals.send(Signal::Began { me, retained_work, events }).await.ok()?;
         let heartbeat_interval = watch::Sender::new(Duration::ZERO);
         let ended = tokio::select! {
             ended = send_events(sender, held.await.ok()?, queued) => ended,
-            ended = self.listen(receiver, &heartbeat_interval, pages) => ended,
+            ended = self.listen(receiver, &heartbeat_interval, pages, answers) => ended,
             never = records => never,
             offer = self.await_successor(&leader, &meter, &heartbeat_interval) => return offer,
         };
@@ -136,6 +137,7 @@ impl Sessions {
         mut receiver: Receiver,
         heartbeat_interval: &watch::Sender<Duration>,
         pages: mpsc::Sender<RecordsPage>,
+        answers: mpsc::WeakSender<Event>,
     ) -> Result<(), WireError> {
         loop {
             let orders: Vec<Order> = receiver.recv().await?;
@@ -146,6 +148,9 @@ impl Sessions {
                     }
                     Order::Revoked(keys) => self.search.security.set_revoked(keys.iter().copied()),
                     Order::EarlierRecords(page) => drop(pages.try_send(page.clone())),
+                    Order::RollCall(number) => {
+                        answers.upgrade().and_then(|it| it.try_send(Event::Present(*number)).ok());
+                    }
                     _ => {}
                 }
             }

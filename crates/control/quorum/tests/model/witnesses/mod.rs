@@ -12,6 +12,7 @@ mod outage;
 mod past;
 mod ran_on;
 mod release_0_1;
+mod roll_call;
 
 use outage::Loss;
 

@@ -12,11 +12,15 @@ use super::{Bounds, MOVING, SIX_WORKERS, SMALL};
 use crate::oracle::subsets;
 
 const ALL: [Bounds; 3] = [SMALL, SIX_WORKERS, MOVING];
-const PROMISE: Promise = Promise { cluster: ClusterId(1), epoch: 2, token: 7 };
+pub const PROMISE: Promise = Promise { cluster: ClusterId(1), epoch: 2, token: 7 };
 
 /// Whether the standby goes on, if these workers have given this promise. One that has witnessed a
 /// later position can have promised only afterwards. Of the others, it has only their old reports.
-fn goes_on(exposure: &Exposure, promise: Promise, has_promised: impl Fn(usize) -> bool) -> bool {
+pub fn goes_on(
+    exposure: &Exposure,
+    promise: Promise,
+    has_promised: impl Fn(usize) -> bool,
+) -> bool {
     let at = |index| LogPosition { term: Epoch(1).bootstrap_term() + 1, index };
     let (address, all) = (|worker: &usize| Address(worker.to_string()), 0..exposure.workers.len());
     let report = |worker: usize| {
@@ -39,7 +43,7 @@ fn goes_on(exposure: &Exposure, promise: Promise, has_promised: impl Fn(usize) -
 }
 
 /// Logs with an empty set of witnesses are outside the guarantee.
-fn witnessed_exposures() -> impl Iterator<Item = Exposure> {
+pub fn witnessed_exposures() -> impl Iterator<Item = Exposure> {
     ALL.iter()
         .flat_map(exposures)
         .filter(|it| it.sets().have_vouched(|_| Some(Vouching::FromMemory)))
