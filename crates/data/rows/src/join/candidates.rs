@@ -5,6 +5,7 @@
 //! those that satisfy it, nearest first. For the second, a tree has the strongest value of each stretch
 //! of them, so stretches without a match are skipped.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use lazyjoin_model::{Side, Sides};
@@ -75,10 +76,14 @@ impl<'a> Candidates<'a> {
         let (limits, mut groups) = (&matching.limits[..], Groups::of(groups, group_count));
         if let (Some(limit), Some(values), true) = (limits.first(), values.first(), is_build) {
             let value = |at: &u32| value_of(values, values.words[*at as usize]);
+            let ties = matching.sorted[side].as_ref().filter(|_| matching.is_nearest);
+            let row = |at: &u32| (&batch.columns[..], kept[*at as usize] as usize);
             for group in NO_MATCH + 1..group_count as u32 {
                 let rows = groups.rows_mut(group);
                 rows.sort_unstable_by(|ours, theirs| {
-                    limit.strength(side, value(ours), value(theirs))
+                    limit.strength(side, value(ours), value(theirs)).then_with(|| {
+                        ties.map_or(Ordering::Equal, |it| it.order.compare(row(ours), row(theirs)))
+                    })
                 });
             }
         }
@@ -197,7 +202,7 @@ impl<'a> Candidates<'a> {
 impl Limit {
     /// Compares two values as if both were of `side`.
     #[inline(always)]
-    fn strength(&self, side: Side, ours: Value<'_>, theirs: Value<'_>) -> std::cmp::Ordering {
+    fn strength(&self, side: Side, ours: Value<'_>, theirs: Value<'_>) -> Ordering {
         let order = self.collation.compare(ours, theirs);
         if side == self.lesser { order.reverse() } else { order }
     }

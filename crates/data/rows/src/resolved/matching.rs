@@ -138,10 +138,18 @@ impl Matching {
                     if kind == Kind::Bytes { Collation::Bytes } else { Collation::Signed },
                 )
             };
+            // The left rows of a key may go to several tasks, which must all choose alike among tied right rows.
+            let ties = matching.leaves.iter().zip(&collations);
+            let ties =
+                ties.filter(|it| matching.is_nearest && side == Side::Right && it.0.0 == side);
+            let ties = ties.map(|(&(_, at), &collation)| Term::ascending(at, collation));
             Some(FirstRows {
                 kinds: kinds[side].clone(),
                 within: kinds[side][..keys].iter().enumerate().map(key).collect(),
-                order: Order::from_iter([Term { is_descending: side == limit.lesser, ..term }]),
+                order: [Term { is_descending: side == limit.lesser, ..term }]
+                    .into_iter()
+                    .chain(ties)
+                    .collect(),
                 rows: u64::MAX,
                 number: None,
             })

@@ -79,3 +79,17 @@ fn all_tasks_of_a_hot_key_choose_the_same_row_of_the_other_table() {
         JOIN (SELECT DISTINCT ON (k) * FROM b) USING (k) GROUP BY j";
     assert_eq!(shell.json(&format!("sql `{query}` --lookup-size 0 --into out"))["rows"], 900);
 }
+
+/// The tasks of one key get its right rows in different orders. With little memory, those are sorted on disk.
+#[test]
+fn asof_chooses_among_tied_rows_whatever_their_order() {
+    let shell = Shell::empty();
+    shell.write_query_table("a", "SELECT 7 AS k, i AS t FROM range(9) AS r(i)");
+    let tied = "SELECT 7 AS k, i % 9 AS t, md5(i::TEXT) AS v FROM range(300000) AS r(i) ORDER BY i";
+    shell.sql(&format!("COPY ({tied}) TO 'up.parquet'; COPY ({tied} DESC) TO 'down.parquet'"));
+    let partners = |it| format!("SELECT v FROM a ASOF JOIN '{it}.parquet' USING (k, t)");
+    let both = format!("sql `{} UNION {}` --into out --replace", partners("up"), partners("down"));
+    for flags in ["", "--memory 16MiB"] {
+        assert_eq!(shell.json(&format!("{both} {flags}"))["rows"], 9, "{flags}");
+    }
+}
