@@ -8,3 +8,10 @@ The first fix covered `follow`. A model that tried to break it found that a load
 By reading, a load whose upload fails at that moment can still cancel the other job, since a cancel also goes by name.
 
 The test is `a_load_does_not_report_the_job_that_took_its_id_after_a_recovery`, in `cli/tests/binary/outcomes.rs`. It costs no request.
+
+## A load ended the job that had taken its name
+
+That reading was right, and there were two more ways: Ctrl-C cancelled by name, and a forgotten load's list of files failed the other load as "not its own".
+A load now sends `CancelOwn`, which the leader obeys only for a job with the same arguments. An id would not do, since Ctrl-C can come before the client has learned one.
+Both of the load's loops stop at another id, and the leader ignores the list of a job that it does not know. It costs one kind of request.
+The test is `a_load_that_a_recovery_has_forgotten_does_not_end_the_load_that_took_its_id`.

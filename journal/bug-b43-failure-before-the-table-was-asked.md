@@ -22,3 +22,9 @@ A model that reviewed the simulator's oracle found both of its changes weaker th
 
 Another model ran 135 commands of rival and killed clients through outages, and each table got exactly one append. It found one form that is open, and has no test: if a job fails on the cluster and then commits with none, the cluster's repeat exits with 1 while the store is down.
 It judged the oracle as strict as before for jobs. For a stage, the oracle should look at its owner's layout, and does not.
+
+## A failure that the table could not confirm
+
+That open form is fixed. The search let a recorded failure stand if the table could not be asked, because the same bad credentials may have caused both. It now exits with 3 and gives both reasons.
+Only a job that was refused with exit code 2, and whose table refuses again, still exits with 2. The cost is that the repeat of a truly failed job also exits with 3 during an outage.
+`a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere` now has the outage. It also cancels at a later gate, since the gate for uploads turned out to hold the job's first look at its table.

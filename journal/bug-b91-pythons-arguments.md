@@ -12,3 +12,9 @@ Shorter ones stay on the command line, since JSON cannot carry a path that is no
 **Cost.** A program that wrote two columns in one item now gets an error that names it, and must write two items.
 
 **Tests.** `test_each_item_of_select_is_one_column` and `test_a_statement_may_be_longer_than_a_command_line`. Both fail without the fix.
+
+## A table named `list:x`
+
+`load` accepted the name, and `join` and `sql` read it as the list in the file `x`. It now means the table unless there is such a file. No table's name has a slash, so `list:./x` is always a list.
+To refuse the name would have stranded the tables that have it, and a new way to quote would have been more syntax. A mistyped list is now reported as a missing table and a missing file at once.
+The test is `a_table_whose_name_is_like_that_of_a_list_is_joined`.

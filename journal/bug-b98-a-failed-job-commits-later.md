@@ -34,3 +34,29 @@ a repeat with the same `--job-id`.
 
 **The attempt to break it.** Another model found that a claim lived only in one leader's memory. If the client then died, the next change of leader failed a job that 48ea14f5 would have committed.
 The claim is now logged, which also removes the leader's own set. The test is `a_claim_outlasts_its_leader`. By reading, that model also doubts a forgotten failure after a job's intent, which was not run.
+
+## No restarted disk is believed
+
+The first limit is now closed. A disk that was copied while the job ran is byte for byte what a sound one would be, so no rule can pass one and doubt the other. The third option above was therefore taken after all:
+`doubtful_work` doubts every running job unless a majority of the coordinators has run on. That also keeps [a restored copy of a cluster](bug-k12-two-copies-of-a-cluster.md) from committing by itself.
+
+**A failure after an intent.** The lead was right, though narrow. A bound job fails only after it has lost its race. If that loss is final, the resumed write loses again, and the job is then held like any other.
+If the other writer's change has been undone, as by a rollback in an Iceberg catalog, the write would land. So a bound job that awaits its client now only looks for its commit (`Job::may_only_look`).
+It cannot fail, so it waits a day for a claim and then ends as unknown. To call every reversible loss unknown was rejected, since each ordinary conflict in a catalog would exit with 3.
+
+**Cost.** A job whose client has gone no longer survives a restart of a majority, or an upgrade, unless its command is repeated within its stall timeout. A waiting client notices nothing.
+
+**Tests.** `a_join_that_exited_with_1_does_not_commit_from_disks_that_were_copied_while_it_ran`, and `a_bound_job_that_may_have_been_reported_failed_only_looks_until_a_client_claims_it` in the leader's scripts.
+The search in `failures.rs` now demands that no condition resumes a failed job. Its second test, that restarted disks need no client, asserted the fault and now has coordinators that ran on.
+
+## What is still open
+
+The failure is told to one command, the coordinators lose it, and another command with that id claims the job. That command is truthfully told that it has committed. Take two histories, with the workers down and client B paused.
+
+1. Nothing else happens. The coordinators restart on their disks.
+2. The disks are copied, client A is told that the job has failed or is cancelled, and the coordinators restart on the copies.
+
+When the workers and B return, every disk and every process is the same in both. Promise 3 demands that the first completes, so the second does. Only two ways out remain, and each gives up half of that promise:
+fail every job across a restart, or tell nobody of a failure while the workers are down. A middle way was worked through on paper and not built: only the submitting process may claim, and only it hears of an unwitnessed failure.
+The advised repeat after exit code 3 could then never resume a job, and `cancel` and `job` would have no answer while the workers are down.
+`a_cancelled_join_does_not_commit_for_a_client_that_has_missed_the_cancel` is the second history, and is expected to fail.

@@ -171,6 +171,7 @@ impl<'a> Fields<'a> {
             is_name_generated: false,
             token: None,
             input_versions: Default::default(),
+            statement_tables: Vec::new(),
             name: self.get("job")?,
             into: self.get("into")?,
             replace: self.flag("replace"),

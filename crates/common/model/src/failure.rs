@@ -215,6 +215,12 @@ impl Failure {
         )
     }
 
+    /// Whether a table's adapter comes to this failure only after it has looked for the job's commit.
+    pub fn follows_search(&self) -> bool {
+        use Failure::{BadJoin, IntoTable, JobOutdated, TableExists};
+        matches!(self, TableExists(_) | BadJoin(_) | IntoTable { .. } | JobOutdated { .. })
+    }
+
     /// Whether the fault lies in the request or its data, so that trying again cannot help.
     pub fn is_bad_input(&self) -> bool {
         use Failure::{Cancelled, Mismatch, Stuck, TooManyJobs, UploadLost};

@@ -50,6 +50,9 @@ pub struct JobRequest {
     /// It is empty in the catalog, since a job's plan has its versions.
     #[serde(default)]
     pub input_versions: BTreeMap<String, JobId>,
+    /// A statement's tables in the order in which its text first reads them, which no plan changes.
+    #[serde(default)]
+    pub statement_tables: Vec<String>,
 }
 
 impl JobRequest {
@@ -73,6 +76,7 @@ impl JobRequest {
             priority: Priority::Normal,
             cuts: Cuts::Forgotten,
             input_versions: BTreeMap::new(),
+            statement_tables: Vec::new(),
         }
     }
 
@@ -98,9 +102,20 @@ impl JobRequest {
 
     /// Whether its table may have its commit from a run that this cluster knows nothing of.
     pub fn may_have_run_elsewhere(&self) -> bool {
-        !self.is_name_generated
-            && self.destination().is_some()
-            && !matches!(self.write.format, OutputFormat::Files(_))
+        !self.is_name_generated && self.writes_log()
+    }
+
+    /// Whether its result is a Delta or Iceberg table.
+    pub fn writes_log(&self) -> bool {
+        self.destination().is_some() && !matches!(self.write.format, OutputFormat::Files(_))
+    }
+
+    /// Where each of `statement_tables` is, among the last join's two sides and then the other inputs.
+    pub fn statement_order(&self) -> Vec<usize> {
+        let Work::Join(join) = &self.work else { return Vec::new() };
+        let reads =
+            || [&join.tables.left, &join.tables.right].into_iter().chain(join.other_inputs());
+        self.statement_tables.iter().filter_map(|name| reads().position(|it| it == name)).collect()
     }
 
     pub fn is_refresh(&self) -> bool {

@@ -46,6 +46,9 @@ pub struct Summary {
     /// The table in object storage that a refresh has left unchanged, and that so has no receipt of it.
     #[serde(default)]
     pub unchanged_table: Option<TableIdentity>,
+    /// The refresh that had written the rows of that table.
+    #[serde(default)]
+    pub unchanged_since: Option<JobId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -66,11 +66,17 @@ pub struct ForgottenWrite {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StandIn {
     /// The commit of another run of its name, if that had these [`TableWrite::arguments`] and inputs.
-    Run { arguments: u64, inputs: Sides<Checksum>, other_inputs: Vec<Checksum> },
+    Run {
+        arguments: u64,
+        inputs: Sides<Checksum>,
+        other_inputs: Vec<Checksum>,
+        statement_order: Vec<usize>,
+    },
     /// The reported commit, under the name of another try at this [task](TableWrite::task).
     Try(String),
-    /// The reported version of this table, which a refresh has left unchanged. Old jobs lack the identity.
-    Unchanged(Option<TableIdentity>),
+    /// The reported version of this table, which a refresh has left unchanged, if the table has the
+    /// commit of the `author` of its rows. Old jobs lack one or both, and their author is known by its rows.
+    Unchanged { table: Option<TableIdentity>, author: Option<JobId>, rows: u64 },
 }
 
 impl ForgottenWrite {
@@ -162,6 +168,8 @@ pub struct TableWrite {
     pub inputs: Sides<(Checksum, Option<Origin>)>,
     /// The same for those that only a query's lookups and earlier stages read.
     pub other_inputs: Vec<(Checksum, Option<Origin>)>,
+    /// See [`JobRequest::statement_order`](lazyjoin_model::JobRequest::statement_order).
+    pub statement_order: Vec<usize>,
     pub result: Schema,
     pub table: Url,
     pub format: OutputFormat,
@@ -175,7 +183,7 @@ pub struct TableWrite {
     pub refreshes: Option<Refreshable>,
 }
 
-/// A refreshed table's record, checked against its files, and those files.
+/// A refreshed table's record, checked against its files, and those files under the id of the last refresh.
 pub type Base = Result<(Record, Table), Reason>;
 
 /// Which existing table a refresh may replace.

@@ -138,7 +138,7 @@ pub(crate) fn settle_late(ended: &mut Ended, commit: Commit) -> Result<(), Denia
     let lost = "the job's commit was found later, so its times and traffic are lost";
     let summary = sealed.map_or_else(|| only_warning(lost), |it| it.summary.clone());
     ended.outcome = committed(&ended.job, summary, commit)?;
-    ended.job.join = None;
+    (ended.job.join, ended.job.is_table_unasked) = (None, false);
     Ok(())
 }
 

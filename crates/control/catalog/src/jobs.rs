@@ -72,6 +72,9 @@ pub struct Job {
     /// coordinators have lost. It then goes on only for a client that is still waiting for its outcome.
     #[serde(default)]
     pub awaits_client: bool,
+    /// Whether it has failed, and its table has yet to say if an earlier run of its name has committed.
+    #[serde(default)]
+    pub is_table_unasked: bool,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -114,12 +117,20 @@ impl Job {
             earlier,
             other_digests,
             awaits_client: false,
+            is_table_unasked: false,
         }
     }
 
     /// The job that its user knows: itself, or its parent.
     pub fn owner(&self) -> JobId {
         self.stage.map_or(self.id, |of| of.parent)
+    }
+
+    /// Whether it may do nothing but look for its commit in its table. A lost entry may have set a bound job
+    /// free and failed it, and its write would still land if the table had been put back since.
+    pub fn may_only_look(&self) -> bool {
+        let is_bound = self.join.as_ref().is_some_and(Join::is_bound);
+        self.past == Past::Unchecked || self.awaits_client && is_bound && self.request.writes_log()
     }
 
     /// Whether it is a query whose own join must wait for earlier stages.
@@ -331,7 +342,17 @@ impl Jobs {
     pub(crate) fn note_unpublished(&mut self, id: JobId) {
         if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
             job.past = Past::CarriedOver;
+        } else if let Ok(ended) = self.uncommitted_mut(id) {
+            ended.job.is_table_unasked = false;
         }
+    }
+
+    pub(crate) fn reopen(&mut self, id: JobId) -> Result<(), Denial> {
+        let Ended { job, outcome: Outcome::Failed(failure) } = self.uncommitted_mut(id)? else {
+            return Err(Denial::WrongStage);
+        };
+        *failure = Failure::JobNameTaken(job.request.name.clone());
+        Ok(())
     }
 
     /// Returns the job if it can still be changed.
@@ -375,7 +396,8 @@ impl Jobs {
     pub(crate) fn refuse(&mut self, job: Job, failure: Failure) -> Result<(), Failure> {
         self.check_unused(&job.request)?;
         self.forget_open_run(&job.request.name);
-        self.remember(job, Outcome::Failed(failure));
+        let is_table_unasked = job.request.may_have_run_elsewhere();
+        self.remember(Job { is_table_unasked, ..job }, Outcome::Failed(failure));
         Ok(())
     }
 
@@ -398,7 +420,10 @@ impl Jobs {
     }
 
     pub(crate) fn end(&mut self, id: JobId, outcome: Outcome) {
+        let is_unasked = self.writing(id).is_none()
+            && matches!(&outcome, Outcome::Failed(failure) if !failure.follows_search());
         let mut job = Job { refresh: None, earlier: None, ..self.remove(id) };
+        job.is_table_unasked = is_unasked && job.request.may_have_run_elsewhere();
         job.join.take_if(|_| !matches!(outcome, Outcome::Unknown(_)));
         self.remember(job, outcome);
     }

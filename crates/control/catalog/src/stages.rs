@@ -49,4 +49,7 @@ pub struct Refresh {
     /// has been looked at.
     pub base: Option<Result<JobId, Reason>>,
     pub course: Option<Arc<Course>>,
+    /// The refresh that wrote a base in object storage.
+    #[serde(default)]
+    pub base_author: Option<JobId>,
 }

@@ -34,7 +34,10 @@ const TOTAL_MAX: u64 = 1 << 56;
 
 pub(crate) fn check(request: &Request) -> Result<(), Failure> {
     match request {
-        Request::Submit(job) | Request::SubmitForGood(job) | Request::Forecast(job) => {
+        Request::Submit(job)
+        | Request::SubmitForGood(job)
+        | Request::Forecast(job)
+        | Request::CancelOwn(job) => {
             check_job(job)?;
             at_most(encoded_bytes(job), JOB_BYTES_MAX, "bytes in a job's options")
         }
@@ -89,6 +92,7 @@ fn check_job(job: &JobRequest) -> Result<(), Failure> {
         Work::Load { .. } => return Ok(()),
     };
     at_most(join.query.earlier.len(), STAGES_MAX, "stages in a query")?;
+    at_most(job.statement_tables.len(), STAGES_MAX * STEPS_MAX, "tables in a statement")?;
     check_partition_fields(&job.write.partition_by)?;
     if let OutputFormat::Files(Some(layout)) = &job.write.format {
         check_partition_fields(&layout.partition_by)?;

@@ -336,6 +336,7 @@ mod tests {
             [(OutputFormat::Delta, 3), (OutputFormat::Iceberg, 3), (OutputFormat::Files(None), 0)]
         {
             let write = Arc::new(TableWrite {
+                statement_order: Vec::new(),
                 other_inputs: Vec::new(),
                 job: JobId(1),
                 job_name: "j".into(),

@@ -35,17 +35,14 @@ pub async fn resolve_outcome(
         Err(error) => return Err(unknown(&error.to_string())),
     };
     match &job.state {
-        JobState::Ended(Outcome::Failed(failure @ Failure::TableUnasked { .. })) => {
-            Err(Error::Unproven(failure.to_string()).into())
-        }
-        JobState::Ended(Outcome::Failed(_)) => Err(error),
+        JobState::Ended(Outcome::Failed(_)) if !job.is_table_unasked => Err(error),
         JobState::Ended(Outcome::Unknown(reason)) => Err(unknown(reason)),
         state => {
             let reason =
                 if let JobState::Running(it) = state { it.unknown_outcome.clone() } else { None };
             match timeout(LAST_STEP_TIME, client.follow(job, |_| {})).await {
                 Ok(Ok(summary)) => Ok(summary),
-                Ok(Err(error @ Error::Failed(_))) => Err(error.into()),
+                Ok(Err(error @ (Error::Failed(_) | Error::Unproven(_)))) => Err(error.into()),
                 _ => {
                     let why = reason.unwrap_or_else(|| "interrupted".into());
                     Err(unknown(&format!("the write to the table is unconfirmed ({why})")))

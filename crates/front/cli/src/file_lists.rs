@@ -4,22 +4,23 @@
 //! soon as the submitted join holds its own reference to the files.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use futures::future::join_all;
 use lazyjoin_client::{Client, Error, temporary_table};
-use lazyjoin_model::{JobRequest, JoinRequest, Url};
+use lazyjoin_model::{Failure, JobRequest, JoinRequest, Url};
 use lazyjoin_protocol::objects::Listed;
 
 use crate::outcome::{CliError, CliResult};
 
-pub const PREFIX: &str = "list:";
+const PREFIX: &str = "list:";
 
 /// The lists among one join's inputs, which are usually none, by their names in its request.
 pub struct FileLists(BTreeMap<String, (Url, Listed)>);
 
 impl FileLists {
     pub fn of(join: &JoinRequest) -> CliResult<FileLists> {
-        let paths = join.inputs().filter_map(|name| Some((name, name.strip_prefix(PREFIX)?)));
+        let paths = join.inputs().filter_map(|name| Some((name, path_in(name)?)));
         let lists = paths.map(|(name, path)| Ok((name.clone(), read(path)?)));
         lists.collect::<CliResult<_>>().map(FileLists)
     }
@@ -48,6 +49,22 @@ impl FileLists {
         }
         outcome
     }
+}
+
+/// The path of the list that an input names. A table too can be called `list:x`, and is meant if there is no
+/// file `x`.
+pub fn path_in(name: &str) -> Option<&str> {
+    let is_file = |path: &Path| path.exists() && !path.is_dir();
+    name.strip_prefix(PREFIX).filter(|path| path.contains('/') || is_file(path.as_ref()))
+}
+
+/// Says of a missing table `list:x` that there is no such list either.
+pub fn reword(mut error: CliError) -> CliError {
+    let is_missing = error.kind == Failure::NoSuchTable(String::new()).kind();
+    if is_missing && error.message.contains(&format!("`{PREFIX}")) {
+        error.message += "; nor is there a file of that name to use as a list";
+    }
+    error
 }
 
 pub fn read(path: &str) -> CliResult<(Url, Listed)> {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Error, Files};
 use lazyjoin_model::{
-    AttachOptions, Checksum, Cuts, JobRequest, JoinRequest, Outcome, Summary, Work,
+    AttachOptions, Checksum, Cuts, Failure, JobRequest, JoinRequest, Outcome, Summary, Work,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Progress};
 use serde_json::json;
@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::args::{AttachArgs, JobArgs, LoadArgs, Resources, RunArgs};
 use crate::cluster::Cluster;
-use crate::file_lists::FileLists;
+use crate::file_lists::{self, FileLists};
 use crate::outcome::{CliError, CliResult, Exit, Report, state_after};
 use crate::progress::{self, ProgressDisplay};
 use crate::sql::Compilation;
@@ -73,7 +73,7 @@ pub fn join(
             let patience = if signal.is_cancelled() { CANCEL_TIME } else { request.stall_timeout };
             timeout(patience, query.drop_temporary_tables()).await.ok();
         }
-        outcome
+        outcome.map_err(file_lists::reword)
     })
 }
 
@@ -147,8 +147,11 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> CliResult {
         };
         let summary = match signal.run_until_cancelled(load).await {
             Some(summary) => summary.map_err(|error| allow_for_earlier_runs(error, &args.job))?,
-            None => match timeout(CANCEL_TIME, client.cancel(name)).await {
+            None => match timeout(CANCEL_TIME, client.cancel_own(&request)).await {
                 Ok(Ok(job)) => client.follow(job, |_| {}).await?,
+                Ok(Err(taken @ Error::Failed(Failure::JobNameTaken(_)))) => {
+                    return Err(taken.leaving_unknown(name).into());
+                }
                 _ => return Err(detached(name)),
             },
         };
@@ -242,6 +245,10 @@ pub async fn cancel(client: &Client, name: &str, is_forced: bool) -> CliResult {
     let job = job.map_err(|error| CliError::from(error).of_job(name))?;
     let table = &job.request.into;
     let (state, why) = match job.state {
+        JobState::Ended(Outcome::Failed(_)) if job.is_table_unasked => {
+            let stopped = CliError::failed(format!("job `{name}` has stopped"));
+            return Err(stopped.before_start_of(&job.request).of_job(name));
+        }
         JobState::Ended(Outcome::Failed(_)) => return Ok(describe(&job)),
         JobState::Ended(Outcome::Unknown(reason)) => {
             return Err(CliError::from(Error::Abandoned(reason).leaving_unknown(name)).of_job(name));
@@ -269,7 +276,7 @@ pub fn describe(job: &JobStatus) -> Report {
             ("committed", summary::report(request, summary))
         }
         JobState::Ended(Outcome::Failed(failure)) => {
-            let (state, verdict) = match failure.leaves_name_open() {
+            let (state, verdict) = match failure.leaves_name_open() || job.is_table_unasked {
                 true => ("unknown", "only the table can tell what an earlier run has published"),
                 false => (state_after(failure), "nothing was published"),
             };

@@ -140,10 +140,11 @@ impl<'a> Compilation<'a> {
         self.inputs.iter().map(|it| it.table.name.clone()).collect()
     }
 
-    /// The versions for whose columns and sizes the plan was made.
-    pub fn versions(&self) -> BTreeMap<String, JobId> {
+    /// Gives a planned request its tables, and the versions for whose columns and sizes the plan was made.
+    pub fn bind(&self, request: &mut JobRequest) {
         // A table may have been read under two spellings. The earlier counts, since it is current only if both are.
-        self.inputs.iter().rev().map(|it| (it.table.name.clone(), it.version)).collect()
+        let versions = self.inputs.iter().rev().map(|it| (it.table.name.clone(), it.version));
+        (request.input_versions, request.statement_tables) = (versions.collect(), self.tables());
     }
 
     /// Forgets those of an earlier plan's tables whose versions are gone.

@@ -275,8 +275,10 @@ impl Standalone {
         self.resources.run(async |signal| {
             let work = async |client: &Client| {
                 let jobs = async {
-                    let (work, _) = self.attach_inputs(client).await?;
-                    self.run(client, &JobRequest { work, ..request.clone() }).await
+                    let (work, tables) = self.attach_inputs(client).await?;
+                    let statement_tables = if self.join.is_query() { tables } else { Vec::new() };
+                    self.run(client, &JobRequest { work, statement_tables, ..request.clone() })
+                        .await
                 };
                 let ended = signal.run_until_cancelled(jobs).await;
                 let summary = match ended.unwrap_or_else(|| Err(CliError::interrupted())) {

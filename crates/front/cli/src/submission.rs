@@ -32,7 +32,7 @@ impl Submission<'_> {
                     return Ok(job);
                 }
                 planned.work = Work::Join(query.plan(|it, _| source(it), &explain).await?);
-                planned.input_versions = query.versions();
+                query.bind(&mut planned);
             }
             let job = lists.attached(client, planned, async |it| client.submit(it).await);
             job.await.map_err(&explain)
@@ -59,7 +59,7 @@ impl Submission<'_> {
             if let Some(query) = query.as_mut() {
                 let plan = query.plan(|it, _| source(it), CliError::from).await?;
                 (shown.work, planned.work) = (query.in_user_terms(&plan), Work::Join(plan));
-                planned.input_versions = query.versions();
+                query.bind(&mut planned);
             }
             let forecast = lists.attached(client, planned, async |it| client.forecast(it).await);
             dry_run::report(&shown, &forecast.await?)
@@ -93,7 +93,7 @@ async fn on_current_inputs<T>(
 }
 
 pub fn source(name: &str) -> CliResult<Source> {
-    match name.strip_prefix(file_lists::PREFIX) {
+    match file_lists::path_in(name) {
         Some(path) => Ok(Source::List(path.into())),
         None if Url::is_meant_by(name) => Ok(Source::Folder(name.into())),
         None if !name.contains('/') => Ok(Source::Table(name.into())),

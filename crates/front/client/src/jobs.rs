@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Summary};
+use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Summary, TABLE_UNASKED};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request, Response};
 use lazyjoin_protocol::forecast::Forecast;
 
@@ -92,6 +92,11 @@ impl Client {
                 JobState::Ended(Outcome::Failed(failure @ Failure::TableUnasked { .. })) => {
                     return Err(Error::Unproven(failure.to_string()));
                 }
+                JobState::Ended(Outcome::Failed(failure))
+                    if job.is_table_unasked && !failure.is_bad_input() =>
+                {
+                    return Err(Error::Unproven(format!("{failure}; {TABLE_UNASKED}")));
+                }
                 JobState::Ended(Outcome::Failed(failure)) => return Err(failure.into()),
                 JobState::Ended(Outcome::Unknown(reason)) => {
                     return Err(Error::Abandoned(reason).leaving_unknown(&job.request.name));
@@ -127,6 +132,15 @@ impl Client {
     /// Returns the job, which is committed or still publishing if the cancel came too late.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus, Error> {
         self.stop(name, Request::Cancel(name.to_owned())).await
+    }
+
+    /// As [`Client::cancel`], but it fails and cancels nothing if another job has the request's name.
+    pub async fn cancel_own(&self, request: &JobRequest) -> Result<JobStatus, Error> {
+        let job = self.stop(&request.name, Request::CancelOwn(request.clone().into())).await?;
+        match job.request.has_arguments_of(request) {
+            true => Ok(job),
+            false => Err(Failure::JobNameTaken(request.name.clone()).into()),
+        }
     }
 
     /// As [`Client::cancel`], but a job that is publishing ends too, with its outcome unknown.

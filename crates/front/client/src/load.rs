@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Failure, FileStats, JobRequest, Marks, Outcome, PartitionValues, Schema, Summary, TableFile,
-    Work, digest_of,
+    Failure, FileStats, Marks, Outcome, PartitionValues, Schema, Summary, TableFile, Work,
+    digest_of,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
 use lazyjoin_rows::{
@@ -146,15 +146,15 @@ impl Client {
             return self.follow(job, on_progress).await;
         }
         let (name, upload) = (&job.request.name, Upload::new(self, &job, files));
-        let work = async { self.report_files(&job.request, files, upload.run().await?).await };
+        let work = async { self.report_files(&job, files, upload.run().await?).await };
         let outcome = tokio::select! {
             ended = work => ended,
-            ended = self.keep_alive(&job.request, || on_progress(&upload.progress())) => ended,
+            ended = self.keep_alive(&job, || on_progress(&upload.progress())) => ended,
         };
         let ended = match outcome {
             Ok(job) => job,
             Err(error) if error.is_in_doubt() => return Err(error.leaving_unknown(name)),
-            Err(error) => match self.cancel(name).await {
+            Err(error) => match self.cancel_own(&job.request).await {
                 Ok(job) if matches!(job.state, JobState::Ended(Outcome::Committed(_))) => job,
                 Ok(_) => return Err(error),
                 // The files may have been reported, by this client or by another with the same job
@@ -165,17 +165,17 @@ impl Client {
         self.follow(crate::jobs::same_job(job.id, &job.request, ended)?, on_progress).await
     }
 
-    /// Polls the job until it ends. The leader fails a load whose client stops polling.
+    /// Polls the job until it ends, or another has its name. The leader fails a load whose client stops polling.
     async fn keep_alive(
         &self,
-        request: &JobRequest,
+        JobStatus { id, request, .. }: &JobStatus,
         mut on_poll: impl FnMut(),
     ) -> Result<JobStatus, Error> {
         loop {
             on_poll();
             let sign = Request::Uploading { name: request.name.clone(), wait: PROGRESS_INTERVAL };
             let job = self.ask_about_job(sign, job_timeouts(request)).await?;
-            if matches!(job.state, JobState::Ended(_)) {
+            if job.id != *id || matches!(job.state, JobState::Ended(_)) {
                 return Ok(job);
             }
         }
@@ -185,7 +185,7 @@ impl Client {
     /// because a newly elected leader has not heard it.
     async fn report_files(
         &self,
-        request: &JobRequest,
+        JobStatus { id, request, .. }: &JobStatus,
         files: &Files,
         mut stored: Vec<TableFile>,
     ) -> Result<JobStatus, Error> {
@@ -196,7 +196,7 @@ impl Client {
         let loaded = Request::Loaded { name, schema, files: stored };
         loop {
             let job = self.ask_about_job(loaded.clone(), job_timeouts(request)).await?;
-            if matches!(job.state, JobState::Ended(_)) {
+            if job.id != *id || matches!(job.state, JobState::Ended(_)) {
                 return Ok(job);
             }
         }

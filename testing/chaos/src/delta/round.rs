@@ -112,10 +112,18 @@ impl Round<'_> {
         let cancels = cancels.collect::<Result<Vec<_>>>()?;
         for (at, (client, name)) in clients.into_iter().zip(names.clone()).enumerate() {
             let told = client.wait()?;
-            let outcome = cluster.wait_until("the job to end", || {
-                let asked = cluster.run(&["job", &name, "--json"])?.succeeded().ok();
-                Ok(asked.and_then(|it| it.json()).filter(|job| job["state"] != "running"))
-            })?;
+            let ended = || {
+                cluster.wait_until("the job to end", || {
+                    let asked = cluster.run(&["job", &name, "--json"])?.succeeded().ok();
+                    Ok(asked.and_then(|it| it.json()).filter(|job| job["state"] != "running"))
+                })
+            };
+            let mut outcome = ended()?;
+            // It was cancelled before it had asked its table, which a repeat does.
+            if outcome["state"] == "unknown" && outcome["error_kind"] == "cancelled" {
+                spawn(at)?.wait()?;
+                outcome = ended()?;
+            }
             let cancels =
                 cancels.iter().filter(|cancel| cancel.0 == at).map(|cancel| cancel.1).collect();
             let version = match outcome["iceberg_snapshot_id"].as_str() {

@@ -258,6 +258,7 @@ impl Setting {
             is_name_generated: false,
             token: None,
             input_versions: Default::default(),
+            statement_tables: Vec::new(),
             name: format!("{name}-{scenario}"),
             into,
             replace: true,

@@ -17,6 +17,8 @@ pub struct JobStatus {
     /// How the job's stored files must be spread.
     pub redundancy: Redundancy,
     pub state: JobState,
+    /// Whether it has failed without learning if its table has the commit of an earlier run.
+    pub is_table_unasked: bool,
     /// What an ended job may still have in object storage that no table names.
     pub orphans: Option<OrphanObjects>,
     /// In the answer to a repeated submission, what has changed since the job committed.

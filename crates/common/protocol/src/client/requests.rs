@@ -95,6 +95,8 @@ pub enum Request {
     Cancel(String),
     /// As `Cancel`, but a job that is publishing is ended too, with its outcome unknown.
     Abandon(String),
+    /// As `Cancel`, but a job that has this name and other arguments is left alone.
+    CancelOwn(Box<JobRequest>),
 }
 
 impl Request {

@@ -142,7 +142,8 @@ impl Catalog {
         let input_digests = digests.transpose()?;
         let base = request.destination().is_none().then(|| self.base_named(&request.into));
         let base = base.map(|base| base.map(|version| version.table.job));
-        let refresh = request.is_refresh().then_some(Refresh { base, course: None });
+        let refresh =
+            request.is_refresh().then_some(Refresh { base, course: None, base_author: None });
         let mut job = Job { refresh, ..Job::new(job, request, redundancy, input_digests) };
         if let (Work::Join(join), Some(plan)) = (&job.request.work, &plan) {
             job.earlier = Earlier::of(join, tables).map(Box::new);

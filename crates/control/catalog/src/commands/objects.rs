@@ -31,10 +31,14 @@ pub enum ObjectCommand {
     Abandon { job: JobId, reason: String },
     /// Ends a job whose commit is in its table, or gives it that outcome in place of an unknown one.
     Settle { job: JobId, commit: Commit },
-    /// The table in object storage has no commit of this job, which comes from an earlier epoch.
+    /// The table in object storage has no commit of this job, which comes from an earlier epoch or has
+    /// failed before it could ask.
     Unpublished(JobId),
     /// What the job left in object storage has been deleted, or given up on.
     OrphansDeleted(JobId),
+    /// The table of this failed job has a commit of its name, from other arguments or inputs. So the
+    /// failure no longer speaks for that name.
+    Reopen(JobId),
 }
 
 impl Subject for ObjectCommand {
@@ -45,9 +49,10 @@ impl Subject for ObjectCommand {
             | Self::Seal { .. }
             | Self::Abandon { .. }
             | Self::Settle { .. } => Witnessing::Needed,
-            Self::LoseRace { .. } | Self::Unpublished(_) | Self::OrphansDeleted(_) => {
-                Witnessing::NotNeeded
-            }
+            Self::LoseRace { .. }
+            | Self::Unpublished(_)
+            | Self::OrphansDeleted(_)
+            | Self::Reopen(_) => Witnessing::NotNeeded,
         }
     }
 
@@ -82,6 +87,7 @@ impl Catalog {
                 None => intents::settle_late(self.jobs.uncommitted_mut(job)?, commit)?,
             },
             Unpublished(job) => self.jobs.note_unpublished(job),
+            Reopen(job) => self.jobs.reopen(job)?,
             OrphansDeleted(job) => self.orphans.retain(|it| it.job != job),
         }
         Ok(())

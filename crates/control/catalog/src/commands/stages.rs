@@ -26,7 +26,13 @@ pub enum StageCommand {
         summary: Box<Summary>,
     },
     /// What a refresh has found in object storage. The table has an id that nothing else has.
-    FindBase { job: JobId, base: Result<(Arc<Record>, Table), Reason> },
+    FindBase {
+        job: JobId,
+        base: Result<(Arc<Record>, Table), Reason>,
+        /// The refresh that wrote it.
+        #[serde(default)]
+        author: Option<JobId>,
+    },
     /// Fixes what a refresh is to do. A full course discards all stages so far.
     SetCourse { job: JobId, course: Arc<Course> },
     /// Ends a refresh whose base is right as it is, if each of its stored files has enough confirmed copies.
@@ -64,7 +70,10 @@ impl Catalog {
             EndStage { job, confirmations, objects, summary } => {
                 self.end_stage(job, &confirmations, objects, *summary)?
             }
-            FindBase { job, base } => self.find_base(job, base)?,
+            FindBase { job, base, author } => {
+                self.find_base(job, base)?;
+                self.refresh_mut(job)?.base_author = author;
+            }
             SetCourse { job, course } => {
                 let starts_over = course.full.is_some();
                 self.refresh_mut(job)?.course = Some(course);
@@ -182,6 +191,7 @@ impl Catalog {
         summary.rows = base.record.iter().flat_map(|it| it.parts()).map(|it| it.live.rows).sum();
         checks.check_rows(summary.rows)?;
         summary.table_version = base.table.origin.map(|origin| origin.version);
+        summary.unchanged_since = self.refresh_mut(job)?.base_author;
         self.end(job, Outcome::Committed(summary));
         self.note_end(job);
         Ok(())

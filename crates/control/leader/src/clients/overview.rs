@@ -64,7 +64,7 @@ impl Reporter<'_> {
                     ListedState::Committed { rows: it.rows, bytes: it.bytes }
                 }
                 Some(Outcome::Unknown(_)) => ListedState::Unknown,
-                Some(it) if it.leaves_name_open() => ListedState::Unknown,
+                Some(it) if it.leaves_name_open() || job.is_table_unasked => ListedState::Unknown,
                 Some(Outcome::Failed(Failure::Cancelled)) => ListedState::Cancelled,
                 Some(Outcome::Failed(it)) => ListedState::Failed { error_kind: it.kind().into() },
             };
@@ -127,7 +127,9 @@ impl Reporter<'_> {
         let (state, summary) = match (outcome, self.jobs.shown(job.id)) {
             (Some(Outcome::Committed(summary)), _) => (JoinState::Committed, Some(summary)),
             (Some(Outcome::Failed(Failure::Cancelled)), _) => (JoinState::Cancelled, None),
-            (Some(it), _) if it.leaves_name_open() => (JoinState::Unknown, None),
+            (Some(it), _) if it.leaves_name_open() || job.is_table_unasked => {
+                (JoinState::Unknown, None)
+            }
             (Some(Outcome::Failed(_)), _) => (JoinState::Failed, None),
             (Some(Outcome::Unknown(_)), _) => (JoinState::Unknown, None),
             (None, Some(join)) if join.history.recorder.is_stalled() => (JoinState::Stalled, None),

@@ -145,6 +145,7 @@ fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: Observ
         request: job.request.clone(),
         redundancy: job.redundancy,
         state,
+        is_table_unasked: job.is_table_unasked,
         orphans,
         repeat_warning: None,
         coordinators: Vec::new(),

@@ -37,9 +37,13 @@ impl Load {
         }
     }
 
-    /// Takes the client's list of files. A repeated list is ignored.
+    /// Takes the client's list of files. A repeated list is ignored, and so is that of a forgotten job of the
+    /// same name.
     pub fn uploaded(&mut self, schema: Schema, mut files: Vec<TableFile>, cluster: &mut Director) {
-        if self.table.is_some() {
+        let first = files.first().and_then(|file| file.location.segment());
+        let is_forgotten =
+            |job| job != self.job && cluster.catalog().tables().version(job).is_none();
+        if self.table.is_some() || first.is_some_and(|it| is_forgotten(it.job)) {
             return;
         }
         let mut seen = BTreeSet::new();

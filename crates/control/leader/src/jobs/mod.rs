@@ -31,7 +31,7 @@ mod unclaimed;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, Job, Past, QuorumCommand};
+use lazyjoin_catalog::{Catalog, Job, QuorumCommand};
 use lazyjoin_model::{JobId, Policy, Role, SegmentId, Url, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Request;
@@ -295,10 +295,10 @@ impl Jobs {
 
     /// Returns the runner for the stage at which the catalog has the job, or `None` if it must wait.
     fn start(&mut self, job: JobId, cluster: &mut Director) -> Option<Runner> {
-        let running @ Job { request, past, refresh, .. } = cluster.catalog().jobs().running(job)?;
+        let running @ Job { request, refresh, .. } = cluster.catalog().jobs().running(job)?;
         let timer = StallTimer::new(job, request.stall_timeout, cluster.fleet.now());
         match cluster.catalog().jobs().writing(job) {
-            _ if *past == Past::Unchecked => {
+            _ if running.may_only_look() => {
                 return Some(Runner::Rechecking(Rechecking::new(job, timer, cluster.catalog())));
             }
             Some(writing) if writing.intent.is_some() => {

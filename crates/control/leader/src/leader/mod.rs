@@ -527,6 +527,13 @@ impl Leader {
                 }
                 return status::tell_of_job(ticket, &name, jobs, &mut cluster.proposer());
             }
+            Request::CancelOwn(own) => {
+                let named = cluster.catalog().jobs().named(&own.name);
+                if let Some((job, None)) = named.filter(|(job, _)| job.is_repeated_by(&own)) {
+                    cluster.log.fail(job.id, Failure::Cancelled);
+                }
+                return status::tell_of_job(ticket, &own.name, jobs, &mut cluster.proposer());
+            }
             Request::Abandon(name) => {
                 if let Some(job) = cluster.catalog().jobs().named(&name).map(|(job, _)| job.id) {
                     let reason = "it was cancelled by force while it was publishing".into();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Job, ObjectCommand, Past};
-use lazyjoin_model::{FileLists, JobId, OrphanObjects, OutputFormat, Url, WorkerId};
+use lazyjoin_model::{FileLists, JobId, OrphanObjects, Url, WorkerId};
 use lazyjoin_protocol::objects::{ForgottenWrite, StorageRequest};
 use lazyjoin_protocol::session::Answer;
 
@@ -81,10 +81,14 @@ fn request_for(orphans: &OrphanObjects, catalog: &Catalog) -> StorageRequest {
 
 /// `None` unless the job writes a table that has a log to ask.
 pub(super) fn forgotten_write(job: &Job, folder: Url) -> Option<ForgottenWrite> {
+    write_of(job, folder).filter(|_| job.request.writes_log())
+}
+
+/// `None` unless the job writes to a store.
+pub(super) fn write_of(job: &Job, folder: Url) -> Option<ForgottenWrite> {
     let (job_name, format) = (job.request.name.clone(), job.request.write.format.clone());
-    let (table, has_log) = (job.request.destination()?, !matches!(format, OutputFormat::Files(_)));
-    let reported_version = None;
-    has_log.then_some(ForgottenWrite {
+    let (table, reported_version) = (job.request.destination()?, None);
+    Some(ForgottenWrite {
         job: job.id,
         job_name,
         table,

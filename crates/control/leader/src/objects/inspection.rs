@@ -100,6 +100,7 @@ pub(super) fn table_write(
         arguments: hash_of_arguments(request),
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
+        statement_order: request.statement_order(),
         result: plan.result.clone(),
         table: request.destination().expect("the job has a destination"),
         format: request.write.format.clone(),

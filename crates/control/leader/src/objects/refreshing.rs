@@ -26,11 +26,12 @@ const TASK_VECTORS_MAX: usize = 64;
 
 /// The base's id need only differ from that of every job and other base.
 pub(super) fn note_base(job: JobId, base: Base, log: &mut Log) {
+    let author = base.as_ref().ok().map(|(_, table)| table.job);
     let base = base.map(|(record, mut table)| {
         table.job = JobId(!job.0);
         (record.into(), table)
     });
-    log.conclude(job, StageCommand::FindBase { job, base });
+    log.conclude(job, StageCommand::FindBase { job, base, author });
 }
 
 /// Gives a stage that has just started its output, if its parent has one.

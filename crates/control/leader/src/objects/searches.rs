@@ -3,22 +3,23 @@
 //! | The catalog says | If the table has the job's commit | If it has none | If it cannot be asked |
 //! |---|---|---|---|
 //! | unknown | the write has landed, so the job is settled | unknown, since it may land yet | unknown |
-//! | failed | another run of it has committed elsewhere, so the job is settled | failed | failed |
+//! | failed | another run of it has committed elsewhere, so the job is settled | failed | unproven |
 //! | committed | committed | refused: it was overwritten, or the table was deleted | unproven |
 //!
-//! A search commits nothing.
+//! A commit from other arguments or inputs leaves the name of a failed job open. The commit of a job with a
+//! layout is its list, with all of the files. A search commits nothing.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, ObjectCommand};
+use lazyjoin_catalog::{Catalog, Job, ObjectCommand};
 use lazyjoin_model::{Failure, JobRequest, Outcome, OutputFormat, WorkerId};
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::Answer;
 
-use super::cleanup::forgotten_write;
+use super::cleanup::write_of;
 use super::hedged_request::HedgedRequest;
 use super::inspection::hash_of_arguments;
 use crate::cluster::outbox::{Inquiry, Outbox, Topic};
@@ -48,7 +49,7 @@ struct Search {
 
 impl Searches {
     /// Asks a worker if that is due. Once the search is over, it returns whether the request may be answered
-    /// from the catalog. That is at once unless the request repeats an ended job whose table has a log.
+    /// from the catalog. That is at once unless the request repeats an ended job in a store.
     pub fn advance(
         &mut self,
         request: &JobRequest,
@@ -86,12 +87,10 @@ impl Searches {
         else {
             return;
         };
-        if let Ok(StorageResponse::Committed(commit)) = response
-            && let Some((known, Some(Outcome::Unknown(_) | Outcome::Failed(_)))) =
-                cluster.catalog().jobs().named(job_name)
-            && known.id == *job
+        let known = cluster.catalog().jobs().named(job_name).filter(|it| it.0.id == *job);
+        if let Some(command) = known.and_then(|(job, outcome)| correction(job, outcome?, &response))
         {
-            cluster.log.must_apply(ObjectCommand::Settle { job: *job, commit });
+            cluster.log.must_apply(command);
         }
         search.answer.get_or_insert(response.map(|it| it != StorageResponse::NoCommit));
     }
@@ -111,10 +110,8 @@ impl Searches {
 impl Search {
     fn verdict(&self, cluster: Observer) -> Result<(), Refusal> {
         let ForgottenWrite { job_name: job, table, reported_version, .. } = &self.write;
-        if let Some(Err(failure @ Failure::JobNameTaken(_))) = &self.answer
-            && let Some((_, Some(Outcome::Failed(_)))) = cluster.catalog().jobs().named(job)
-        {
-            return Err(failure.clone().into());
+        if let Some((_, Some(Outcome::Failed(failure)))) = cluster.catalog().jobs().named(job) {
+            return self.verdict_on(failure, cluster);
         }
         let Some(version) = reported_version else { return Ok(()) };
         let obstacle = match &self.answer {
@@ -123,10 +120,13 @@ impl Search {
                 "its snapshot is gone, and may have expired".into()
             }
             Some(Ok(false)) => {
-                let change = format!(
-                    "`{table}` has lost its version {version}: another writer has overwritten it, or the \
-                     table was deleted"
-                );
+                let change = match self.write.format {
+                    OutputFormat::Files(_) => format!("`{table}` no longer has all of its files"),
+                    _ => format!(
+                        "`{table}` has lost its version {version}: another writer has overwritten it, or \
+                         the table was deleted or restored"
+                    ),
+                };
                 return Err(Failure::JobOutdated { job: job.clone(), change }.into());
             }
             Some(Err(failure)) => failure.to_string(),
@@ -135,6 +135,22 @@ impl Search {
         Err(Refusal::Unproven(format!(
             "job `{job}` committed earlier, but whether its table still has that commit is not known: \
              {obstacle}"
+        )))
+    }
+
+    /// Whether a repeat may be told of its job's failure.
+    fn verdict_on(&self, failure: &Failure, cluster: Observer) -> Result<(), Refusal> {
+        let ForgottenWrite { job_name: job, table, .. } = &self.write;
+        let obstacle = match &self.answer {
+            Some(Ok(_)) => return Ok(()),
+            // The command is refused as it was before, which claims nothing about other runs.
+            Some(Err(_)) if failure.is_bad_input() => return Ok(()),
+            Some(Err(refusal)) => refusal.to_string(),
+            None => self.request.obstacle(table, cluster),
+        };
+        Err(Refusal::Unproven(format!(
+            "job `{job}` failed on this cluster ({failure}), but whether it has committed elsewhere is \
+             not known: {obstacle}"
         )))
     }
 
@@ -147,25 +163,50 @@ impl Search {
     }
 }
 
+/// What the catalog must learn from the table's answer about an ended job.
+fn correction(
+    job: &Job,
+    outcome: &Outcome,
+    answer: &Result<StorageResponse, Failure>,
+) -> Option<ObjectCommand> {
+    match (outcome, answer) {
+        (Outcome::Committed(_), _) => None,
+        (_, &Ok(StorageResponse::Committed(commit))) => {
+            Some(ObjectCommand::Settle { job: job.id, commit })
+        }
+        (_, Ok(_)) => job.is_table_unasked.then_some(ObjectCommand::Unpublished(job.id)),
+        (Outcome::Failed(_), Err(Failure::JobNameTaken(_))) => Some(ObjectCommand::Reopen(job.id)),
+        (_, Err(_)) => None,
+    }
+}
+
 /// What to look for, if the request repeats an ended job. A copy of the request that started a job is no
 /// repeat, and only wants to learn how that job ended.
 fn sought_by(request: &JobRequest, catalog: &Catalog) -> Option<ForgottenWrite> {
     let (job, outcome) = catalog.jobs().named(&request.name)?;
     let run = || {
-        let (inputs, other_inputs) = (job.input_digests?, job.other_digests.clone());
-        Some(StandIn::Run { arguments: hash_of_arguments(request), inputs, other_inputs })
+        // A job that was refused has no inputs, so any commit of its name had others.
+        let inputs = job.input_digests.unwrap_or_default();
+        let other_inputs = job.other_digests.clone();
+        let (arguments, statement_order) =
+            (hash_of_arguments(request), job.request.statement_order());
+        Some(StandIn::Run { arguments, inputs, other_inputs, statement_order })
     };
     let (reported_version, stand_in) = match outcome? {
         Outcome::Unknown(_) => (None, run()),
         _ if request.token.is_some() && request.token == job.request.token => return None,
         Outcome::Failed(_) => (None, run()),
+        Outcome::Committed(it) if it.file_list.is_some() => (Some(0), None),
         Outcome::Committed(it) if it.unchanged_version().is_some() => {
-            (it.table_version, Some(StandIn::Unchanged(it.unchanged_table)))
+            let (table, author) = (it.unchanged_table, it.unchanged_since);
+            (it.table_version, Some(StandIn::Unchanged { table, author, rows: it.rows }))
         }
         Outcome::Committed(it) => {
             (it.table_version, catalog.jobs().task_of(&request.name).map(StandIn::Try))
         }
     };
-    let write = forgotten_write(job, job.request.destination()?)?;
-    job.is_repeated_by(request).then_some(ForgottenWrite { reported_version, stand_in, ..write })
+    let write = write_of(job, job.request.destination()?)?;
+    let has_trace = job.request.writes_log() || reported_version.is_some();
+    let write = ForgottenWrite { reported_version, stand_in, ..write };
+    (has_trace && job.is_repeated_by(request)).then_some(write)
 }

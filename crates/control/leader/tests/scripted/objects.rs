@@ -413,6 +413,31 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
 }
 
 #[test]
+fn a_bound_job_that_may_have_been_reported_failed_only_looks_until_a_client_claims_it() {
+    let held = || {
+        let script = Script::publishing();
+        let job = script.leader.catalog().jobs().all_running()[0].id;
+        let doubt = lazyjoin_catalog::QuorumCommand::AwaitClient(job);
+        let mut script = script.with_next_leader_after(doubt.into());
+        script.work_until(|it| prepares(it) || publishes(it));
+        assert_eq!(script.asked_of(publishes), None);
+        script
+    };
+    let mut script = held();
+    script.answer_all(prepares, Answer::Storage(StorageResponse::Committed(Commit::default())));
+    assert!(matches!(script.ending(), Some((Outcome::Committed(_), _))));
+
+    let (mut script, fault) = (held(), Failure::TableExists("out".into()).into());
+    script.answer_all(prepares, Answer::Failed { file: None, fault });
+    script.witness_and_confirm();
+    script.read_slowly(2, 5);
+    assert!([prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
+    let wait = std::time::Duration::from_secs(1);
+    script.feed([ask(Request::Job { name: "join".into(), wait })]);
+    script.work_until(publishes);
+}
+
+#[test]
 fn a_job_whose_write_lands_after_it_had_lost_its_race_keeps_its_summary() {
     let mut script = Script::publishing();
     script.fail_writes(&Fault::StorageUnavailable("no answer".into()), 1);

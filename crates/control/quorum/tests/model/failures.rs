@@ -62,19 +62,17 @@ fn find_resumed_failure(members: usize, conditions: &[Condition]) -> Option<Vec<
 }
 
 #[test]
-fn a_failed_job_resumes_only_from_a_copy_of_a_disk_that_was_made_while_it_ran() {
+fn a_failed_job_never_resumes_by_itself() {
     for members in [1, 3, 5] {
-        let conditions = [Silent, Running, Restarted, EmptyDisk, OldDisk(BEFORE)];
+        let conditions =
+            [Silent, Running, Restarted, EmptyDisk, OldDisk(BEFORE), OldDisk(SUBMITTED)];
         assert_eq!(find_resumed_failure(members, &conditions), None);
-        assert!(find_resumed_failure(members, &[Silent, OldDisk(SUBMITTED)]).is_some());
     }
 }
 
 #[test]
-fn a_job_that_a_majority_has_kept_needs_no_client() {
-    assert!(resumes(&[SUBMITTED], &[Restarted]));
+fn a_job_needs_no_client_if_a_majority_has_run_on() {
     for third in [Silent, Restarted, EmptyDisk, OldDisk(BEFORE)] {
-        assert!(resumes(&[SUBMITTED; 3], &[Restarted, Restarted, third]));
+        assert!(resumes(&[SUBMITTED; 3], &[Running, Running, third]));
     }
-    assert!(resumes(&[SUBMITTED, SUBMITTED, BEFORE], &[Silent, Restarted, Running]));
 }

@@ -19,7 +19,7 @@ use super::rules::raise_mark;
 use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json, widened};
 use super::vectors::descriptor;
 use crate::Result;
-use crate::output::{Edit, Matches, Receipt, fingerprint, unfit};
+use crate::output::{Edit, Matches, Receipt, Run, unfit};
 
 pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
@@ -87,7 +87,7 @@ pub(super) fn build(
     if existing.as_ref().is_none_or(|it| it.metadata != *metadata) {
         append(json!({ "metaData": metadata }));
     }
-    let fingerprint = fingerprint(write, earlier.map(|it| it.identity(&write.table)));
+    let fingerprint = Run::of(write, earlier.map(|it| it.identity(&write.table))).fingerprint();
     let receipt = Receipt { job: write.job, fingerprint, commit };
     let prefix = receipt_prefix(&write.job_name);
     let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{matches}")];

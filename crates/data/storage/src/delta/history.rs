@@ -82,7 +82,7 @@ impl Log {
 
     /// The table's id when a job committed, if the log still has that version.
     fn id_at_commit_of(&self, job: JobId) -> Result<Option<String>> {
-        let Some((_, version)) = self.commit_of(job)? else { return Ok(None) };
+        let Some((_, version)) = self.commit_where(|it| it.job == job)? else { return Ok(None) };
         let then = Snapshot::builder_for(self.snapshot.table_root()).at_version(version);
         match guarded(|| then.build(&*self.engine)) {
             Err(Fault::Unreadable(_)) => Ok(None),
@@ -90,11 +90,11 @@ impl Log {
         }
     }
 
-    /// The name of a job that has a receipt, and the version that it committed.
-    pub fn commit_of(&self, job: JobId) -> Result<Option<(String, u64)>> {
+    /// The name of a job whose receipt `fits`, and the version that it committed.
+    pub fn commit_where(&self, fits: impl Fn(&Receipt) -> bool) -> Result<Option<(String, u64)>> {
         self.find_transaction(&format!("{ENGINE}:"), |text| {
             let (name, receipt) = text.split_once('/')?;
-            let receipt = Receipt::parse(receipt).filter(|it| it.job == job)?;
+            let receipt = Receipt::parse(receipt).filter(&fits)?;
             Some((name.to_owned(), receipt.commit.version))
         })
     }

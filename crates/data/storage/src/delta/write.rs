@@ -351,9 +351,12 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
 pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Result<Option<Commit>> {
     let Some(latest) = final_version(bucket, &write.table).await? else { return Ok(None) };
     let (log, own) = (open(bucket, &write.table, latest).await?, write.clone());
-    if let Some(StandIn::Unchanged(table)) = write.stand_in {
+    if let Some(StandIn::Unchanged { table, author, rows }) = write.stand_in {
         let is_same = table.is_none_or(|it| it == log.identity(&write.table));
-        let version = write.reported_version.filter(|&it| is_same && it <= latest);
+        let is_author =
+            move |it: &Receipt| author.map_or(it.commit.rows == rows, |job| it.job == job);
+        let has_rows = is_same && blocking(move || log.commit_where(is_author)).await?.is_some();
+        let version = write.reported_version.filter(|&it| has_rows && it <= latest);
         return Ok(version.map(|version| Commit { version, ..Commit::default() }));
     }
     let found = blocking(move || {
@@ -399,7 +402,8 @@ async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> R
 /// A refresh that changes nothing reports the commit of the last one, whose writer may have stopped short.
 async fn secure_last_refresh(opened: &Opened<'_>, job: JobId) -> Result<()> {
     let Opened { bucket, write, .. } = *opened;
-    let commit = opened.read(move |_, log| log.expect("it was refreshed").commit_of(job));
+    let commit =
+        opened.read(move |_, log| log.expect("it was refreshed").commit_where(|it| it.job == job));
     match commit.await?.filter(|_| !write.is_dry_run) {
         Some((job_name, version)) => secure(bucket, &write.table, &job_name, version).await,
         None => Ok(()),

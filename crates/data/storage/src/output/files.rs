@@ -2,6 +2,8 @@
 //! formats. The caller states the layout, and the job's only publication is a list of its files.
 //! docs/files-out.md describes both as JSON.
 
+use std::collections::HashMap;
+
 use futures::TryStreamExt;
 use lazyjoin_model::{DataFile, FILE_LIST_NAME, Layout, Output, PartitionField, Scalar};
 use lazyjoin_protocol::objects::TableWrite;
@@ -127,27 +129,50 @@ pub(super) async fn publish(
     store.put(&list, text.into()).await.map(drop).map_err(fault)
 }
 
-/// Whether the job has published a list, and that is not of these files. It is read a line at a time.
+/// Whether the job has published a list, and that is not of these files.
 pub(super) async fn has_other_file_list(folder: &JobFolder, files: &[DataFile]) -> Result<bool> {
-    #[derive(Deserialize)]
-    struct Line {
-        path: String,
-    }
+    let mut files = files.iter();
+    let fits = all_listed(folder, |it| files.next().is_some_and(|own| own.path == it.path)).await?;
+    Ok(fits.is_some_and(|fits| !fits || files.next().is_some()))
+}
+
+/// Whether the store has the job's list, and each of its files at the listed size.
+pub(super) async fn has_listed_files(folder: &JobFolder) -> Result<bool> {
+    let stored = folder.list(false, false).await?.into_iter().map(|it| it.meta);
+    let sizes: HashMap<_, _> = stored.map(|it| (it.location, it.size)).collect();
+    let is_stored = |file: Line| {
+        path(&folder.data_url(&file.path)).is_ok_and(|it| sizes.get(&it) == Some(&file.bytes))
+    };
+    Ok(all_listed(folder, is_stored).await? == Some(true))
+}
+
+/// The part of a [`ListedFile`] that identifies it.
+#[derive(Deserialize)]
+struct Line {
+    path: String,
+    #[serde(default)]
+    bytes: u64,
+}
+
+/// Whether every line of the job's list `fits`, if it has published one. It is read a line at a time.
+async fn all_listed(
+    folder: &JobFolder,
+    mut fits: impl FnMut(Line) -> bool,
+) -> Result<Option<bool>> {
     let mut pieces = match folder.bucket.store.get(&path(&folder.url.join(FILE_LIST_NAME))?).await {
-        Err(Error::NotFound { .. }) => return Ok(false),
+        Err(Error::NotFound { .. }) => return Ok(None),
         outcome => outcome.map_err(fault)?.into_stream(),
     };
-    let (mut files, mut line) = (files.iter(), Vec::new());
+    let mut line = Vec::new();
     while let Some(piece) = pieces.try_next().await.map_err(fault)? {
         for part in piece.split_inclusive(|&byte| byte == b'\n') {
             line.extend(part);
-            if line.ends_with(b"\n") {
-                let listed = serde_json::from_slice::<Line>(&std::mem::take(&mut line)).ok();
-                if listed.zip(files.next()).is_none_or(|(listed, own)| listed.path != own.path) {
-                    return Ok(true);
-                }
+            if line.ends_with(b"\n")
+                && !serde_json::from_slice(&std::mem::take(&mut line)).is_ok_and(&mut fits)
+            {
+                return Ok(Some(false));
             }
         }
     }
-    Ok(!line.is_empty() || files.next().is_some())
+    Ok(Some(line.is_empty()))
 }

@@ -11,6 +11,7 @@
 mod blocks;
 mod edit;
 mod files;
+mod fingerprint;
 mod flags;
 mod job_folder;
 mod receipt;
@@ -34,10 +35,11 @@ use lazyjoin_rows::{LayoutError, ResolvedLayout};
 
 pub(crate) use self::edit::{Edit, Kept};
 pub use self::files::{ListedFile, parse_layout};
+pub(crate) use self::fingerprint::Run;
 pub use self::flags::declare_that_jobs_have_no_copy;
 pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
-pub(crate) use self::receipt::{Matches, Receipt, fingerprint, read_version};
+pub(crate) use self::receipt::{Matches, Receipt, read_version};
 pub(crate) use self::refresh::Standing;
 pub(crate) use self::rivals::{CommitRecords, refuse_rival};
 pub use self::slice::{PlannedFile, SourcePiece};

@@ -4,14 +4,13 @@
 //! clean-up of its history: a `txn` action in Delta, and a property in Iceberg.
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
 
 use lazyjoin_model::{
     Checksum, Commit, Failure, JobId, MatchCounts, Origin, OutputFormat, Side, Sides, TableIdentity,
 };
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, TableWrite};
-use xxhash_rust::xxh3::Xxh3;
 
+use super::{JobFolder, Run, files};
 use crate::{Buckets, Result, delta, iceberg};
 
 impl Buckets {
@@ -20,7 +19,10 @@ impl Buckets {
         match write.format {
             OutputFormat::Delta => delta::find_commit(&self.of(&write.table)?, write).await,
             OutputFormat::Iceberg => iceberg::find_commit(self, write).await,
-            OutputFormat::Files(_) => Ok(None),
+            OutputFormat::Files(_) => {
+                let folder = JobFolder::new(self.of(&write.table)?, &write.table, write.job);
+                Ok(files::has_listed_files(&folder).await?.then(Commit::default))
+            }
         }
     }
 }
@@ -52,17 +54,19 @@ impl Receipt {
         if self.job == write.job || write.reported_version == Some(self.commit.version) {
             return Ok(Some(self.commit));
         }
-        let Some(StandIn::Run { arguments, inputs, other_inputs }) = &write.stand_in else {
+        let Some(StandIn::Run { arguments, inputs, other_inputs, statement_order }) =
+            &write.stand_in
+        else {
             return Ok(None);
         };
+        let all = [&inputs.left, &inputs.right].into_iter().chain(other_inputs);
         // The catalog no longer knows which input, if any, was the destination.
         let fits = |destination: Option<&Checksum>| {
-            let digest = |it: &Checksum| Some(*it).filter(|it| Some(it) != destination);
-            self.fingerprint
-                == hash(*arguments, inputs.map(digest), other_inputs.iter().map(digest))
+            let reads = all.clone().map(|it| Some(*it).filter(|it| Some(it) != destination));
+            Run { arguments: *arguments, reads: reads.collect(), statement_order }
+                .repeats(self.fingerprint)
         };
-        let all = [&inputs.left, &inputs.right].into_iter().chain(other_inputs);
-        match all.map(Some).chain([None]).any(fits) {
+        match all.clone().map(Some).chain([None]).any(fits) {
             true => Ok(Some(self.commit)),
             false => Err(Failure::JobNameTaken(write.job_name.clone()).into()),
         }
@@ -70,7 +74,7 @@ impl Receipt {
 
     /// The commit of an earlier job of the same name. It fails if that job had other arguments or inputs.
     pub fn repeated_by(self, write: &TableWrite, table: TableIdentity) -> Result<Commit> {
-        match self.fingerprint == fingerprint(write, Some(table)) {
+        match Run::of(write, Some(table)).repeats(self.fingerprint) {
             true => Ok(self.commit),
             false => Err(Failure::JobNameTaken(write.job_name.clone()).into()),
         }
@@ -105,26 +109,6 @@ impl fmt::Display for Matches {
         let Sides { left, right } = self.0.map(|it| it.map(side).unwrap_or_default());
         write!(f, "{left}/{right}")
     }
-}
-
-/// Tells a retry from another job of its name. `table` is the job's destination, if that exists. Its
-/// files do not count if it is an input too, since the job's own commit changes them.
-pub(crate) fn fingerprint(write: &TableWrite, table: Option<TableIdentity>) -> u64 {
-    let digest = |&(digest, origin): &(_, Option<Origin>)| {
-        Some(digest).filter(|_| origin.is_none_or(|it| Some(it.table) != table))
-    };
-    hash(write.arguments, write.inputs.map(digest), write.other_inputs.iter().map(digest))
-}
-
-fn hash(
-    arguments: u64,
-    inputs: Sides<Option<Checksum>>,
-    other_inputs: impl Iterator<Item = Option<Checksum>>,
-) -> u64 {
-    let mut hasher = Xxh3::new();
-    (arguments, inputs).hash(&mut hasher);
-    other_inputs.for_each(|it| it.hash(&mut hasher));
-    hasher.finish()
 }
 
 /// The version of its destination that a job reads, if it does. Should its sides be two versions,

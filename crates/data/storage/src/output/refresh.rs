@@ -165,7 +165,7 @@ impl Buckets {
         };
         let (records, table) = try_join(reading, listing).await?;
         let table = match table {
-            Ok(table) => table,
+            Ok(table) => Table { job, ..table },
             Err(reason) => return Ok(Err(reason)),
         };
         let checked = records.into_iter().map(|(it, stored)| it?.check(output, &table, &stored));

@@ -373,6 +373,16 @@ fn an_attach_misses_no_disk_that_its_worker_has_never_seen_mounted() {
     assert_eq!(shell.tables(), [""; 0]);
 }
 
+/// Nothing tells this cluster from one that has a single pair.
+#[test]
+fn an_attach_misses_no_mirrored_pair_that_has_never_started() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 2, ..spec(2) });
+    place_scans(&cluster, &shell, "scans", [&[0, 1], &[0, 1], &[2, 3]]);
+    shell.fails("attach scans scans --min-workers 4 --stall-timeout 3s", 1, &["--min-workers"]);
+    let code = shell.spawn("attach scans scans").wait().code;
+    lazyjoin_testbed::known_issue("K9", "it commits", || assert_eq!(code, Some(1), "it commits"));
+}
+
 #[test]
 fn files_that_lie_once_are_attached_only_on_the_users_word_and_those_that_lie_twice_with_no_flag() {
     let (cluster, shell) = cluster_with_files(3, [&[0, 1], &[1, 2], &[2, 0]]);

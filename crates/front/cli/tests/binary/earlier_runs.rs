@@ -5,7 +5,7 @@ use std::fs;
 use lazyjoin_testbed::s3::{Gate, ServerMode};
 use lazyjoin_testbed::{Cluster, ClusterSpec};
 
-use crate::harness::{Shell, spec};
+use crate::harness::{Shell, copy_folder, spec};
 use crate::input_versions::write_list;
 use crate::recovering::lose_coordinators;
 use crate::s3::{JOIN, Lake};
@@ -110,17 +110,72 @@ fn a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere() {
     let (lake, _cluster) = Lake::on_cluster();
     for (job, flags, code) in [("same", "", 0), ("other", "--how left", 2)] {
         let own = format!("--append --job-id {job}");
-        let join = lake.join_up_to(Gate::Upload, &own);
+        let join = lake.join_up_to(Gate::Inspections, &own);
         lake.shell.ok(&format!("cancel {job}"));
         lake.release(ServerMode::Normal);
         join.exits(1);
         elsewhere(&lake).ok(&format!("{JOIN} {own} {flags}"));
+        lake.s3.set_mode(ServerMode::Down).unwrap();
+        lake.shell.fails(&format!("{JOIN} {own} --stall-timeout 5s"), 3, &[]);
+        lake.s3.set_mode(ServerMode::Normal).unwrap();
         lake.shell.spawn(&format!("{JOIN} {own}")).exits(code);
     }
 }
 
 #[test]
-fn a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_gone() {
+fn a_job_that_failed_a_check_does_not_stay_failed_once_a_mended_input_has_committed_elsewhere() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let Lake { s3, shell } = &lake;
+    let rows = shell.json("join s3://lake/scans s3://lake/parcels --on id --into t")["rows"].take();
+    let line = format!("{JOIN} --append --job-id night --min-rows {}", rows.as_u64().unwrap() + 1);
+    shell.fails(&line, 1, &["a check"]);
+    s3.put(&shell.path("scans"), "scans/more").unwrap();
+    let rows = elsewhere(&lake).json(&line)["rows"].take();
+    assert_eq!(shell.json(&line)["rows"], rows);
+    assert_eq!(shell.json("job night")["state"], "committed");
+    assert_eq!(lake.history("out"), ["night"]);
+}
+
+#[test]
+fn a_job_that_is_cancelled_before_its_table_has_answered_is_unknown_until_a_repeat_asks() {
+    let (lake, cluster) = Lake::on_cluster();
+    let Lake { s3, shell } = &lake;
+    shell.load_samples();
+    shell.ok(&append("delta", "old"));
+    recover(&cluster, shell);
+    for (job, code, state) in [("old", 0, "committed"), ("new", 1, "cancelled")] {
+        s3.set_mode(ServerMode::Down).unwrap();
+        let line = append("delta", job);
+        let join = shell.spawn_job(line.split(" --job-id").next().unwrap(), job);
+        shell.fails(&format!("cancel {job}"), 3, &["could not be asked"]);
+        join.exits(3);
+        assert_eq!(shell.json(&format!("job {job}"))["state"], "unknown");
+        assert_eq!(shell.json("jobs")["jobs"][0]["state"], "unknown");
+        s3.set_mode(ServerMode::Normal).unwrap();
+        shell.spawn(&line).exits(code);
+        assert_eq!(shell.json(&format!("job {job}"))["state"], state);
+    }
+    assert_eq!(lake.history("delta"), ["old"]);
+}
+
+#[test]
+fn a_repeat_that_the_store_denies_is_not_recorded_as_the_failure_of_a_forgotten_job() {
+    let (Lake { s3, shell }, cluster) = Lake::on_cluster();
+    shell.load_samples();
+    let line = append("delta", "night");
+    shell.ok(&line);
+    recover(&cluster, &shell);
+    s3.set_mode(ServerMode::Scoped).unwrap();
+    for _ in 0..2 {
+        shell.fails(&line, 2, &[]);
+        assert_eq!(shell.json("job night")["state"], "unknown");
+    }
+    s3.set_mode(ServerMode::Normal).unwrap();
+    assert_eq!(shell.json(&line)["delta_version"], 0);
+}
+
+#[test]
+fn a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_restored_or_gone() {
     let shell = Shell::new();
     let lake = shell.path("lake");
     fs::create_dir(&lake).unwrap();
@@ -134,13 +189,45 @@ fn a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_gone() {
         let line = |job| {
             format!("join scans parcels --on id --into {into} --refresh --job-id {format}-{job}")
         };
+        let (table, backup) = (lake.join(format), shell.path(&format!("{format}-backup")));
+        shell.ok(&format!("{} --right-where id<9", line("few")));
+        let log = table.join(if format == "delta" { "_delta_log" } else { "metadata" });
+        copy_folder(&log, &backup);
         shell.ok(&line("full"));
         for _ in 0..2 {
             assert_eq!(shell.json(&line("idle"))["refresh"], "unchanged");
         }
-        fs::rename(lake.join(format), shell.path(format)).unwrap();
+        fs::rename(&log, shell.path(&format!("{format}-lost"))).unwrap();
+        copy_folder(&backup, &log);
+        shell.fails(&line("idle"), 2, &["committed earlier", "lost its version"]);
+        // This takes the number of the version that was lost.
+        shell.ok(&format!("{} --right-where id<5", line("fewer")));
+        shell.fails(&line("idle"), 2, &["committed earlier", "lost its version"]);
+        fs::rename(&table, shell.path(format)).unwrap();
         shell.fails(&line("idle"), 2, &["committed earlier", "deleted"]);
         shell.ok(&format!("{} --how anti", line("again")));
         shell.fails(&line("idle"), 2, &["committed earlier", "deleted"]);
+    }
+}
+
+#[test]
+fn a_statement_is_repeated_under_another_plan_but_not_with_its_tables_swapped() {
+    let (lake, _cluster) = Lake::on_cluster();
+    lake.shell.sql("COPY (SELECT range AS id FROM range(50)) TO 'few.parquet'");
+    lake.s3.put(&lake.shell.path("few.parquet"), "few/0.parquet").unwrap();
+    let alone = elsewhere(&lake);
+    for format in FORMATS {
+        let line = |b, c, flags| {
+            format!(
+                "sql `SELECT a.id FROM 's3://lake/scans' a JOIN b ON a.id = b.id LEFT JOIN c ON a.id + 1 = c.id` \
+                 --table b=s3://lake/{b} --table c=s3://lake/{c} --into s3://lake/{format} \
+                 --format {format} --append --job-id {format} {flags}"
+            )
+        };
+        let rows = alone.json(&line("parcels", "few", ""))["rows"].take();
+        for shell in [&alone, &lake.shell] {
+            shell.fails(&line("few", "parcels", ""), 2, &["other arguments"]);
+            assert_eq!(shell.json(&line("parcels", "few", "--lookup-size 0"))["rows"], rows);
+        }
     }
 }

@@ -97,6 +97,7 @@ mod restoring;
 mod result_indexes;
 mod retiring;
 mod returning;
+mod rival_clients;
 mod rivals;
 mod s3;
 mod s3_faults;

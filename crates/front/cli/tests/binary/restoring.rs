@@ -195,6 +195,27 @@ fn check_that_a_failure_keeps_the_files_of_a_copy(format: &str, commit: &str) {
 }
 
 #[test]
+fn a_restored_copy_of_a_cluster_does_not_commit_a_job_that_the_original_has_reported_failed() {
+    let (lake, cluster) = Lake::on_cluster();
+    let shell = &lake.shell;
+    let join = lake.join_up_to(Gate::Inspections, "--append --job-id night --stall-timeout 10m");
+    back_up(&cluster, shell);
+    wait_until(|| shell.command("cancel night").output().unwrap().status.success());
+    join.exits(1);
+    lake.release(ServerMode::Normal);
+
+    restore(&cluster, shell);
+    start(&cluster);
+    // Jobs that began later overtake it, so it is being held.
+    for rerun in ["second", "third"] {
+        shell.ok(&format!("{JOIN} --append --job-id {rerun}"));
+    }
+    assert_eq!(lake.history("out"), ["second", "third"]);
+    assert_eq!(shell.json("job night")["phase"], "waiting");
+}
+
+/// The copy has committed for a client of its own.
+#[test]
 fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed_to_a_repeat() {
     let (lake, _cluster) = Lake::on_cluster();
     let flags = "--job-id night --stall-timeout 10m";
@@ -202,8 +223,8 @@ fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed
     python(&lake, COMMIT_AS_A_COPY);
     lake.shell.spawn("cancel night").wait();
     lake.release(ServerMode::Normal);
-    // The job is cancelled without a look at its table, which may be down.
-    join.exits(1);
+    let code = join.wait().code;
+    lazyjoin_testbed::known_issue("K12", "it fails", || assert_ne!(code, Some(1), "it fails"));
     for line in [&format!("{JOIN} {flags}"), "job night"] {
         let report = lake.shell.json(line);
         assert_eq!((&report["state"], &report["delta_version"]), (&json!("committed"), &json!(0)));

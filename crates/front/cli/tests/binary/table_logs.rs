@@ -702,6 +702,16 @@ s3.put_object(Bucket='lake', Key=entry, Body='\\n'.join(lines))",
 }
 
 #[test]
+fn a_job_id_of_release_0_1_that_was_cleaned_away_unrecorded_does_not_commit_again() {
+    let lake = lake_of_0_1();
+    python(&lake, "append(8); clean()");
+    let code = lake.shell.spawn(&copy_ids("s3://lake/out", "--replace --job-id old")).wait().code;
+    lazyjoin_testbed::known_issue("K13", "it ran again", || {
+        assert_eq!(code, Some(2), "it ran again")
+    });
+}
+
+#[test]
 fn a_job_id_that_release_0_1_committed_does_not_commit_again() {
     let lake = lake_of_0_1();
     let old = copy_ids("s3://lake/out", "--replace --job-id old");

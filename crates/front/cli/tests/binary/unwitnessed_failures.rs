@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node, known_issue};
+use serde_json::Value;
 
 use crate::harness::{JOIN, Running, Shell, copy_folder, spec, wait_until};
 use crate::recovering::start;
@@ -32,6 +33,56 @@ fn restart_with_one_disk(cluster: &Cluster, shell: &Shell) {
     start(cluster, cluster.workers().chain([EMPTIED, KEPT]));
 }
 
+/// Waits for a job to end, without claiming it.
+fn final_state(shell: &Shell, job: &str) -> Value {
+    wait_until(|| {
+        let outcome = shell.spawn(&format!("job {job} --json")).wait();
+        outcome.code == Some(0) && outcome.json().unwrap()["state"] != "running"
+    });
+    shell.json(&format!("job {job}"))["state"].take()
+}
+
+/// Stops the workers, lets `fail` end the job, and restarts every node on its disk from before that.
+fn forget_failure(cluster: &Cluster, shell: &Shell, fail: impl FnOnce()) {
+    start(cluster, [AWAY]);
+    wait_until(|| voters(cluster) == 3);
+    cluster.workers().for_each(|node| cluster.kill(node));
+    for node in cluster.coordinators() {
+        cluster.pause(node);
+        copy_folder(&cluster.data_dir(node), &shell.path(&node.to_string()));
+        cluster.resume(node);
+    }
+    fail();
+    for node in cluster.coordinators() {
+        cluster.wipe(node).unwrap();
+        copy_folder(&shell.path(&node.to_string()), &cluster.data_dir(node));
+    }
+    fs::remove_file(shell.path("gated")).unwrap();
+    start(cluster, cluster.nodes());
+}
+
+#[test]
+fn a_join_that_exited_with_1_does_not_commit_from_disks_that_were_copied_while_it_ran() {
+    let (cluster, shell, join) = begin_join("20s");
+    forget_failure(&cluster, &shell, || drop(join.exits(1)));
+    assert_eq!(final_state(&shell, "j"), "failed");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
+#[test]
+fn a_cancelled_join_does_not_commit_for_a_client_that_has_missed_the_cancel() {
+    let (cluster, shell, join) = begin_join("10m");
+    join.signal(libc::SIGSTOP);
+    // The answer to its last poll must not tell it of the cancel.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    forget_failure(&cluster, &shell, || {
+        wait_until(|| shell.spawn("cancel j").wait().code == Some(0))
+    });
+    join.signal(libc::SIGCONT);
+    let code = join.wait().code;
+    known_issue("B98", "it commits", || assert_ne!(code, Some(0), "it commits"));
+}
+
 #[test]
 fn a_join_that_exited_with_1_does_not_commit_from_a_log_that_missed_its_failure() {
     let (cluster, shell, join) = begin_join("20s");
@@ -48,11 +99,7 @@ fn a_join_that_exited_with_1_does_not_commit_from_a_log_that_missed_its_failure(
     cluster.wipe(KEPT).unwrap();
     copy_folder(&shell.path("lagging"), &cluster.data_dir(KEPT));
     restart_with_one_disk(&cluster, &shell);
-    wait_until(|| {
-        let outcome = shell.spawn("job j --json").wait();
-        outcome.code == Some(0) && outcome.json().unwrap()["state"] != "running"
-    });
-    assert_eq!(shell.json("job j")["state"], "failed");
+    assert_eq!(final_state(&shell, "j"), "failed");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
 

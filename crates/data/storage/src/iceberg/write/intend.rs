@@ -26,7 +26,7 @@ use super::{
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::unreadable;
-use crate::output::{Edit, Found, Matches, Notes, Receipt, check_refreshable, fingerprint};
+use crate::output::{Edit, Found, Matches, Notes, Receipt, Run, check_refreshable};
 use crate::{Buckets, Result};
 
 /// A long manifest is written again as several, each of so many of the parts in which it is read.
@@ -66,7 +66,8 @@ pub(crate) async fn intend(
     }
     let receipt = Receipt {
         job: write.job,
-        fingerprint: fingerprint(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH))),
+        fingerprint: Run::of(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH)))
+            .fingerprint(),
         commit: edit.totals(snapshot_id(write.job) as u64),
     };
     let matches = Matches(*matches);

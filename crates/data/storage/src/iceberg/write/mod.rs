@@ -45,7 +45,7 @@ pub(crate) use self::publish::publish;
 use super::metadata::Metadata;
 use super::table::Table;
 use super::unreadable;
-use crate::output::{Matches, Receipt, fingerprint};
+use crate::output::{Matches, Receipt, Run};
 use crate::{Buckets, Result};
 
 /// The keys that lazyjoin adds to a snapshot's summary.
@@ -117,9 +117,9 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
     else {
         return Ok(None);
     };
-    if summary(snapshot, FINGERPRINT)
-        != Some(&format!("{:016x}", fingerprint(write, Some(identity))))
-    {
+    let fingerprint =
+        summary(snapshot, FINGERPRINT).and_then(|it| u64::from_str_radix(it, 16).ok());
+    if !fingerprint.is_some_and(|it| Run::of(write, Some(identity)).repeats(it)) {
         return Err(Failure::JobNameTaken(write.job_name.clone()).into());
     }
     Ok(Some(commit_in(snapshot)))

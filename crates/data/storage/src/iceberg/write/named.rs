@@ -5,17 +5,20 @@ use std::collections::HashSet;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use iceberg::spec::MAIN_BRANCH;
-use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, Url};
+use iceberg::spec::{MAIN_BRANCH, TableMetadata};
+use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, JobId, Url};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn};
 
 use super::prepare::{data_folder, has_every_snapshot};
 use super::rivals::load_final;
-use super::{Numbered, commit_in, receipt_of_any_try, secure, snapshot_id};
+use super::{
+    Numbered, commit_in, last_refresh, receipt_of_any_try, receipt_property, secure, snapshot_id,
+};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
-use crate::output::Named;
+use crate::output::{Named, Receipt};
 use crate::{Buckets, Result};
 
 /// `None` if the table that the job wrote may have another name by now, or may have lost its commit.
@@ -54,13 +57,11 @@ pub(crate) async fn find_commit(
 ) -> Result<Option<Commit>> {
     let Some((metadata, _)) = load(buckets, write).await? else { return Ok(None) };
     let table = &metadata.table;
-    if let Some(StandIn::Unchanged(identity)) = write.stand_in {
-        let is_there = |version: &u64| match identity {
-            Some(identity) => identity == metadata.identity(MAIN_BRANCH),
-            None => table.snapshot_by_id(*version as i64).is_some(),
-        };
-        let version = write.reported_version.filter(is_there);
-        return Ok(version.map(|version| Commit { version, ..Commit::default() }));
+    if let Some(StandIn::Unchanged { table: identity, author, .. }) = write.stand_in {
+        let is_same = identity.is_none_or(|it| it == metadata.identity(MAIN_BRANCH));
+        let Some(version) = write.reported_version.filter(|_| is_same) else { return Ok(None) };
+        let commit = Commit { version, ..Commit::default() };
+        return Ok(has_had_snapshot(table, version, author)?.then_some(commit));
     }
     let receipt = receipt_of_any_try(&write.job_name, write.task(), table);
     let commit = receipt.map_or(Ok(None), |it| it.commit_of(write))?;
@@ -76,6 +77,20 @@ pub(crate) async fn find_commit(
         .await?;
     }
     Ok(commit)
+}
+
+/// Whether this snapshot, whose rows are from the refresh `author`, is in the table's history.
+fn has_had_snapshot(table: &TableMetadata, id: u64, author: Option<JobId>) -> Result<bool> {
+    let prefix = receipt_property("");
+    let receipts = table.properties().iter().filter(|(key, _)| key.starts_with(&prefix));
+    let mut receipts = receipts.filter_map(|(_, text)| Receipt::parse(text));
+    let is_shown = table.snapshot_by_id(id as i64).is_some()
+        || author.is_some() && author == last_refresh(table)
+        || receipts.any(|it| it.commit.version == id || Some(it.job) == author);
+    match is_shown || has_every_snapshot(table) {
+        true => Ok(is_shown),
+        false => Err(Fault::Unreadable("its snapshot is gone, and may have expired".into())),
+    }
 }
 
 /// Where the table now has its data files, if it exists and can be asked.

@@ -1,0 +1,24 @@
+# K12: a restored copy of a cluster committed a job that the original had failed
+
+**Found by** a model that reviewed [the clean-up of two copies](bug-new-a-cluster-deletes-what-its-copy-committed.md).
+
+**How it showed.** A cluster was backed up during a join, which then exited with 1. A copy that was started from the backup resumed the join with no client, and committed. The advised rerun under a new id appended the rows again.
+
+**Cause.** Restarted coordinators believed their disks that the job was still running. An [earlier entry](repeats-and-assumptions.md) argued that the original cannot reach the copy, and overlooked that the copy need not go on.
+
+**Fix.** A copy begins with a restart of every coordinator, after which [a job waits for its client](bug-b98-a-failed-job-commits-later.md#no-restarted-disk-is-believed). The client that was told of the failure asks no more, so the job fails on the copy too. The cost is in that entry.
+
+**Test.** `a_restored_copy_of_a_cluster_does_not_commit_a_job_that_the_original_has_reported_failed`, in `cli/tests/binary/restoring.rs`.
+
+## What cannot be fixed
+
+Somebody also runs the command on the copy. It commits there and is told so, while the original reports a failure. The two share only the store. Take two histories that begin with the same backup.
+
+1. The original is destroyed at once. The copy starts, and the command is repeated on it.
+2. The original is cut off from the store at once, and runs on. The copy starts, and the command is repeated on it.
+
+The copy, its client and the store receive the same messages in both. Promise 3 makes the first commit, so the second commits. The original of the second cannot tell it from a third history, in which the store is down and there is no copy.
+There promise 3 makes it fail the job. So in the second, one cluster reports a failure and the other a commit. A record of the failure in the store would narrow this and not close it, since the original cannot write one.
+The same holds for one id on any two clusters. The table still gets one commit for that id, and a repeat on the original finds it.
+
+`a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed_to_a_repeat` had come to demand the original's exit code 1. That line is an expected failure again.

@@ -1,0 +1,28 @@
+# K9: `attach` misses a file of which it can see no holder
+
+**Found by** a model that reviewed [the rule of two copies](attach-needs-two-copies.md#what-is-left). Two workers mirror each other and have never started, or have never had their disks mounted. `attach` exits with 0 without their files.
+
+**Cause.** Nothing states which files a folder should have. The cluster knows only what workers have shown it.
+
+## No fix is possible
+
+Take two histories. In both, workers 1 and 2 have the file `a`, and the user runs `attach t t`.
+
+1. There are no other workers.
+2. Workers 3 and 4 have the file `b`, and have never started.
+
+No argument, disk or message of a running process mentions 3 or 4, so each does the same in both. The first is a whole cluster with every file twice, and its attach must commit `a`. So the second does.
+For disks, let 3 and 4 run in both, with an empty `--input`. In the first that is all they have, and in the second `b` is on a disk that has never been connected.
+
+The like argument for single copies was escaped by refusing both histories. That fails here: any cluster that is accepted can play the first part, since a pair can be added to it unseen. So a rule is safe only if it accepts nothing.
+
+| Other knowledge | Why not |
+|---|---|
+| Make `--min-workers` compulsory | It refuses every attach of today's scripts, and does not cover the disks. |
+| Refuse a worker with no file of the table | A small table rightly lies on few workers, and it does not cover workers that never started. |
+| Look for gaps in the files' numbers | The missing files may be the last, and Spark leaves gaps. |
+| Condemn the table when `b` appears | The answer has been given, and `b` may rightly have come after the attach. |
+
+A user who knows the number of workers can state it with `--min-workers`, and a disk that was ever seen is missed.
+
+**Test.** `an_attach_misses_no_mirrored_pair_that_has_never_started`, in `cli/tests/binary/attach_inputs.rs`, is the second history, and is expected to fail.
