@@ -9,8 +9,6 @@
 //! A commit from other arguments or inputs leaves the name of a failed job open. The commit of a job with a
 //! layout is its list, with all of the files. A search commits nothing.
 
-use std::collections::BTreeMap;
-use std::num::NonZeroU64;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Job, ObjectCommand};
@@ -22,29 +20,23 @@ use lazyjoin_protocol::session::Answer;
 use super::cleanup::write_of;
 use super::hedged_request::HedgedRequest;
 use super::inspection::hash_of_arguments;
+use crate::cluster::lingering::Lingering;
 use crate::cluster::outbox::{Inquiry, Outbox, Topic};
 use crate::cluster::views::{Asker, Observer, Proposer};
 use crate::interface::Ticket;
 
-const SEARCHES_MAX: usize = 64;
-/// A search stops when its client has not asked about it for this long.
-const UNWANTED_AFTER: Duration = Duration::from_secs(15);
 /// A search may take the repeat's stall timeout, or this if that is shorter.
 const TIME_MIN: Duration = Duration::from_secs(5);
 
-/// The searches under way, by the ticket of the request that began each. Each submission has its own,
-/// so that no repeat is answered from a look that is older than itself.
 #[derive(Default)]
-pub(crate) struct Searches(BTreeMap<Ticket, Search>);
+pub(crate) struct Searches(Lingering<Search>);
 
 struct Search {
     write: ForgottenWrite,
-    token: Option<NonZeroU64>,
     request: HedgedRequest,
     /// Whether the table has the commit, or why it cannot be asked.
     answer: Option<Result<bool, Failure>>,
     began_at: Duration,
-    wanted_at: Duration,
 }
 
 impl Searches {
@@ -57,30 +49,27 @@ impl Searches {
         cluster: &mut Asker,
     ) -> Option<Result<(), Refusal>> {
         let Some(write) = sought_by(request, cluster.catalog()) else { return Some(Ok(())) };
-        let (now, token) = (cluster.fleet.now(), request.token);
-        let known = self.0.iter().find(|(_, it)| (it.write.job, it.token) == (write.job, token));
-        let id = match known {
-            Some((&id, _)) => id,
-            None if self.0.len() < SEARCHES_MAX => ticket,
-            None => return None,
-        };
-        let search = self.0.entry(id).or_insert_with(|| {
-            let request = HedgedRequest::default();
-            Search { write, token, request, answer: None, began_at: now, wanted_at: now }
-        });
+        let (now, job) = (cluster.fleet.now(), write.job);
+        let begin =
+            || Search { write, request: HedgedRequest::default(), answer: None, began_at: now };
+        let (id, search) = self.0.resume(request, ticket, now, begin)?;
+        // Another run has taken the name meanwhile, and gets a search of its own.
+        if search.write.job != job {
+            self.0.stop(id, cluster.outbox);
+            return None;
+        }
         if search.answer.is_some() || now - search.began_at >= request.stall_timeout.max(TIME_MIN) {
             let verdict = search.verdict(cluster.observer());
-            self.stop(id, cluster.outbox);
+            self.0.stop(id, cluster.outbox);
             return Some(verdict);
         }
-        search.wanted_at = now;
         let find = |_: &_| StorageRequest::FindCommit(search.write.clone().into());
         search.request.send(Topic::Submission(id, Inquiry::Search), cluster, find);
         None
     }
 
     pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
-        let Some(search) = self.0.get_mut(&id) else { return };
+        let Some(search) = self.0.get_mut(id) else { return };
         let ForgottenWrite { job, job_name, table, .. } = &search.write;
         let Some(response) =
             search.request.receive(worker, answer, table, cluster.observer()).transpose()
@@ -96,14 +85,7 @@ impl Searches {
     }
 
     pub fn stop_unwanted(&mut self, now: Duration, outbox: &mut Outbox) {
-        while let Some((&id, _)) = self.0.iter().find(|it| now > it.1.wanted_at + UNWANTED_AFTER) {
-            self.stop(id, outbox);
-        }
-    }
-
-    fn stop(&mut self, id: Ticket, outbox: &mut Outbox) {
-        self.0.remove(&id);
-        outbox.cancel_questions(|it| *it == Topic::Submission(id, Inquiry::Search));
+        self.0.stop_unwanted(now, outbox);
     }
 }
 
