@@ -445,10 +445,10 @@ fn check_that_files_outlast(into: &str, change: &str) {
     let Lake { shell, s3 } = &lake;
     let is_cleaned = || !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging"));
     let line = format!("join s3://lake/scans s3://lake/parcels --on id --into {into}");
-    let join = held_at(&lake, Gate::Inspections, &format!("{line} --stall-timeout 10m"));
+    let join = held_at(&lake, Gate::Inspections, &format!("{line} --stall-timeout 10m --json"));
     back_up(&cluster, shell);
     lake.release(ServerMode::Normal);
-    join.exits(0);
+    let job = join.exits(0).json().unwrap()["job"].take();
     wait_until(is_cleaned);
     let published = data_keys(&lake);
     python(&lake, change);
@@ -458,6 +458,8 @@ fn check_that_files_outlast(into: &str, change: &str) {
     let staged = format!("{}/_staging/pack", published[0].rsplit_once('/').unwrap().0);
     s3.put(&parquet_files(&shell.path("scans"))[0], &staged).unwrap();
     start(&cluster);
+    // A restored job goes on only for a client.
+    let _repeat = shell.spawn(&format!("{line} --job-id {}", job.as_str().unwrap()));
     wait_until(is_cleaned);
     assert_eq!(data_keys(&lake), published);
 }
