@@ -34,3 +34,7 @@ The product was right: a worker may replace its own unreadable copy. The case no
 A longer wait could hide a bug that only delays. So 19 of the changed cases were run on release 0.1, with waits of 100 s. All failed there, one of them in four tries of six, since it is a race.
 
 Each cluster chose its loopback addresses at random among 37,500. With 17 at a time, about one run in forty would have had two on the same ones. A cluster now holds a socket as its claim.
+
+## The three that had no cover (K53)
+
+`./test` now runs them too, with their limits unchanged. All three held on 32 cores under a load of about 60. They took 28, 130 and 360 s, and 144 s of CPU together, so they fit beside the Spark tests.

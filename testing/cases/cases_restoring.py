@@ -69,7 +69,7 @@ def a_cluster_that_wakes_keeps_the_delta_table_that_its_restored_copy_committed(
 
 
 @case
-def a_cluster_that_wakes_keeps_the_iceberg_table_that_its_restored_copy_committed():
+def a_cluster_that_wakes_keeps_the_iceberg_table_that_its_restored_copy_committed_in_namespaces():
     return wake_the_original("iceberg")
 
 

@@ -74,6 +74,7 @@ cli.add_argument("words", nargs="*", help="run only these: a bug of bugs.txt suc
 cli.add_argument("--parallel", type=int, default=4)
 cli.add_argument("--keep", metavar="DIR", help="copy the folder of each case that does not hold to here")
 cli.add_argument("--dependable", action="store_true", help="leave out the cases of by-hand.txt, as `./test` does")
+cli.add_argument("--skip", default=(), metavar="END", help="leave out the cases whose names end so")
 cli.add_argument("--here", help=argparse.SUPPRESS)
 args = cli.parse_args()
 for path in sorted(HERE.glob("cases_*.py")):
@@ -86,7 +87,7 @@ if args.keep:
 BUGS = {name: bug for bug, name in listed_in("bugs.txt", 1)}
 left_out = {name: tests for name, *tests in listed_in("by-hand.txt", 0)} if args.dependable else {}
 check_that_they_exist({test for tests in left_out.values() for test in tests})
-names = [name for name in BUGS | rig.CASES if is_chosen(name, args.words) and name not in left_out]
+names = [name for name in BUGS | rig.CASES if is_chosen(name, args.words) and name not in left_out and not name.endswith(args.skip)]
 with ThreadPoolExecutor(args.parallel) as pool:
     verdicts = list(pool.map(lambda name: run_apart(name, args.keep), names))
 # `./test` repeats only the end of this output.

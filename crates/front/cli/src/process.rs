@@ -97,7 +97,9 @@ pub fn run<T>(
 ) -> CliResult<T> {
     let failed = |error| CliError::failed(format!("cannot start the runtime: {error}"));
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(io_threads).enable_all().build().map_err(failed)?;
+    // Tokio panics if it can start no thread.
+    let runtime = lazyjoin_rows::caught(|| builder.worker_threads(io_threads).enable_all().build());
+    let runtime = runtime.map_err(io::Error::other).flatten().map_err(failed)?;
     runtime.spawn(lazyjoin_wire::keep_a_blocking_thread());
     IS_TEARING_DOWN.store(false, SeqCst);
     let outcome = runtime.block_on(async {

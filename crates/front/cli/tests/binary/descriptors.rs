@@ -203,6 +203,5 @@ fn a_command_that_can_start_no_thread_fails_with_an_error() {
     shell.env = shell.preload(include_str!("no_threads.c"), "NO_THREADS");
     fs::write(shell.path("no-threads"), "").unwrap();
     let output = shell.command("join scans parcels --on id --into out").output().unwrap();
-    let check = || assert_eq!(output.status.code(), Some(1), "it aborts: {output:?}");
-    lazyjoin_testbed::known_issue("K68", "it aborts", check);
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
 }

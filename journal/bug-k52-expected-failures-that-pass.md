@@ -1,0 +1,7 @@
+# K52: an expected failure could stop showing its bug unseen
+
+A model that listed the known bugs found it by reading. `known_issue` accepted a pass, in case the bug was a race. One such test had in fact never failed.
+
+It now fails the test if there is no panic. A second function for races was considered, but a test that shows its bug only by luck also proves no fix, so each must arrange its fault.
+
+The test is `a_pass_is_not`, in `testing/testbed/src/known_issue.rs`.
