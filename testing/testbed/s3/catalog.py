@@ -22,6 +22,8 @@ class Catalog:
 
     def __init__(self, s3, bucket, endpoint, key):
         self.s3, self.bucket, self.tables, self.lock = s3, bucket, {}, threading.Lock()
+        # The tables that are shown as of format version 3, which pyiceberg cannot write.
+        self.upgraded: set[str] = set()
         self.properties = {"uri": f"{endpoint}/catalog", "token": f"={key}/", "s3.endpoint": endpoint, "s3.access-key-id": key, "s3.secret-access-key": "-", "s3.region": "us-east-1"}
 
     def answer(self, path, body):
@@ -36,6 +38,11 @@ class Catalog:
                 source, destination = (json.loads(body)[it]["name"] for it in ["source", "destination"])
                 self.tables[destination] = self.tables.pop(source)
                 return 200, {}
+            if name == "upgrade":
+                self.upgraded.add(path.split("/")[-2])
+                return 200, {}
+            if name in self.upgraded and b"add-snapshot" in body and b"first-row-id" not in body:
+                return 400, {"error": {"message": "first-row-id is null", "type": "ValidationException", "code": 400}}
             if body:
                 try:
                     self.commit(name, CommitTableRequest.model_validate({"identifier": {"namespace": ["db"], "name": name}} | json.loads(body)))
@@ -43,11 +50,15 @@ class Catalog:
                     return 409, {"error": {"message": str(error), "type": "CommitFailedException", "code": 409}}
             if name not in self.tables:
                 return 404, {"error": {"message": name, "type": "NoSuchTableException", "code": 404}}
-            return 200, loaded(*self.tables[name])
+            table = loaded(*self.tables[name])
+            if name in self.upgraded:
+                table["metadata"] |= {"format-version": 3, "next-row-id": 0}
+            return 200, table
 
     def stage(self, request):
         spec, location = request.partition_spec or UNPARTITIONED_PARTITION_SPEC, f"s3://{self.bucket}/{request.name}"
-        return loaded(f"{location}/metadata/staged", new_table_metadata(request.table_schema, spec, UNSORTED_SORT_ORDER, location, request.properties))
+        defaults = {"write.data.path": f"s3://{self.bucket}/elsewhere"} if request.name == "apart" else {}
+        return loaded(f"{location}/metadata/staged", new_table_metadata(request.table_schema, spec, UNSORTED_SORT_ORDER, location, defaults | request.properties))
 
     def commit(self, name, request):
         location, metadata = self.tables.get(name, (None, None))

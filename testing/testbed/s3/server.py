@@ -85,6 +85,11 @@ class Server:
             request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
             self.refused += 1
             return refuse(respond, "503 Slow Down", "SlowDown")
+        if self.mode == "conflicting" and request["REQUEST_METHOD"] == "PUT" and "probe" in request["PATH_INFO"] and request["PATH_INFO"] not in self.written:
+            request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+            self.written.add(request["PATH_INFO"])
+            self.refused += 1
+            return refuse(respond, "409 Conflict", "ConditionalRequestConflict")
         if self.mode == "cutting" and request["REQUEST_METHOD"] == "PUT" and request["PATH_INFO"] not in self.cut:
             return self.cut_write(request, respond)
         step = step_of(request)

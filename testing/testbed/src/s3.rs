@@ -52,6 +52,8 @@ pub enum ServerMode {
     Demanding,
     /// It answers every write with `If-Match` with `SlowDown`, and serves all else.
     Contended,
+    /// It answers the first write of each probe with a conflict, and stores nothing.
+    Conflicting,
     /// It refuses every write, even an empty one, as a bucket over its quota does.
     Full,
     /// It denies a write over an object, as Google's store does to a writer that may not delete.

@@ -227,9 +227,12 @@ fn write_metadata(chunk: &Chunk, column: &ColumnDescriptor, out: &mut Vec<u8>) {
     if chunk.start < chunk.data_start {
         fields.number(11, I64, chunk.start);
     }
-    if let Some(statistics) = &chunk.statistics {
+    let scalar_type = ScalarType::of(column.self_type());
+    if let Some(statistics) = &chunk.statistics
+        && statistics::may_be_stated(statistics, scalar_type)
+    {
         fields.field(12, STRUCT);
-        write_statistics(statistics, ScalarType::of(column.self_type()), fields.out);
+        write_statistics(statistics, scalar_type, fields.out);
     }
     if let Some(filter) = &chunk.bloom_filter {
         fields.number(14, I64, filter.start);

@@ -61,6 +61,12 @@ pub fn stated_bounds(stats: &ColumnStats) -> Option<&(Scalar, Scalar)> {
     stats.bounds.as_ref().filter(|_| stats.nans == 0)
 }
 
+/// Whether a footer may state these statistics. DuckDB 1.4.0 skips strings that have counts and no bounds.
+pub fn may_be_stated(stats: &ColumnStats, scalar_type: Option<ScalarType>) -> bool {
+    let is_string = |it: ScalarType| it.physical == Physical::Bytes;
+    stats.bounds.is_some() || stats.nulls == stats.values || !scalar_type.is_some_and(is_string)
+}
+
 /// Adds the statistics of more values of the same leaf.
 pub fn add(total: &mut ColumnStats, more: &ColumnStats) {
     let is_boundless = |it: &ColumnStats| it.values == it.nulls + it.nans;

@@ -82,6 +82,7 @@ fn target_part(
         Ok::<_, Fault>(part)
     };
     let (logical, level, parts) = match data_type {
+        DataType::UserDefined(it) => return target_part(name, it.sql_type(), is_nullable, place),
         DataType::Struct(members) => {
             let members = members.fields().map(|it| target_member(it, place.is_mapped));
             return group(name, repetition, None, members.collect::<Result<_>>()?);
@@ -126,6 +127,10 @@ fn part(
     mode: ColumnMappingMode,
 ) -> Result<DeclaredColumn> {
     let (logical, children) = match data_type {
+        // Its members keep their names in a table that maps columns.
+        DataType::UserDefined(it) => {
+            return part(name, it.sql_type(), repetition, ColumnMappingMode::None);
+        }
         DataType::Primitive(primitive) => {
             let node = primitive_node(name, primitive, repetition)?;
             return Ok(declared(node, Vec::new()));

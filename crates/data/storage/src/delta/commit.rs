@@ -16,7 +16,9 @@ use super::input::resolve;
 use super::log::Log;
 use super::replaced::Replaced;
 use super::rules::raise_mark;
-use super::statistics::{INDEXED_COLUMNS, partition_text, statistics_json, widened};
+use super::statistics::{
+    INDEXED_COLUMNS, exclude_user_types, partition_text, statistics_json, widened,
+};
 use super::vectors::descriptor;
 use crate::Result;
 use crate::output::{Edit, Matches, Receipt, Run, unfit};
@@ -67,7 +69,8 @@ pub(super) fn build(
     let existing = earlier.map(Log::definition).transpose()?;
     let Target { mut definition, layout, .. } =
         Target::of(write, existing.as_ref(), intent.time_millis)?;
-    let leaves = ResolvedLayout::new(&layout).map_err(unfit)?.leaves();
+    let mut leaves = ResolvedLayout::new(&layout).map_err(unfit)?.leaves();
+    exclude_user_types(&mut leaves, definition.schema_string());
     for identity in &layout.rules.identities {
         raise_mark(&mut definition.metadata["schemaString"], identity, &leaves, &edit.added)?;
     }

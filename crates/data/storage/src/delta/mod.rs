@@ -28,6 +28,7 @@ mod rivals;
 mod rules;
 mod spark_sql;
 mod statistics;
+mod symlinks;
 mod vectors;
 mod verified;
 mod write;

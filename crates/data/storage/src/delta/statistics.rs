@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use lazyjoin_model::{DataFile, Scalar};
 use lazyjoin_rows::{StoredLeaf, scalar_text};
 use serde::Serialize;
+use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::log::unreadable;
@@ -46,6 +47,21 @@ pub(crate) fn statistics_json(file: &DataFile, leaves: &[StoredLeaf], indexed: u
         }
     }
     serde_json::to_string(&all).expect("it is plain data")
+}
+
+/// Keeps the parts of user-defined types out of the statistics, in which readers take such a type for one value.
+pub(super) fn exclude_user_types(leaves: &mut [StoredLeaf], schema: &str) {
+    fn exclude(kind: &Value, path: &[String], leaves: &mut [StoredLeaf]) {
+        if kind["type"] == "udt" {
+            leaves.iter_mut().for_each(|it| it.is_value &= !it.path.starts_with(path));
+        }
+        for field in kind["fields"].as_array().into_iter().flatten() {
+            let name = field["metadata"]["delta.columnMapping.physicalName"].as_str();
+            let name = name.or(field["name"].as_str()).unwrap_or_default();
+            exclude(&field["type"], &[path, &[name.into()]].concat(), leaves);
+        }
+    }
+    exclude(&serde_json::from_str(schema).unwrap_or_default(), &[], leaves);
 }
 
 fn insert<'a>(members: &mut Members<'a>, path: &'a [String], json: String) {

@@ -30,7 +30,7 @@ use super::replaced::Replaced;
 use super::rivals::{
     RECENT_VERSIONS, Survey, can_be_overwritten, final_version, outlast_drafts, records,
 };
-use super::{blocking, checkpoint, version_url};
+use super::{blocking, checkpoint, symlinks, version_url};
 use crate::output::{
     Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
     read_version, refuse_rival,
@@ -262,17 +262,21 @@ pub(crate) async fn publish(
         // They do no harm now, and a writer need not be allowed to delete.
         delete_announcements(bucket, table).await.ok();
     }
-    let Some(committed) = committed else {
+    let Some((committed, has_symlinks)) = committed else {
         return Ok(StorageResponse::LostRace { is_reversible: false });
     };
     secure(bucket, table, &write.job_name, committed).await?;
+    if has_symlinks {
+        symlinks::update(bucket, table).await?;
+    }
     if is_due {
         checkpoint::write(bucket, table, version, None).await;
     }
     Ok(StorageResponse::Published(committed))
 }
 
-/// The version that this job has written, or `None` if a rival has the `intended` one.
+/// The version that this job has written and whether the table has [`symlinks`], or `None` if a rival has
+/// the `intended` version.
 ///
 /// The entry of that version settles it only while no checkpoint covers it. After that it may have
 /// been cleaned away, and a late write may even have filled the gap, unseen by any reader. So the
@@ -281,7 +285,7 @@ async fn committed_version(
     bucket: &Bucket,
     write: &Arc<TableWrite>,
     intent: &Intent,
-) -> Result<Option<u64>> {
+) -> Result<Option<(u64, bool)>> {
     let intended = intent.version;
     outlast_drafts(bucket, &write.table, intended).await?;
     let author = author(bucket, &write.table, intended).await?;
@@ -294,9 +298,12 @@ async fn committed_version(
     if is_proof && author.is(write) {
         // The store's condition is only on the entry's name, which a table that was made again has too.
         let intent = intent.clone();
-        let check = move |_: &_, log: Option<&_>| check_intended_table(&intent, log);
-        Opened::at(bucket, write, intended.checked_sub(1)).read(check).await?;
-        return Ok(Some(intended));
+        let check = move |_: &_, log: Option<&_>| {
+            check_intended_table(&intent, log)?;
+            log.map_or(Ok(false), Log::has_symlinks)
+        };
+        let has_symlinks = Opened::at(bucket, write, intended.checked_sub(1)).read(check).await?;
+        return Ok(Some((intended, has_symlinks)));
     }
     // Coordinators that were restored from old disks may not know of this job's later intents.
     if is_proof && latest == Some(intended) {
@@ -304,8 +311,9 @@ async fn committed_version(
     }
     Opened::at(bucket, write, latest)
         .read(|write, log| {
-            let receipt = log.expect("it has a version").receipt(&write.job_name)?;
-            Ok(receipt.filter(|it| it.job == write.job).map(|it| it.commit.version))
+            let log = log.expect("it has a version");
+            let receipt = log.receipt(&write.job_name)?.filter(|it| it.job == write.job);
+            receipt.map(|it| Ok((it.commit.version, log.has_symlinks()?))).transpose()
         })
         .await
 }
@@ -399,20 +407,29 @@ async fn secure(bucket: &Bucket, table: &Url, job_name: &str, version: u64) -> R
     records(bucket, table).add(version, job_name, None).await
 }
 
+/// The same for a commit of an earlier run, which may also have stopped short of the symlink manifests.
+async fn secure_found(opened: &Opened<'_>, job_name: &str, version: u64) -> Result<()> {
+    let (bucket, table) = (opened.bucket, &opened.write.table);
+    if opened.read(|_, log| log.map_or(Ok(false), Log::has_symlinks)).await? {
+        symlinks::update(bucket, table).await?;
+    }
+    secure(bucket, table, job_name, version).await
+}
+
 /// A refresh that changes nothing reports the commit of the last one, whose writer may have stopped short.
 async fn secure_last_refresh(opened: &Opened<'_>, job: JobId) -> Result<()> {
-    let Opened { bucket, write, .. } = *opened;
+    let write = opened.write;
     let commit =
         opened.read(move |_, log| log.expect("it was refreshed").commit_where(|it| it.job == job));
     match commit.await?.filter(|_| !write.is_dry_run) {
-        Some((job_name, version)) => secure(bucket, &write.table, &job_name, version).await,
+        Some((job_name, version)) => secure_found(opened, &job_name, version).await,
         None => Ok(()),
     }
 }
 
 /// The commit of a job with the same name. It fails if that job had other arguments or inputs.
 async fn earlier_run(opened: &Opened<'_>) -> Result<Option<Commit>> {
-    let Opened { bucket, write, .. } = *opened;
+    let write = opened.write;
     let commit = opened.read(|write, log| {
         let Some(log) = log else { return Ok(None) };
         let receipt = log.receipt_of_any_try(&write.job_name, write.task.as_deref())?;
@@ -420,7 +437,7 @@ async fn earlier_run(opened: &Opened<'_>) -> Result<Option<Commit>> {
     });
     let commit = commit.await?;
     if let Some(commit) = commit.filter(|_| !write.is_dry_run) {
-        secure(bucket, &write.table, &write.job_name, commit.version).await?;
+        secure_found(opened, &write.job_name, commit.version).await?;
     }
     Ok(commit)
 }

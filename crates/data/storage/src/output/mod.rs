@@ -205,10 +205,8 @@ impl Bucket {
     /// would let two writers commit the same version.
     pub(crate) async fn probe(&self, prefix: &Url) -> Result<()> {
         let object = temporary(prefix)?;
-        let create = async |text: &str| self.create(&object, text.into()).await;
-        // A busy server may turn the first write down as a conflict, and store nothing.
-        let is_stored = create("1").await?;
-        let is_overwritten = create("2").await? && (is_stored || create("3").await?);
+        self.create(&object, b"1".to_vec()).await?;
+        let is_overwritten = self.create(&object, b"2".to_vec()).await?;
         // A writer need not be allowed to delete.
         self.delete(vec![path(&object)?]).await.ok();
         match is_overwritten {

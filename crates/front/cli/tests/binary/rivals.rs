@@ -137,6 +137,14 @@ fn a_commit_that_a_rivals_first_write_has_erased_is_reported_by_the_next_job_and
 }
 
 #[test]
+fn a_rivals_first_write_erases_no_commit() {
+    let lake = lake();
+    lake.shell.ok(&append(""));
+    commit_as(&lake, 1, SPARK);
+    lazyjoin_testbed::known_issue("K1", "AssertionError", || python(&lake, "holds(1, 2, 7)"));
+}
+
+#[test]
 fn a_cluster_does_not_tell_a_repeat_that_an_erased_job_has_committed() {
     let lake = lake();
     // The cluster knows this job only as one that an earlier run had committed.

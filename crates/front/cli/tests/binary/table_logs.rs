@@ -2,7 +2,7 @@
 //! table's history. And a table is the same table under any of its names.
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node, known_issue};
 
 use crate::harness::{Running, Shell, spec, wait_until};
 use crate::s3::{JOIN, Lake};
@@ -309,7 +309,7 @@ fn a_late_write_of_the_hint_hides_no_commit_in_a_store_that_cannot_replace_on_a_
     let before = hint_writes();
     lake.release(ServerMode::CreateOnly);
     wait_until(|| hint_writes() > before);
-    assert_hint(&lake, 4);
+    known_issue("K49", "the hint is 4", || assert_hint(&lake, 5));
 
     // The engine looks past the hint, and a repeat mends it.
     let read = lake.shell.json("join s3://lake/out s3://lake/ids --on id --how semi --into read");
@@ -493,10 +493,54 @@ fn a_write_that_has_landed_in_another_table_is_not_reported_as_committed() {
                     make_again(&lake, first);
                     lake.release(ServerMode::Normal);
                     join.exits(3);
+                    let keys = lake.s3.keys("out").unwrap();
+                    let versions = keys.iter().filter(|it| it.ends_with(".json")).count();
+                    known_issue("K4", "it has landed", || assert_eq!(versions, 1, "it has landed"));
                 });
             }
         }
     });
+}
+
+#[test]
+fn a_join_commits_to_a_catalogs_table_that_is_upgraded_to_version_3_after_its_intent() {
+    let lake = with_ids(lake_with_catalog());
+    let line = copy_ids(CATALOG_TABLE, "--append --stall-timeout 30s");
+    lake.shell.ok(&line);
+    let join = held_at(&lake, Gate::Commit, &line);
+    python(&lake, "iceberg().catalog._session.post(f'{uri}/catalog/out/upgrade')");
+    lake.release(ServerMode::Normal);
+    join.exits(0);
+}
+
+#[test]
+fn a_new_table_keeps_the_properties_that_its_catalog_gives_it() {
+    let lake = with_ids(lake_with_catalog());
+    for flags in ["", "--append"] {
+        lake.shell.ok(&copy_ids("iceberg:lake.db.apart", flags));
+    }
+    let has_data = |folder| lake.s3.keys(folder).unwrap().iter().any(|it| it.ends_with(".parquet"));
+    assert_eq!(["apart", "elsewhere"].map(has_data), [false, true]);
+}
+
+#[test]
+fn a_folder_gets_its_first_hint_before_its_second_commit() {
+    let lake = with_ids(Lake::alone());
+    let line = copy_ids("s3://lake/out", "--format iceberg --append");
+    lake.shell.ok(&line);
+    python(&lake, "delete(['out/metadata/version-hint.text'])");
+    let join = held_at(&lake, Gate::Hint, &line);
+    assert!(!has_metadata(&lake, 2), "a crash now would leave the folder looking like a catalog's");
+    lake.release(ServerMode::Normal);
+    join.exits(0);
+}
+
+#[test]
+fn a_conflict_on_the_first_write_of_a_probe_does_not_condemn_the_store() {
+    let lake = with_ids(Lake::alone());
+    lake.s3.set_mode(ServerMode::Conflicting).unwrap();
+    lake.shell.ok(&copy_ids("s3://lake/out", ""));
+    assert!(lake.s3.counts().unwrap().refused > 0);
 }
 
 #[test]

@@ -112,7 +112,9 @@ def iceberg_nans():
     copy(rows, "t", "--format=iceberg", "--partition-by=p")
     [file], table = [it.data_file for it in iceberg_entries("t")], iceberg_table("t")
     assert (sorted(file.upper_bounds), dict(file.nan_value_counts)) == ([1, 4], {2: 1, 4: 0})
-    assert [it.partitions for it in table.current_snapshot().manifests(table.io)] == [None]
+    assert [
+        it.partitions[0].upper_bound for it in table.current_snapshot().manifests(table.io)
+    ] == [pa.array([float("inf")]).buffers()[1].to_pybytes()]
     copy(rows, "t", "--replace-partitions")
     check(iceberg_table("t").scan(row_filter="only is nan").to_arrow(), rows, "replaced")
 
@@ -130,3 +132,61 @@ def erased_before_an_expiry():
         }
     [warning] = copy(ids(3), *append)["warnings"]
     assert "job `night` committed earlier" in warning
+
+
+def user_defined_type():
+    member = {"name": "x", "type": "long", "nullable": False, "metadata": {}}
+    kind = {
+        "type": "udt",
+        "class": "example.Point",
+        "sqlType": {"type": "struct", "fields": [member]},
+    }
+    define("t", {"point": (kind, {})}, {"minWriterVersion": 2}, {"delta.checkpointInterval": "1"})
+    rows = pa.table({"id": [1, 2], "point": [{"x": 5}, None]})
+    copy(rows, "t", "--append")
+    assert {tuple(json.loads(it["stats"])["nullCount"]) for it in actions("t", "add")} == {("id",)}
+    os.remove(entry(0))
+    check(read_back("t", ["id", "point"]), rows, "from the checkpoint")
+
+
+def symlink_manifests():
+    def linked():
+        manifests = glob.glob("t/_symlink_format_manifest/*/manifest")
+        read = lambda line: (
+            pq.ParquetFile(line.strip().removeprefix("file://")).read()["id"].to_pylist()
+        )
+        return {
+            it.split("/")[2]: sorted(id for line in open(it) for id in read(line))
+            for it in manifests
+        }
+
+    properties = {"delta.compatibility.symlinkFormatManifest.enabled": "true"}
+    define("t", {"p": ("string", {})}, {"minWriterVersion": 2}, properties, ["p"])
+    copy(pa.table({"id": [1, 2], "p": ["a b/é:", None]}), "t", "--append")
+    copy(ids(3), "t", "--append")
+    assert linked() == {"p=a b%2Fé%3A": [1], "p=__HIVE_DEFAULT_PARTITION__": [2, 3]}
+    copy(pa.table({"id": [4], "p": ["c"]}), "t", "--replace", "--format=delta")
+    assert linked() == {"p=c": [4]}
+
+
+def strings_with_no_bound():
+    rows = pa.table(
+        {"id": [1, 2], "text": ["é", "\U0010ffff" * 100], "bytes": [b"a", b"\xff" * 100]}
+    )
+    copy(rows, "t")
+    chunks = [
+        pq.read_metadata(it).row_group(0).column(at)
+        for it in glob.glob("t/*.parquet")
+        for at in [1, 2]
+    ]
+    assert chunks and all(not it.is_stats_set or it.statistics.has_min_max for it in chunks)
+    check(pq.read_table("t"), rows, "read back")
+
+
+def files_without_their_log():
+    define("t", {"p": ("string", {})}, {"minWriterVersion": 2}, {}, ["p"])
+    add_files("t", ["a", "a"])
+    open(entry(2), "w").write(json.dumps({"remove": {"path": "10.parquet", "dataChange": True}}))
+    holds("t", 11)
+    shutil.rmtree("t/_delta_log")
+    join("t", "t", "--on=id", "--into=no", code=2)

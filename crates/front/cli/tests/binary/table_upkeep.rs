@@ -44,3 +44,23 @@ fn an_iceberg_manifest_states_nothing_by_which_spark_would_skip_a_nan() {
 fn an_erased_iceberg_commit_is_reported_though_other_snapshots_have_expired() {
     case("erased_before_an_expiry");
 }
+
+#[test]
+fn a_delta_column_of_a_user_defined_type_is_read_and_written_as_it_is_stored() {
+    case("user_defined_type");
+}
+
+#[test]
+fn a_commit_updates_the_symlink_manifests_of_a_table_that_asks_for_them() {
+    case("symlink_manifests");
+}
+
+#[test]
+fn a_footer_states_no_counts_for_strings_that_have_no_bounds() {
+    case("strings_with_no_bound");
+}
+
+#[test]
+fn unmarked_files_of_a_table_whose_log_is_out_of_sight_are_refused() {
+    lazyjoin_testbed::known_issue("K10", "exited with 0", || case("files_without_their_log"));
+}

@@ -747,5 +747,7 @@ def former_uuid_partition():
 
 def check_of_a_char():
     columns = {"c": ("string", {"__CHAR_VARCHAR_TYPE_STRING": "char(5)"})}
-    define("t", columns, {"minWriterVersion": 3}, {"delta.constraints.k": "length(c) = 5"})
-    copy(pa.table({"id": [1], "c": ["ab"]}), "t", "--append", code=2)
+    # The verdicts are those of Spark's UPDATE of such a row.
+    for at, (text, code) in enumerate([("length(c) = 5", 0), ("length(c) = 2", 2), ("c = 'ab'", 0), ("c LIKE 'ab'", 2)]):
+        define(f"t{at}", columns, {"minWriterVersion": 3}, {"delta.constraints.k": text})
+        copy(pa.table({"id": [1], "c": ["ab"]}), f"t{at}", "--append", code=code)

@@ -154,8 +154,8 @@ fn an_iceberg_table_that_was_partitioned_by_a_uuid_is_replaced() {
 }
 
 #[test]
-fn a_check_sees_a_char_before_it_is_padded() {
-    lazyjoin_testbed::known_issue("Padded checks", "exited with 0", || case("check_of_a_char"));
+fn a_check_sees_a_char_with_its_padding_as_readers_do() {
+    case("check_of_a_char");
 }
 
 #[test]

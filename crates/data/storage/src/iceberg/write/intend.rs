@@ -277,7 +277,7 @@ async fn carry_over(
             let entries = parts.into_iter().flat_map(|(_, entries)| entries).collect();
             let sorted = sort(&manifest, entries).await?;
             if sorted.iter().any(|it| !it.is_empty()) {
-                writer.rewrite(schema, spec, manifest.content, sorted).await?;
+                writer.rewrite(schema, spec, &manifest, sorted).await?;
             }
         }
     }

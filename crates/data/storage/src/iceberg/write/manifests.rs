@@ -69,7 +69,7 @@ impl ManifestsWriter<'_> {
         &mut self,
         schema: &Schema,
         spec: &PartitionSpec,
-        content: ManifestContentType,
+        original: &ManifestFile,
         [removed, kept]: [Vec<ManifestEntry>; 2],
     ) -> Result<()> {
         for file in removed.iter().map(ManifestEntry::data_file) {
@@ -106,7 +106,13 @@ impl ManifestsWriter<'_> {
             }
             Ok(())
         };
-        self.write(schema, spec, content, fill).await
+        self.write(schema, spec, original.content, fill).await?;
+        // Readers disagree on the order of UUIDs, so their ranges stay as their writer gave them.
+        if !UuidPartitions::of(spec, schema)?.is_empty() {
+            self.manifests.last_mut().expect("it was written").partitions =
+                original.partitions.clone();
+        }
+        Ok(())
     }
 
     /// Writes the manifest list. Returns its location, and in version 3 the next unused row id.
@@ -171,10 +177,12 @@ impl ManifestsWriter<'_> {
                 .map_err(unreadable)
         };
         let mut manifest = parse(encode).await?;
-        // Readers would skip a NaN by these ranges, and disagree on the order of UUIDs.
-        let has_nan = |all: &[FieldSummary]| all.iter().any(|it| it.contains_nan == Some(true));
-        manifest.partitions.take_if(|it| has_nan(it) || !uuids.is_empty());
+        let kinds = spec.partition_type(schema).map_err(unreadable)?;
+        for (range, field) in manifest.partitions.iter_mut().flatten().zip(kinds.fields()) {
+            widen_for_nan(range, &field.field_type);
+        }
         let bytes = uuids.restored(written(&memory).await?, schema)?;
+        manifest.manifest_length = bytes.len() as i64;
         let manifest_path =
             self.store(bytes, &format!("{JOB_FOLDER_PREFIX}{}-m0", Uuid::new_v4())).await?;
         self.manifests.push(ManifestFile { manifest_path, ..manifest });
@@ -197,6 +205,18 @@ impl ManifestsWriter<'_> {
     }
 }
 
+/// Keeps Spark from skipping a manifest for `x > 3` if it has a partition of NaN.
+fn widen_for_nan(range: &mut FieldSummary, kind: &Type) {
+    if range.contains_nan == Some(true) {
+        let infinity = match kind {
+            Type::Primitive(PrimitiveType::Float) => f32::INFINITY.to_le_bytes().to_vec(),
+            _ => f64::INFINITY.to_le_bytes().to_vec(),
+        };
+        range.lower_bound.get_or_insert(infinity.clone().into());
+        range.upper_bound = Some(infinity.into());
+    }
+}
+
 async fn written(memory: &FileIO) -> Result<Vec<u8>> {
     Ok(memory.new_input(IN_MEMORY).map_err(unreadable)?.read().await.map_err(unreadable)?.into())
 }
@@ -211,8 +231,11 @@ pub(super) fn describe(
     base.schema.as_struct().fields().iter().for_each(|it| collect_leaves(it, false, &mut leaves));
     let partition_type = base.spec.partition_type(&base.schema).map_err(unreadable)?;
     let describe = |file: &lazyjoin_model::DataFile| {
-        // A refresh may have added a hidden one.
-        assert!(file.columns.len() >= leaves.len(), "the file has the layout's leaves");
+        // A refresh may have added a hidden one. A merged file has none if a row group of it had no statistics.
+        assert!(
+            file.columns.is_empty() || file.columns.len() >= leaves.len(),
+            "the file has the layout's leaves"
+        );
         let value = |(value, field): (&Option<_>, &Arc<iceberg::spec::NestedField>)| {
             let kind =
                 field.field_type.as_primitive_type().expect("a partition value is primitive");
