@@ -160,11 +160,33 @@ impl Bucket {
     /// write that succeeded also finds that it exists, so false does not prove that someone else
     /// wrote it.
     pub(crate) async fn create(&self, url: &Url, bytes: Vec<u8>) -> Result<bool> {
-        match self.store.put_opts(&path(url)?, bytes.into(), PutMode::Create.into()).await {
-            Ok(_) => Ok(true),
-            Err(Error::AlreadyExists { .. }) => Ok(false),
-            Err(error) => Err(fault(error)),
+        is_created(self.store.put_opts(&path(url)?, bytes.into(), PutMode::Create.into()).await)
+    }
+
+    /// Creates a table's next version as [`Bucket::create`] does. In a file system that never lands in a table
+    /// which was made again in its folder: the file is staged there before `check_table` is asked, so it goes
+    /// with the table that was checked.
+    pub(crate) async fn create_version(
+        &self,
+        url: &Url,
+        bytes: Vec<u8>,
+        check_table: impl Future<Output = Result<()>>,
+    ) -> Result<bool> {
+        if !matches!(url.store(), StoreKind::Hdfs | StoreKind::SharedFolder) {
+            return self.create(url, bytes).await;
         }
+        let (folder, _) = url.as_str().rsplit_once('/').expect("it is in a folder");
+        let staged = Url::of_object(&format!("{folder}/.tmp{}", uuid::Uuid::new_v4().simple()))?;
+        self.put(&staged, bytes).await?;
+        let outcome = async {
+            check_table.await?;
+            is_created(self.store.rename_if_not_exists(&path(&staged)?, &path(url)?).await)
+        };
+        let outcome = outcome.await;
+        if outcome != Ok(true) {
+            self.delete(vec![path(&staged)?]).await.ok();
+        }
+        outcome
     }
 
     /// The object's present version, for [`Bucket::put_over`], or `None` if it does not exist.
@@ -288,6 +310,14 @@ impl Bucket {
             }
         }
         Ok(())
+    }
+}
+
+fn is_created<T>(outcome: object_store::Result<T>) -> Result<bool> {
+    match outcome {
+        Ok(_) => Ok(true),
+        Err(Error::AlreadyExists { .. }) => Ok(false),
+        Err(error) => Err(fault(error)),
     }
 }
 

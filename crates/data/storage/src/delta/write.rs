@@ -9,6 +9,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use lazyjoin_model::{
     Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, JobId, Origin,
     Output, Scalar, TableIdentity, Url, WriteMode,
@@ -236,6 +237,7 @@ pub(crate) async fn publish(
     if free < version {
         return Err(log::unreadable(format!("it has lost version {}", version - 1)));
     } else if free == version {
+        let check_table = look_at_foundation(bucket, write, intent).map_ok(drop);
         let (edit, intent, output) = (edit.await?, intent.clone(), output.clone());
         let matches = Matches(*matches);
         let build = move |write: &_, log: Option<&Log>| {
@@ -255,7 +257,8 @@ pub(crate) async fn publish(
         }
         // Readers should not see a version that is about to be replaced.
         outlast_drafts(bucket, table, version).await?;
-        is_due = bucket.create(&version_url(table, version), commit).await? && would_be_due;
+        is_due = bucket.create_version(&version_url(table, version), commit, check_table).await?
+            && would_be_due;
     }
     let committed = committed_version(bucket, write, intent).await?;
     if version == 0 {
@@ -273,6 +276,21 @@ pub(crate) async fn publish(
         checkpoint::write(bucket, table, version, None).await;
     }
     Ok(StorageResponse::Published(committed))
+}
+
+/// Fails unless the version before the intended one is of the intended table. Returns whether it has [`symlinks`].
+async fn look_at_foundation(
+    bucket: &Bucket,
+    write: &Arc<TableWrite>,
+    intent: &Intent,
+) -> Result<bool> {
+    let (earlier, intent) =
+        (Opened::at(bucket, write, intent.version.checked_sub(1)), intent.clone());
+    let look = move |_: &_, log: Option<&_>| {
+        check_intended_table(&intent, log)?;
+        log.map_or(Ok(false), Log::has_symlinks)
+    };
+    earlier.read(look).await
 }
 
 /// The version that this job has written and whether the table has [`symlinks`], or `None` if a rival has
@@ -297,13 +315,7 @@ async fn committed_version(
         checkpoint < Some(intended) && ![Author::Nobody, Author::Unclear].contains(&author);
     if is_proof && author.is(write) {
         // The store's condition is only on the entry's name, which a table that was made again has too.
-        let intent = intent.clone();
-        let check = move |_: &_, log: Option<&_>| {
-            check_intended_table(&intent, log)?;
-            log.map_or(Ok(false), Log::has_symlinks)
-        };
-        let has_symlinks = Opened::at(bucket, write, intended.checked_sub(1)).read(check).await?;
-        return Ok(Some((intended, has_symlinks)));
+        return Ok(Some((intended, look_at_foundation(bucket, write, intent).await?)));
     }
     // Coordinators that were restored from old disks may not know of this job's later intents.
     if is_proof && latest == Some(intended) {
@@ -370,11 +382,18 @@ pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     let found = blocking(move || {
         let receipt = log.receipt_of_any_try(&own.job_name, own.task())?;
         let commit = receipt.map_or(Ok(None), |it| it.commit_of(&own))?;
-        Ok((commit, commit.is_none() && log.old_jobs()?.contains(&own.job_name)))
+        Ok((
+            commit,
+            commit.is_none() && log.old_jobs()?.contains(&own.job_name),
+            log.has_symlinks()?,
+        ))
     });
-    let (commit, is_recorded_from_0_1) = found.await?;
+    let (commit, is_recorded_from_0_1, has_symlinks) = found.await?;
     if let Some(commit) = commit {
         secure(bucket, &write.table, &write.job_name, commit.version).await?;
+        if has_symlinks {
+            symlinks::update(bucket, &write.table).await?;
+        }
         return Ok(Some(commit));
     }
     // Release 0.1 left no receipt. A job with a reported version has its totals in the catalog.

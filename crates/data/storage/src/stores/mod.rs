@@ -9,12 +9,13 @@
 //! | S3 | `If-Match` on its ETag | `If-None-Match: *` |
 //! | Google Cloud Storage | the same | `x-goog-if-generation-match: 0` |
 //! | Azure | the same | `If-None-Match: *` |
-//! | HDFS | its time and size, before and after the read | a rename that may not overwrite |
+//! | HDFS | its time and size, before and after the read | a rename, which may not overwrite, of a file whose blocks are synced |
 //! | a shared folder | the same | a hard link to a synced file |
 
 mod aws_profile;
 mod azure;
 mod gcs;
+mod hdfs;
 pub(crate) mod levels;
 mod pace;
 mod pages;
@@ -29,7 +30,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hdfs_native::ClientBuilder;
-use hdfs_native_object_store::HdfsObjectStore;
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 use object_store::list::PaginatedListStore;
@@ -122,7 +122,7 @@ fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result
                 name_node => ClientBuilder::new().with_url(format!("hdfs://{name_node}")),
             };
             let client = builder.build().map_err(misconfigured("HADOOP_CONF_DIR"))?;
-            Client::new(Arc::new(HdfsObjectStore::new(client.clone())), Levels::Hdfs(client))
+            Client::new(Arc::new(hdfs::Hdfs::new(client.clone())), Levels::Hdfs(client))
         }
         StoreKind::SharedFolder => {
             let folders = SharedFolders::new(shared);

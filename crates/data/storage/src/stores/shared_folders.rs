@@ -9,7 +9,7 @@
 //!   machines. Outside a listing, its version is its time of change.
 
 use std::cell::Cell;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Deref;
@@ -303,14 +303,18 @@ impl ObjectStore for SharedFolders {
 
     async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
         let folder = from.parent().unwrap_or_default();
-        if options.target_mode != RenameTargetMode::Overwrite || to.parent() != from.parent() {
-            return Err(refusal("a file is only renamed over another in its folder"));
+        if to.parent() != from.parent() {
+            return Err(refusal("a file is only renamed within its folder"));
         }
         let [from, to] = [from, to].map(|it| it.filename().unwrap_or_default().to_owned());
         let rename = move |folder: PathBuf| {
             let folder = open_real_folder(&folder)?;
-            renameat(&folder, from, &folder, to)?;
-            folder.sync_all()
+            let may_overwrite = options.target_mode == RenameTargetMode::Overwrite;
+            give_name(&folder, &from, to.as_ref(), may_overwrite)?;
+            if !may_overwrite {
+                unlinkat(&folder, from, AtFlags::empty()).ok();
+            }
+            Ok(())
         };
         self.at(&folder, rename).await
     }
@@ -352,16 +356,21 @@ impl NewFile {
     fn publish(self, may_overwrite: bool) -> io::Result<PutResult> {
         let NewFile { file, folder, hidden_name, name } = &self;
         file.sync_all()?;
-        let published = match may_overwrite {
-            true => renameat(folder, hidden_name, folder, name),
-            false => linkat(folder, hidden_name, folder, name, AtFlags::empty()),
-        };
-        // A writer that finds the name taken may go on to report its own earlier write as committed,
-        // and that writer may have died before it synced the folder.
-        folder.sync_all()?;
-        published?;
+        give_name(folder, hidden_name, name, may_overwrite)?;
         Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
     }
+}
+
+/// The old name stays unless the new one `may_overwrite`.
+fn give_name(folder: &File, old: &str, new: &OsStr, may_overwrite: bool) -> io::Result<()> {
+    let named = match may_overwrite {
+        true => renameat(folder, old, folder, new),
+        false => linkat(folder, old, folder, new, AtFlags::empty()),
+    };
+    // A writer that finds the name taken may go on to report its own earlier write as committed,
+    // and that writer may have died before it synced the folder.
+    folder.sync_all()?;
+    Ok(named?)
 }
 
 impl Drop for NewFile {

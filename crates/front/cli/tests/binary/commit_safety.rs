@@ -167,3 +167,17 @@ fn a_commit_that_was_erased_on_a_disk_is_reported() {
     let warnings = shell.json(&format!("{JOIN} --append"))["warnings"].to_string();
     assert!(warnings.contains("job `night` committed earlier"), "{warnings}");
 }
+
+#[test]
+fn no_commit_lands_in_a_table_that_was_made_again_in_a_file_system() {
+    for format in FORMATS {
+        let mut shell = Shell::new();
+        table_and_draft(&shell, format);
+        fs::rename(shell.path("out"), shell.path("other")).unwrap();
+        let (_, [version, _]) = table_and_draft(&shell, format);
+        shell.env = shell.preload(include_str!("remake.c"), "FOLDER");
+        let line = format!("{JOIN} --format {format} --append --stall-timeout 15s");
+        shell.spawn(&line).exits(3);
+        assert!(shell.path("gone").exists() && !version.exists(), "{format}");
+    }
+}

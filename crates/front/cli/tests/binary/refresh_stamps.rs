@@ -198,10 +198,8 @@ fn an_iceberg_result_that_has_lost_its_manifests_is_made_again() {
     assert!(!manifests.is_empty());
     manifests.iter().for_each(|it| fs::remove_file(it).unwrap());
     let night = shell.spawn(&refresh).wait().json().unwrap();
-    known_issue("A lost Iceberg manifest", ".avro", || {
-        assert_eq!(night["refresh"], "full", "{night}");
-        assert_eq!(count_rows(&shell, "id >= 0"), 5000);
-    });
+    assert_eq!(night["refresh"], "full", "{night}");
+    assert_eq!(count_rows(&shell, "id >= 0"), 5000);
 }
 
 /// The files in the jobs' own folders, which leaves out the table's metadata and its hidden files.

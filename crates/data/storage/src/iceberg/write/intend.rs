@@ -10,6 +10,7 @@ use iceberg::spec::{
     SnapshotRetention, TableMetadata,
 };
 use lazyjoin_model::{Failure, Intent, WriteMode};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
@@ -93,6 +94,7 @@ pub(crate) async fn intend(
         manifests,
         counts,
     };
+    let mut inherited = current;
     if let Some(metadata) = &metadata {
         if replaced
             .is_changed_since(
@@ -114,7 +116,14 @@ pub(crate) async fn intend(
         check_right_to_commit(&table).await?;
         let losses = rivals::check(buckets, write, &table, metadata).await?;
         warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
-        carry_over(write, metadata, &replaced, &mut writer).await?;
+        match carry_over(write, metadata, &replaced, &mut writer).await {
+            // The old manifests would only have said which files are removed.
+            Err(fault) if matches!(replaced, Replaced::Everything) && is_damage(&fault) => {
+                tracing::warn!(table = %write.table, %fault, "a damaged table is replaced");
+                (writer.manifests, writer.counts, inherited) = Default::default();
+            }
+            outcome => outcome?,
+        }
         let deletes = describe_deletes(buckets, metadata, &edit.kept, &base).await?;
         if !deletes.is_empty() && base.takes_vectors != (version >= FormatVersion::V3) {
             return Err(conflict(write, &metadata.table, "it changed the table's format version"));
@@ -136,7 +145,7 @@ pub(crate) async fn intend(
         "sequence-number": sequence_number,
         "timestamp-ms": time_millis,
         "manifest-list": manifest_list,
-        "summary": summarise(write, receipt.fingerprint, matches, &writer.counts, current),
+        "summary": summarise(write, receipt.fingerprint, matches, &writer.counts, inherited),
         "schema-id": base.schema.schema_id(),
         "first-row-id": next_row_id.map(|_| first_row_id),
         "added-rows": next_row_id.map(|it| it - first_row_id),
@@ -282,6 +291,11 @@ async fn carry_over(
         }
     }
     Ok(())
+}
+
+/// Whether a file is lost or malformed, and not merely too large for this worker or of an unsupported kind.
+fn is_damage(fault: &Fault) -> bool {
+    matches!(fault, Fault::Unreadable(why) if !why.contains("memory") && !why.contains("not support"))
 }
 
 fn summarise(

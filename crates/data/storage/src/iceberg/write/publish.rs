@@ -308,7 +308,15 @@ impl Proposal {
             bytes = compressed;
         }
         let url = folder.join(&format!("metadata/v{version}{infix}.metadata.json"));
-        buckets.of(folder)?.create(&url, bytes).await.map(drop)
+        let check_table = async {
+            let Some(built_on) = &self.built_on else { return Ok(()) };
+            match load_file(buckets, &crate::iceberg::url(built_on)?).await? {
+                Some(it) if !self.fails("assert-table-uuid", &it.table) => Ok(()),
+                // The next try sees what has become of the table.
+                _ => Err(Fault::StorageUnavailable("the table changed during the commit".into())),
+            }
+        };
+        buckets.of(folder)?.create_version(&url, bytes, check_table).await.map(drop)
     }
 }
 
