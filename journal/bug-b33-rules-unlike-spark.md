@@ -21,7 +21,14 @@ A model that tested this fix found both by giving the same rows to Spark. Its co
 **A remainder by zero.** Only `/` was guarded. For doubles, `x % 0` gave NaN, which passed `CHECK (x % z > 0)`. Now `%`, `mod` and `pmod` share the guard of a division.
 The test is `a_remainder_by_zero_is_refused_as_in_spark`.
 
-**A check of a `CHAR`, which is open.** Spark checks the value before it pads it, and we check it afterwards. So `length(c) = 5` refuses `'ab'` only in Spark, and `length(c) = 2` only here.
-No fix has been tried. `a_check_sees_a_char_before_it_is_padded` is expected to fail.
+**A check of a `CHAR` is no bug.** Spark's `INSERT` checks the value before it is padded, and we check it afterwards. We gave `'ab'` to a `CHAR(5)` under six constraints, with Spark 4.1.4 and Delta 4.4.1.
+
+| Constraint | Spark inserts `'ab'` | Spark inserts it padded | Spark updates another column of such a row | A join |
+|---|---|---|---|---|
+| `length(c) = 5`, `c = 'ab'`, `c = 'ab   '`, `c IN ('ab', 'cd')` | refused | accepted | accepted | accepted |
+| `length(c) = 2`, `c LIKE 'ab'` | accepted | refused | **refused** | refused |
+
+Every reader gets the padded value, and a constraint must be true of the table's rows. So it is Spark's `INSERT` that errs: it refuses `'ab'` under `c = 'ab'`, and stores rows on which its own `UPDATE` fails.
+To copy it would bring this very bug back. The expected failure demanded that, and is replaced by `a_check_sees_a_char_with_its_padding_as_readers_do`, which pins four of these verdicts.
 
 The same model saw that `fitting_a_table` no longer sent a null struct through the fit. It now has one with a nullable member.

@@ -18,5 +18,9 @@ A model that tested this fix had Spark replace a table of version 1 by one of ve
 so the table looks whole, and the false report came back. The control, with no expiry, held.
 
 It proposed to record each commit's sequence number, but the records that exist have none. Instead, before a commit is called lost, we look for it in the earlier metadata files that the table lists.
-An overwritten commit is in none of them. This costs reads only while a loss is suspected. If those files have been deleted too, the false report remains.
+An overwritten commit is in none of them. This costs reads only while a loss is suspected.
 The test is `an_iceberg_snapshot_that_expired_after_its_table_was_replaced_is_not_called_lost`.
+
+If those files had been deleted too, the false report remained. Records now [have the sequence number](bug-k1-a-writer-with-no-condition.md#iceberg-now-reports-it-after-an-expiry), and a commit of version 1 gets no record.
+A record of an earlier release counts only if every metadata file back to the first can be read. So its loss goes unreported in a table of over 100 versions. The same test now also deletes the first file.
+Both tests here pretend that a commit was of version 1, so they now strip the number from its record too.

@@ -26,4 +26,7 @@ All 48 expressions agreed with Spark 4.1.4 on 12 rows in each zone. Delta allows
 Our first version also cast an interval that met a timestamp, because Arrow calls both types temporal. The first of the tests found that.
 
 **Spark's spellings of an offset.** A model that tested this fix set the property to `GMT+8`, which Spark takes as a zone, and even reads were refused. Offsets may now have a prefix or single digits.
-Abbreviations such as `PST`, and offsets with seconds, are still refused. The test is `a_table_may_state_its_zone_as_an_offset_with_a_prefix`.
+Java's abbreviations, such as `PST`, now mean what they do in Spark. An offset with seconds, which no place has today, is refused by name. The test is `a_table_may_state_its_zone_as_an_offset_with_a_prefix`.
+
+**Why a partition with no zone cannot be read better.** A writer in UTC that stores 18:00 UTC, and one in Los Angeles that stores 18:00 there, leave the same text in the log. The data files do not have the column.
+So no reader of the log can be right for both, and Spark itself reads the text in the zone of whoever asks. Refusing it would refuse every such table of `deltalake`, which means UTC. The property supplies the missing fact.

@@ -21,3 +21,9 @@ Joining only the damaged file's group would be cheaper, but would be a second pa
 A model that tested this fix suspected trouble with a server whose listings have no ETags. Behind a proxy that removes them, the result's files got no stamps, and a night with no change was full and blamed "another release". 48ea14f5 said `unchanged`.
 A file that the listing does not stamp is now asked for by itself, as all files of a shared folder already were. On other servers that adds one request for each lost file.
 The test is `a_result_is_kept_though_its_stores_listings_have_no_etags`.
+
+## A lost Iceberg manifest
+
+A full refresh or a `--replace` of such a table exited with 2, since it read the old manifests to mark their files as removed. Now, if one is lost or malformed, the new snapshot names only the new files, and its totals start from 0.
+The old data files are left for `remove_orphan_files`. A manifest that is encrypted, or too large for the worker, still refuses the join.
+`an_iceberg_result_that_has_lost_its_manifests_is_made_again` was the expected failure.

@@ -46,7 +46,7 @@ I guessed that a commit could be tied to its table: stage the entry inside the l
 |---|---|
 | One `CopyObject` | Against moto 5.2.7, with a rival's entry at that name, a conditional `PutObject` got 412. The conditional copy got **200, and replaced the rival's entry**. Ceph's support for that condition was still [an open pull request](https://github.com/ceph/ceph/pull/71588). Amazon's own store was not tried. |
 | A multipart copy, as `object_store` offers | Not run. One request reads the source and a later one creates the object, so the later one can be as late as a `PutObject`. |
-| A hard link, in a shared folder | This is already so. |
+| A hard link, in a shared folder | [Built later](bug-k4-a-commit-in-a-table-made-again.md), for HDFS too. |
 
 A store that ignores a condition says nothing. So the first way would trade a fault that needs a deleted table, and is reported, for a silent loss in any ordinary race between two writers.
 No store documents that a copy reads its source and creates its target at one instant, so even where the condition holds it would only narrow the window. Commits stay a conditional put.

@@ -33,6 +33,7 @@ class Store:
     aliases: list = field(default_factory=list)
     # Variables with which a join must be refused, and words that its error must have.
     refusal: tuple | None = None
+    rename: Callable[[str, str], object] | None = None
     # How many replicas of blocks the store has written so far, and how many it has synced.
     syncs: Callable[[], list[int]] | None = None
 
@@ -164,6 +165,7 @@ def mini_hdfs(tools, home):
 
         yield Store(
             syncs=syncs,
+            rename=lambda key, to: request("PUT", address(key, f"RENAME&destination=/{to}&renameoptions=OVERWRITE")),
             url=url,
             env={"HADOOP_CONF_DIR": str(home)},
             put=put,

@@ -137,6 +137,20 @@ def check_syncs(store, home):
     assert added_by(lambda: store.put("unsynced", b"x"))[1] == 0
 
 
+def check_replacements(store, home):
+    """Files of two sizes take turns under one name, so some read finds another than it has looked up."""
+    files = [(home / name).read_bytes() for name in ["parcels.parquet", "scans/day=1/data_0.parquet"]]
+    join = f"join {store.url}/turns/x.parquet {home}/parcels.parquet --on id --how semi --replace --threads 1 --into {home}/turns"
+    store.put("turns/x.parquet", files[0])
+    with ThreadPoolExecutor(4) as pool:
+        joins = [pool.submit(lazyjoin, store.env, f"{join}/{number}", None) for number in range(300)]
+        while not joins[-1].done():
+            for file in files:
+                store.put("next", file)
+                store.rename("next", "turns/x.parquet")
+    assert {it.result() for it in joins} <= {0, 2}, {it.result() for it in joins}
+
+
 def check_pinning(store, home, client):
     key, file = "in/scans/day=1/data_0.parquet", home / "scans/day=1/data_0.parquet"
     into = f"{store.url}/unpublished" if store.for_deltalake else "unpublished"
@@ -160,4 +174,6 @@ for name in sys.argv[3:] or SERVERS:
                 if store.for_deltalake:
                     check_writing(store, home, client)
                 check_pinning(store, home, client)
+                if store.rename:
+                    check_replacements(store, home)
 print("All passed.")

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
-use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::{Value, json};
 
 use crate::harness::{Shell, entries, parquet_files, spec};

@@ -1,0 +1,25 @@
+# K4: a delayed commit lands in a table that was deleted and made again
+
+**Found by** a model that read the code. [The earlier entry](bug-new-an-intent-and-another-table.md) has the first fixes. It said that a shared folder was already safe.
+That was wrong: a pause between the last reading of the table and the creation of the temporary file had the same effect there.
+
+## File systems: fixed
+
+`Bucket::create_version` writes the entry under a hidden name in the log's folder, *then* checks the table's id, and then gives the entry its name by a link, or in HDFS by a rename that may not overwrite.
+If the folder is deleted or moved before the check, the check fails. If that happens afterwards, the hidden file goes with it, and the one atomic step fails for lack of a source.
+It costs one more reading of the table's metadata, and one more rename and sync.
+
+The test is `no_commit_lands_in_a_table_that_was_made_again_in_a_file_system` in `cli/tests/binary/commit_safety.rs`.
+
+## Object stores: no fix is possible
+
+1. Both formats define version N as the object of a fixed name. So some request R of ours creates that name.
+2. The network may hold R for any time after we have sent it, and our process may be dead by then. So only R's own conditions can stop it.
+3. Take two histories. In one, R arrives at the table that it was made for. In the other, that table is first deleted, and another gets versions 0 to N-1. R must succeed in the first, or no join could commit.
+4. A put, and the completion of a multipart upload, can have a condition only on their own key, which is absent in both. Deleting objects aborts no upload. So R succeeds in the second too.
+5. Only a copy or a composition depends on another object. S3, Azure and Google do not promise that it reads its source and creates its target at one instant, so step 3 applies between the two.
+   It was also [tried](bug-new-an-intent-and-another-table.md#a-conditional-copy-was-tried-and-loses-commits): a server ignored the copy's condition, and a rival's commit was silently lost.
+6. Deleting the entry afterwards needs a live process, and would leave a gap under any commit that was built on it.
+
+A signature's expiry bounds the delay by a clock, but a table can be made again in less. A catalog removes the fault, since it checks the table's UUID in the same step.
+`a_write_that_has_landed_in_another_table_is_not_reported_as_committed` in `table_logs.rs` demands exit code 3, and has the expected failure again.
