@@ -1,6 +1,6 @@
 # B125: a stray file or a stale hint made a Delta table unusable
 
-**Found by** a model that tested the connectors, as leads. We changed the log of a table that Spark had written. Spark read it rightly each time.
+**Found by** a model that tested the connectors, as leads. Another found the lost checkpoint again, as B135. We changed the log of a table that Spark had written. Spark read it rightly each time.
 
 | Change | Before | Now |
 |---|---|---|

@@ -90,6 +90,11 @@ class Server:
             self.written.add(request["PATH_INFO"])
             self.refused += 1
             return refuse(respond, "409 Conflict", "ConditionalRequestConflict")
+        if self.mode == "unrouted" and "/namespaces/" in request["PATH_INFO"]:
+            self.mode = "normal"
+            self.refused += 1
+            respond("404 Not Found", [("Content-Type", "text/plain")])
+            return [b"404 page not found"]
         if self.mode == "cutting" and request["REQUEST_METHOD"] == "PUT" and request["PATH_INFO"] not in self.cut:
             return self.cut_write(request, respond)
         step = step_of(request)

@@ -54,6 +54,8 @@ pub enum ServerMode {
     Contended,
     /// It answers the first write of each probe with a conflict, and stores nothing.
     Conflicting,
+    /// A gateway answers the next request for a catalog's table with a plain 404. The mode is then normal.
+    Unrouted,
     /// It refuses every write, even an empty one, as a bucket over its quota does.
     Full,
     /// It denies a write over an object, as Google's store does to a writer that may not delete.

@@ -524,6 +524,18 @@ fn a_new_table_keeps_the_properties_that_its_catalog_gives_it() {
 }
 
 #[test]
+fn a_gateways_404_is_not_taken_for_a_missing_table() {
+    let lake = with_ids(lake_with_catalog());
+    let line = copy_ids(CATALOG_TABLE, "--append --job-id night");
+    lake.shell.ok(&line);
+    for line in [format!("join {CATALOG_TABLE} ids --on id --into read"), line] {
+        lake.s3.set_mode(ServerMode::Unrouted).unwrap();
+        assert_eq!(lake.shell.json(&line)["rows"], 2);
+    }
+    assert!(lake.s3.counts().unwrap().refused > 0);
+}
+
+#[test]
 fn a_folder_gets_its_first_hint_before_its_second_commit() {
     let lake = with_ids(Lake::alone());
     let line = copy_ids("s3://lake/out", "--format iceberg --append");
