@@ -152,9 +152,10 @@ def user_defined_type():
 def symlink_manifests():
     def linked():
         manifests = glob.glob("t/_symlink_format_manifest/*/manifest")
-        read = lambda line: (
-            pq.ParquetFile(line.strip().removeprefix("file://")).read()["id"].to_pylist()
-        )
+
+        def read(line):
+            return pq.ParquetFile(line.strip().removeprefix("file://")).read()["id"].to_pylist()
+
         return {
             it.split("/")[2]: sorted(id for line in open(it) for id in read(line))
             for it in manifests
