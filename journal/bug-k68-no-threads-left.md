@@ -4,7 +4,7 @@ A model that audited the cluster found it by accident, when its 51 clusters used
 
 Tokio panics if it cannot start its first threads, and a panic aborts the process. A node that is already running waits for threads, which `nodes_that_can_start_no_thread_do_their_work_once_they_can` shows.
 
-The start of the runtime is now guarded, so such a command exits with 1 and the system's reason, before it has done anything. That costs nothing.
+Guarding the start of the runtime was not enough: a join with no cluster first starts the thread that watches its memory, and the panic came from there. Both now return an error, so such a command exits with 1 and the system's reason, before it has done anything. That costs nothing.
 `a_command_that_can_start_no_thread_fails_with_an_error`, in `cli/tests/binary/descriptors.rs`, was the expected failure.
 
 A command whose threads run out later, inside a library, can still abort. That is a crash like any other, after which its job id tells the outcome.

@@ -247,6 +247,7 @@ impl WorkerResources {
         // Encrypting and moving bytes costs a small part of what joining them does.
         let io_threads = (self.threads / 8).clamp(self.threads.min(2), 8);
         allocator::supervise(self.memory_bytes, self.threads, || process::run(io_threads, command))
+            .map_err(|error| CliError::failed(format!("cannot start a thread: {error}")))?
     }
 }
 

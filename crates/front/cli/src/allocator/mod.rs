@@ -43,7 +43,11 @@ static MEMORY_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 ///
 /// A background thread returns freed memory to the system when the worker is idle or near its
 /// bound. Returning it at other times would only cost page faults.
-pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T) -> T {
+pub fn supervise<T>(
+    memory_bytes: u64,
+    threads: usize,
+    work: impl FnOnce() -> T,
+) -> std::io::Result<T> {
     // Each arena keeps its own free memory, but threads that share one wait for each other.
     let affordable = (memory_bytes / MEMORY_BYTES_PER_ARENA) as usize;
     glibc::tune(affordable.clamp(threads.min(8), 2 * threads) + 2);
@@ -54,7 +58,7 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
     ALLOCATOR.allow(Budget::freed_buffer_bytes(memory_bytes) as usize);
     let (alive, ended) = mpsc::channel::<()>();
     thread::scope(|scope| {
-        scope.spawn(move || {
+        thread::Builder::new().spawn_scoped(scope, move || {
             let mut cpu_time_before = cpu_time();
             while ended.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let idle = cpu_time().saturating_sub(cpu_time_before) < IDLE_CPU_TIME;
@@ -65,9 +69,9 @@ pub fn supervise<T>(memory_bytes: u64, threads: usize, work: impl FnOnce() -> T)
                     return_free_pages();
                 }
             }
-        });
+        })?;
         let _alive = alive;
-        work()
+        Ok(work())
     })
 }
 
