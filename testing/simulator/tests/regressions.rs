@@ -269,9 +269,7 @@ fn a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout() {
 
 #[test]
 fn a_join_ends_though_only_very_slow_workers_have_room() {
-    known_issue("F1", "no progress for 120 s", || {
-        lines_with(&timed("only-slow-workers-have-room"), ["LOG Commit"]);
-    });
+    lines_with(&timed("only-slow-workers-have-room"), ["LOG Commit"]);
 }
 
 #[test]
