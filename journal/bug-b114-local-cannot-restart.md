@@ -1,5 +1,15 @@
-# B114: `local --data` cannot start again
+# B114: `local --data` could not start again
 
-A model that tested the operator's tools found it. It fails after a retirement, a revocation of its first client key, the loss of its coordinators' folders, a start with fewer workers, or a start that could not write `addresses`. Only the first has a test.
+A model that tested the operator's tools found five ways into that state, each with its own cause.
 
-It is open, and no fix was tried. Its test, in `cli/tests/binary/local.rs`, is expected to fail.
+| After | Cause | Now |
+|---|---|---|
+| a retirement | The retired worker exits, and any node that ends fails the start. | Its folder is renamed to `worker-N.retired`, and the cluster starts again without it, with a new worker if `--workers` asks for one. Nothing is deleted, since `--force` may have left a last copy there. |
+| a start with fewer `--workers` | The others were witnesses and holders, and stayed down. | Every worker that has a folder starts. To have fewer, retire some. |
+| revoking the first client key | The command used that key to wait for its nodes. | It uses the nodes' key. |
+| losing the coordinators' folders | `init` was rightly refused, and the command stopped the nodes that `recover` needs. | It prints the refusal as a warning, and keeps them running. |
+| a start that could not write | Each start rewrote `addresses` in place, and so emptied it. | It is written only when it grows, through a synced temporary file. |
+
+The first start after a retirement takes one more round of starting the nodes for each retired worker. An `addresses` that an earlier release has already emptied is not mended.
+
+Each has a test in `cli/tests/binary/local.rs`.

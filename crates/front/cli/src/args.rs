@@ -262,7 +262,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct LocalArgs {
-    /// How many workers to start, beside three coordinators
+    /// How many workers to start, beside three coordinators. All that --data already has start too
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(2..=1000))]
     pub workers: u16,
     /// Keep the cluster in this folder, to start it again later [default: a temporary folder]

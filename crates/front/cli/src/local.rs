@@ -3,18 +3,20 @@
 //! Its folder holds the keys, the list of addresses, and each node's data and log. Starting again
 //! in the same folder brings back the same cluster.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use futures::future::{join_all, select_all};
-use lazyjoin_client::Client;
-use lazyjoin_model::{Address, WorkerState};
+use lazyjoin_client::{Client, Error};
+use lazyjoin_model::{Address, Failure, WorkerState};
 use lazyjoin_wire::{Role, Security, Token};
+use lazyjoin_worker::WorkerError;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +32,8 @@ const PORTS: std::ops::Range<u16> = 20_000..32_000;
 pub const START_TIME: Duration = Duration::from_secs(120);
 const STOP_TIME: Duration = Duration::from_secs(5);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
+/// The extension of a retired worker's folder.
+const RETIRED: &str = "retired";
 
 pub fn run(args: &LocalArgs, cluster: &Cluster) -> CliResult {
     if let Some(input) = args.input.as_ref().filter(|input| !input.is_dir()) {
@@ -47,14 +51,53 @@ pub fn run(args: &LocalArgs, cluster: &Cluster) -> CliResult {
         folder.map_err(|error| CliError::bad_input(format!("no folder for --data: {error}")))?;
     let _lock = lock(&folder)?;
     lazyjoin_wire::raise_descriptor_limit();
-    let layout = Layout::prepare(folder, args.workers.into(), cluster.insecure)?;
 
     process::run(1, async |signal| {
-        let mut nodes = Vec::new();
-        let outcome = signal.run_until_cancelled(serve(&layout, args, &mut nodes)).await;
-        join_all(nodes.iter_mut().map(Node::stop)).await;
-        outcome.map_or(Ok(Report::stopped()), Err)
+        loop {
+            let layout = Layout::prepare(folder.clone(), args.workers.into(), cluster.insecure)?;
+            let mut nodes = Vec::new();
+            let ending = signal.run_until_cancelled(serve(&layout, args, &mut nodes)).await;
+            join_all(nodes.iter_mut().map(Node::stop)).await;
+            match ending {
+                None => return Ok(Report::stopped()),
+                Some(Ending::Failed(error)) => return Err(error),
+                Some(Ending::Retired(worker)) => set_aside(&folder.join(worker))?,
+            }
+        }
     })
+}
+
+/// Why the nodes are stopped, if no signal has asked for that.
+enum Ending {
+    Failed(CliError),
+    /// This worker was retired in an earlier run, so the cluster starts again without it.
+    Retired(String),
+}
+
+/// Nothing is deleted, since a worker that was retired by force may have the last copy of a file.
+fn set_aside(data: &Path) -> CliResult<()> {
+    let aside = data.with_extension(RETIRED);
+    fs::rename(data, &aside).map_err(|error| unusable(data, &error))?;
+    console::stderr(format_args!(
+        "{} is left of a retired worker, and is not used",
+        aside.display()
+    ));
+    Ok(())
+}
+
+/// The numbers of the workers to start: all that may hold tables, and new ones until there are `count`.
+fn worker_numbers(folder: &Path, count: usize) -> io::Result<BTreeSet<usize>> {
+    let mut numbers = BTreeSet::new();
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|it| it.strip_prefix("worker-")?.parse::<u16>().ok());
+        numbers.extend(number.map(usize::from));
+    }
+    let mut unretired = (0..).filter(|it| !folder.join(format!("worker-{it}.{RETIRED}")).exists());
+    while numbers.len() < count {
+        numbers.extend(unretired.next());
+    }
+    Ok(numbers)
 }
 
 /// Locks the folder. A second cluster in it would have the same addresses, and would mistake the
@@ -79,34 +122,35 @@ fn unusable(folder: &Path, error: &io::Error) -> CliError {
 }
 
 /// Returns only if the cluster cannot start, or once all of its nodes have ended.
-async fn serve(layout: &Layout, args: &LocalArgs, nodes: &mut Vec<Node>) -> CliError {
+async fn serve(layout: &Layout, args: &LocalArgs, nodes: &mut Vec<Node>) -> Ending {
     if let Err(error) = layout.start(args, nodes) {
-        return CliError::failed(format!("cannot start a node: {error}"));
+        return Ending::Failed(CliError::failed(format!("cannot start a node: {error}")));
     }
     let ready = tokio::select! {
         ready = timeout(START_TIME, layout.wait_until_ready()) => ready,
         (node, status) = next_to_end(nodes) => {
-            let log = fs::read_to_string(&node.log).unwrap_or_default();
-            let message = format!("{} did not start: {}", node.name, why_it_ended(&log, &status));
-            return match status.ok().and_then(|status| status.code()) {
+            let reason = why_it_ended(&fs::read_to_string(&node.log).unwrap_or_default(), &status);
+            if reason == WorkerError::Retired.to_string() {
+                return Ending::Retired(node.name);
+            }
+            let message = format!("{} did not start: {reason}", node.name);
+            return Ending::Failed(match status.ok().and_then(|status| status.code()) {
                 Some(code) if code == Exit::BadInput as i32 => CliError::bad_input(message),
                 _ => CliError::failed(message),
-            };
+            });
         }
     };
-    match ready {
-        Ok(Ok(())) => layout.announce(nodes),
-        Ok(Err(stop)) => return stop,
-        Err(_) => {
-            return CliError::failed("some workers did not come up; see their logs in --data");
-        }
+    let late = |_| Err(CliError::failed("some workers did not come up; see their logs in --data"));
+    match ready.unwrap_or_else(late) {
+        Ok(()) => layout.announce(nodes),
+        Err(error) => return Ending::Failed(error),
     }
     // Users kill nodes to see the cluster recover, so the other nodes carry on.
     while !nodes.is_empty() {
         let (node, _) = next_to_end(nodes).await;
         console::stderr(format_args!("{} has ended; its log is {}", node.name, node.log.display()));
     }
-    CliError::failed("every node has ended")
+    Ending::Failed(CliError::failed("every node has ended"))
 }
 
 /// A node that a signal has ended has printed no error, and its log may have one from an earlier run.
@@ -131,7 +175,8 @@ struct Layout {
     folder: PathBuf,
     keys: Option<PathBuf>,
     coordinators: Vec<Address>,
-    workers: Vec<Address>,
+    /// Each with its number.
+    workers: Vec<(usize, Address)>,
     /// Where each coordinator serves the page.
     pages: Vec<Address>,
     /// See [`addresses`].
@@ -140,10 +185,14 @@ struct Layout {
 
 impl Layout {
     fn prepare(folder: PathBuf, workers: usize, insecure: bool) -> CliResult<Layout> {
+        let numbers =
+            worker_numbers(&folder, workers).map_err(|error| unusable(&folder, &error))?;
+        let workers = numbers.last().map_or(0, |last| last + 1);
         let (count, start) = (2 * COORDINATORS + workers, rand::random_range(PORTS));
         let (mut coordinators, _claims) =
             addresses(&folder, count, start).map_err(|error| unusable(&folder, &error))?;
         let workers = coordinators.split_off(2 * COORDINATORS);
+        let workers = numbers.into_iter().map(|it| (it, workers[it].clone())).collect();
         let pages = coordinators.split_off(COORDINATORS);
         let keys = (!insecure).then(|| folder.join("keys"));
         if let Some(keys) = keys.as_ref().filter(|keys| !keys.exists()) {
@@ -165,8 +214,8 @@ impl Layout {
         flags.extend(resources.scratch_bytes.map(|bytes| format!("--scratch={bytes}").into()));
         flags.extend(args.input.iter().flat_map(|input| ["--input".into(), input.into()]));
         flags.extend(args.shared.iter().flat_map(|folder| ["--shared".into(), folder.into()]));
-        for (index, address) in self.workers.iter().enumerate() {
-            nodes.push(self.spawn("worker", index, address, &flags)?);
+        for (index, address) in &self.workers {
+            nodes.push(self.spawn("worker", *index, address, &flags)?);
         }
         Ok(())
     }
@@ -194,12 +243,19 @@ impl Layout {
 
     async fn wait_until_ready(&self) -> CliResult<()> {
         let security = match &self.keys {
-            Some(keys) => Security::load(keys, Role::Client)?,
+            Some(keys) => Security::load(keys, Role::Node)?,
             None => Security::insecure(),
         };
         let client = Client::new(self.coordinators.clone(), security);
-        client.init(START_TIME).await?;
-        wait_for_workers(&client, self.workers.len()).await
+        match client.init(START_TIME).await {
+            Ok(_) => wait_for_workers(&client, self.workers.len()).await?,
+            // The cure that it names needs the nodes to run.
+            Err(Error::Failed(failure @ Failure::CannotInit(_))) => {
+                console::stderr(format_args!("warning: {failure}"))
+            }
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
     }
 
     fn announce(&self, nodes: &[Node]) {
@@ -232,7 +288,9 @@ impl Layout {
 pub async fn wait_for_workers(client: &Client, count: usize) -> CliResult<()> {
     loop {
         let workers = client.status().await?.workers;
-        if workers.iter().filter(|worker| worker.state == WorkerState::Up).count() >= count {
+        let live =
+            workers.iter().filter(|it| matches!(it.state, WorkerState::Up | WorkerState::Resting));
+        if live.count() >= count {
             return Ok(());
         }
         sleep(STATUS_INTERVAL).await;
@@ -257,7 +315,12 @@ fn addresses(
     let mut claims = Vec::from_iter(addresses.iter().filter_map(|it| UdpSocket::bind(it).ok()));
     for port in (start..PORTS.end).chain(PORTS.start..start) {
         if addresses.len() >= count {
-            fs::write(&path, addresses.join("\n") + "\n")?;
+            if addresses.len() > recorded.lines().count() {
+                let mut file = tempfile::NamedTempFile::new_in(folder)?;
+                writeln!(file, "{}", addresses.join("\n"))?;
+                file.as_file().sync_all()?;
+                file.persist(&path)?;
+            }
             return Ok((addresses.into_iter().take(count).map(Address).collect(), claims));
         }
         let address = format!("127.0.0.1:{port}");

@@ -15,7 +15,8 @@ pub fn start(shell: &mut Shell, flags: &str) -> (Running, Vec<String>) {
     };
     shell.env = local.stdout().lines().map(variable).collect();
     let stderr = local.stderr();
-    let addresses = stderr.split_whitespace().filter(|word| word.starts_with("127.0.0.1:"));
+    let (_, nodes) = stderr.split_once("pid").expect("it lists its nodes");
+    let addresses = nodes.split_whitespace().filter(|word| word.starts_with("127.0.0.1:"));
     let addresses: Vec<_> = addresses.map(String::from).collect();
     assert_eq!(addresses.iter().filter(listens).count(), 5);
     (local, addresses)
@@ -77,16 +78,79 @@ fn the_temporary_folder_is_removed_at_the_end() {
     assert_eq!(shell.names(), [""; 0]);
 }
 
+fn stop(local: Running) {
+    local.signal(libc::SIGTERM);
+    local.exits(0);
+}
+
+/// Runs `before` on a cluster that has the sample tables, and `between` once that has stopped.
+fn restarted(
+    before: impl FnOnce(&Shell, &[String]),
+    between: impl FnOnce(&Shell),
+) -> (Running, Shell) {
+    let mut shell = Shell::new();
+    let (local, addresses) = start(&mut shell, "--data cluster");
+    shell.load_samples();
+    before(&shell, &addresses);
+    stop(local);
+    between(&shell);
+    (start(&mut shell, "--data cluster").0, shell)
+}
+
 #[test]
 fn a_cluster_starts_again_after_a_worker_was_retired() {
-    lazyjoin_testbed::known_issue("B114", "did not start", || {
-        let mut shell = Shell::empty();
-        let (local, addresses) = start(&mut shell, "--data cluster");
-        shell.ok(&format!("retire {} --force --keys cluster/keys", addresses[4]));
-        local.signal(libc::SIGTERM);
-        local.exits(0);
-        shell.env.clear();
-        let mut local = shell.spawn("local --workers 2 --memory 32MiB --data cluster");
-        local.until(|local| local.stdout().ends_with('\n'));
-    });
+    let retire =
+        |shell: &Shell, nodes: &[String]| _ = shell.ok(&format!("retire {} --force", nodes[3]));
+    let (local, mut shell) = restarted(retire, |_| ());
+    shell.ok(JOIN);
+    stop(local);
+    let _again = start(&mut shell, "--data cluster");
+    shell.check_table("out", "inner");
+}
+
+#[test]
+fn a_cluster_starts_again_after_its_first_client_key_was_revoked() {
+    let revoke = |shell: &Shell, _: &[String]| {
+        shell.ok("keys issue ada ada --role client");
+        shell.ok("keys revoke client");
+    };
+    let (_local, shell) = restarted(revoke, |_| ());
+    shell.ok(&format!("{JOIN} --keys ada"));
+}
+
+#[test]
+fn a_cluster_that_has_lost_its_coordinators_starts_and_can_be_recovered() {
+    let wipe = |shell: &Shell| {
+        for number in 0..3 {
+            fs::remove_dir_all(shell.path(&format!("cluster/coordinator-{number}"))).unwrap();
+        }
+    };
+    let (local, shell) = restarted(|_, _| (), wipe);
+    assert!(local.stderr().contains("lazyjoin recover"));
+    shell.ok("recover");
+    shell.join_and_check();
+}
+
+#[test]
+fn a_start_that_cannot_write_leaves_the_addresses_as_they_were() {
+    let start_in_vain = |shell: &Shell| {
+        let script = "trap '' XFSZ; ulimit -f 0; exec \"$0\" local --workers 3 --data cluster";
+        let mut sh = std::process::Command::new("sh");
+        sh.args(["-c", script]).arg(shell.command("").get_program()).current_dir(shell.path(""));
+        assert_eq!(sh.output().unwrap().status.code(), Some(1));
+    };
+    let (_local, shell) = restarted(|_, _| (), start_in_vain);
+    shell.join_and_check();
+}
+
+#[test]
+fn a_cluster_that_is_asked_for_fewer_workers_starts_all_that_it_has() {
+    let shell = Shell::empty();
+    for workers in [4, 2] {
+        let mut local =
+            shell.spawn(&format!("local --workers {workers} --memory 32MiB --data cluster"));
+        local.until(|it| it.stdout().ends_with('\n'));
+        assert_eq!(local.stderr().matches("worker-").count(), 4);
+        stop(local);
+    }
 }
