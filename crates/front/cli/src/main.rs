@@ -81,7 +81,9 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(error) => {
-            if let Some(report) = error.report.as_ref().filter(|_| !args.json) {
+            if let Some(report) =
+                error.report.as_ref().filter(|it| !args.json && !it.text.is_empty())
+            {
                 console::stdout(report.text.trim_end());
             }
             console::stderr(format_args!("error: {}", error.message));
