@@ -38,5 +38,4 @@ The worst pair of runs has a ratio of 1.13. Probing was under 5% of the profile,
 ## A table that is too large
 
 The lookups of one join may take as much as a worker's largest task, which is a quarter of its runs' memory, and the runs give that up. `status` tells the planner the smallest such limit. Joins with large lookups count as [heavy](memory-of-open-joins.md), and run one at a time.
-The worker measures the real size, and fails the job beyond the limit. The planner's guess is twice the decoded bytes and 80 for each row, so this mostly happens to a join with no key, which has no other plan.
-Running it anyway would need a nested loop over spilled rows, which nobody would want at such sizes.
+The planner's guess is twice the decoded bytes and 80 for each row. The worker measures the real size, and beyond the limit the job [starts over without lookups](bug-k34-a-lookup-too-large.md).

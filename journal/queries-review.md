@@ -36,7 +36,7 @@ These were refused, and now run: a subquery in an outer join's `ON`, `EXISTS` as
 
 ## What remains
 
-- **A lookup's size is a guess that is taken for a bound.** It ignores computed columns, and counts 1 KiB for each row of a `LIMIT`. A table that is then too large fails with exit code 2, and needs a lower `--lookup-size`.
+- A lookup's size was [a guess that was taken for a bound](bug-k34-a-lookup-too-large.md).
 - **A scalar subquery that is correlated by an inequality** is refused. The general rewrite joins it with the outer query's distinct values. That computes the outer query twice, and would give wrong rows if the two broke a tie differently.
 - **`(a, b) NOT IN`** is refused. Without testing every pair, it takes an anti join for each pattern of nulls.
 - Structs and lists cannot be ordered or chosen by `coalesce`, and one cannot be selected twice in a branch of `EXCEPT`.

@@ -156,6 +156,7 @@ impl<'a> Fields<'a> {
                 let join_type = named(self.text("type")?, &JoinType::ALL)?;
                 Work::Join(JoinRequest {
                     query: Box::default(),
+                    other_plan: Vec::new(),
                     tables: Sides { left: self.get("left")?, right: self.get("right")? },
                     spec: JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], join_type),
                     policy: named(self.text("policy")?, &Policy::ALL)?,

@@ -164,6 +164,11 @@ pub enum Failure {
         obstacles.join("; ")
     )]
     TableUnasked { stall_timeout_seconds: u64, obstacles: Vec<String> },
+    #[error(
+        "the small tables that every worker must hold, such as that of `{file}`, take more than the \
+         {mib_max} MiB that one has for them; filter them, lower --lookup-size, or give more --memory"
+    )]
+    LookupTooLarge { file: String, mib_max: u64 },
 }
 
 /// All that is known of how a job ended long ago.
@@ -188,7 +193,7 @@ impl Failure {
         use Failure::*;
         let texts = match &mut self {
             BadJoin(text) | BadRequest(text) | IncompleteInput(text) | Mismatch(text) => vec![text],
-            CheckFailed(text) | Bug(text) => vec![text],
+            CheckFailed(text) | LookupTooLarge { file: text, .. } | Bug(text) => vec![text],
             PathEscapes(path) | NotParquet(path) | ObjectChanged(path) => vec![path],
             InTable { folder: path, .. } | FileChanged { file: path, .. } => vec![path],
             CopiesDiffer { file: text, .. } | JobOutdated { change: text, .. } => vec![text],

@@ -203,6 +203,9 @@ pub struct JoinRequest {
     pub policy: Policy,
     #[serde(default)]
     pub query: Box<Query>,
+    /// All stages of a plan that has no lookups. A query starts over with it if a lookup's table proves too large.
+    #[serde(default)]
+    pub other_plan: Vec<crate::QueryStage>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -226,7 +229,7 @@ impl Outcome {
 impl JoinRequest {
     /// A join that reads nothing but its two tables.
     pub fn new(tables: Sides<String>, spec: JoinSpec, policy: Policy) -> JoinRequest {
-        JoinRequest { tables, spec, policy, query: Box::default() }
+        JoinRequest { tables, spec, policy, query: Box::default(), other_plan: Vec::new() }
     }
 
     /// How to attach a folder for this join alone, under the names for which `is_it` holds.

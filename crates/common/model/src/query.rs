@@ -168,6 +168,8 @@ impl QueryStage {
 }
 
 impl Query {
+    pub const STAGES_MAX: usize = 256;
+
     pub fn has_stage(&self, name: &str) -> bool {
         self.earlier.iter().any(|stage| stage.name == name)
     }
@@ -206,6 +208,14 @@ impl JoinRequest {
         let mut join = JoinRequest::new(stage.tables.clone(), stage.spec.clone(), self.policy);
         join.query.lookups = stage.lookups.clone();
         join
+    }
+
+    /// The same statement with its [other plan](JoinRequest::other_plan).
+    pub fn fallback(&self) -> Option<JoinRequest> {
+        let (last, earlier) = self.other_plan.split_last()?;
+        let mut plan = self.of_stage(last);
+        plan.query.earlier = earlier.into();
+        Some(self.with_plan(plan))
     }
 
     /// The last join, with no name.

@@ -39,6 +39,7 @@ impl JoinRequest {
             spec: JoinSpec { encodings: self.spec.encodings, ..plan.spec },
             query: Box::new(Query { lookups, earlier, ..*self.query.clone() }),
             policy: self.policy,
+            other_plan: plan.other_plan,
         }
     }
 

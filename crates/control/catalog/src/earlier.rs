@@ -10,7 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lazyjoin_model::{Checks, JobId, JoinRequest, QueryStage, StageSummary, Summary, Table};
+use lazyjoin_model::{
+    Checks, JobId, JoinRequest, QueryStage, Schema, StageSummary, Summary, Table,
+};
 use serde::{Deserialize, Serialize};
 
 /// What a query's names refer to for as long as it runs.
@@ -20,6 +22,16 @@ pub struct Sources {
     pub tables: BTreeMap<String, JobId>,
     /// They have no files.
     pub views: Vec<Table>,
+    #[serde(default)]
+    pub fallback: Option<Box<Fallback>>,
+}
+
+/// The same for a query's [other plan](lazyjoin_model::JoinRequest::other_plan), and the columns of its result.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fallback {
+    pub tables: BTreeMap<String, JobId>,
+    pub views: Vec<Table>,
+    pub result: Schema,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,13 +53,14 @@ pub struct Earlier {
 impl Earlier {
     /// It is `None` for a join that need wait for nothing.
     pub(crate) fn of(join: &JoinRequest, tables: BTreeMap<String, JobId>) -> Option<Earlier> {
+        Some(Earlier::new(join, tables)).filter(|it| it.last() > 0)
+    }
+
+    pub(crate) fn new(join: &JoinRequest, tables: BTreeMap<String, JobId>) -> Earlier {
         let mut stages = join.stages_before().expect("it has been analyzed");
-        if stages.is_empty() {
-            return None;
-        }
         stages.push(join.last_stage());
         let (results, (is_over, losses, summary)) = (vec![None; stages.len()], Default::default());
-        Some(Earlier { stages: stages.into(), tables, results, is_over, losses, summary })
+        Earlier { stages: stages.into(), tables, results, is_over, losses, summary }
     }
 
     /// The position of the job's own join.
@@ -147,7 +160,7 @@ impl Earlier {
 
 #[cfg(test)]
 mod tests {
-    use lazyjoin_model::{JoinSpec, JoinType, Policy, Schema, Sides};
+    use lazyjoin_model::{JoinSpec, JoinType, Policy, Sides};
 
     use super::*;
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::abridged::{abridged, request_bytes};
 use crate::forgotten::{Forgotten, state_of};
 use crate::tasks::Tasks;
-use crate::{Denial, Earlier, Refresh, StageOf, Stages, Writing};
+use crate::{Denial, Earlier, Fallback, Refresh, StageOf, Stages, Writing};
 
 const RUNNING_MAX: usize = 64;
 /// A job's details are kept until this many later jobs have ended, and beyond that for as long as its
@@ -58,7 +58,7 @@ pub struct Job {
     /// Present if it is only a stage of another job.
     #[serde(default)]
     pub stage: Option<StageOf>,
-    /// This, `refresh` and `earlier` are emptied when the job ends.
+    /// This, `refresh`, `earlier` and `fallback` are emptied when the job ends.
     #[serde(default)]
     pub stages: Stages,
     #[serde(default)]
@@ -75,6 +75,8 @@ pub struct Job {
     /// Whether it has failed, and its table has yet to say if an earlier run of its name has committed.
     #[serde(default)]
     pub is_table_unasked: bool,
+    #[serde(default)]
+    pub fallback: Option<Box<Fallback>>,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -101,7 +103,7 @@ impl Job {
         input_digests: Option<Sides<Checksum>>,
     ) -> Job {
         let request = request.into();
-        let (join, stage, stages, refresh, earlier, other_digests) = Default::default();
+        let (join, stage, stages, refresh, earlier, other_digests, fallback) = Default::default();
         let (handovers, past) = (0, Past::Known);
         Job {
             id,
@@ -116,6 +118,7 @@ impl Job {
             refresh,
             earlier,
             other_digests,
+            fallback,
             awaits_client: false,
             is_table_unasked: false,
         }
@@ -422,7 +425,7 @@ impl Jobs {
     pub(crate) fn end(&mut self, id: JobId, outcome: Outcome) {
         let is_unasked = self.writing(id).is_none()
             && matches!(&outcome, Outcome::Failed(failure) if !failure.follows_search());
-        let mut job = Job { refresh: None, earlier: None, ..self.remove(id) };
+        let mut job = Job { refresh: None, earlier: None, fallback: None, ..self.remove(id) };
         job.is_table_unasked = is_unasked && job.request.may_have_run_elsewhere();
         job.join.take_if(|_| !matches!(outcome, Outcome::Unknown(_)));
         self.remember(job, outcome);

@@ -36,7 +36,7 @@ pub use commands::{
     RecoveryCommand, StageCommand, Suspect, TableCommand, WorkerCommand,
 };
 pub use drops::Drops;
-pub use earlier::{Earlier, Sources};
+pub use earlier::{Earlier, Fallback, Sources};
 pub use intents::{Sealed, Writing};
 pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;
@@ -169,11 +169,17 @@ impl Catalog {
         }
     }
 
-    /// Ends a job. Unless its result is now a table on the workers, what they store of it gets a
-    /// tombstone, which is doubtful if the job may have committed in a part of the log that is lost.
     fn end(&mut self, job: JobId, outcome: Outcome) {
+        self.discard_work(job, &outcome);
+        self.jobs.end(job, outcome);
+        self.tombstone_unused();
+    }
+
+    /// Unless the job's result is now a table on the workers, what they store of it gets a
+    /// tombstone, which is doubtful if the job may have committed in a part of the log that is lost.
+    fn discard_work(&mut self, job: JobId, outcome: &Outcome) {
         let running = self.jobs.running(job).expect("the job is running");
-        let orphans = intents::orphans(running, &outcome);
+        let orphans = intents::orphans(running, outcome);
         match outcome {
             _ if orphans.is_some() => self.tables.add_tombstone(job),
             Outcome::Failed(_) if running.past == Past::Known => self.tables.add_tombstone(job),
@@ -185,8 +191,6 @@ impl Catalog {
         self.orphans.extend(orphans);
         self.orphans.drain(..self.orphans.len().saturating_sub(ORPHANS_MAX));
         self.discard_stages(job);
-        self.jobs.end(job, outcome);
-        self.tombstone_unused();
     }
 
     /// Gives tombstones to the versions that were replaced or dropped, once no join reads them, and

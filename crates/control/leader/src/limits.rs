@@ -4,8 +4,8 @@
 //! leader would do the same to all of them. The limits are far beyond what any real request needs.
 
 use lazyjoin_model::{
-    Deletes, Failure, FileStats, JobRequest, Location, OutputFormat, PartitionField, QueryStage,
-    Schema, TableFile, Work, refuse_secrets,
+    Deletes, Failure, FileStats, JobRequest, Location, OutputFormat, PartitionField, Query,
+    QueryStage, Schema, TableFile, Work, refuse_secrets,
 };
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -18,7 +18,6 @@ const NAME_BYTES_MAX: usize = 4 << 10;
 /// A suffix is repeated for every column that both tables have.
 const SUFFIX_BYTES_MAX: usize = 256;
 const KEYS_MAX: usize = 256;
-const STAGES_MAX: usize = 256;
 const STEPS_MAX: usize = 256;
 const PARTITION_FIELDS_MAX: usize = 64;
 const SELECTED_MAX: usize = 50_000;
@@ -91,14 +90,16 @@ fn check_job(job: &JobRequest) -> Result<(), Failure> {
         Work::Attach { folder, .. } => return check_name(folder),
         Work::Load { .. } => return Ok(()),
     };
-    at_most(join.query.earlier.len(), STAGES_MAX, "stages in a query")?;
-    at_most(job.statement_tables.len(), STAGES_MAX * STEPS_MAX, "tables in a statement")?;
+    let (earlier, others) = (&join.query.earlier, &join.other_plan);
+    at_most(earlier.len().max(others.len()), Query::STAGES_MAX, "stages in a query")?;
+    at_most(others.iter().map(|it| it.lookups.len()).sum(), 0, "lookups in a fallback")?;
+    at_most(job.statement_tables.len(), Query::STAGES_MAX * STEPS_MAX, "tables in a statement")?;
     check_partition_fields(&job.write.partition_by)?;
     if let OutputFormat::Files(Some(layout)) = &job.write.format {
         check_partition_fields(&layout.partition_by)?;
         at_most(layout.schema.0.len(), SPEC_BYTES_MAX, "bytes in a layout")?;
     }
-    join.query.earlier.iter().chain([&join.last_stage()]).try_for_each(check_stage)
+    earlier.iter().chain(others).chain([&join.last_stage()]).try_for_each(check_stage)
 }
 
 fn check_stage(stage: &QueryStage) -> Result<(), Failure> {

@@ -19,7 +19,7 @@ mod template;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
-use lazyjoin_model::{Checks, JoinRequest, Schema};
+use lazyjoin_model::{Checks, JoinRequest, Query, QueryStage, Schema};
 use lazyjoin_predicate::excerpt;
 
 /// Parsers and planners recurse. The limits in `parse` keep them within this.
@@ -75,10 +75,21 @@ pub fn compile(sql: &str, setting: &Setting) -> Result<JoinRequest> {
     on_large_stack(|| {
         let resolved = resolve::resolve(&*parse::parse(sql)?, setting)?;
         let (plan, shared) = logical::plan(&resolved, setting.checks.counted_sides())?;
-        let mut request = flow::request(&plan, &shared, &resolved, setting)?;
+        let mut request = flow::request(&plan, &shared, &resolved, setting, true)?;
+        if stages(&request).iter().any(|it| !it.lookups.is_empty()) {
+            // The first plan may well do, even if this one is beyond some limit.
+            let other = flow::request(&plan, &shared, &resolved, setting, false).ok();
+            let other = other.as_ref().map(stages).filter(|it| it.len() <= Query::STAGES_MAX);
+            request.other_plan =
+                other.filter(|_| !setting.checks.need_stages()).unwrap_or_default();
+        }
         request.query.sql = sql.to_owned();
         Ok(request)
     })
+}
+
+fn stages(plan: &JoinRequest) -> Vec<QueryStage> {
+    plan.query.earlier.iter().cloned().chain([plan.last_stage()]).collect()
 }
 
 /// Finds the errors that need no table.

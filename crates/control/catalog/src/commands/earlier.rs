@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use lazyjoin_ledger::Ledger;
-use lazyjoin_model::{Checks, Failure, JobId, JobRequest, JoinSpec, Plan, Side, Table, Work};
+use lazyjoin_model::{
+    Checks, Failure, JobId, JobRequest, JoinSpec, Outcome, Plan, Side, Table, Work,
+};
 use lazyjoin_refresh::Purpose;
 
-use crate::{Catalog, Denial, Earlier, Job, Join, Past, StageOf};
+use crate::{Catalog, Denial, Earlier, Fallback, Job, Join, StageOf};
 
 impl Job {
     /// The request by which one of its stages runs. That of an earlier stage has only its own join.
@@ -85,23 +87,42 @@ impl Catalog {
         if job.earlier.is_none() || job.request.destination().is_some() {
             return Err(Denial::WrongStage);
         }
-        let past = job.past;
-        self.discard_stages(id);
-        match past {
-            Past::Known => self.tables.add_tombstone(id),
-            // It may have committed under the old id, in a part of the log that is lost.
-            Past::CarriedOver | Past::Unchecked => self.tables.add_doubtful_tombstone(id),
-        }
-        let job = self.jobs.revocable(id)?;
+        self.start_over(id, new_id);
+        self.earlier_mut(new_id)?.lose(at);
+        self.fill_views(new_id);
+        Ok(())
+    }
+
+    pub(super) fn fall_back(&mut self, id: JobId, new_id: JobId) -> Result<(), Denial> {
+        let fallback = self.jobs.revocable(id)?.fallback.take();
+        let Fallback { tables, views, result } = *fallback.ok_or(Denial::WrongStage)?;
+        self.start_over(id, new_id);
+        let job = self.jobs.parent_mut(new_id);
+        let (Work::Join(first), Some(own)) = (&job.request.work, &mut job.join) else {
+            unreachable!("a query is a join")
+        };
+        // As at a submission, this plan only gives the result's columns.
+        Arc::make_mut(&mut own.plan).result = result;
+        let join = first.fallback().expect("it has been analyzed");
+        views.into_iter().for_each(|view| self.tables.add_view(view));
+        let digest = |name: &String| self.tables.table(tables[name]).expect("it is kept").digest();
+        job.input_digests = Some(join.tables.map(digest));
+        job.other_digests = join.other_inputs().map(digest).collect();
+        job.earlier = Some(Earlier::new(&join, tables).into());
+        Arc::make_mut(&mut job.request).work = Work::Join(join);
+        Ok(())
+    }
+
+    /// Lets go of all that the job has stored under its id, as a failure would, and gives it another.
+    fn start_over(&mut self, id: JobId, new_id: JobId) {
+        self.discard_work(id, &Outcome::Failed(Failure::Cancelled));
+        let job = self.jobs.parent_mut(id);
         let plan = Arc::unwrap_or_clone(job.join.take().expect("a query is a join").plan);
         (job.id, job.join) = (new_id, Some(Join::new(plan, job.redundancy)));
         job.refresh.iter_mut().for_each(|refresh| refresh.course = None);
         if let Some(history) = self.history_store.get(id) {
             self.history_store.write(new_id, job.request.name.clone(), history.clone().into());
         }
-        self.earlier_mut(new_id)?.lose(at);
-        self.fill_views(new_id);
-        Ok(())
     }
 
     /// Gives the view of each name the files of those results that are kept. It changes no view that

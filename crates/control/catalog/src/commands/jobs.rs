@@ -53,13 +53,16 @@ pub enum JobCommand {
     Adopt { table: Table, record: Arc<Record>, confirmations: Incarnations, summary: Box<Summary> },
     /// A client has asked for the id of its next try at this task.
     NoteTask(String),
+    /// Discards all that a query has done, as if it had failed. It starts over under the new id, with its
+    /// [other plan](lazyjoin_model::JoinRequest::other_plan).
+    FallBack { job: JobId, new_id: JobId },
 }
 
 impl Subject for JobCommand {
     fn witnessing(&self) -> Witnessing {
         match self {
             Self::Commit { .. } | Self::Publish { .. } | Self::Adopt { .. } => Witnessing::Commit,
-            Self::Refuse { .. } | Self::Fail(..) => Witnessing::Needed,
+            Self::Refuse { .. } | Self::Fail(..) | Self::FallBack { .. } => Witnessing::Needed,
             Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } | Self::NoteTask(_) => {
                 Witnessing::NotNeeded
             }
@@ -115,6 +118,7 @@ impl Catalog {
                 self.publish(self.as_confirmed(table, &confirmations)?, Some(record), *summary)?
             }
             Fail(job, failure) => self.fail(job, failure)?,
+            FallBack { job, new_id } => self.fall_back(job, new_id)?,
             NoteTask(task) => self.jobs.tasks.add(&task),
             JobHistory { job, name, job_history } => {
                 self.history_store.write(job, name, job_history)
@@ -129,7 +133,7 @@ impl Catalog {
         request: JobRequest,
         redundancy: Redundancy,
         plan: Option<Plan>,
-        Sources { tables, views }: Sources,
+        Sources { tables, views, fallback }: Sources,
     ) -> Result<(), Denial> {
         self.check_target(&request)?;
         let view = |input| views.iter().find(|view| view.job == input);
@@ -144,7 +148,8 @@ impl Catalog {
         let base = base.map(|base| base.map(|version| version.table.job));
         let refresh =
             request.is_refresh().then_some(Refresh { base, course: None, base_author: None });
-        let mut job = Job { refresh, ..Job::new(job, request, redundancy, input_digests) };
+        let mut job =
+            Job { refresh, fallback, ..Job::new(job, request, redundancy, input_digests) };
         if let (Work::Join(join), Some(plan)) = (&job.request.work, &plan) {
             job.earlier = Earlier::of(join, tables).map(Box::new);
             job.other_digests =

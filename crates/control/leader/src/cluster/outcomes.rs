@@ -14,12 +14,19 @@ impl Log {
         self.when_safe(reply_action(ticket, reply));
     }
 
-    /// Fails the job, unless it has ended already or may have published in object storage.
+    /// Fails the job, unless it has ended already or may have published in object storage. A query whose
+    /// lookup is too large starts over without lookups instead.
     pub fn fail(&mut self, job: JobId, failure: Failure) {
         let failure = self.allowing_for_earlier_runs(job, failure);
         let failure = failure.abridged();
         let jobs = self.catalog().jobs();
         if let Some(running) = jobs.running(job).filter(|_| !jobs.is_irrevocable(job)) {
+            if matches!(failure, Failure::LookupTooLarge { .. }) && running.fallback.is_some() {
+                // It is as random as the old one, and a job falls back only once.
+                let new_id = JobId(!job.0);
+                tracing::warn!(%job, %new_id, %failure, "a query starts over without lookups");
+                return self.must_apply(JobCommand::FallBack { job, new_id });
+            }
             tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
             self.must_apply(JobCommand::Fail(job, failure));
         }

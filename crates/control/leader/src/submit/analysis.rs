@@ -44,6 +44,8 @@ pub(crate) struct Resolution {
     pub result: Schema,
     /// For each name of an earlier stage, a table with its columns and no files.
     pub views: BTreeMap<String, Table>,
+    /// The views and the result of a query's other plan.
+    pub fallback: Option<(BTreeMap<String, Table>, Schema)>,
     pub columns_read: Sides<Vec<String>>,
     /// For each of the table's first files, whether no row of it can pass the predicate.
     pub ruled_out: Sides<Vec<bool>>,
@@ -85,7 +87,7 @@ impl Analysis {
     }
 
     fn resolve(&self) -> Result<Resolution, Failure> {
-        let views = self.resolve_earlier()?;
+        let views = self.resolve_earlier(&self.join, self.seed)?;
         let (spec, resolved) = self.resolve_stage(&self.join.last_stage(), &views)?;
         let ruled_out = Sides::from_fn(|side| {
             let files = self.partition_values[side].iter();
@@ -98,15 +100,29 @@ impl Analysis {
             spec,
             result: resolved.result_schema(),
             views,
+            fallback: self.join.fallback().map(|it| self.resolve_fallback(&it)).transpose()?,
             columns_read,
             ruled_out,
             spreadable,
         })
     }
 
+    fn resolve_fallback(
+        &self,
+        join: &JoinRequest,
+    ) -> Result<(BTreeMap<String, Table>, Schema), Failure> {
+        let views = self.resolve_earlier(join, !self.seed)?;
+        let result = self.resolve_stage(&join.last_stage(), &views)?.1.result_schema();
+        Ok((views, result))
+    }
+
     /// So a query is refused at once, whichever of its stages is at fault.
-    fn resolve_earlier(&self) -> Result<BTreeMap<String, Table>, Failure> {
-        let (mut views, stages) = (BTreeMap::<String, Table>::new(), self.join.stages_before()?);
+    fn resolve_earlier(
+        &self,
+        join: &JoinRequest,
+        first_id: u64,
+    ) -> Result<BTreeMap<String, Table>, Failure> {
+        let (mut views, stages) = (BTreeMap::<String, Table>::new(), join.stages_before()?);
         for (at, stage) in stages.iter().enumerate() {
             let is_later = |&name: &&String| stages[at..].iter().any(|it| it.name == *name);
             if let Some(name) = stage.reads().find(is_later) {
@@ -118,7 +134,7 @@ impl Analysis {
                     Failure::BadJoin(format!("the parts of a UNION ALL do not fit: {error}"))
                 })?;
             }
-            let id = JobId(self.seed.wrapping_add(at as u64));
+            let id = JobId(first_id.wrapping_add(at as u64));
             views.insert(stage.name.clone(), Table::new(id, schema, Vec::new()));
         }
         Ok(views)

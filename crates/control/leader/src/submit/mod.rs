@@ -10,11 +10,12 @@ mod relisting;
 mod resubmission;
 mod store_forecast;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Denial, JobCommand, Sources};
+use lazyjoin_catalog::{Catalog, Denial, Fallback, JobCommand, Sources};
 use lazyjoin_model::{
-    Cuts, Failure, FailureDomain, JobId, JobRequest, Redundancy, Url, Work, WorkerId,
+    Cuts, Failure, FailureDomain, JobId, JobRequest, Redundancy, Table, Url, Work, WorkerId,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
@@ -397,15 +398,21 @@ fn as_logged(request: &JobRequest) -> Box<JobRequest> {
 }
 
 fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Sources {
-    let views = &planned.resolved.views;
-    let (Work::Join(join), false) = (&request.work, views.is_empty()) else {
-        return Sources::default();
-    };
+    let Work::Join(join) = &request.work else { return Sources::default() };
     let table =
         |name| catalog.tables().input(name, &request.input_versions).expect("it is planned");
-    let tables = join.inputs().map(|name| (name, table(name))).chain(views);
-    let tables = tables.map(|(name, table)| (name.clone(), table.job)).collect();
-    Sources { tables, views: views.values().cloned().collect() }
+    let with_inputs = |views: &BTreeMap<String, Table>| {
+        let inputs = join.inputs().map(|name| (name.clone(), table(name).job));
+        let tables = inputs.chain(views.iter().map(|(name, view)| (name.clone(), view.job)));
+        (tables.collect(), views.values().cloned().collect())
+    };
+    let fallback = planned.resolved.fallback.as_ref().map(|(views, result)| {
+        let (tables, views) = with_inputs(views);
+        Fallback { tables, views, result: result.clone() }.into()
+    });
+    let views = Some(&planned.resolved.views).filter(|it| !it.is_empty());
+    let (tables, views) = views.map(with_inputs).unwrap_or_default();
+    Sources { tables, views, fallback }
 }
 
 /// Checks the name or URL of the job's destination. Only a join's temporary input may have a URL as

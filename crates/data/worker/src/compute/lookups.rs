@@ -89,12 +89,8 @@ impl Lookups {
                     lock(&self.damaged_here).insert(scan.location.clone());
                 }
                 if !added.map_err(|fault| of_the_task(fault, &scan.location))? {
-                    return Err(Fault::Unreadable(format!(
-                        "the small tables that every worker must hold, such as that of `{}`, take more \
-                         than the {} MiB that one has for them; filter them, lower --lookup-size, or give more --memory",
-                        scan.location,
-                        bytes_max / MIB
-                    )));
+                    let (file, mib_max) = (scan.location.to_string(), bytes_max / MIB);
+                    return Err(Failure::LookupTooLarge { file, mib_max }.into());
                 }
             }
             rows.finish();

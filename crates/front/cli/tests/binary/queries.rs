@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::Value;
 
-use crate::harness::{Shell, cluster, in_parallel, parquet_files};
+use crate::harness::{Shell, cluster, in_parallel, parquet_files, spec};
 use crate::s3::Lake;
 
 const NIGHTLY_TABLES: [&str; 5] = ["scans", "parcels", "parcel_hist", "depots", "routes"];
@@ -35,6 +36,41 @@ fn a_lookup_of_many_chunks_reaches_the_workers_that_hold_none_of_it() {
                  LEFT JOIN b ON x.k + y.k = b.k AND b.k % 100 = 0";
     assert!(steps(&shell, query, "--lookup-size 64MiB")[0].contains("lookup left"));
     shell.check_queries(&[(query, "--lookup-size 64MiB")], &["a", "b"]);
+}
+
+/// The planner knows the size of `b`, but not that of the text computed from it, nor of a join's result.
+#[test]
+fn a_lookup_that_proves_too_large_becomes_a_large_join() {
+    let Lake { s3, shell } = Lake::alone();
+    let spec = ClusterSpec { env: s3.env(), memory_bytes: 32 << 20, ..spec(2) };
+    let cluster = Cluster::start(spec).unwrap();
+    let shell = shell.on(&cluster);
+    shell.write_query_tables(0);
+    ["b", "c"].iter().for_each(|it| drop(shell.ok(&format!("load {it} {it}"))));
+    let last = "SELECT x.id, strpos(long, y.t) AS found FROM c x FULL JOIN c y USING (id) \
+                LEFT JOIN (SELECT id, rpad(t, 30000, id::TEXT) AS long FROM b) b ON b.id = x.k + y.j";
+    let earlier = &format!("SELECT found, count(*) AS n FROM ({last}) GROUP BY ALL");
+    for (query, out) in [(last, "last"), (earlier, "earlier")] {
+        assert!(steps(&shell, query, "")[0].contains("lookup left"));
+        let planned = steps(&shell, query, "").len();
+        for (at, flags) in ["", "--refresh", "--refresh"].into_iter().enumerate() {
+            let table = format!("{out}{}", flags.len());
+            for into in [&table, &format!("s3://lake/{table}")] {
+                let job = format!("{out}-{at}-{}", into.len());
+                let command = format!("sql `{query}` --into {into} {flags} --job-id {job}");
+                let summary = shell.json(&command);
+                assert!(summary["stages"].as_array().unwrap().len() >= planned, "{summary}");
+                assert!(!shell.json(&command)["warnings"].to_string().contains("does not reflect"));
+            }
+            let (copy, seen) = (format!("{out}-copy{at}"), format!("{out}-kept{at}"));
+            shell.ok(&format!("sql `FROM 's3://lake/{table}'` --into {copy}"));
+            shell.ok(&format!("export {copy} {copy}"));
+            shell.ok(&format!("export {table} {seen}"));
+            let wrong = shell.differences_from_duckdb(&[(copy, query), (seen, query)], &["b", "c"]);
+            assert_eq!(wrong, [""; 0]);
+        }
+    }
+    cluster.ensure_none_ended().unwrap();
 }
 
 #[test]

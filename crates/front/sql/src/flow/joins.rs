@@ -44,7 +44,8 @@ impl Planner<'_> {
             *key = key.as_column().and_then(|it| self.sql_value(it)).unwrap_or(key.clone());
         }
         let can_look_up = |side: Side| {
-            on.nearest.is_none()
+            self.may_look_up
+                && on.nearest.is_none()
                 && !on.keys.iter().any(Key::is_nested)
                 && !on.how.emits_alone(side)
                 && (side == Side::Right || on.how.emits_pairs())
