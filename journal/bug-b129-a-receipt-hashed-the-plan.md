@@ -14,3 +14,8 @@ A longer old plan matches only if it is planned alike today. An old receipt cann
 **Cost.** One stored field, and up to 500,000 hashes when a receipt does not match at once. 48ea14f5 refuses to repeat a statement that this release has committed.
 
 **Tests.** `a_statement_is_repeated_under_another_plan_but_not_with_its_tables_swapped`, in `cli/tests/binary/earlier_runs.rs`, and the unit test of old receipts.
+
+## A bug that the fix caused
+
+A statement of one table that reused another job's id hung until its stall timeout. With one table, every fourth old plan is one read longer, so the search hashed lists of up to 125,000 reads.
+It now stops at about 1,000. The model that fixed SQL saw it in `a_job_id_stands_for_its_statement_whatever_the_plan`.

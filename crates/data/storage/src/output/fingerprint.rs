@@ -8,6 +8,8 @@ use xxhash_rust::xxh3::Xxh3;
 
 /// So many take a few hundredths of a second to try.
 const OLD_PLANS_MAX: usize = 500_000;
+/// With one table, the lists differ in little but their length, and so soon get long.
+const OLD_PLANS_OF_ONE_TABLE_MAX: usize = 4096;
 
 /// The digest of a table, unless that is the job's destination, whose files its own commit changes.
 type Read = Option<Checksum>;
@@ -61,7 +63,12 @@ impl Run<'_> {
             }
             tables.iter().all(|it| reads.contains(it)) && self.hash(&reads) == fingerprint
         };
-        !tables.is_empty() && (0..OLD_PLANS_MAX).any(fits)
+        let plans = match tables.len() {
+            0 => 0,
+            1 => OLD_PLANS_OF_ONE_TABLE_MAX,
+            _ => OLD_PLANS_MAX,
+        };
+        (0..plans).any(fits)
     }
 
     fn statement_tables(&self) -> Vec<Read> {
