@@ -8,6 +8,22 @@
 
 **A wrong first try** kept every failed job failed. `the_files_of_a_forgotten_commit_outlast_the_failure_of_its_job` then failed: after every node has gone back to a backup, a confirmed commit looks just the same, and must come back. So a failed job whose table's name is free still becomes committed.
 
-**What is left.** If every coordinator then loses its disk too, nothing disproves the record, and the replacement takes effect. A fix needs each record to carry its log position, and the workers to keep enough of the log's history to tell a lost branch. That is a change of the workers' format, and was not attempted. To believe only a majority of records was rejected on paper: a confirmed drop would be undone when its witnesses are away.
+**What that left.** If every coordinator then lost its disk too, nothing disproved the record, and the replacement took effect. That first fix also caused [B121](bug-b121-a-second-recovery-trusts-the-first.md).
 
-**Tests.** The two `a_replacement_that_was_never_confirmed_...` in `recovering.rs` plant the record and the manifest. The one with a lost catalog is expected to fail. Neither covers the state of the cancelled job, which only the finder's script checks.
+**The second fix removes the cause.** Workers get a manifest or a record only once its entry is settled: its position has been witnessed, and the term confirmed since (`leader/cluster/round.rs`).
+That is what a reply to a client rests on, so no log can go on without such an entry. The drops that overtake a commit on full disks follow the same rule. No format and no message has changed.
+
+**Options that were rejected on paper.**
+
+- Each record carries its log position, and workers keep the log's history. A record is an empty file, so that a full disk can take it. And a recovery continues its history through every mark that it sees, which makes a lost branch look like a true one.
+- A working leader has workers erase the records that it knows to be false. That does nothing if those workers return only after the catalog is lost.
+- The older of two versions keeps the name unless there is a record. That is wrong when the lost replacement is older than a confirmed one.
+- Only a majority of records is believed. A confirmed drop would be undone when its witnesses are away.
+
+**Cost,** counted and not timed. A new table waits for the witnesses and then for its keepers, where it waited for both at once. A drop or a replacement takes one more exchange with every worker. Each also takes one more confirmation of the term.
+
+**What is left.** A false record that an earlier release has written is the same empty file as a true one, so with no catalog nothing can tell them apart. A working catalog still overrules it, for the versions that were committed since its last recovery.
+
+**Tests.** `no_worker_gets_a_manifest_or_a_record_of_an_entry_that_the_log_may_lose`, among the leader's scripted tests. The two `a_replacement_that_was_never_confirmed_...` in `recovering.rs` plant what an earlier release could leave. The one with a lost catalog is expected to fail.
+
+**A mistake on the way.** A round is abandoned if one of its tables goes before it has a manifest. The first version then abandoned every following round too, which hung about 1 in 130 seeds of the simulator.

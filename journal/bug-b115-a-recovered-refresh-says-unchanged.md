@@ -4,4 +4,6 @@ A model that tested the operator's tools found it. The rows are right, and `refr
 
 A recovered job has an empty summary, and `refreshed` in `cli/src/summary.rs` fills the gap with `unchanged`.
 
-It is open, and no fix was tried. `a_repeat_after_a_recovery_does_not_call_a_full_refresh_unchanged`, in `cli/tests/binary/outcomes.rs`, is expected to fail.
+**Fix.** It says `written`. Only a refresh that wrote a version has a manifest or a receipt, so that much is certain. To say `full` would be a guess, and to keep the kind in the manifest would not help those that are stored already.
+
+**Test.** `a_repeat_after_a_recovery_does_not_call_a_full_refresh_unchanged`, in `cli/tests/binary/outcomes.rs`.

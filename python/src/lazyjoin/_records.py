@@ -35,7 +35,7 @@ class Summary:
         )
 
     @property
-    def refresh(self) -> Literal["full", "incremental", "unchanged"] | None:
+    def refresh(self) -> Literal["full", "incremental", "unchanged", "written"] | None:
         """What a join with `refresh` did."""
         return self.details.get("refresh")
 

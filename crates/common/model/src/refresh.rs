@@ -137,6 +137,9 @@ pub enum RefreshKind {
     Incremental,
     /// This version of the table was right already, so nothing was written.
     Unchanged(JobId),
+    /// It wrote a version, in full or not. Only clients say so, of a job whose summary is lost.
+    #[serde(skip)]
+    Written,
 }
 
 impl Record {

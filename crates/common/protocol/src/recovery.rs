@@ -32,6 +32,8 @@ pub enum RecoveryStep {
     Discard(JobId),
     /// Tells the catalog of spent job names and revoked keys. It comes before `Prepare`.
     Recall(Vec<Fact>),
+    /// Changes nothing. Asks which stored files a table needs, if no worker has its manifest.
+    Files(JobId),
 }
 
 /// What the coordinators know.

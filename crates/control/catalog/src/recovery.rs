@@ -24,7 +24,7 @@ pub struct Recovery {
     /// the quorum is formed again.
     epoch: u64,
     /// The versions that were dropped or replaced, oldest first. A recovery must not bring them
-    /// back.
+    /// back. A refresh that wrote no version counts too, since no manifest tells that it has run.
     dropped: VecDeque<Dropped>,
     /// A majority of the workers has a record of the drops and revocations up to this sequence.
     drops_recorded: u64,
@@ -62,6 +62,11 @@ impl Recovery {
     /// The sequence at which the version was dropped or replaced, if that is remembered.
     pub(crate) fn dropped_at(&self, version: JobId) -> Option<u64> {
         self.dropped.iter().rev().find(|it| it.version == version).map(|it| it.sequence)
+    }
+
+    /// Whether workers may lack the record of a drop after one sequence and up to another.
+    pub fn has_unrecorded_drops(&self, after: u64, until: u64) -> bool {
+        self.drops_between(after.max(self.drops_recorded), until).next().is_some()
     }
 
     /// The drops up to `sequence` of which workers may have no record yet.

@@ -244,6 +244,9 @@ impl Tables {
             let version = self.versions.get_mut(&job).expect("a name has a version");
             version.name = fallback_name(&version.name, job);
             displaced = self.names.insert(version.name.clone(), job);
+            // Or a later recovery would give it the name back, once its successor is dropped.
+            self.note_manifest_stored(job);
+            self.without_manifest.push(job);
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use lazyjoin_catalog::{Catalog, Job, Past, RecoveryCommand, TableCommand, Version};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{
-    Failure, InputHistory, JobId, Outcome, RecoveryState, Table, Timestamp, WorkerId, fallback_name,
+    Failure, InputHistory, JobId, Outcome, Table, Timestamp, WorkerId, fallback_name,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
@@ -44,6 +44,12 @@ pub fn take_step(
     match step {
         RecoveryStep::Status | RecoveryStep::FormQuorum => {
             return status(keepers, cluster.observer());
+        }
+        RecoveryStep::Files(version) => {
+            let table = cluster.catalog().tables().table(version);
+            let files = table.into_iter().flat_map(Table::needed_files);
+            let stored = files.filter_map(|it| Some((it.location.segment()?, it.stats)));
+            return Ok(Response::StoredFiles(stored.collect()));
         }
         RecoveryStep::Recall(facts) => {
             cluster.log.must_apply(RecoveryCommand::Recall(facts));
@@ -87,10 +93,9 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
     let workers = roster.iter().filter(|(id, it)| !it.site.is_ephemeral() || is_of_use(*id));
     let workers = workers.map(|(id, it)| (it.address.clone(), outbox.is_in_session(id)));
     let tables = catalog.tables().all_named();
-    let stands = |version: &&Version| match catalog.recovery().state() {
-        RecoveryState::NotNeeded => true,
-        RecoveryState::Partial => version.order.epoch == catalog.recovery().epoch(),
-        RecoveryState::Required => false,
+    // A version that a recovery has restored is only as certain as the disks that it saw.
+    let stands = |version: &&Version| {
+        !catalog.needs_recovery() && version.order.epoch == catalog.recovery().epoch()
     };
     let standing = catalog.tables().all_named().map(|(_, version)| version).filter(stands);
     Ok(Response::RecoveryStatus(RecoveryStatus {

@@ -70,7 +70,8 @@ pub async fn recover(client: &Client, args: &RecoverArgs) -> CliResult {
 }
 
 fn error_if_incomplete(found: &RecoveryReport) -> Option<CliError> {
-    let broken = found.tables.iter().filter(|table| table.files_missing > 0).count();
+    let broken =
+        found.tables.iter().filter(|table| table.files_missing > 0).count() + found.lost.len();
     if !found.is_conclusive() {
         let message = match found.absent.len() as u64 {
             0 => "no worker has a manifest, so there may be workers that have not been started; \
@@ -113,6 +114,10 @@ fn text(found: &RecoveryReport, is_dry_run: bool) -> String {
     text += &section(
         "kept as the coordinators have them, since no manifest was found; see `lazyjoin tables`",
         found.unchecked.iter().map(|name| format!("`{name}`")),
+    );
+    text += &section(
+        "of those, these have files that are missing or damaged",
+        found.lost.iter().map(|name| format!("`{name}`")),
     );
     text += &section(
         "left out, since they had been dropped or replaced",
@@ -164,6 +169,7 @@ fn json(found: &RecoveryReport, is_dry_run: bool) -> Value {
         "absent_workers": absent.collect::<Value>(),
         "tables": found.tables.iter().map(table_json).collect::<Value>(),
         "unchecked": found.unchecked,
+        "lost": found.lost,
         "dropped": dropped.collect::<Value>(),
         "unreadable": unreadable.collect::<Value>(),
         "leftovers": leftovers.collect::<Value>(),

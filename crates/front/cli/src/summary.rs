@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, Checks, JobId, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side,
-    StageSummary, Summary, Traffic, Work, WorkerShare,
+    Bottleneck, Checks, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, StageSummary,
+    Summary, Traffic, Work, WorkerShare,
 };
 use serde_json::{Value, json};
 
@@ -113,7 +113,7 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
 /// A job that has found its commit in its table knows only the totals.
 fn refreshed(request: &JobRequest, summary: &Summary) -> Option<Refreshed> {
     let reason = "an earlier run of this job had committed".into();
-    let found = Refreshed { kind: RefreshKind::Unchanged(JobId(0)), reason };
+    let found = Refreshed { kind: RefreshKind::Written, reason };
     summary.refresh.clone().or(request.is_refresh().then_some(found))
 }
 

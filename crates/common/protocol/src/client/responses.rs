@@ -1,6 +1,6 @@
 //! The answer to a request that succeeded, grouped by subject.
 
-use lazyjoin_model::{Address, ClusterId, KeyRecord, Table};
+use lazyjoin_model::{Address, ClusterId, FileStats, KeyRecord, SegmentId, Table};
 use serde::{Deserialize, Serialize};
 
 use super::{JobStatus, ListedJob, Refusal, Retirement, Status, TableStatus, WorkerStatus};
@@ -41,4 +41,5 @@ pub enum Response {
     JobName(String),
     Jobs(Vec<ListedJob>),
     Forecast(Box<Forecast>),
+    StoredFiles(Vec<(SegmentId, FileStats)>),
 }

@@ -174,6 +174,7 @@ impl Catalog {
     ) -> Result<(), Denial> {
         let running = self.jobs.revocable(job)?;
         let (redundancy, checks) = (running.redundancy, running.request.checks());
+        let is_name_chosen = !running.request.is_name_generated;
         let Some(Ok((base, true))) = self.base_of(job) else { return Err(Denial::WrongStage) };
         if let Some(by) = &confirmations {
             for TableFile { location, holders, .. } in base.table.all_files() {
@@ -193,6 +194,9 @@ impl Catalog {
         summary.table_version = base.table.origin.map(|origin| origin.version);
         summary.unchanged_since = self.refresh_mut(job)?.base_author;
         self.end(job, Outcome::Committed(summary));
+        if is_name_chosen {
+            self.note_drop(job);
+        }
         self.note_end(job);
         Ok(())
     }

@@ -5,32 +5,21 @@
 //! only replaced, since a recovery would then find neither that nor its successor.
 
 use lazyjoin_catalog::Catalog;
-use lazyjoin_model::{JobId, Outcome, WitnessedPosition, WorkerId};
-use lazyjoin_protocol::session::Answer;
+use lazyjoin_model::{JobId, Outcome, WitnessedPosition};
 
 use super::outbox::{Outbox, Topic};
-use super::witnesses::{Context, Witnesses};
+use super::round::{Phase, Round};
+use super::witnesses::Context;
 
 /// The rounds of witnessing that confirm drops ahead of such a commit.
 #[derive(Default)]
 pub(super) struct EarlyDrops {
-    round: Option<Witnesses>,
+    pub round: Option<Round>,
     /// The sequence that the last such round covered.
     pub witnessed: u64,
 }
 
 impl EarlyDrops {
-    /// Includes a worker that has just connected in the round.
-    pub fn ask(&self, worker: WorkerId, outbox: &mut Outbox) {
-        self.round.iter().for_each(|round| round.ask_worker(worker, outbox));
-    }
-
-    pub fn hear(&mut self, worker: WorkerId, sequence: u64, answer: &Answer) {
-        if let Some(round) = self.round.as_mut().filter(|it| it.sequence <= sequence) {
-            round.hear(worker, answer);
-        }
-    }
-
     pub fn stop(&mut self) {
         self.round = None;
     }
@@ -43,17 +32,25 @@ impl EarlyDrops {
         context: Context,
         outbox: &mut Outbox,
     ) -> Option<u64> {
-        let now = context.fleet.now();
-        if let Some((position, sequence)) = due.filter(|_| self.round.is_none()) {
-            let drops = context.catalog.unrecorded_requested_drops(sequence);
-            self.round =
-                Some(Witnesses::ask(position, drops, sequence, Topic::EarlyDrops, now, outbox));
+        if let Some(due) = due.filter(|_| self.round.is_none()) {
+            self.round = Some(Round::begin(due, Vec::new(), context, outbox));
         }
-        let has_ended = |it: &mut Witnesses| it.are_enough(context) && it.shortfall(context) == 0;
-        let ended = self.round.take_if(has_ended).map(|round| round.sequence);
-        self.witnessed = ended.unwrap_or(self.witnessed);
-        self.round.iter_mut().for_each(|round| round.retry(now, outbox));
-        ended
+        let round = self.round.as_mut()?;
+        let sequence = round.witnesses.sequence;
+        if !round.witnesses.are_enough(context) || round.witnesses.shortfall(context) > 0 {
+            round.witnesses.retry(context.fleet.now(), outbox);
+            return None;
+        }
+        let drops = context.catalog.unrecorded_requested_drops(sequence);
+        if drops.is_empty() || round.phase == Phase::Recording {
+            (self.round, self.witnessed) = (None, sequence);
+            return Some(sequence);
+        }
+        round.pass(Phase::Witnessing, Phase::Witnessed);
+        if round.phase == Phase::Settled {
+            round.record(drops, Topic::EarlyDrops, context, outbox);
+        }
+        None
     }
 }
 

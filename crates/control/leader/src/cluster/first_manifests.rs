@@ -36,8 +36,14 @@ pub(super) struct FirstManifests {
 
 impl FirstManifests {
     /// Nobody is asked before [`FirstManifests::advance`].
-    pub fn new(cluster: ClusterId, tables: Vec<JobId>, now: Duration) -> FirstManifests {
-        let (unkept, began_at, retry_at) = (tables.iter().copied().collect(), now, now);
+    pub fn new(
+        cluster: ClusterId,
+        tables: Vec<JobId>,
+        catalog: &Catalog,
+        now: Duration,
+    ) -> FirstManifests {
+        let present = tables.iter().copied().filter(|&job| catalog.tables().version(job).is_some());
+        let (unkept, began_at, retry_at) = (present.collect(), now, now);
         let (keepers, refusals, had_turns) = Default::default();
         FirstManifests { cluster, tables, unkept, keepers, refusals, had_turns, began_at, retry_at }
     }

@@ -13,6 +13,8 @@
 //! applied --> logged by a majority --> witnessed by workers --> term confirmed --> released
 //! ```
 //!
+//! Before a commit or a drop is released, workers also [store its manifest and its records](super::round).
+//!
 //! A decision that cannot be witnessed would hold up all that follows it. So reads are
 //! then answered from [the catalog without it](Log::confirmed_instead). Only what
 //! [makes room](super::early_drops) overtakes a commit whose manifest the workers refuse.
@@ -31,8 +33,9 @@ use lazyjoin_scheduler::Fleet;
 
 use super::early_drops::{EarlyDrops, is_needless};
 use super::first_manifests::FirstManifests;
+use super::round::{Phase, Round};
 use super::witness_changes::{Review, Stage, Step, WitnessChanges};
-use super::witnesses::{Context, Witnesses, absence};
+use super::witnesses::{Context, absence};
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::interface::Action;
 
@@ -61,13 +64,10 @@ pub(crate) struct Log {
     to_witness: u64,
     /// What `to_witness` was before the oldest decision that has been pending ever since.
     before_decisions: u64,
-    /// The sequence of the command before that decision.
-    last_undecided: u64,
     /// Enough workers have witnessed the log up to this sequence.
     witnessed: u64,
-    /// The round that is to begin once its manifests are stored.
-    next_round: Option<NextRound>,
-    round: Option<Round>,
+    /// With the manifests of the new tables that it covers.
+    round: Option<(Round, FirstManifests)>,
     early_drops: EarlyDrops,
     changes: WitnessChanges,
     /// A cluster that lives in one process never restarts from its disks, and has no operator to wait
@@ -79,20 +79,6 @@ pub(crate) struct Log {
     held: Vec<Held>,
     /// The actions that wait for the [`Action::Confirm`] in flight.
     confirming: Option<Vec<Action>>,
-}
-
-/// One attempt to have the workers witness the log. It also stores the manifests of new tables.
-struct Round {
-    witnesses: Witnesses,
-    manifests: FirstManifests,
-}
-
-/// A record that a version was replaced keeps any recovery from bringing it back. So workers are asked
-/// for that record only once the manifest of its successor is stored, or a power cut could leave neither.
-struct NextRound {
-    position: WitnessedPosition,
-    sequence: u64,
-    manifests: FirstManifests,
 }
 
 /// An action that waits until the log is logged and witnessed up to these sequences.
@@ -135,14 +121,15 @@ impl Log {
         }
         if self.catalog.unwitnessed_decision().is_none() {
             self.before_decisions = self.to_witness;
-            self.last_undecided = self.catalog.sequence();
         }
+        let owed = self.catalog.tables().without_manifest().to_vec();
         let verdict = self.catalog.apply(command.clone());
         let sequence = self.catalog.sequence();
         if verdict.is_ok() && command.needs_witnesses() {
             self.to_witness = sequence;
-            let wanted = self.catalog.tables().without_manifest();
-            let published = command.publishes().filter(|job| wanted.contains(job));
+            let wanted = self.catalog.tables().without_manifest().iter().copied();
+            let published =
+                wanted.filter(|job| command.publishes() == Some(*job) || !owed.contains(job));
             self.manifests.extend(published.map(|job| (sequence, job)));
         }
         if !command.can_wait() {
@@ -183,15 +170,18 @@ impl Log {
     /// Why the log has not been witnessed, if that is overdue.
     pub fn obstacle(&self, fleet: &Fleet) -> Option<String> {
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
-        let next = self.next_round.as_ref().map(|next| &next.manifests);
-        let manifests = self.round.as_ref().map(|round| &round.manifests).or(next)?;
-        let witnesses = self.round.as_ref().and_then(|round| round.witnesses.obstacle(context));
-        witnesses.or_else(|| manifests.obstacle(&self.catalog, fleet))
+        let (round, manifests) = self.round.as_ref()?;
+        round.witnesses.obstacle(context).or_else(|| manifests.obstacle(&self.catalog, fleet))
     }
 
+    /// The manifests that workers are being asked to store.
     fn first_manifests(&mut self) -> Option<&mut FirstManifests> {
-        let next = self.next_round.as_mut().map(|next| &mut next.manifests);
-        self.round.as_mut().map(|round| &mut round.manifests).or(next)
+        let (round, manifests) = self.round.as_mut()?;
+        (round.phase >= Phase::Settled).then_some(manifests)
+    }
+
+    fn rounds(&mut self) -> impl Iterator<Item = &mut Round> {
+        self.round.iter_mut().map(|(round, _)| round).chain(&mut self.early_drops.round)
     }
 
     /// Call it whenever a worker has stored a manifest, has failed to, or has listed its own.
@@ -214,14 +204,10 @@ impl Log {
     }
 
     /// Whether the failures from before the unconfirmed decisions may be told while a round is overdue.
-    /// The round must cover them, and have its quorum unless that is out of reach. While it waits for a
-    /// manifest to begin, an earlier round must have covered them, and none of those decisions.
+    /// The round must cover them, and have its quorum unless that is out of reach.
     pub fn may_tell_failures(&self, fleet: &Fleet) -> bool {
-        if self.next_round.is_some() && self.catalog.unwitnessed_decision().is_some() {
-            return (self.before_decisions.max(1)..=self.last_undecided).contains(&self.witnessed);
-        }
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
-        self.round.as_ref().is_some_and(|Round { witnesses, .. }| {
+        self.round.as_ref().is_some_and(|(Round { witnesses, .. }, _)| {
             self.before_decisions <= witnesses.sequence
                 && (witnesses.shortfall(context) == 0 || witnesses.is_out_of_reach(context))
         })
@@ -272,18 +258,13 @@ impl Log {
         self.position = Some(position);
     }
 
-    pub fn witnessed(&mut self, worker: WorkerId, sequence: u64, answer: &Answer) {
+    pub fn witnessed(&mut self, worker: WorkerId, topic: &Topic, answer: &Answer) {
         self.changes.hear(worker, matches!(answer, Answer::Synced));
-        if let Some(round) = self.round.as_mut().filter(|it| it.witnesses.sequence <= sequence) {
-            round.witnesses.hear(worker, answer);
-        }
-    }
-
-    pub fn witnessed_early_drops(&mut self, worker: WorkerId, sequence: u64, answer: &Answer) {
-        self.early_drops.hear(worker, sequence, answer);
+        self.rounds().for_each(|round| round.witnesses.hear(worker, topic, answer));
     }
 
     pub fn confirmed(&mut self, outbox: &mut Outbox) {
+        self.rounds().for_each(|round| round.pass(Phase::Confirming, Phase::Settled));
         if self.changes.stage == Stage::Confirming {
             let next = self.catalog.witnesses().next.clone().expect("a change is under way");
             self.must_apply(QuorumCommand::SetWitnesses(WitnessSets::of(next)));
@@ -304,12 +285,13 @@ impl Log {
         if self.is_lasting {
             self.changes.note_session(worker, &self.catalog);
         }
-        self.early_drops.ask(worker, outbox);
+        for round in self.rounds().filter(|round| round.phase == Phase::Recording) {
+            round.witnesses.ask_worker(worker, outbox);
+        }
         if let Some(position) = self.position {
             // Later drops wait for their own round.
-            let sequence = self.round.as_ref().map_or(self.witnessed, |it| it.witnesses.sequence);
-            let question = Question::Witness(position, self.facts(sequence, true));
-            outbox.ask(worker, question, Topic::Witness(sequence));
+            let question = Question::Witness(position, facts(&self.catalog, self.witnessed, true));
+            outbox.ask(worker, question, Topic::Witness(self.logged));
         }
     }
 
@@ -322,7 +304,7 @@ impl Log {
         // A manifest that the last leader left unstored needs its holders to have found this one.
         let is_early = self.witnessed == 0 && awaited > 0 && !self.manifests.is_empty();
         let is_due = !is_early && self.witnessed < self.to_witness.min(self.logged);
-        if self.round.is_none() && (is_due || self.next_round.is_some()) {
+        if self.round.is_none() && is_due {
             self.begin_round(fleet, outbox);
             self.end_round(fleet, awaited, outbox);
         }
@@ -354,7 +336,9 @@ impl Log {
             if self.changes.stage == Stage::Witnessed {
                 self.changes.stage = Stage::Confirming;
             }
-            if !ready.is_empty() || self.changes.stage == Stage::Confirming {
+            self.rounds().for_each(|round| round.pass(Phase::Witnessed, Phase::Confirming));
+            let is_round_waiting = self.rounds().any(|round| round.phase == Phase::Confirming);
+            if !ready.is_empty() || is_round_waiting || self.changes.stage == Stage::Confirming {
                 self.confirming = Some(ready);
                 outbox.push(Action::Confirm);
             }
@@ -409,60 +393,57 @@ impl Log {
 
     /// A version that is gone can have no manifest, so another round must take in what ended it.
     fn abandon_overtaken_round(&mut self) {
-        let round = self.round.take_if(|it| it.manifests.is_overtaken(&self.catalog));
-        let next = self.next_round.take_if(|it| it.manifests.is_overtaken(&self.catalog));
-        let round = round.map(|it| (it.witnesses.sequence, it.manifests));
-        if let Some((sequence, manifests)) = round.or(next.map(|it| (it.sequence, it.manifests))) {
+        if let Some((round, manifests)) = self.round.take_if(|it| it.1.is_overtaken(&self.catalog))
+        {
+            let sequence = round.witnesses.sequence;
             manifests.tables.iter().for_each(|&job| self.manifests.push_front((sequence, job)));
             self.flush();
         }
     }
 
-    /// Does nothing more than ask for the manifests, if those must come first. Call it again then.
     fn begin_round(&mut self, fleet: &Fleet, outbox: &mut Outbox) {
-        let Some(mut next) = self.next_round.take().or_else(|| self.plan_round(fleet)) else {
-            return;
-        };
-        let has_drops = !self.catalog.recovery().unrecorded_drops(next.sequence).is_empty();
-        next.manifests.advance(self.is_lasting, &self.catalog, fleet, outbox);
-        if has_drops && !next.manifests.are_stored(fleet, outbox) {
-            self.next_round = Some(next);
-            return;
-        }
-        let NextRound { position, sequence, manifests } = next;
-        let facts = self.facts(sequence, self.catalog.recovery().has_unrecorded_revocation());
-        let witnesses =
-            Witnesses::ask(position, facts, sequence, Topic::Witness, fleet.now(), outbox);
-        self.round = Some(Round { witnesses, manifests });
-    }
-
-    fn plan_round(&mut self, fleet: &Fleet) -> Option<NextRound> {
-        let (position, sequence) = (self.position?, self.logged);
+        let (Some(position), sequence) = (self.position, self.logged) else { return };
         // A version that is gone already has no manifest, so the round must take in what ended it.
         let is_gone =
             |it: &(u64, JobId)| it.0 <= sequence && self.catalog.tables().version(it.1).is_none();
         if sequence < self.to_witness && self.manifests.iter().any(is_gone) {
-            return None;
+            return;
         }
         let due = std::iter::from_fn(|| self.manifests.pop_front_if(|(at, _)| *at <= sequence));
         let tables = due.map(|(_, job)| job).collect();
-        let manifests = FirstManifests::new(position.cluster, tables, fleet.now());
-        Some(NextRound { position, sequence, manifests })
+        let manifests = FirstManifests::new(position.cluster, tables, &self.catalog, fleet.now());
+        let facts = facts(
+            &self.catalog,
+            self.witnessed,
+            self.catalog.recovery().has_unrecorded_revocation(),
+        );
+        let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
+        self.round = Some((Round::begin((position, sequence), facts, context, outbox), manifests));
     }
 
-    /// Ends the round if it has enough witnesses, and its manifests are stored.
+    /// Takes the round through its phases, and ends it once its manifests and records are stored.
     fn end_round(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
-        let Some(Round { witnesses, manifests }) = &mut self.round else { return };
-        manifests.advance(self.is_lasting, &self.catalog, fleet, outbox);
+        let Some((round, manifests)) = &mut self.round else { return };
         let (roster, decision) = (self.catalog.roster(), self.catalog.unwitnessed_decision());
         let context = Context { fleet, catalog: &self.catalog, awaited };
-        if !witnesses.are_enough(context) {
-            witnesses.retry(fleet.now(), outbox);
-            return;
+        if !round.witnesses.are_enough(context) {
+            return round.witnesses.retry(fleet.now(), outbox);
         }
+        let (recovery, sequence) = (self.catalog.recovery(), round.witnesses.sequence);
+        let has_drops = recovery.has_unrecorded_drops(self.witnessed, sequence);
+        if round.phase < Phase::Settled && (has_drops || !manifests.tables.is_empty()) {
+            return round.pass(Phase::Witnessing, Phase::Witnessed);
+        }
+        manifests.advance(self.is_lasting, &self.catalog, fleet, outbox);
         if !manifests.are_stored(fleet, outbox) {
             return;
         }
+        if has_drops && round.phase == Phase::Settled {
+            let facts = facts(&self.catalog, sequence, recovery.has_unrecorded_revocation());
+            round.record(facts, Topic::Records, context, outbox);
+            return self.end_round(fleet, awaited, outbox);
+        }
+        let witnesses = &round.witnesses;
         tracing::debug!(position = ?witnesses.position, "witnessed");
         let previous = std::mem::replace(&mut self.witnessed, witnesses.sequence);
         if matches!(self.changes.stage, Stage::Witnessing(at) if at <= self.witnessed)
@@ -473,7 +454,7 @@ impl Log {
         if witnesses.have_recorded_drops(roster) {
             self.must_apply(TableCommand::DropsRecorded(self.witnessed));
         }
-        for job in self.round.take().into_iter().flat_map(|round| round.manifests.tables) {
+        for job in self.round.take().into_iter().flat_map(|(_, manifests)| manifests.tables) {
             self.must_apply(TableCommand::ManifestStored(job));
         }
         // The round may have covered earlier decisions than the newest.
@@ -502,15 +483,15 @@ impl Log {
             }
         }
     }
+}
 
-    /// What each witness must record, so that no recovery undoes it.
-    fn facts(&self, sequence: u64, with_revocations: bool) -> Vec<Fact> {
-        let mut facts = self.catalog.unrecorded_drops(sequence);
-        if with_revocations {
-            facts.extend(self.catalog.keys().facts());
-        }
-        facts
+/// What each witness must record, so that no recovery undoes it.
+fn facts(catalog: &Catalog, drops_until: u64, with_revocations: bool) -> Vec<Fact> {
+    let mut facts = catalog.unrecorded_drops(drops_until);
+    if with_revocations {
+        facts.extend(catalog.keys().facts());
     }
+    facts
 }
 
 /// A command must fit both the log and, since its table or plan is sent to workers, a message.

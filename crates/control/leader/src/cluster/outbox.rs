@@ -32,6 +32,8 @@ pub(crate) struct Outbox {
 pub(crate) enum Topic {
     /// To witness the log up to this sequence.
     Witness(u64),
+    /// To keep records of the drops and replacements up to this sequence.
+    Records(u64),
     /// The same, for the deletions that make room for a manifest.
     EarlyDrops(u64),
     /// Whether the worker still runs, now that this other incarnation has asked for its address.

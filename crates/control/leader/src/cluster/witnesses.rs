@@ -101,8 +101,16 @@ impl Witnesses {
         outbox.ask(worker, question, (self.topic)(self.sequence));
     }
 
-    pub fn hear(&mut self, worker: WorkerId, answer: &Answer) {
+    fn is_answered_by(&self, topic: &Topic) -> bool {
+        let (Topic::Witness(at) | Topic::Records(at) | Topic::EarlyDrops(at)) = *topic else {
+            return false;
+        };
+        self.sequence <= at && *topic == (self.topic)(at)
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, topic: &Topic, answer: &Answer) {
         match answer {
+            _ if !self.is_answered_by(topic) => {}
             Answer::Synced => {
                 self.failed.remove(&worker);
                 self.synced.insert(worker);
@@ -120,8 +128,7 @@ impl Witnesses {
         }
         self.retried_at = now;
         for &worker in self.failed.keys() {
-            let is_ours = |topic: &Topic| matches!(*topic, Topic::Witness(at) | Topic::EarlyDrops(at) if *topic == (self.topic)(at));
-            if !outbox.is_asking(worker, is_ours) {
+            if !outbox.is_asking(worker, |topic| self.is_answered_by(topic)) {
                 self.ask_worker(worker, outbox);
             }
         }

@@ -373,9 +373,8 @@ impl Leader {
         let Leader { cluster, jobs, maintenance, .. } = self;
         let cluster = &mut cluster.director();
         match topic {
-            Topic::Witness(sequence) => cluster.log.witnessed(worker, sequence, &answer),
-            Topic::EarlyDrops(sequence) => {
-                cluster.log.witnessed_early_drops(worker, sequence, &answer)
+            Topic::Witness(_) | Topic::Records(_) | Topic::EarlyDrops(_) => {
+                cluster.log.witnessed(worker, &topic, &answer)
             }
             Topic::Rival(rival) => {
                 self.sessions.addresses.refuse_rival(worker, rival, &mut cluster.proposer())

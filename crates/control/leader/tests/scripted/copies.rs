@@ -306,10 +306,12 @@ fn a_table_that_commits_while_every_worker_is_retiring_is_not_confirmed_without_
     script.answer_all(confirms, SOUND);
     script.witness_and_confirm();
     assert!(script.commands().any(|it| matches!(it, Command::Job(JobCommand::Publish { .. }))));
-    assert!(script.asked_of(keeps).is_some());
-    script.answer_all(keeps, Answer::Failed { file: None, fault: Fault::DiskFull });
+    assert!(!is_confirmed(&script));
 
     (0..2).for_each(|worker| retire(&mut script, worker, None));
+    script.witness_and_confirm();
+    assert!(script.asked_of(keeps).is_some());
+    script.answer_all(keeps, Answer::Failed { file: None, fault: Fault::DiskFull });
     script.witness_and_confirm();
     assert!(!is_confirmed(&script));
     wait(&mut script);

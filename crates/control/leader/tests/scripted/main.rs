@@ -114,13 +114,15 @@ fn a_manifest_that_one_leader_did_not_store_is_stored_by_the_next() {
         let (mut script, _) = uploaded();
         script.answer_all(witnesses, Answer::Synced);
         script.answer_all(confirms, Answer::MissingCopies(vec![]));
-        script.answer_all(witnesses, Answer::Synced);
+        script.witness_and_confirm();
         assert!(script.asked_of(keeps).is_some());
         if was_stored {
             script.answer_all(keeps, Answer::Synced);
         }
         script.feed([Input::Tick]);
-        script.with_next_leader().asked_of(keeps).is_some()
+        let mut script = script.with_next_leader();
+        script.witness_and_confirm();
+        script.asked_of(keeps).is_some()
     };
     assert!(is_asked_again(false));
     assert!(!is_asked_again(true));
@@ -186,6 +188,7 @@ fn no_worker_records_a_replacement_before_the_new_manifest_is_stored() {
         |it| matches!(it, Question::Witness(_, none) if none.is_empty()),
         Answer::Synced,
     );
+    script.confirm();
     script.connect(2, Default::default());
     assert!(script.asked_of(keeps).is_some());
     assert_eq!(script.asked_of(records), None);

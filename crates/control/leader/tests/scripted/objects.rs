@@ -111,6 +111,7 @@ impl Script {
                 |it| matches!(it, Question::Witness(..) | Question::StoreManifest { .. }),
                 Answer::Synced,
             );
+            self.confirm();
             self.now += Duration::from_millis(100);
             let beat = |worker| Input::Event(worker, Event::Heartbeat(Heartbeat::default()));
             self.feed([beat(WorkerId(0)), beat(WorkerId(1)), Input::Tick]);

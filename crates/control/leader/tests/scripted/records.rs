@@ -4,10 +4,12 @@ use lazyjoin_leader::{Input, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::recovery::RecoveryStep;
-use lazyjoin_protocol::session::{Event, RecordsCursor, RecordsMark};
+use lazyjoin_protocol::session::{Answer, Event, Question, RecordsCursor, RecordsMark};
 
 use crate::copies::{loaded, settle};
 use crate::script::{Script, ask};
+use crate::trimming::SOUND;
+use crate::{confirms, keeps, uploaded};
 
 /// Plays one round of a worker that has the records up to a mark, and returns the pages.
 fn round(script: &mut Script, has: &mut Option<RecordsMark>) -> Vec<Vec<Fact>> {
@@ -72,4 +74,28 @@ fn a_worker_is_sent_what_a_recovery_has_recalled() {
     assert_eq!(round(&mut script, &mut has), [[]]);
     recover(&mut script, &names(2));
     assert_eq!(round(&mut script.with_next_leader(), &mut has).concat(), names(2));
+}
+
+/// A log may yet go on without an entry that is not both witnessed and confirmed.
+#[test]
+fn no_worker_gets_a_manifest_or_a_record_of_an_entry_that_the_log_may_lose() {
+    let records: fn(&Question) -> bool =
+        |it| matches!(it, Question::Witness(_, facts) if !facts.is_empty());
+    let is_asked_only_once_settled = |script: &mut Script, stores: fn(&Question) -> bool| {
+        script.feed([Input::Tick]);
+        script.connect(2, Default::default());
+        assert_eq!(script.asked_of(stores), None);
+        let marks = |it: &Question| matches!(it, Question::Witness(_, facts) if facts.is_empty());
+        script.answer_all(marks, Answer::Synced);
+        assert_eq!(script.asked_of(stores), None);
+        script.confirm();
+        assert!(script.asked_of(stores).is_some());
+    };
+    let (mut script, segment) = uploaded();
+    script.witness_and_confirm();
+    script.answer_all(confirms, SOUND);
+    is_asked_only_once_settled(&mut script, keeps);
+    settle(&mut script);
+    script.feed([ask(Request::Drop { table: "t".into(), version: segment.job, token: 1 })]);
+    is_asked_only_once_settled(&mut script, records);
 }

@@ -201,7 +201,7 @@ impl Script {
         self.reply.take()
     }
 
-    fn confirm(&mut self) {
+    pub fn confirm(&mut self) {
         while std::mem::take(&mut self.is_confirming) {
             self.feed([Input::Confirmed]);
         }

@@ -31,7 +31,7 @@ fn is_logged(script: &Script) -> bool {
 fn with_three_copies() -> (Script, SegmentId) {
     let (mut script, segment) = uploaded();
     script.answer_all(confirms, SOUND);
-    script.answer_all(witnesses, Answer::Synced);
+    script.witness_and_confirm();
     script.answer_all(keeps, Answer::Synced);
     script.connect(2, RetainedWork::default());
     script.answer_all(witnesses, Answer::Synced);

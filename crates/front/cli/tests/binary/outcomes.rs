@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use lazyjoin_testbed::known_issue;
 use serde_json::json;
 
 use crate::harness::{JOIN, cluster, cluster_with_tables};
@@ -21,10 +20,7 @@ fn a_repeat_after_a_recovery_does_not_call_a_full_refresh_unchanged() {
     assert_eq!(refresh(), "full");
     crate::recovering::lose_coordinators(&cluster);
     shell.ok("recover");
-    let again = refresh();
-    known_issue("B115", "it says unchanged", || {
-        assert_ne!(again, "unchanged", "it says unchanged")
-    });
+    assert_eq!(refresh(), "written");
 }
 
 #[test]

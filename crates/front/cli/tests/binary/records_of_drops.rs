@@ -4,8 +4,8 @@ use std::fs;
 
 use lazyjoin_testbed::{Cluster, Node};
 
-use crate::harness::{cluster, wait_until};
-use crate::recovering::{assert_is_spent, lose_coordinators};
+use crate::harness::{JOIN, Shell, cluster, cluster_with_tables, wait_until};
+use crate::recovering::{assert_is_spent, lose_coordinators, start, version};
 
 fn has_records(cluster: &Cluster, worker: Node) -> bool {
     let has = |kind| fs::read_dir(cluster.data_dir(worker).join(kind)).map(Iterator::count);
@@ -59,4 +59,83 @@ fn a_recovered_catalog_hands_on_the_records_of_earlier_drops() {
     let folder = cluster.data_dir(Node::Worker(0)).join("dropped");
     fs::rename(&folder, folder.with_extension("lost")).unwrap();
     wait_until(|| has(Node::Worker(0), "dropped"));
+}
+
+/// Recovers from the loss of the coordinators while these workers run without their disks, which then return.
+fn recover_with_unmounted_disks(cluster: &Cluster, shell: &Shell, workers: &[Node]) {
+    let disk = |worker| cluster.data_dir(worker).with_extension("unmounted");
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    workers.iter().for_each(|&it| fs::rename(cluster.data_dir(it), disk(it)).unwrap());
+    start(cluster, cluster.workers());
+    lose_coordinators(cluster);
+    // It exits with 1 if a file had both of its copies on those disks.
+    wait_until(|| shell.spawn("recover").wait().stdout.starts_with("recovered"));
+    for &worker in workers {
+        cluster.kill(worker);
+        fs::remove_dir_all(cluster.data_dir(worker)).unwrap();
+        fs::rename(disk(worker), cluster.data_dir(worker)).unwrap();
+    }
+    start(cluster, workers.iter().copied());
+    cluster.wait_until_up().unwrap();
+}
+
+/// Worker 0 misses the command, and a recovery that sees only its disk restores the old `t`.
+fn with_undone(command: &str) -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(3);
+    shell.ok("load t scans");
+    let old = version(&shell, "t");
+    let folder = cluster.data_dir(Node::Worker(0)).join("store").join(&old);
+    wait_until(|| folder.join("manifest.json").exists());
+    cluster.kill(Node::Worker(0));
+    wait_until(|| shell.json("status").to_string().contains("\"down\""));
+    shell.ok(command);
+    recover_with_unmounted_disks(&cluster, &shell, &[1, 2].map(Node::Worker));
+    assert_eq!(version(&shell, "t"), old);
+    (cluster, shell)
+}
+
+#[test]
+fn a_second_recovery_learns_of_a_replacement_from_disks_that_the_first_did_not_see() {
+    let (_cluster, shell) = with_undone("load t parcels --replace");
+    let old = version(&shell, "t");
+    wait_until(|| shell.json("status")["unknown_tables"] == 1);
+    shell.ok("recover");
+    assert_eq!(shell.tables(), ["t"]);
+    assert_ne!(version(&shell, "t"), old);
+}
+
+#[test]
+fn a_second_recovery_learns_of_a_drop_from_disks_that_the_first_did_not_see() {
+    let (_cluster, shell) = with_undone("drop t");
+    wait_until(|| shell.spawn("recover").wait().code == Some(0));
+    assert!(shell.tables().is_empty());
+}
+
+#[test]
+fn a_version_that_a_recovery_has_renamed_does_not_get_the_name_of_a_dropped_table() {
+    let (cluster, shell) = with_undone("load t parcels --replace");
+    let renamed = format!("t.{}", version(&shell, "t"));
+    for worker in [1, 2].map(Node::Worker) {
+        let records = cluster.data_dir(worker).join("dropped");
+        fs::remove_file(records.join(version(&shell, "t"))).unwrap();
+    }
+    wait_until(|| shell.json("status")["unknown_tables"] == 1);
+    shell.spawn("recover").wait();
+    assert_eq!(shell.tables(), ["t", &renamed]);
+    shell.ok("drop t");
+    recover_with_unmounted_disks(&cluster, &shell, &[]);
+    assert_eq!(shell.tables(), [renamed]);
+}
+
+#[test]
+fn the_id_of_an_unchanged_refresh_does_not_run_again_after_a_recovery() {
+    let (cluster, shell) = cluster_with_tables(2);
+    let refresh = |night| format!("{JOIN} --refresh --job-id {night}");
+    shell.ok(&refresh("monday"));
+    assert_eq!(shell.json(&refresh("tuesday"))["refresh"], "unchanged");
+    shell.ok("drop out");
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    assert_is_spent(&shell, &refresh("tuesday"), "tuesday");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
 }

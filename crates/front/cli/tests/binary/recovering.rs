@@ -74,7 +74,7 @@ fn listed(shell: &Shell, name: &str) -> Value {
     tables["tables"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap().clone()
 }
 
-fn version(shell: &Shell, name: &str) -> String {
+pub fn version(shell: &Shell, name: &str) -> String {
     listed(shell, name)["version"].as_str().unwrap().to_owned()
 }
 
@@ -839,8 +839,8 @@ fn the_record_of_a_replacement_outlasts_workers_that_go_back_to_old_disks_in_tur
     assert_is_spent(&shell, monday, "monday");
 }
 
-/// One worker has the record and the manifest of a replacement of `t` that was never confirmed. The
-/// log went on without it. Also returns the confirmed version.
+/// One worker has the record and the manifest of a replacement of `t` that was never confirmed, as
+/// earlier releases could leave them. The log went on without it. Also returns the confirmed version.
 fn with_unconfirmed_replacement() -> (Cluster, Shell, String) {
     let (cluster, shell) = cluster(2);
     shell.ok("load t parcels");
@@ -885,18 +885,16 @@ fn a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_los
 
 #[test]
 fn a_table_of_the_backup_that_has_no_manifest_and_no_file_is_reported_lost() {
-    lazyjoin_testbed::known_issue("B113", "no loss was reported", || {
-        let (cluster, shell) = cluster(2);
-        shell.ok("load t parcels");
-        let (lost, backup) = (version(&shell, "t"), Backup::take(&cluster));
-        shell.ok("load later parcels");
-        cluster.nodes().for_each(|node| cluster.kill(node));
-        for worker in cluster.workers() {
-            fs::remove_dir_all(job_folder(&cluster, worker, &lost)).unwrap();
-        }
-        backup.restore(&cluster, cluster.coordinators());
-        start(&cluster, cluster.workers().chain(cluster.coordinators()));
-        wait_until(|| cluster.log(Node::Coordinator(0)).contains("`lazyjoin recover`"));
-        assert_eq!(shell.spawn("recover").wait().code, Some(1), "no loss was reported");
-    });
+    let (cluster, shell) = cluster(2);
+    shell.ok("load t parcels");
+    let (lost, backup) = (version(&shell, "t"), Backup::take(&cluster));
+    shell.ok("load later parcels");
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    for worker in cluster.workers() {
+        fs::remove_dir_all(job_folder(&cluster, worker, &lost)).unwrap();
+    }
+    backup.restore(&cluster, cluster.coordinators());
+    start(&cluster, cluster.workers().chain(cluster.coordinators()));
+    wait_until(|| cluster.log(Node::Coordinator(0)).contains("`lazyjoin recover`"));
+    assert_eq!(shell.spawn("recover").wait().code, Some(1), "no loss was reported");
 }

@@ -43,6 +43,8 @@ pub(super) struct Inventory {
     rivals: BTreeMap<JobId, Vec<Manifest>>,
     /// For each version with a manifest that cannot be decoded, the reasons.
     pub unreadable: BTreeMap<JobId, Vec<String>>,
+    /// The stored files of the tables that have no manifest, as the catalog has them.
+    pub catalogued_files: BTreeMap<JobId, Vec<(SegmentId, FileStats)>>,
     dropped: BTreeSet<JobId>,
     /// The subset of `dropped` for which a manifest without a table name records the drop.
     pub dropped_by_manifest: BTreeSet<JobId>,
@@ -184,14 +186,20 @@ impl Inventory {
         self.holders.get(&file).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether no worker has one of the files that the catalog lists for this version.
+    pub fn lacks_catalogued_file(&self, version: JobId) -> bool {
+        let mut files = self.catalogued_files.get(&version).into_iter().flatten();
+        files.any(|(segment, stats)| self.holders_of(*segment, stats).is_empty())
+    }
+
     /// Each worker's copies of the files of the live versions.
     pub fn copies(
         &self,
         status: &RecoveryStatus,
     ) -> BTreeMap<Address, Vec<(SegmentId, FileStats)>> {
         let mut copies: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
-        for (segment, stats) in
-            self.live_candidates(status).into_iter().flatten().flat_map(stored_files)
+        let manifested = self.live_candidates(status).into_iter().flatten().flat_map(stored_files);
+        for (segment, stats) in manifested.chain(self.catalogued_files.values().flatten().copied())
         {
             for holder in self.holders_of(segment, &stats) {
                 copies.entry(holder.clone()).or_default().insert(segment, stats);

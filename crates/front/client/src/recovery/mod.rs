@@ -48,10 +48,11 @@ impl Client {
     ) -> Result<RecoveryReport, Error> {
         let timeouts = Timeouts::of(options.stall_timeout.max(SEARCH_TIME));
         let mut status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
-        // A dry run is also how an operator finds the files that belong to no table.
         let is_healthy = status.state == RecoveryState::NotNeeded
             && status.unknown_tables == 0
-            && !status.may_mend;
+            && !status.may_mend
+            && !self.has_missed_drop(&mut status, timeouts).await?;
+        // A dry run is also how an operator finds the files that belong to no table.
         if is_healthy && !options.is_dry_run && !options.deletes_leftovers {
             let reason = "the cluster is healthy, and its catalog has every table that the workers \
                           that are up know of";
@@ -78,6 +79,15 @@ impl Client {
         }
         self.inspect_workers(&mut status, &mut inventory, until, timeouts, &mut on_progress)
             .await?;
+        // A version that stands may have been committed since the stores were listed.
+        for &(_, job) in &status.tables {
+            if !inventory.manifests.contains_key(&job) && !status.standing.contains(&job) {
+                let response =
+                    self.ask(Request::Recover(RecoveryStep::Files(job)), timeouts).await?;
+                let files = expect_response!(response, Response::StoredFiles(files) => files)?;
+                inventory.catalogued_files.insert(job, files);
+            }
+        }
         if options.verifies && !is_healthy {
             on_progress("the workers are reading their files against the checksums".into());
             self.verify(&status, &mut inventory).await;
@@ -99,6 +109,21 @@ impl Client {
             }
         }
         Ok(report)
+    }
+
+    /// Whether an earlier recovery has restored a table that a worker now knows to have been dropped.
+    async fn has_missed_drop(
+        &self,
+        status: &mut RecoveryStatus,
+        timeouts: Timeouts,
+    ) -> Result<bool, Error> {
+        if status.standing.len() == status.tables.len() {
+            return Ok(false);
+        }
+        let mut inventory = Inventory::default();
+        self.inspect_workers(status, &mut inventory, Instant::now(), timeouts, &mut drop).await?;
+        let dropped = inventory.dropped(status);
+        Ok(status.tables.iter().any(|(_, version)| dropped.contains(version)))
     }
 
     async fn recovery_status(

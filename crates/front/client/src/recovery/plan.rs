@@ -5,8 +5,8 @@
 //! latest keeps the name and the others are renamed. They are not discarded, because only a record
 //! of a drop may take a table away.
 //!
-//! Workers store both before a commit is confirmed, so a catalog that works overrules them. Its tables keep
-//! their names.
+//! Earlier releases could store both for an entry that the log then lost. So the catalog
+//! overrules them about the versions that it has followed since their commits.
 //!
 //! A job that committed again after its log had gone back has two manifests. Either names a whole result,
 //! so only their files decide between them, and a later recovery that sees more workers can decide anew.
@@ -37,6 +37,8 @@ pub struct RecoveryReport {
     pub tables: Vec<RecoveredTable>,
     /// The tables that stay as the coordinators have them, since no manifest of theirs was found.
     pub unchecked: Vec<String>,
+    /// Those of them with a file of which no sound copy was found.
+    pub lost: Vec<String>,
     /// The versions that were left out because they had been dropped or replaced, with their names.
     pub dropped: BTreeMap<JobId, String>,
     /// The versions none of whose manifests can be read, with the reasons.
@@ -160,6 +162,7 @@ pub(super) fn plan(
         }
     }
     let absent = inventory.absent.iter().filter(|(worker, _)| awaited.contains(worker));
+    let lost = unchecked.iter().filter(|(_, job)| inventory.lacks_catalogued_file(*job));
     let report = RecoveryReport {
         cluster: status.cluster,
         workers_seen: inventory.present().count(),
@@ -167,6 +170,7 @@ pub(super) fn plan(
         knows_roster: inventory.knows_roster(status),
         tables,
         unchecked: unchecked.iter().map(displaced).collect(),
+        lost: lost.map(displaced).collect(),
         dropped: dropped.iter().map(|(&job, &name)| (job, name.clone())).collect(),
         unreadable,
         orphans,
