@@ -12,23 +12,23 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 2086140730),
-        ("Response", digest::<Response>(), 1399762515),
+        ("Request", digest::<Request>(), 586667449),
+        ("Response", digest::<Response>(), 4035986534),
         ("Hello", digest::<Hello>(), 2829405565),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 911931892),
-        ("Event", digest::<Event>(), 3599399274),
+        ("Order", digest::<Order>(), 2482572015),
+        ("Event", digest::<Event>(), 2382762143),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
-        ("Piece", digest::<Piece>(), 2699205463),
+        ("Piece", digest::<Piece>(), 204830442),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 4107513038),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1070087155),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2528801840),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 980456304),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
     assert!(
-        PROTOCOL_VERSION == 14 && changed.is_empty(),
+        PROTOCOL_VERSION == 15 && changed.is_empty(),
         "raise the version unless no release has spoken it, and then pin these anew: {changed:?}"
     );
 }

@@ -214,7 +214,7 @@ mod tests {
     fn messages_change_only_with_the_protocol_version() {
         assert_eq!(
             (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
-            (14, 3647541276, 3311097944),
+            (15, 3647541276, 3339346835),
             "raise the version unless no release has spoken it, and then pin these anew"
         );
     }
