@@ -42,9 +42,8 @@ gained a copy by repair, or has been told of more than the 32,768 files that it 
 
 ## What it costs, and what is left
 
-A worker that restarts while there is no leader serves no reader until there is one. In 0.1 it did. A worker that is cut off from the
-leader goes on serving a dropped table that was being read. If somebody overwrites an attached file in place with another of the same
-length, a hand-made request gets the new bytes, because a worker checks a file's checksum only as it reads to the end.
+A worker that restarts while there is no leader serves no reader until there is one. In 0.1 it did. Two gaps were closed later: [a worker that is cut off](bug-k19-a-worker-that-is-cut-off.md)
+went on serving, and [an overwritten file](bug-k20-an-overwritten-file-is-served.md) was sent before it was checked.
 
 ## Files on disk
 

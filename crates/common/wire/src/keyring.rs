@@ -81,11 +81,15 @@ impl Keyring {
         Ok(key)
     }
 
-    pub fn set_revoked(&self, keys: HashSet<KeyId>) {
-        if *self.revoked.read().expect("not poisoned") != keys {
-            *self.revoked.write().expect("not poisoned") = keys;
+    pub fn revoke(&self, keys: HashSet<KeyId>) {
+        if !self.revoked.read().expect("not poisoned").is_superset(&keys) {
+            self.revoked.write().expect("not poisoned").extend(keys);
             self.recheck_peers(|_| true);
         }
+    }
+
+    pub fn revoked(&self) -> HashSet<KeyId> {
+        self.revoked.read().expect("not poisoned").clone()
     }
 
     /// Verifies the certificates of some peers again, closes the connections of those that fail,

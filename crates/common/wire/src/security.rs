@@ -66,11 +66,16 @@ impl Security {
         self.keyring.as_ref()?.token()
     }
 
-    /// From now on refuses exactly these keys, and ends their open connections.
-    pub fn set_revoked(&self, keys: impl IntoIterator<Item = KeyId>) {
+    /// Refuses these keys for good, and ends their open connections. No later list takes that back,
+    /// since it may come from a catalog that is old or empty.
+    pub fn revoke(&self, keys: impl IntoIterator<Item = KeyId>) {
         if let Some(keyring) = &self.keyring {
-            keyring.set_revoked(keys.into_iter().collect());
+            keyring.revoke(keys.into_iter().collect());
         }
+    }
+
+    pub fn revoked(&self) -> Vec<KeyId> {
+        self.keyring.iter().flat_map(|keyring| keyring.revoked()).collect()
     }
 
     pub(crate) fn tls(&self) -> Option<Arc<Tls>> {

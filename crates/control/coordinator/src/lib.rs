@@ -23,7 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, QuorumCommand, RecoveryCommand};
-use lazyjoin_model::{Address, Build, JobId, Membership, Place, WitnessSets, WitnessedPosition};
+use lazyjoin_model::{
+    Address, Build, JobId, KeyId, Membership, Place, WitnessSets, WitnessedPosition,
+};
 pub use lazyjoin_quorum::MemberState;
 use lazyjoin_quorum::{Migration, Quorum, StateMachine};
 use lazyjoin_wire::{Connection, Listener, Purpose, Security, WireError};
@@ -205,8 +207,7 @@ impl Node {
 
     async fn follow_revocations(self) {
         loop {
-            let revoked = self.quorum.read(|replica| Vec::from_iter(replica.0.keys().revoked()));
-            self.security.set_revoked(revoked);
+            self.security.revoke(self.quorum.read(Replica::revoked));
             tokio::time::sleep(REVOCATIONS_INTERVAL).await;
         }
     }
@@ -278,6 +279,10 @@ impl StateMachine for Replica {
         for &job in work {
             self.0.apply(QuorumCommand::AwaitClient(JobId(job))).expect("it is never denied");
         }
+    }
+
+    fn revoked(&self) -> Vec<KeyId> {
+        self.0.keys().revoked().collect()
     }
 
     fn membership(&self) -> Option<Membership> {

@@ -66,6 +66,10 @@ async fn admit(
     // When a host replaces a coordinator, it begins a new cluster at the same address. The old
     // cluster's workers must not stop that one from forming, and return to it with empty disks.
     let position = hello.witnessed_position.filter(|_| !node.is_hosted);
+    // This coordinator's disk may be old or empty. Another cluster's revocations do not count here.
+    if position.is_some_and(|it| node.quorum.cluster().is_none_or(|own| own == it.cluster)) {
+        node.security.revoke(hello.revoked.iter().copied());
+    }
     let (place, promise) = (hello.incarnation.place(), hello.promise);
     let report = WorkerReport { position, is_from_memory: hello.has_witnessed, place, promise };
     match hello.site.is_ephemeral() {

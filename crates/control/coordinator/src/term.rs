@@ -3,7 +3,7 @@
 //! One task owns the leader. Connections send it [`Call`]s, and find their channels closed when the
 //! term ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use lazyjoin_catalog::Batch;
@@ -154,6 +154,12 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
                 }
                 Action::Confirm => {
                     drop(awaited.spawn_on(confirm(node.quorum.clone(), term), runtime))
+                }
+                // A catalog that awaits recovery lacks the revocations of which workers have told.
+                Action::Order(worker, Order::Revoked(logged)) => {
+                    let all =
+                        BTreeSet::from_iter(logged.iter().copied().chain(node.security.revoked()));
+                    driver.send(worker, Order::Revoked(all.into_iter().collect()))
                 }
                 Action::Order(worker, order) => driver.send(worker, order),
                 Action::EndSession(worker) => drop(driver.sessions.remove(&worker)),

@@ -33,7 +33,7 @@ pub(crate) struct LoadedStore<M> {
     pub disk: Disk,
     stored: Option<Stored>,
     /// The result of applying all of the stored log, whether or not it was committed.
-    machine: M,
+    pub machine: M,
 }
 
 pub(crate) struct PendingNode {

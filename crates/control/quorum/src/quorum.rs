@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, Build, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
+    Address, Build, ClusterId, KeyId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
 };
 use lazyjoin_wire::{Connection, Purpose, Security};
 use openraft::errors::{ClientWriteError, RaftError};
@@ -76,6 +76,11 @@ pub trait StateMachine:
     /// epoch began.
     fn doubt(&mut self, _work: &BTreeSet<u64>) {}
 
+    /// The keys that a member refuses from its start, before it hears from any peer.
+    fn revoked(&self) -> Vec<KeyId> {
+        Vec::new()
+    }
+
     /// The newest membership that was logged. See [`Quorum::next_membership`].
     fn membership(&self) -> Option<Membership> {
         None
@@ -135,14 +140,17 @@ impl<M: StateMachine> Quorum<M> {
         let unusable = |cause| StartError::Store { path: data.clone(), cause };
         let (first, folder) = (first_membership(&address, peers)?, data.clone());
         let stored = off_runtime(move || membership::read(&folder)).await.map_err(unusable)?;
-        let local = LocalMembership::new(stored.unwrap_or(first), address, security, data.clone());
-        let supervisor = Arc::new(Supervisor::new(local, data.clone(), build, may_have_standby));
+        let local =
+            LocalMembership::new(stored.unwrap_or(first), address, security.clone(), data.clone());
+        let supervisor =
+            Arc::new(Supervisor::<M>::new(local, data.clone(), build, may_have_standby));
         let is_temporary =
             |kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
         let store = match supervisor.open_disk().await {
             Err(cause) if !is_temporary(cause.kind()) => return Err(unusable(cause)),
             store => store,
         };
+        security.revoke(store.iter().flat_map(|it| it.machine.revoked()));
         let tasks = TaskTracker::new();
         tasks.spawn(supervisor.clone().run(store));
         tasks.close();
@@ -360,6 +368,11 @@ impl<M: StateMachine> Quorum<M> {
             Some(raft_node) => raft_node.state.read(look),
             None => look(&M::default()),
         }
+    }
+
+    /// The cluster whose log this member has, if any.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.supervisor.cluster_on_disk()
     }
 
     /// Records the newest log position on a worker's disk. The worker must have had no session

@@ -4,17 +4,19 @@
 //! allowed, and asks the leader about anything else. A permission outlasts its session, so a read
 //! that has begun survives the loss of the quorum. All permissions are forgotten when the next
 //! session begins, because the table may have been dropped in between.
+//!
+//! A worker that is cut off hears of no revocation and no drop. So it serves nobody, not even a node,
+//! without a *lease*, which each session begins and each answer to a question about it renews.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lazyjoin_model::{FileStats, JobId, Location};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{ALLOWED_FILES_MAX, Access, Event};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
+use tokio::time::{sleep, timeout};
 
 use crate::pool::lock;
 
@@ -27,6 +29,9 @@ const PATH_BYTES_MAX: usize = 4096;
 const SESSION_WAIT: Duration = Duration::from_secs(3);
 /// The longest that any client waits for its first byte.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
+/// How long a revoked key may still be served. docs/security.md states it.
+const LEASE: Duration = Duration::from_secs(60);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 type Files = HashSet<(Location, FileStats)>;
 
@@ -36,8 +41,7 @@ pub struct Authorizer {
     /// The files that may be read of each version of a table, oldest first.
     allowed: Mutex<VecDeque<(JobId, Files)>>,
     question_slots: Semaphore,
-    /// Cancelled once some leader's first orders have said which keys are revoked.
-    revocations_known: CancellationToken,
+    leased_until: watch::Sender<Instant>,
     /// The unanswered questions, by number.
     awaited: Mutex<HashMap<u64, oneshot::Sender<bool>>>,
 }
@@ -48,7 +52,7 @@ impl Default for Authorizer {
             session: watch::Sender::new(None),
             allowed: Mutex::default(),
             question_slots: Semaphore::new(QUESTIONS_MAX),
-            revocations_known: CancellationToken::new(),
+            leased_until: watch::Sender::new(Instant::now()),
             awaited: Mutex::default(),
         }
     }
@@ -61,32 +65,44 @@ impl Authorizer {
             Access::Read(Location::Input(path), _) if path.len() > PATH_BYTES_MAX => {
                 return Err(Fault::Forbidden);
             }
-            Access::Read(location, stats) if self.is_allowed(&(location.clone(), *stats)) => {
-                return Ok(());
-            }
-            Access::Read(..) | Access::Upload(_) => {}
+            _ => self.await_lease().await?,
         }
-        // A session can outlast its leader, so the wait has a limit. The number is random so that
-        // an answer to an earlier process cannot match it.
-        let number = rand::random();
-        let answer = timeout(ANSWER_WAIT, self.ask(number, access)).await;
-        lock(&self.awaited).remove(&number);
-        match answer {
+        if let Access::Read(location, stats) = &access
+            && self.is_allowed(&(location.clone(), *stats))
+        {
+            return Ok(());
+        }
+        // A session can outlast its leader, so the wait has a limit.
+        match timeout(ANSWER_WAIT, self.ask(access)).await {
             Ok(Some(true)) => Ok(()),
             Ok(Some(false)) => Err(Fault::Forbidden),
             Ok(None) | Err(_) => Err(Fault::NoLeader),
         }
     }
 
-    /// Waits until some leader has said which keys are revoked. A node's key needs no
-    /// authorization, but it may have been revoked while this worker was down. If so, its
-    /// connection has been closed by the time that this returns.
-    pub async fn await_revocations(&self) -> Result<(), Fault> {
-        timeout(SESSION_WAIT, self.revocations_known.cancelled()).await.or(Err(Fault::NoLeader))
+    /// If the caller's key was revoked while there was no lease, its connection has been closed by the
+    /// time that this returns.
+    pub async fn await_lease(&self) -> Result<(), Fault> {
+        let mut lease = self.leased_until.subscribe();
+        let leased = lease.wait_for(|&until| Instant::now() < until);
+        timeout(SESSION_WAIT, leased).await.map(drop).or(Err(Fault::NoLeader))
     }
 
-    pub fn note_first_orders(&self) {
-        self.revocations_known.cancel();
+    /// Call this once every order that the leader had given by `as_of` has been received.
+    pub fn extend_lease(&self, as_of: Instant) {
+        self.leased_until.send_modify(|until| *until = (as_of + LEASE).max(*until));
+    }
+
+    /// Runs for the length of one session. Heartbeats would not do, since a process that was paused
+    /// finds old ones in its socket.
+    pub async fn renew_lease(&self) -> ! {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            let asked_at = Instant::now();
+            if self.ask(Access::Lease).await == Some(true) {
+                self.extend_lease(asked_at);
+            }
+        }
     }
 
     fn is_allowed(&self, file: &(Location, FileStats)) -> bool {
@@ -94,7 +110,9 @@ impl Authorizer {
     }
 
     /// Asks the leader, and asks again in each new session. Returns `None` if none begins in time.
-    async fn ask(&self, number: u64, access: Access) -> Option<bool> {
+    async fn ask(&self, access: Access) -> Option<bool> {
+        // The number is random so that an answer to an earlier process cannot match it.
+        let number = rand::random();
         let mut sessions = self.session.subscribe();
         loop {
             let session = sessions.wait_for(Option::is_some);
@@ -102,6 +120,7 @@ impl Authorizer {
             let exchange = async {
                 let _slot = self.question_slots.acquire().await.ok()?;
                 let (sender, answer) = oneshot::channel();
+                lock(&self.awaited).retain(|_, asker| !asker.is_closed());
                 lock(&self.awaited).insert(number, sender);
                 let question = Event::Authorize { number, access: access.clone() };
                 session.upgrade()?.try_send(question).ok()?;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use lazyjoin_model::{FileStats, Location};
 use lazyjoin_protocol::Fault;
-use lazyjoin_rows::{Checksummer, ChunkSums, DiskFile};
+use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, DiskFile};
 
 use crate::disk::read_fault;
 use crate::input::OpenFile;
@@ -32,6 +32,7 @@ pub struct CheckedReader {
     inode: u64,
     unread: u64,
     checksummer: Checksummer,
+    proof: Option<Arc<ChunkSums>>,
 }
 
 impl CheckedReader {
@@ -61,8 +62,17 @@ impl CheckedReader {
         };
         let metadata = file.metadata.clone();
         let (inode, unread, checksummer) = (metadata.ino(), stats.bytes, Checksummer::new());
-        let reader =
-            CheckedReader { node, location, stats, path, file, inode, unread, checksummer };
+        let reader = CheckedReader {
+            node,
+            location,
+            stats,
+            path,
+            file,
+            inode,
+            unread,
+            checksummer,
+            proof: None,
+        };
         if metadata.len() == stats.bytes {
             Ok(reader)
         } else {
@@ -74,6 +84,11 @@ impl CheckedReader {
     pub fn after(mut self, bytes: u64) -> CheckedReader {
         self.unread -= bytes;
         self
+    }
+
+    /// With the file's checksums, no read returns a byte before its whole chunk has been checked.
+    pub fn proven_by(self, proof: Option<Arc<ChunkSums>>) -> CheckedReader {
+        CheckedReader { proof, ..self }
     }
 
     pub fn is_at_end(&self) -> bool {
@@ -99,8 +114,24 @@ impl CheckedReader {
         }
     }
 
-    /// Reads from anywhere, and leaves the checking to the caller.
+    /// Reads from anywhere. Without a [proof](CheckedReader::proven_by), it leaves the checking to the caller.
     pub fn read_at(&self, range: Range<u64>) -> Result<Vec<u8>, Fault> {
+        let Some(sums) = &self.proof else { return self.read_unchecked(range) };
+        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        for index in range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) {
+            let start = index * CHUNK_BYTES;
+            let end = self.stats.bytes.min(start + CHUNK_BYTES);
+            let chunk = self.read_unchecked(start..end)?;
+            if !sums.matches_chunk(index, &chunk) {
+                return Err(self.report_damaged(Fault::Changed));
+            }
+            let within = |position: u64| (position.clamp(start, end) - start) as usize;
+            bytes.extend_from_slice(&chunk[within(range.start)..within(range.end)]);
+        }
+        Ok(bytes)
+    }
+
+    fn read_unchecked(&self, range: Range<u64>) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let fill = || self.file.fill(&mut bytes, range.start);
         let read = match self.location {

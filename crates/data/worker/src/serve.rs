@@ -19,7 +19,7 @@ use lazyjoin_protocol::data::{
     CHUNK_RANGES_MAX, CreditGrant, DataRequest, PIECE_BYTES_MAX, Piece, Pull,
 };
 use lazyjoin_protocol::session::Access;
-use lazyjoin_rows::{CHUNK_BYTES, Checksummer, Content, StoredBlock};
+use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, Content, StoredBlock};
 use lazyjoin_wire::{
     Connection, Listener, Meter, Purpose, Role, WireError, decode_within, descriptor_limit,
 };
@@ -170,7 +170,7 @@ impl DataConnection {
         let access = match (self.connection.role(), request) {
             // A recovery looks at the workers while there is no leader.
             (Role::Node, DataRequest::Inspect(_)) => return Ok(()),
-            (Role::Node, _) => return self.node.authorizer.await_revocations().await,
+            (Role::Node, _) => return self.node.authorizer.await_lease().await,
             (_, DataRequest::Pull(_) | DataRequest::ReadRange { .. } | DataRequest::Inspect(_))
             | (_, DataRequest::SieveKeys { .. })
             | (Role::Reader, DataRequest::Write { .. }) => return Err(Fault::Forbidden),
@@ -192,6 +192,7 @@ impl DataConnection {
         let (mut is_first, mut key_rows_sent) = (true, 0);
         while let Some(encoding) = next {
             let mut batch = encoding.await?;
+            self.node.authorizer.await_lease().await?;
             // An answer of several batches is long enough for TCP to pace it.
             if std::mem::take(&mut is_first) && batch.rest.is_none() {
                 self.await_outflow().await?;
@@ -271,12 +272,16 @@ impl DataConnection {
                 return Ok(());
             }
         }
+        let proof = self.proof(&location, stats).await?;
+        let step_bytes = if proof.is_some() { CHUNK_BYTES } else { node.budget.copy_step_bytes() };
         let step = |reader: Option<CheckedReader>| {
-            let (shared, location) = (node.clone(), location.clone());
+            let (shared, location, proof) = (node.clone(), location.clone(), proof.clone());
             streams(&node, &location).run(move |cancelled| {
-                let memory = shared.buffers.buffer(shared.budget.copy_step_bytes());
-                let open =
-                    || CheckedReader::open(shared, location, stats).map(|it| it.after(sent_bytes));
+                let memory = shared.buffers.buffer(step_bytes);
+                let open = || {
+                    CheckedReader::open(shared, location, stats)
+                        .map(|it| it.after(sent_bytes).proven_by(proof))
+                };
                 let mut reader = reader.map_or_else(open, Ok)?;
                 let bytes = reader.read(memory.bytes())?;
                 // If the end of a new file is damaged, the receiver notices, and the next copy reads it all.
@@ -302,6 +307,8 @@ impl DataConnection {
                 CreditGrant(*credit_bytes) =
                     while_bytes_move(&self.meter, self.connection.recv()).await?;
             }
+            // The receiver decides how long a file takes.
+            self.node.authorizer.await_lease().await?;
             let allowed = bytes.split_to((*credit_bytes).min(bytes.len() as u64) as usize);
             *credit_bytes -= allowed.len() as u64;
             self.queue_bytes(allowed).await?;
@@ -343,13 +350,37 @@ impl DataConnection {
         Ok(self.queue_bytes(bytes.into()).await?)
     }
 
-    /// Checksums that are not cached are computed a few reads at a time, so that a large file holds no thread for long.
     async fn chunk_checksums(&mut self, location: Location, stats: FileStats) -> Served {
+        let sums = self.sums(&location, stats).await?;
+        Ok(self.queue_bytes(sums.encode().into()).await?)
+    }
+
+    /// The checksums that each byte must pass before it is sent, if any. An attached file may have been
+    /// overwritten with rows that no table has, which only a node may see.
+    async fn proof(
+        &mut self,
+        location: &Location,
+        stats: FileStats,
+    ) -> Result<Option<Arc<ChunkSums>>, Stop> {
+        match (self.connection.role(), location) {
+            (Role::Reader | Role::Client, Location::Input(_)) => {
+                self.sums(location, stats).await.map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Checksums that are not cached are computed a few reads at a time, so that a large file holds no thread for long.
+    async fn sums(
+        &mut self,
+        location: &Location,
+        stats: FileStats,
+    ) -> Result<Arc<ChunkSums>, Stop> {
         let mut known = self.node.sums.get(stats.checksum);
         let mut reader = None;
-        let sums = loop {
+        loop {
             if let Some(sums) = known {
-                break sums;
+                return Ok(sums);
             }
             let (node, location) = (self.node.clone(), location.clone());
             let step = streams(&self.node, &location).run(move |cancelled| {
@@ -364,8 +395,7 @@ impl DataConnection {
             (known, reader) = self.await_disk(step).await??;
             self.connection.queue(&Piece::Bytes(Bytes::new()))?;
             self.flush().await?;
-        };
-        Ok(self.queue_bytes(sums.encode().into()).await?)
+        }
     }
 
     /// The client checks the chunk. It is checked here too, so that a damaged copy gets repaired. All of it
@@ -386,11 +416,13 @@ impl DataConnection {
             return Err(Fault::Forbidden.into());
         }
         let (mut checksummer, mut sent) = (Checksummer::new(), Checksummer::new());
+        let proof = self.proof(&location, stats).await?;
+        let step_bytes = if proof.is_some() { CHUNK_BYTES } else { READ_BYTES as u64 };
         while start < end {
-            let (node, location) = (self.node.clone(), location.clone());
+            let (node, location, proof) = (self.node.clone(), location.clone(), proof.clone());
             let step = streams(&self.node, &location).run(move |_| {
-                let memory = node.buffers.buffer(READ_BYTES as u64);
-                let reader = CheckedReader::open(node.clone(), location, stats)?;
+                let memory = node.buffers.buffer(step_bytes);
+                let reader = CheckedReader::open(node.clone(), location, stats)?.proven_by(proof);
                 let bytes = reader.read_at(start..end.min(start + memory.bytes() as u64))?;
                 checksummer.update(&bytes);
                 start += bytes.len() as u64;

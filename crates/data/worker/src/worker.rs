@@ -60,12 +60,17 @@ impl Worker {
             let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
             let connections = Connections::new(
-                keys,
+                keys.clone(),
                 settings.bandwidth_bytes_per_second.map(Cap::new),
                 budget.workspaces,
             );
             let node = Node::new(budget, disk, settings.input, connections, notice_sender, runtime);
             let node = node.map_err(|cause| WorkerError::Data { path: settings.data, cause })?;
+            match node.store.drop_records.revoked() {
+                Ok(revoked) => keys.revoke(revoked),
+                // No rows are served before a leader has named them.
+                Err(error) => tracing::warn!(%error, "cannot read which keys are revoked"),
+            }
             Ok::<_, WorkerError>((lock, node))
         });
         let (_data_lock, mut node) = opening.await?;
@@ -87,11 +92,12 @@ impl Worker {
             site: Site { machine, rack: config.rack, tenure: config.tenure },
             build: config.build,
             incarnation: Incarnation::at(place_of(&listener), rand::random()),
-            // `session` fills these four in for each connection.
+            // `session` fills these five in for each connection.
             witnessed_position: None,
             promise: None,
             has_witnessed: false,
             coordinators: Vec::new(),
+            revoked: Vec::new(),
             capacity: node.budget.capacity(),
             input_path: node.mount.path(),
         };

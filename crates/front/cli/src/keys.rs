@@ -28,13 +28,13 @@ pub enum KeysCommand {
     /// List the keys that the cluster knows, and when they expire
     #[command(after_help = "Example:\n  lazyjoin keys list")]
     List,
-    /// Show the key that each node uses, and fail if some node and --keys do not trust each other
+    /// Show the key that each node uses, and fail unless every node and --keys trust each other
     #[command(after_help = "Example:\n  lazyjoin keys check --keys new-node-keys/")]
     Check,
     /// Refuse a key for good, and end its open connections
     #[command(after_help = "Example:\n  lazyjoin keys revoke ada")]
     Revoke {
-        /// The key's id, or its name if only one key that is not revoked has that name
+        /// The key's id, or its name if no other key has or had that name
         key: String,
         /// Go ahead even if nodes use the key. They are shut out until their folders have another
         #[arg(long)]
@@ -131,19 +131,27 @@ async fn list(client: &Client, folder: &Path) -> CliResult {
 
 async fn check(client: &Client) -> CliResult {
     let nodes = client.keys_of_nodes().await?;
-    let errors = nodes.iter().filter_map(|(_, key)| key.as_ref().err());
-    let refusals = Vec::from_iter(errors.filter(|error| error.is_misconfiguration()));
-    if !refusals.is_empty() {
-        let (count, reasons) = (count(refusals.len() as u64, "node"), short_list(&refusals));
-        return Err(CliError::failed(format!("these keys do not work with {count}: {reasons}")));
-    }
     let row = |(address, key): &(Address, Result<KeyInfo, WireError>)| match key {
         Ok(key) => [address.to_string(), key.id.to_string(), key.name.clone(), expiry(key)],
-        Err(_) => [address.to_string(), "unreachable".into(), "-".into(), "-".into()],
+        Err(error) => {
+            let state = if error.is_misconfiguration() { "refused" } else { "unreachable" };
+            [address.to_string(), state.into(), "-".into(), "-".into()]
+        }
     };
     let entry = |(address, key): &(Address, Result<KeyInfo, WireError>)| json!({ "address": address, "key": key.as_ref().ok().map(key_json) });
     let text = table(["node", "key", "name", "expires"], 4, nodes.iter().map(row));
-    Ok(Report { text, json: json!({ "nodes": nodes.iter().map(entry).collect::<Value>() }) })
+    let report =
+        Report { text, json: json!({ "nodes": nodes.iter().map(entry).collect::<Value>() }) };
+    let errors = nodes.iter().filter_map(|(_, key)| key.as_ref().err());
+    let (refusals, silences): (Vec<_>, Vec<_>) = errors.partition(|it| it.is_misconfiguration());
+    let (verdict, reasons) = match (&refusals[..], &silences[..]) {
+        ([], []) => return Ok(report),
+        ([], _) => ("could not be tried on", silences),
+        _ => ("do not work with", refusals),
+    };
+    let (count, reasons) = (count(reasons.len() as u64, "node"), short_list(&reasons));
+    let error = CliError::failed(format!("these keys {verdict} {count}: {reasons}"));
+    Err(CliError { report: Some(report.into()), ..error })
 }
 
 async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> CliResult {
@@ -183,15 +191,17 @@ async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> Cl
     Ok(Report { text: format!("revoked {key}"), json })
 }
 
-/// Finds the key with this id or name. A revoked key matches only if no other does, so that `keys
-/// revoke` can be repeated.
+/// Finds the key with this id or name. If the name has a revoked key and a valid one, this may be the
+/// repeat of the command that revoked the first, which must not take the second.
 fn choose(mut records: Vec<KeyRecord>, wanted: &str) -> Result<KeyRecord, Failure> {
     let id = KeyId::parse(wanted);
     records.retain(|KeyRecord { key, .. }| Some(key.id) == id || key.name == wanted);
     let live = Vec::from_iter(records.iter().filter(|it| !it.is_revoked).map(|it| it.key.id));
-    if live.len() > 1 {
-        let reason =
-            format!("several keys are named `{wanted}`; give one id of {}", short_list(&live));
+    if !live.is_empty() && records.len() > 1 {
+        let reason = format!(
+            "several keys are named `{wanted}`, so give an id; not yet revoked: {}",
+            short_list(&live)
+        );
         return Err(Failure::CannotRevoke(reason));
     }
     let record = records.into_iter().min_by_key(|record| record.is_revoked);

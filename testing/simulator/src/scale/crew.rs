@@ -151,6 +151,7 @@ pub fn hello(setting: &Setting, number: usize) -> Hello {
         witnessed_position: None,
         promise: None,
         has_witnessed: false,
+        revoked: Vec::new(),
         capacity: setting.budget().capacity(),
     }
 }

@@ -224,6 +224,7 @@ impl Process {
             witnessed_position,
             promise: None,
             has_witnessed: false,
+            revoked: Vec::new(),
             capacity: spec.capacity,
         };
         let reply = term.turn_away(&hello, env);

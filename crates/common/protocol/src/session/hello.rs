@@ -1,7 +1,8 @@
 //! How a session begins: who the worker is, and whether it is welcome.
 
 use lazyjoin_model::{
-    Address, Build, ClusterId, Incarnation, Promise, Roster, Site, WitnessedPosition, WorkerId,
+    Address, Build, ClusterId, Incarnation, KeyId, Promise, Roster, Site, WitnessedPosition,
+    WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub struct Hello {
     pub input_path: Option<String>,
     /// The coordinators that a leader last named to it. There are none until one has been replaced.
     pub coordinators: Vec<Address>,
+    /// The keys that it knows to be revoked.
+    pub revoked: Vec<KeyId>,
 }
 
 impl Hello {

@@ -36,4 +36,6 @@ pub enum Access {
     Read(Location, FileStats),
     /// Allowed if this job is a load that is running.
     Upload(JobId),
+    /// Always allowed. The answer shows that the worker has heard of every revocation from before it asked.
+    Lease,
 }

@@ -51,6 +51,12 @@ impl Authorization {
                     false
                 }
             }
+            // Repairs and joins need the lease too, so it must not wait for witnesses.
+            Access::Lease => {
+                return cluster
+                    .outbox
+                    .order(worker, Order::Authorization { number, is_allowed: true });
+            }
             Access::Upload(job) => {
                 let job = catalog.jobs().running(job);
                 job.is_some_and(|job| matches!(job.request.work, Work::Load { .. }))

@@ -136,6 +136,7 @@ impl Script {
             witnessed_position: None,
             promise: None,
             has_witnessed: false,
+            revoked: Vec::new(),
             capacity: Capacity {
                 join_memory_bytes: GIB,
                 run_bytes_max: GIB,

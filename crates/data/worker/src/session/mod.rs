@@ -13,7 +13,7 @@
 mod search;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lazyjoin_model::{Address, WorkerId};
 use lazyjoin_protocol::session::{Event, Hello, Order, RecordsPage, RetainedWork};
@@ -110,6 +110,8 @@ impl Sessions {
     async fn follow(&self, welcome: Welcome) -> Option<Found> {
         let Welcome { mut connection, leader, me, term, .. } = welcome;
         tracing::info!(%leader, term, worker = %me, "following a leader");
+        // The leader gives its first orders, which name the revoked keys, once it has the retained work.
+        let began_at = Instant::now();
         let meter = Meter::default();
         connection.attach_meter(meter.clone());
         connection.set_frame_limit(ORDERS_BYTES_MAX);
@@ -124,8 +126,9 @@ impl Sessions {
         let heartbeat_interval = watch::Sender::new(Duration::ZERO);
         let ended = tokio::select! {
             ended = send_events(sender, held.await.ok()?, queued) => ended,
-            ended = self.listen(receiver, &heartbeat_interval, pages, answers) => ended,
+            ended = self.listen(receiver, began_at, &heartbeat_interval, pages, answers) => ended,
             never = records => never,
+            never = self.search.node.authorizer.renew_lease() => never,
             offer = self.await_successor(&leader, &meter, &heartbeat_interval) => return offer,
         };
         tracing::info!(%leader, reason = ended.err().map(|error| error.to_string()), "session ended");
@@ -135,6 +138,7 @@ impl Sessions {
     async fn listen(
         &self,
         mut receiver: Receiver,
+        began_at: Instant,
         heartbeat_interval: &watch::Sender<Duration>,
         pages: mpsc::Sender<RecordsPage>,
         answers: mpsc::WeakSender<Event>,
@@ -146,7 +150,7 @@ impl Sessions {
                     Order::LeaderHeartbeat { every, .. } => {
                         heartbeat_interval.send_replace(*every);
                     }
-                    Order::Revoked(keys) => self.search.security.set_revoked(keys.iter().copied()),
+                    Order::Revoked(keys) => self.search.security.revoke(keys.iter().copied()),
                     Order::EarlierRecords(page) => drop(pages.try_send(page.clone())),
                     Order::RollCall(number) => {
                         answers.upgrade().and_then(|it| it.try_send(Event::Present(*number)).ok());
@@ -154,7 +158,7 @@ impl Sessions {
                     _ => {}
                 }
             }
-            self.search.node.authorizer.note_first_orders();
+            self.search.node.authorizer.extend_lease(began_at);
             if self.signals.send(Signal::Orders(orders)).await.is_err() {
                 return Ok(());
             }

@@ -153,6 +153,7 @@ impl Search {
                 promise,
                 has_witnessed,
                 coordinators,
+                revoked: self.security.revoked(),
                 ..self.hello.clone()
             };
             connection.send(&hello).await?;

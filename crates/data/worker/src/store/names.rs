@@ -48,7 +48,8 @@ pub fn jobs(data: &Path) -> io::Result<Vec<JobId>> {
 }
 
 /// The folders of `--data` with the records of each kind of [`Fact`].
-pub const FACT_FOLDERS: [&str; 4] = ["dropped", "spent", "revoked", "spent-generated"];
+pub const FACT_FOLDERS: [&str; 4] = ["dropped", "spent", REVOKED_FOLDER, "spent-generated"];
+pub const REVOKED_FOLDER: &str = "revoked";
 
 /// The folder and the name of a fact's record.
 pub fn of_fact(fact: Fact) -> (&'static str, String) {

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
-use lazyjoin_model::{Fact, WORKER_STAMP};
+use lazyjoin_model::{Fact, KeyId, WORKER_STAMP};
 
 use super::names;
 use crate::disk::Disk;
@@ -101,9 +101,19 @@ impl DropRecords {
     }
 
     pub fn list(&self) -> io::Result<Vec<Fact>> {
+        self.list_in(&names::FACT_FOLDERS)
+    }
+
+    pub fn revoked(&self) -> io::Result<Vec<KeyId>> {
+        let key = |fact| if let Fact::Revoked { id, .. } = fact { Some(id) } else { None };
+        Ok(self.list_in(&[names::REVOKED_FOLDER])?.into_iter().filter_map(key).collect())
+    }
+
+    /// The facts in these folders, and all that have stand-ins.
+    fn list_in(&self, folders: &[&str]) -> io::Result<Vec<Fact>> {
         let _moving = lock(&self.moving);
         let mut facts = Vec::from_iter(self.stand_ins()?.into_iter().map(|it| it.0));
-        for kind in names::FACT_FOLDERS {
+        for kind in folders {
             facts.extend(names::facts(&self.disk.data, kind)?);
         }
         Ok(facts)

@@ -127,6 +127,33 @@ fn of_the_input_folder_only_the_files_of_a_committed_table_are_served() {
 }
 
 #[test]
+fn no_byte_of_an_attached_file_that_was_overwritten_is_served() {
+    let (cluster, shell) = cluster(2);
+    let path = cluster.input_dir(0).join("t/0.parquet");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    shell
+        .sql(&format!("COPY (SELECT md5(range::TEXT) FROM range(100000)) TO '{}'", path.display()));
+    shell.ok("attach t t --min-copies 1");
+    let (attached, stats) = (fs::read(&path).unwrap(), stats_of(&path));
+    assert!(stats.bytes > 2 * lazyjoin_rows::CHUNK_BYTES);
+    let reader = Caller::new(&cluster, &cluster.keys_dir(), Role::Reader);
+    let location = || Location::Input("t/0.parquet".into());
+    // The second time, the worker has the file's checksums in its cache.
+    for export in ["first", "second"] {
+        fs::write(&path, vec![b'x'; attached.len()]).unwrap();
+        for request in [
+            DataRequest::Read { location: location(), stats, credit_bytes: u64::MAX },
+            DataRequest::Chunk { location: location(), stats, index: 1, ranges: Vec::new() },
+        ] {
+            assert_eq!(reader.ask(0, request, &[]), (0, Err(Fault::Changed)));
+        }
+        fs::write(&path, &attached).unwrap();
+        shell.ok(&format!("export t {export}"));
+        assert!(fs::read(&parquet_files(&shell.path(export))[0]).unwrap() == attached);
+    }
+}
+
+#[test]
 fn a_worker_that_was_away_when_a_table_was_dropped_stops_serving_it() {
     let (cluster, shell) = cluster(3);
     samples::write_tables(&cluster.input_dir(0));

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use lazyjoin_model::Span;
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::data::{DataRequest, Piece, Pull};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
@@ -209,15 +210,123 @@ fn a_key_that_a_recovery_has_forgotten_is_revoked_by_its_name_or_its_id() {
 }
 
 #[test]
-fn a_name_means_the_new_key_though_the_cluster_has_seen_only_the_old_one() {
+fn a_name_that_has_a_revoked_key_and_a_newer_one_revokes_nothing() {
     let (_cluster, shell) = cluster(2);
     shell.ok("keys issue ada old --role client");
     shell.ok("keys revoke ada");
-    let mut offline = shell.command("keys issue ada new --role client");
-    assert!(offline.env_remove("LAZYJOIN_COORDINATORS").output().unwrap().status.success());
-    assert!(!shell.ok("keys revoke ada").stderr.contains("revoked before"));
+    let new = shell.json("keys issue ada new --role client --coordinators=");
+    let new = new["id"].as_str().unwrap();
+    shell.fails("keys revoke ada", 2, &["several", new]);
+    shell.ok("tables --keys new");
+    shell.ok(&format!("keys revoke {new}"));
     shell.fails("tables --keys new", 2, &["revoked"]);
     assert!(shell.ok("keys revoke ada").stderr.contains("revoked before"));
+}
+
+#[test]
+fn a_check_fails_while_a_node_does_not_answer_and_still_shows_the_others() {
+    let (cluster, shell) = cluster(3);
+    shell.ok("keys check");
+    cluster.kill(Node::Worker(2));
+    shell.fails("keys check", 1, &[&cluster.address(Node::Worker(2)).to_string()]);
+    let report = shell.spawn("keys check --json").wait().json().unwrap();
+    let nodes = report["nodes"].as_array().unwrap();
+    assert_eq!(nodes.iter().filter(|it| it["key"].is_object()).count(), 5);
+}
+
+/// A node key that no node uses, and that every node has heard to be revoked.
+fn revoked_node_key<'a>(cluster: &'a Cluster, shell: &Shell) -> Caller<'a> {
+    shell.ok("keys issue former former --role node");
+    let former = Caller::new(cluster, &shell.path("former"), Role::Node);
+    shell.ok("keys revoke former");
+    cluster.nodes().for_each(|node| former.await_revocation(node));
+    cluster.workers().for_each(|worker| await_record_of_revocation(cluster, worker));
+    former
+}
+
+#[track_caller]
+fn await_record_of_revocation(cluster: &Cluster, worker: Node) {
+    let folder = cluster.data_dir(worker).join("revoked");
+    wait_until(|| fs::read_dir(&folder).is_ok_and(|mut it| it.next().is_some()));
+}
+
+#[test]
+fn a_node_that_starts_alone_refuses_a_revoked_key_from_its_first_connection() {
+    let (cluster, shell) = cluster(2);
+    let former = revoked_node_key(&cluster, &shell);
+    let leader = cluster.leader().unwrap();
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    for node in [leader, Node::Worker(0)] {
+        cluster.start_node(node).unwrap();
+        wait_until(|| {
+            let error = former.open_connection(node).expect_err("the key was accepted");
+            matches!(error, WireError::KeyRevoked)
+        });
+        cluster.kill(node);
+    }
+}
+
+#[test]
+fn a_revoked_key_is_refused_before_a_recovery() {
+    let (cluster, shell) = cluster_with_tables(2);
+    let former = revoked_node_key(&cluster, &shell);
+    crate::recovering::lose_coordinators(&cluster);
+    cluster.nodes().for_each(|node| former.await_revocation(node));
+    shell.fails("recover --keys former", 2, &["revoked"]);
+    shell.ok("recover");
+    shell.ok("head scans");
+}
+
+#[test]
+fn a_revocation_outlasts_every_disk_that_witnessed_it() {
+    let (cluster, shell) = cluster(2);
+    revoked_node_key(&cluster, &shell);
+    for worker in cluster.workers() {
+        cluster.kill(worker);
+        cluster.wipe(worker).unwrap();
+        cluster.start_node(worker).unwrap();
+        await_record_of_revocation(&cluster, worker);
+    }
+    shell.ok("load scans scans");
+    crate::recovering::lose_coordinators(&cluster);
+    shell.ok("recover");
+    shell.fails("drop scans --keys former", 2, &["revoked"]);
+}
+
+#[test]
+fn a_client_refuses_a_coordinator_whose_key_is_revoked() {
+    let (cluster, shell) = cluster(2);
+    revoked_node_key(&cluster, &shell);
+    copy_key_files(&cluster.keys_dir(), &shell.path("user"));
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    mount(&cluster, &shell.path("former"));
+    let node = Node::Coordinator(0);
+    cluster.wipe(node).unwrap();
+    cluster.start_node(node).unwrap();
+    let client = Caller::new(&cluster, &shell.path("user"), Role::Client);
+    wait_until(|| !matches!(client.open_connection(node), Err(WireError::Unreachable { .. })));
+    lazyjoin_testbed::known_issue("K18", "it is accepted", || {
+        client.open_connection(node).expect_err("it is accepted");
+    });
+}
+
+#[test]
+fn a_worker_serves_only_for_a_minute_after_it_last_heard_from_a_leader() {
+    let clusters = [(); 2].map(|()| cluster_with_tables(2));
+    let [reads_in_touch, reads_cut_off] = clusters.each_ref().map(|(cluster, _)| {
+        let callers =
+            [Role::Reader, Role::Node].map(|it| Caller::new(cluster, &cluster.keys_dir(), it));
+        let file = callers[0].table("scans").files.remove(0);
+        move || callers.each_ref().map(|it| it.read(0, &file.location, file.stats))
+    });
+    let (cluster, shell) = &clusters[1];
+    assert_eq!(reads_cut_off(), [Ok(()), Ok(())]);
+    cluster.coordinators().for_each(|node| cluster.pause(node));
+    thread::sleep(Duration::from_secs(60));
+    assert_eq!(reads_cut_off(), [Err(Fault::NoLeader), Err(Fault::NoLeader)]);
+    assert_eq!(reads_in_touch(), [Ok(()), Ok(())]);
+    cluster.coordinators().for_each(|node| cluster.resume(node));
+    shell.join_and_check();
 }
 
 #[test]
@@ -245,12 +354,14 @@ fn an_administrator_locks_out_neither_the_nodes_nor_every_administrator() {
     cluster.nodes().for_each(|node| stolen.await_revocation(node));
     shell.fails("worker --listen 127.0.0.1:0 --data data --keys second", 2, &["revoked"]);
 
-    // A worker that has just started cannot know of the revocation, and so serves nobody yet.
+    // A worker with an empty disk cannot know of the revocation, and so serves nobody yet.
     cluster.coordinators().for_each(|node| cluster.kill(node));
-    cluster.restart(Node::Worker(0)).unwrap();
+    cluster.kill(Node::Worker(0));
+    cluster.wipe(Node::Worker(0)).unwrap();
+    cluster.start_node(Node::Worker(0)).unwrap();
     wait_until(|| stolen.open_connection(Node::Worker(0)).is_ok());
     let (location, stats) = (lazyjoin_model::Location::Input("any".into()), Default::default());
-    assert_eq!(stolen.read(0, &location, stats), Err(lazyjoin_protocol::Fault::NoLeader));
+    assert_eq!(stolen.read(0, &location, stats), Err(Fault::NoLeader));
 }
 
 #[test]

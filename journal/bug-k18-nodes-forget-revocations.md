@@ -1,0 +1,28 @@
+# K18: nodes forgot revocations
+
+A model that read the manual for known bugs listed it. A revoked node key was accepted by a node that had just started, by every node
+between the loss of the catalog and `recover`, and by clients.
+
+## Causes and fixes
+
+| Cause | Fix | Test, in `cli/tests/binary/keys.rs` |
+|---|---|---|
+| A node learned its list only from a working quorum. | A worker reads its records as it starts, and a coordinator its stored log, committed or not. | `a_node_that_starts_alone_refuses_a_revoked_key_from_its_first_connection` |
+| Each list replaced the last, so an empty catalog cleared the workers' lists. Only `recover` told the coordinators. | A process's list only grows. A worker's hello carries it, and the leader passes on all that it knows. | `a_revoked_key_is_refused_before_a_recovery` |
+| Only the witnesses of a revocation recorded it. Once their disks were replaced, a recovery lost it. This was found while fixing the others. | Workers take over revocations with the records of drops. | `a_revocation_outlasts_every_disk_that_witnessed_it` |
+
+A list of its own in each `--data` was considered. It would have been a second copy of what both kinds of node store already.
+
+## Cost
+
+A hello grows by about 9 bytes for each revoked key. A revocation that exited with 3, and whose entry was lost, now stays in force on the nodes that
+heard of it, while `keys list` calls the key valid. Repeating the command settles that.
+
+## What no fix can do
+
+Take a client whose key folder has not changed since before the revocation, and whose only peer is the thief. It receives the same bytes as it would from an
+honest node whose key was never revoked. It must accept those, so it accepts the thief. The same holds for a node that has been down or cut off since
+before the revocation: it must accept a coordinator in order to return, and an operator's listing of its store in order to be recovered.
+
+Only a proof that expires could tell the two apart, and the thief must be unable to sign it. That takes the authority's key, which is kept offline.
+Node keys with a short `--valid-for` are such a proof, and a new authority ends the matter. `a_client_refuses_a_coordinator_whose_key_is_revoked` shows this part, as an expected failure.
