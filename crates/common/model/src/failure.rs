@@ -169,6 +169,11 @@ pub enum Failure {
          {mib_max} MiB that one has for them; filter them, lower --lookup-size, or give more --memory"
     )]
     LookupTooLarge { file: String, mib_max: u64 },
+    #[error(
+        "the cluster was upgraded during this run, so it has published nothing; run the same command \
+         again, with the same --job-id"
+    )]
+    Upgraded,
 }
 
 /// All that is known of how a job ended long ago.
@@ -212,11 +217,16 @@ impl Failure {
 
     /// Whether a run that ends so says nothing of its job id: the table has a commit of that name from an
     /// earlier run, or may have. The id's state is then unknown, and the next command asks the table again.
+    /// A run that an upgrade has ended makes way for the next in the same manner.
     pub fn leaves_name_open(&self) -> bool {
-        use Failure::{JobForgotten, JobNameTaken, JobOutdated, TableUnasked};
+        use Failure::{JobForgotten, JobNameTaken, JobOutdated, TableUnasked, Upgraded};
         matches!(
             self,
-            JobNameTaken(_) | JobOutdated { .. } | JobForgotten { .. } | TableUnasked { .. }
+            JobNameTaken(_)
+                | JobOutdated { .. }
+                | JobForgotten { .. }
+                | TableUnasked { .. }
+                | Upgraded
         )
     }
 
@@ -240,6 +250,7 @@ impl Failure {
                 | Failure::IncompleteInput(_)
                 | Failure::CheckFailed(_)
                 | Failure::Bug(_)
+                | Failure::Upgraded
                 | Cancelled
                 | TooManyJobs(_)
                 | Stuck { .. }

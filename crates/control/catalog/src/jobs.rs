@@ -77,6 +77,10 @@ pub struct Job {
     pub is_table_unasked: bool,
     #[serde(default)]
     pub fallback: Option<Box<Fallback>>,
+    /// Whether it began under another version of the protocol. Its plan, its layout and its rows so far may
+    /// then all differ from this release's.
+    #[serde(default)]
+    pub is_of_other_release: bool,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -121,6 +125,7 @@ impl Job {
             fallback,
             awaits_client: false,
             is_table_unasked: false,
+            is_of_other_release: false,
         }
     }
 
@@ -291,7 +296,7 @@ impl Jobs {
     }
 
     /// The one of `TASK.1`, `TASK.2`, ... that has or may have committed, or else the one that is
-    /// running, or else the one after the last. There may be gaps, since a recovery restores no
+    /// running or is to run again, or else the one after the last. There may be gaps, since a recovery restores no
     /// failed job.
     pub fn next_name_for(&self, task: &str) -> String {
         let number = |name: &str| Some(as_try(name).filter(|it| it.0 == task)?.1);
@@ -299,7 +304,10 @@ impl Jobs {
         let ended = ended.filter_map(|(name, it)| Some((number(name)?, state_of(&it.outcome))));
         let ended = BTreeMap::from_iter(self.forgotten.tries(task).chain(ended));
         let committed = ended.iter().find(|it| *it.1 != ForgottenState::Failed).map(|it| *it.0);
-        let running = self.running.iter().find_map(|job| number(&job.request.name));
+        let upgraded =
+            self.ended.values().filter(|it| it.outcome == Outcome::Failed(Failure::Upgraded));
+        let mut unfinished = self.running.iter().chain(upgraded.map(|it| &it.job));
+        let running = unfinished.find_map(|job| number(&job.request.name));
         let next = ended.keys().last().map_or(1, |last| last.saturating_add(1));
         format!("{task}.{}", committed.or(running).unwrap_or(next))
     }
@@ -323,6 +331,17 @@ impl Jobs {
     /// Whether the job is running, and only its table in object storage can say how it ends.
     pub fn is_irrevocable(&self, id: JobId) -> bool {
         self.intent(id).is_some() || self.running(id).is_some_and(|it| it.past == Past::Unchecked)
+    }
+
+    /// Whether the job is running, and is to end as [`Failure::Upgraded`] unless it has committed. One
+    /// whose write may land goes on, and all of its rows are then the other release's.
+    pub fn must_run_again(&self, id: JobId) -> bool {
+        self.running(id).is_some_and(|job| job.is_of_other_release)
+            && !self.writing(id).is_some_and(|it| it.intent.is_some() || it.may_yet_land)
+    }
+
+    pub(crate) fn note_other_release(&mut self) {
+        self.running.iter_mut().for_each(|job| job.is_of_other_release = true);
     }
 
     pub(crate) fn carry_over(&mut self) {

@@ -83,6 +83,9 @@ pub struct Catalog {
     suspects: Vec<Suspect>,
     drops: Drops,
     moves: Moves<WorkerId>,
+    /// That of the latest leader, or 0 if it did not record one.
+    #[serde(default)]
+    protocol_version: u16,
 }
 
 impl Catalog {
@@ -297,6 +300,10 @@ impl Catalog {
 
     pub fn epoch(&self) -> u64 {
         self.epoch
+    }
+
+    pub fn protocol_version(&self) -> u16 {
+        self.protocol_version
     }
 
     pub fn sequence(&self) -> u64 {

@@ -130,6 +130,7 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
         calls_seen: 0,
     };
     driver.leader.begin_in_epoch(Epoch::of_term(term).0);
+    driver.leader.begin_in_protocol(lazyjoin_wire::PROTOCOL_VERSION);
     if node.quorum.read(|replica| replica.0.needs_recovery()) {
         tracing::warn!("the cluster serves nothing until `lazyjoin recover` has run to its end");
     }

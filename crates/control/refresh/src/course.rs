@@ -208,12 +208,6 @@ impl Course {
         shares
     }
 
-    /// Whether it was logged before an upgrade. Its stages' plans may then have meant something else, so
-    /// neither their results nor their failures count.
-    pub fn is_of_other_release(&self) -> bool {
-        self.record.release != RELEASE
-    }
-
     /// Whether the base is right as it is.
     pub(crate) fn is_idle(&self) -> bool {
         !self.renews_lone_rows

@@ -72,9 +72,6 @@ fn follow(
     inputs: &Inputs,
     finished: &Stages,
 ) -> Result<Next, Reason> {
-    if course.is_of_other_release() {
-        return Err(Reason::OtherRelease);
-    }
     if let (None, Some(tally), Some(base)) = (course.dirty, finished.get(Purpose::Tally), base) {
         assembly::check_tally(course, tally)?;
         return Ok(Next::Follow(course.clone().tallied(tally.table.rows(), base, inputs)?.into()));

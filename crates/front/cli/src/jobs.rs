@@ -277,6 +277,7 @@ pub fn describe(job: &JobStatus) -> Report {
         }
         JobState::Ended(Outcome::Failed(failure)) => {
             let (state, verdict) = match failure.leaves_name_open() || job.is_table_unasked {
+                true if *failure == Failure::Upgraded => ("unknown", "a repeat may still commit"),
                 true => ("unknown", "only the table can tell what an earlier run has published"),
                 false => (state_after(failure), "nothing was published"),
             };

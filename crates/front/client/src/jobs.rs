@@ -89,7 +89,9 @@ impl Client {
         loop {
             match job.state {
                 JobState::Ended(Outcome::Committed(summary)) => return Ok(summary),
-                JobState::Ended(Outcome::Failed(failure @ Failure::TableUnasked { .. })) => {
+                JobState::Ended(Outcome::Failed(
+                    failure @ (Failure::TableUnasked { .. } | Failure::Upgraded),
+                )) => {
                     return Err(Error::Unproven(failure.to_string()));
                 }
                 JobState::Ended(Outcome::Failed(failure))

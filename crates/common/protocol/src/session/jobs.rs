@@ -29,8 +29,6 @@ pub struct JobDescriptor {
     pub racks: Racks,
     /// The join is small, so its work goes ahead of what larger ones have queued.
     pub overtakes: bool,
-    /// The columns that the result will be published with, if another release may have planned them.
-    pub planned_result: Option<Schema>,
     pub groups: Option<Groups>,
     /// Present for a stage of a refresh. `spec.how` is then [`StagePlan::scheduled_as`].
     pub stage: Option<StageDescriptor>,

@@ -28,6 +28,8 @@ pub enum QuorumCommand {
     Claim(JobId),
     /// This witness may have lost a promise to a standby, so it counts as [moved](lazyjoin_model::Moves).
     DoubtWitness(WorkerId),
+    /// The nodes now speak this version of the protocol. See [`Job::is_of_other_release`](crate::Job).
+    BeginProtocol(u16),
 }
 
 impl Subject for QuorumCommand {
@@ -37,6 +39,8 @@ impl Subject for QuorumCommand {
             Self::Lead | Self::BeginEpoch(_) => Witnessing::Needed,
             // The leader has the beginning of a change witnessed, but no reply depends on that.
             Self::SetWitnesses(_) | Self::DoubtWitness(_) => Witnessing::NotNeeded,
+            // If it is lost, the next leader logs it again.
+            Self::BeginProtocol(_) => Witnessing::NotNeeded,
             Self::HandOver | Self::Witnessed(_) | Self::AwaitClient(_) | Self::Claim(_) => {
                 Witnessing::NotNeeded
             }
@@ -54,6 +58,10 @@ impl Catalog {
                 self.unconfirmed = Unconfirmed::unknown();
                 self.epoch = epoch;
                 self.jobs.carry_over();
+            }
+            BeginProtocol(version) => {
+                self.protocol_version = version;
+                self.jobs.note_other_release();
             }
             AwaitClient(job) => self.jobs.await_client(job, true),
             Claim(job) => self.jobs.await_client(job, false),

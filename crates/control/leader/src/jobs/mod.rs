@@ -32,7 +32,7 @@ mod unclaimed;
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Catalog, Job, QuorumCommand};
-use lazyjoin_model::{JobId, Policy, Role, SegmentId, Url, Work, WorkerId};
+use lazyjoin_model::{Failure, JobId, Policy, Role, SegmentId, Url, Work, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
@@ -304,6 +304,11 @@ impl Jobs {
             Some(writing) if writing.intent.is_some() => {
                 let publishing = Publishing::new(job, timer, &self.contention.turns, cluster.log);
                 return Some(Runner::Publishing(publishing));
+            }
+            _ if cluster.catalog().jobs().must_run_again(running.owner()) => {
+                // A stage ends with its parent, which may have yet to look for its commit.
+                running.stage.is_none().then(|| cluster.log.fail(job, Failure::Upgraded))?;
+                return Some(Runner::Queued);
             }
             _ if running.awaits_client => {
                 return Some(Runner::Unclaimed(Unclaimed(timer)));

@@ -113,8 +113,7 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
     let base = cluster.catalog().base_of(job.id).expect("it knows its base");
     let base = base.map(|(version, is_named)| parts_of(version, is_named, job.redundancy));
     with_base(base, Patience::of(job, cluster), cluster, |base| {
-        let is_outdated = course.is_some_and(Course::is_of_other_release);
-        let next = match job.stages.failure.as_ref().filter(|_| !is_outdated) {
+        let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
                 base,
                 &inputs,

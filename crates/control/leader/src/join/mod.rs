@@ -103,7 +103,6 @@ impl Join {
             racks: view.roster.racks(),
             overtakes,
             groups: join.plan.groups.clone(),
-            planned_result: (running.past != Past::Known).then(|| join.plan.result.clone()),
         });
         let segments = view.ledger.segments().len();
         let (local_hot, popular) =

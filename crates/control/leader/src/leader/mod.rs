@@ -176,6 +176,13 @@ impl Leader {
         }
     }
 
+    /// Call this next, with the version of the protocol that all nodes speak.
+    pub fn begin_in_protocol(&mut self, version: u16) {
+        if self.cluster.catalog().protocol_version() != version {
+            self.cluster.log.must_apply(QuorumCommand::BeginProtocol(version));
+        }
+    }
+
     /// Call this before welcoming a worker that proves that the quorum's `epoch` began on old disks.
     pub fn note_stale_founding(&mut self, epoch: u64) {
         if recovery::note_stale_founding(epoch, &mut self.cluster.log) {

@@ -227,13 +227,18 @@ impl Submission {
                 Work::Join(join)
                     if is_new(request, cluster.catalog()) || self.mode == Mode::Forecast =>
                 {
+                    // It may have been held back while an earlier run had its name.
+                    self.relisting = Ok(());
                     if self.awaits_stamps {
                         match restampings.advance(request, self.ticket, cluster) {
-                            Some(Ok(())) => (self.awaits_stamps, self.relisting) = (false, Ok(())),
+                            Some(Ok(())) => self.awaits_stamps = false,
                             verdict => return self.note(verdict, now),
                         }
                     }
                     self.planning.advance(join, cluster)
+                }
+                Work::Join(_) if resubmission::awaits_earlier_run(request, cluster.observer()) => {
+                    self.note(None, now)
                 }
                 Work::Join(_) => {
                     let verdict = searches.advance(request, self.ticket, cluster);

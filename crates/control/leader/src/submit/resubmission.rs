@@ -11,6 +11,8 @@
 use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::{Failure, JobRequest, Outcome, Side, Work};
 
+use crate::cluster::views::Observer;
+
 pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failure> {
     let Some((job, _)) = catalog.jobs().meant_by(request) else {
         return catalog.jobs().check_unused(request);
@@ -20,6 +22,15 @@ pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failu
     }
     let change = repeated_commit(request, catalog).and_then(|job| change_of_result(job, catalog));
     change.map_or(Ok(()), |change| Err(outdated(request, change)))
+}
+
+/// Whether another release's run has the request's name, and frees it once it has looked for its commit. If
+/// that stalls, the request follows that run, and so learns why.
+pub(super) fn awaits_earlier_run(request: &JobRequest, cluster: Observer) -> bool {
+    let jobs = cluster.catalog().jobs();
+    jobs.named(&request.name).is_some_and(|(job, _)| {
+        jobs.must_run_again(job.id) && cluster.fleet.now() < job.request.stall_timeout
+    })
 }
 
 /// The committed job of the request's name, unless this request is the one that started it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use lazyjoin_model::{Failure, Schema, Span};
+use lazyjoin_model::Span;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::open_join::{SPLIT_BYTES, columns_bytes};
 use lazyjoin_protocol::session::{Computation, JobDescriptor, JobOrder, RetainedJob};
@@ -53,8 +53,7 @@ impl JobInfo {
         let _memory = node.runs.open_joins.charge(columns_bytes + splits(*extent) * SPLIT_BYTES);
         let resolved = split_limit::check(&node.budget, *extent, (*scans_min).into())
             .and_then(|()| crate::compute::resolve(schemas, spec, stage.as_ref(), columns))
-            .map(|it| it.with_sieve(descriptor.sieve.as_ref().map(|sieve| sieve.plan)))
-            .and_then(|it| check_result(&it, descriptor.planned_result.as_ref()).map(|()| it));
+            .map(|it| it.with_sieve(descriptor.sieve.as_ref().map(|sieve| sieve.plan)));
         let destination = descriptor.output.as_ref().filter(|_| resolved.is_ok()).map(|output| {
             let layout = ResolvedLayout::with_encodings(&output.layout, descriptor.spec.encodings);
             let layout = layout.map_err(|error| Fault::Unreadable(error.to_string()))?;
@@ -82,21 +81,6 @@ impl JobInfo {
             lookups,
             _memory,
         }
-    }
-}
-
-/// Checksums show that a later release reads other rows, but not that it gives the result other columns.
-fn check_result(resolved: &ResolvedJoin, planned: Option<&Schema>) -> Result<(), Fault> {
-    let names = |schema: &Schema| {
-        lazyjoin_rows::columns(schema).map(|all| Vec::from_iter(all.into_iter().map(|it| it.0)))
-    };
-    match planned.is_none_or(|it| names(it) == names(&resolved.result_schema())) {
-        true => Ok(()),
-        false => Err(Fault::from(Failure::BadJoin(
-            "an earlier release planned this join with other columns; run it again with another \
-             --job-id"
-                .into(),
-        ))),
     }
 }
 

@@ -320,22 +320,3 @@ async fn a_worker_that_has_written_an_identical_twin_keeps_it_as_the_copy() {
     assert_eq!(stored, Answer::Inventory(vec![StoredCopy::new(segment, &stats)]));
     heartbeat_with(&mut second, |it| traffic(it).recomputed_bytes == stats.bytes).await;
 }
-
-#[tokio::test]
-async fn a_join_that_an_earlier_release_planned_goes_on_only_with_the_same_columns() {
-    for has_changed in [false, true] {
-        let mut harness = Harness::new().await;
-        let (_workers, [mut session]) = harness.workers().await;
-        let mut job = Job::new(&harness.input(), &mut session, 16_000, WIDE).await;
-        let descriptor = std::sync::Arc::make_mut(&mut job.descriptor);
-        let mut spec = descriptor.spec.clone();
-        spec.select.extend(has_changed.then(|| "key".into()));
-        let planned = lazyjoin_rows::ResolvedJoin::new(&descriptor.schemas, &spec).unwrap();
-        descriptor.planned_result = Some(planned.result_schema());
-        session.order(Order::Open(job.descriptor.clone())).await;
-        match session.scan(&job.scans[0]).await {
-            Ok(_) => assert!(!has_changed),
-            Err(fault) => assert!(has_changed && fault.to_string().contains("other columns")),
-        }
-    }
-}

@@ -68,7 +68,6 @@ impl Job {
                 scans_min: 0,
                 output: None,
                 overtakes: false,
-                planned_result: None,
                 groups: None,
                 racks: Default::default(),
                 job: JOB,

@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{fs, thread};
 
-use lazyjoin_testbed::s3::S3;
+use lazyjoin_testbed::s3::{S3, ServerMode};
 use redb::{Database, Key, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Deserialize;
 use serde_json::Value;
@@ -101,6 +101,14 @@ impl Stopped {
             self.running.values_mut().for_each(Running::assert_alive);
             self.shell.spawn("status --json").wait().json().is_some_and(|it| holds(&it))
         });
+    }
+
+    #[track_caller]
+    fn await_end_by_upgrade(&self, name: &str) {
+        let job = || self.shell.spawn(&format!("job {name} --json")).wait().json().unwrap();
+        wait_until(|| job()["state"] != "running");
+        let job = job();
+        assert_eq!([&job["state"], &job["error_kind"]], ["unknown", "upgraded"], "{job}");
     }
 
     /// Compares a table with a query, in the columns that the table has.
@@ -312,16 +320,32 @@ fn a_refresh_into_delta_that_48ea14f5_left_midway_starts_over() {
     let mut cluster = Stopped::unpack("48ea14f5-refreshing");
     cluster.start();
     let line = &cluster.record.jobs["refreshing"].line;
-    let summary = cluster.shell.json(&format!("{line} --job-id refreshing"));
-    assert!(summary["refresh_reason"].to_string().contains("another release"), "{summary}");
+    cluster.await_end_by_upgrade("refreshing");
+    assert_eq!(cluster.shell.json(&format!("{line} --job-id refreshing"))["refresh"], "full");
     cluster.shell.ok("join s3://lake/night/ parcels --on id --how left --into copy");
     cluster.check_rows("copy", "scan, note", &format!("{SCANS} JOIN {NOTES} USING (id)"));
     assert_eq!(cluster.shell.json(line)["refresh"], "unchanged");
 }
 
+#[test]
+fn one_repeat_suffices_though_the_earlier_run_has_yet_to_look_for_its_commit() {
+    let mut cluster = Stopped::unpack("48ea14f5-refreshing");
+    cluster.s3.set_mode(ServerMode::Down).unwrap();
+    cluster.start();
+    let line = &cluster.record.jobs["refreshing"].line;
+    let repeat = cluster.shell.spawn(&format!("{line} --job-id refreshing"));
+    // Nothing shows that the repeat is being held. If it comes later, it must succeed all the same.
+    thread::sleep(Duration::from_secs(3));
+    cluster.s3.set_mode(ServerMode::Normal).unwrap();
+    repeat.exits(0);
+    assert_eq!(cluster.s3.history("night").unwrap(), ["refreshing"]);
+}
+
 fn finish_the_jobs_of(fixture: &str, other_tables: &[&str]) {
     let mut cluster = Stopped::unpack(fixture);
     cluster.start();
+    cluster.await_end_by_upgrade("joining");
+    assert!(!cluster.shell.tables().contains(&"interrupted".into()));
     for name in ["joining", "publishing"] {
         cluster.shell.ok(&format!("{} --job-id {name}", cluster.record.jobs[name].line));
     }
