@@ -101,7 +101,7 @@ pub use oversized::{
     oversized_bytes_max, oversized_reserve, oversized_reserve_for, row_bytes_max,
     set_oversized_bytes_max, set_oversized_reserve,
 };
-pub use partition_values::{add_partition_columns, partition_value_arrays};
+pub use partition_values::{add_partition_columns, partition_value_arrays, with_plain_names};
 pub use refresh::{ClassSet, KeyTest, VECTOR_MAGIC};
 pub use resolved::{
     AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_keys,

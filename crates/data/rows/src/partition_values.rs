@@ -39,7 +39,8 @@ pub fn add_partition_columns(
     schema: Schema,
     paths: &[&str],
 ) -> Result<(Schema, Vec<PartitionValues>), ([usize; 2], SchemaError)> {
-    let mut partition_values: Vec<_> = paths.iter().map(|path| of_path(path)).collect();
+    let mut partition_values: Vec<_> =
+        paths.iter().map(|path| with_plain_names(&PartitionValues::of_path(path))).collect();
     if partition_values.iter().all(PartitionValues::is_empty) {
         return Ok((schema, partition_values));
     }
@@ -92,8 +93,7 @@ pub fn add_partition_columns(
 
 /// Writers escape a column's name as they do its values. A name stays as it is written if `export`
 /// could not write it plainly as a folder that means the same.
-fn of_path(path: &str) -> PartitionValues {
-    let written = PartitionValues::of_path(path);
+pub fn with_plain_names(written: &PartitionValues) -> PartitionValues {
     let decoded = Vec::from_iter(written.iter().map(|(name, value)| {
         let plain = percent_decode_str(name).decode_utf8().ok();
         let plain = plain.filter(|it| !it.contains(['/', '=', '%', '\0']) && !it.starts_with('.'));

@@ -9,7 +9,8 @@
 //! and learns how its job ended whatever has happened since.
 
 use lazyjoin_catalog::{Catalog, Job};
-use lazyjoin_model::{Failure, JobRequest, Outcome, Side, Work};
+use lazyjoin_model::{Failure, JobRequest, Outcome, Side, Work, digest_of};
+use lazyjoin_rows::with_plain_names;
 
 use crate::cluster::views::Observer;
 
@@ -17,11 +18,23 @@ pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failu
     let Some((job, _)) = catalog.jobs().meant_by(request) else {
         return catalog.jobs().check_unused(request);
     };
-    if !job.is_repeated_by(request) {
+    if !job.is_repeated_by(request) && !loads_same_files(job, request, catalog) {
         return Err(Failure::JobNameTaken(request.name.clone()));
     }
     let change = repeated_commit(request, catalog).and_then(|job| change_of_result(job, catalog));
     change.map_or(Ok(()), |change| Err(outdated(request, change)))
+}
+
+/// The digest of a load by release 0.1 covers the escaped names of its folders, and a repeat's the plain ones.
+fn loads_same_files(job: &Job, request: &JobRequest, catalog: &Catalog) -> bool {
+    let (Work::Load { .. }, Some(version)) = (&job.request.work, catalog.tables().version(job.id))
+    else {
+        return false;
+    };
+    let files = &version.table.files;
+    let values = Vec::from_iter(files.iter().map(|it| with_plain_names(&it.partition_values)));
+    let work = Work::Load { digest: digest_of(files.iter().map(|it| &it.stats).zip(&values)) };
+    request.has_arguments_of(&JobRequest { work, ..JobRequest::clone(&job.request) })
 }
 
 /// Whether another release's run has the request's name, and frees it once it has looked for its commit. If

@@ -236,6 +236,20 @@ fn a_cluster_that_0_1_stopped_starts_whole() {
     cluster.check(&[]);
 }
 
+#[test]
+fn a_load_of_0_1_from_escaped_folders_knows_its_repeat_and_keeps_its_column() {
+    let mut cluster = Stopped::unpack("7819989-escaped");
+    cluster.start();
+    let (shell, repeat) = (&cluster.shell, "load shipped shipped --job-id load-shipped");
+    assert_eq!(shell.json(repeat)["rows"], 10);
+    assert!(shell.ok("head shipped").stdout.contains("ship%20day"));
+    fs::rename(shell.path("shipped/ship%20day=1"), shell.path("shipped/ship%20day=2")).unwrap();
+    shell.fails(repeat, 2, &["other arguments or files"]);
+    shell.ok("export shipped exported");
+    shell.ok("load shipped exported --replace");
+    assert!(shell.ok("head shipped").stdout.contains("ship day"));
+}
+
 /// 0.1 left no receipt in a Delta table, so only its entry shows its commit, or a later job's note of that.
 #[test]
 fn a_delta_commit_of_0_1_is_not_called_lost_once_its_entry_is_cleaned_away() {
