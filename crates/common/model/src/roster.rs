@@ -35,7 +35,7 @@ pub struct Roster {
     retiring: BTreeMap<WorkerId, DataLoss>,
     /// Retired workers and their last incarnations, oldest first.
     retired: VecDeque<(Address, Incarnation)>,
-    /// The workers whose last process asked to stop, and was told that it may.
+    /// The workers whose last process was told to stop. It may still be draining.
     #[serde(default)]
     stopped: BTreeSet<WorkerId>,
 }

@@ -304,6 +304,19 @@ impl Tables {
         }
     }
 
+    /// Adds a holder to the files at these positions of a version, also where a view lists them.
+    pub(crate) fn add_holder(&mut self, version: JobId, positions: &[u32], worker: WorkerId) {
+        let Some(table) = self.versions.get_mut(&version).map(|it| &mut it.table) else { return };
+        let found = positions.iter().filter_map(|&at| table.files.get(at as usize));
+        let found = BTreeMap::from_iter(found.map(|it| (it.location.clone(), it.stats.checksum)));
+        for file in self.views.values_mut().chain([table]).flat_map(Table::all_files_mut) {
+            let is_found = found.get(&file.location) == Some(&file.stats.checksum);
+            if is_found && !file.holders.contains(&worker) {
+                file.holders.push(worker);
+            }
+        }
+    }
+
     pub(crate) fn set_holder(&mut self, segment: SegmentId, worker: WorkerId, holds: bool) {
         let own = self.versions.get_mut(&segment.job).and_then(|it| it.stored_mut(segment));
         let viewed = self.views.values_mut().flat_map(Table::all_files_mut);

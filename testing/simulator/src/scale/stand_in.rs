@@ -116,7 +116,7 @@ impl StandIn {
 
     pub fn obey(&mut self, order: Order, job: Option<&Job>) {
         match order {
-            Order::LeaderHeartbeat { every, sent_at } => {
+            Order::LeaderHeartbeat { every, sent_at, .. } => {
                 (self.pace, self.leader_heartbeat) = (every, Some((sent_at, self.now)));
             }
             Order::Open(descriptor) => {

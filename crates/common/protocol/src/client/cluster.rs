@@ -43,7 +43,7 @@ pub struct WorkerStatus {
     /// Absent until it has called this leader.
     pub build: Option<Build>,
     pub is_retiring: bool,
-    /// Whether its last process has drained, and was told that it may stop.
+    /// Whether its last process was told to stop, and has left.
     pub has_stopped: bool,
     /// Whether its outbound link is rated slow. Readers then use it only for files that have no
     /// other holder.

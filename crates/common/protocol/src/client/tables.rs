@@ -12,7 +12,7 @@ pub struct TableStatus {
     pub files: u64,
     /// Absent for attached files, whose copies are the user's own.
     pub redundancy: Option<Redundancy>,
-    /// Stored files with too few copies on workers that have shown them, and files with none.
+    /// Files with too few copies on workers that have shown them.
     pub files_short: u64,
     pub files_unavailable: u64,
 }

@@ -20,6 +20,8 @@ pub enum Order {
     LeaderHeartbeat {
         every: Duration,
         sent_at: Duration,
+        /// Whether any join is running or queued. It may need this worker's files before it is opened here.
+        has_joins: bool,
     },
     /// Ends in an [`Event::Answer`](super::Event::Answer) with the same number. Questions do not
     /// wait for each other.
@@ -39,7 +41,7 @@ pub enum Order {
     Coordinators(Vec<Address>),
     /// All the keys that are revoked. It is the first order of every session.
     Revoked(Arc<[KeyId]>),
-    /// Tells a draining worker that no join needs it any more, so it can stop.
+    /// Tells a draining worker that no job needs it any more, so it can stop.
     DrainComplete,
 
     // Joins

@@ -28,6 +28,8 @@ pub enum TableCommand {
     MayHaveCommitted(JobId),
     /// The operator's word that the files of this job, which belong to no table, may be deleted.
     Discard(JobId),
+    /// The worker has read sound copies of these attached files, given by their positions in the version.
+    FoundInputs { version: JobId, worker: WorkerId, files: Vec<u32> },
 }
 
 impl Subject for TableCommand {
@@ -39,6 +41,7 @@ impl Subject for TableCommand {
             | Self::DropsConfirmed(_)
             | Self::DropsRecorded(_)
             | Self::SetHolder { .. }
+            | Self::FoundInputs { .. }
             | Self::MayHaveCommitted(_) => Witnessing::NotNeeded,
         }
     }
@@ -66,6 +69,11 @@ impl Catalog {
             Trim { segment, surplus, retained } => self.trim(segment, surplus, retained)?,
             MayHaveCommitted(job) => self.tables.forget_doubtful(job),
             Discard(job) => self.discard(job),
+            FoundInputs { version, worker, files } => {
+                if self.roster.get(worker).is_some() {
+                    self.tables.add_holder(version, &files, worker);
+                }
+            }
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ pub enum WorkerCommand {
     ClearSuspect(Suspect),
     /// As `Retire`, for an ephemeral worker that is gone. If it returns, it enrols as a new one.
     Forget(WorkerId),
-    /// A worker that was draining has been told that it may stop.
+    /// A worker has been told to stop, and has begun to drain.
     Stopped(WorkerId),
 }
 

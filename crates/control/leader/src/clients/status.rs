@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::{Build, Direction, Location, Outcome, TableFile, WorkerId};
+use lazyjoin_model::{Build, Direction, Location, Outcome, TableFile, Work, WorkerId};
 use lazyjoin_protocol::client::{
     JobState, JobStatus, Refusal, Reply, Response, Status, TableStatus, WorkerStatus,
 };
@@ -29,6 +29,7 @@ pub fn status(
     let mut short = table_statuses(maintenance, cluster);
     short.retain(|table| table.files_short + table.files_unavailable > 0);
     let capacities = fleet.live().filter_map(|it| fleet.capacity(it));
+    let absence = log.absent_witnesses(fleet).filter(|_| !cluster.expects_workers());
     Status {
         cluster: cluster.settings.cluster,
         leader: cluster.settings.address.clone(),
@@ -38,7 +39,7 @@ pub fn status(
         short,
         unknown_tables: keepers.unknown_tables(cluster),
         expiring_keys: expiring_keys(cluster),
-        unconfirmed: log.obstacle(fleet).or_else(|| log.absent_witnesses(fleet)),
+        unconfirmed: log.obstacle(fleet).or(absence),
         lookup_bytes_max: capacities.map(|it| it.lookup_bytes_max()).min().unwrap_or(0),
     }
 }
@@ -52,7 +53,7 @@ pub fn worker_statuses(builds: &BTreeMap<WorkerId, Build>, cluster: Observer) ->
         state: fleet.state(id),
         build: builds.get(&id).cloned(),
         is_retiring: !roster.stays(id),
-        has_stopped: roster.has_stopped(id),
+        has_stopped: roster.has_stopped(id) && !cluster.outbox.is_in_session(id),
         sends_slowly: fleet.is_slow(id, Direction::Outbound),
         inbound_bytes_per_second: fleet.measured_rate(id, Direction::Inbound),
         outbound_bytes_per_second: fleet.measured_rate(id, Direction::Outbound),
@@ -68,7 +69,8 @@ pub fn table_statuses(maintenance: &Maintenance, cluster: Observer) -> Vec<Table
 }
 
 /// Counts only the copies on live workers that have listed their stores in their present sessions.
-/// A file is short until they have also confirmed theirs.
+/// A file is short until they have also confirmed theirs. An attached one is short if it has been seen on
+/// fewer workers than its user has stated, and some worker has yet to look for it.
 fn table_status(
     name: &str,
     version: &Version,
@@ -82,10 +84,12 @@ fn table_status(
     let is_unavailable = |file: &&TableFile| {
         !matches!(file.location, Location::Object(_)) && !file.holders.iter().any(counts)
     };
+    let are_copies_hidden = || !maintenance.input_search.is_complete(cluster);
+    let stated = stated_copies(version, cluster).filter(|_| are_copies_hidden()).unwrap_or(0);
     let is_short = |file: &&TableFile| {
         let holders = file.holders.iter().copied().filter(counts);
         let shown = holders.filter(|&holder| !maintenance.is_unshown(holder, file));
-        rule.is_some_and(|rule| !roster.spreads(rule, shown))
+        rule.map_or(file.holders.len() < stated as usize, |rule| !roster.spreads(rule, shown))
     };
     let files_unavailable = table.needed_files().filter(is_unavailable).count() as u64;
     let files_short = table.all_files().filter(is_short).count() as u64;
@@ -98,6 +102,15 @@ fn table_status(
         redundancy: version.redundancy,
         files_short,
         files_unavailable,
+    }
+}
+
+/// The `--min-copies` of an attach of the workers' own files.
+fn stated_copies(version: &Version, cluster: Observer) -> Option<u32> {
+    let Location::Input(_) = version.table.files.first()?.location else { return None };
+    match &cluster.catalog().jobs().ended(version.table.job)?.job.request.work {
+        Work::Attach { options, .. } => options.min_copies,
+        _ => None,
     }
 }
 

@@ -49,6 +49,8 @@ pub(crate) enum Topic {
     Inventory(Vec<SegmentId>),
     /// To confirm these copies, which a listing has shown and the catalog does not name.
     Found(Vec<SegmentId>),
+    /// To list or read attached files that the catalog does not credit to the worker.
+    InputSearch,
     /// To verify copies that must outlive those of this retiring worker.
     Retirement(WorkerId),
     /// To verify a copy that is to be retained, or to acknowledge that a surplus one has been

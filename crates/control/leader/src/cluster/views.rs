@@ -78,6 +78,11 @@ impl<L: Deref<Target = Log>, F: Deref<Target = Fleet>, O: Deref<Target = Outbox>
         (is_short && !arrivals.has_ended()) || (!one_copy && arrivals.is_growing(self.fleet.now()))
     }
 
+    /// Whether some workers may only be on their way to a new leader, so that nobody should be told to give them up.
+    pub fn expects_workers(&self) -> bool {
+        self.arrivals.expected(self.fleet.now()) > 0
+    }
+
     /// What a reply through [`Proposer::reply_to_read`] may show.
     pub fn visible(&self) -> Visible<'_> {
         self.log.confirmed_instead(&self.fleet).unwrap_or(Visible::all(self.catalog().tables()))

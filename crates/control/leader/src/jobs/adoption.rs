@@ -5,6 +5,9 @@
 //! holder makes hard links, so no version shares a name with another, and any tombstone stays safe. If a
 //! holder is down, failing or silent, the file is copied from one that has linked it.
 //!
+//! The same goes for a holder that is retiring. The copies that its retirement makes are of the old names,
+//! and are abandoned at the commit, so frequent refreshes would otherwise keep it for ever.
+//!
 //! Nothing is logged until the commit. A new leader draws other names, and the sweep after the commit
 //! deletes the earlier ones.
 
@@ -23,6 +26,7 @@ use super::refresh::{has_given_up, may_start_over, start_over};
 use super::securing::{Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Director, Observer};
+use crate::tables::rules::Attainable;
 use crate::tables::verification::REPLACE_AFTER;
 
 /// The most links in one question, and so for one sync of a folder.
@@ -42,6 +46,8 @@ pub(crate) struct Adoption {
     holders: BTreeMap<WorkerId, Holder>,
     /// It knows the files by their new names, and a holder once that has made its link.
     pub securing: Securing,
+    /// Set once the workers that stay have turned out unable to take the files of those that retire.
+    relies_on_retiring: bool,
     /// Set once some file has been lost, so that the refresh must join in full.
     pub is_abandoned: bool,
 }
@@ -61,6 +67,32 @@ impl Holder {
     fn is_expected_to_link(&self, now: Duration) -> bool {
         self.failed_at.is_none()
             && (self.asked.is_empty() || now <= self.advanced_at + REPLACE_AFTER)
+    }
+}
+
+/// Chooses the holders that give a file its new name.
+struct Linkers<'a> {
+    holders: &'a BTreeMap<WorkerId, Holder>,
+    /// If not, one that is retiring is chosen only where no other is expected to link.
+    takes_retiring: bool,
+}
+
+impl Linkers<'_> {
+    fn of(&self, link: &Link, cluster: Observer) -> Vec<WorkerId> {
+        let mut holders = source(link.from, cluster.catalog().tables()).holders.clone();
+        let stays = |holder| cluster.catalog().roster().stays(holder);
+        if !self.takes_retiring
+            && holders.iter().any(|&it| stays(it) && self.is_expected(it, cluster))
+        {
+            holders.retain(|&it| stays(it));
+        }
+        holders
+    }
+
+    fn is_expected(&self, holder: WorkerId, Observer { fleet, .. }: Observer) -> bool {
+        fleet.is_live(holder)
+            && !fleet.is_disk_stalled(holder)
+            && self.holders.get(&holder).is_none_or(|it| it.is_expected_to_link(fleet.now()))
     }
 }
 
@@ -90,8 +122,18 @@ impl Adoption {
         let table = Table::of_record(job, schema, &record, |it| renamed.get(it));
         let table = table.expect("no vector has more rows than its file");
         securing.follow(&table);
-        let (record, (holders, is_abandoned)) = (record.into(), Default::default());
-        Adoption { table, record, summary, links, holders, securing, is_abandoned }
+        let (record, (holders, relies_on_retiring, is_abandoned)) =
+            (record.into(), Default::default());
+        Adoption {
+            table,
+            record,
+            summary,
+            links,
+            holders,
+            securing,
+            relies_on_retiring,
+            is_abandoned,
+        }
     }
 
     /// Commits if every file has enough confirmed copies, and otherwise asks for the missing links.
@@ -102,12 +144,12 @@ impl Adoption {
             self.is_abandoned = true;
             return start_over(job.id, &mut cluster.decider());
         }
+        self.relies_on_retiring |= self.securing.timer.is_half_spent(cluster.fleet.now())
+            || !Attainable::now(cluster.observer()).allows(job.redundancy);
+        let linkers = Linkers { holders: &self.holders, takes_retiring: self.relies_on_retiring };
         let promised = |name, cluster: Observer| {
-            let (fleet, now) = (cluster.fleet, cluster.fleet.now());
-            let mut holders =
-                source(self.links[&name].from, cluster.catalog().tables()).holders.clone();
-            holders.retain(|&it| fleet.is_live(it) && !fleet.is_disk_stalled(it));
-            holders.retain(|it| self.holders.get(it).is_none_or(|it| it.is_expected_to_link(now)));
+            let mut holders = linkers.of(&self.links[&name], cluster);
+            holders.retain(|&it| linkers.is_expected(it, cluster));
             holders
         };
         match self.securing.review(promised, cluster) {
@@ -143,11 +185,11 @@ impl Adoption {
     fn ask_for_links(&mut self, cluster: &mut Director) {
         let (topic, now, mut due) =
             (self.topic(), cluster.fleet.now(), BTreeMap::<_, Vec<_>>::new());
+        let linkers = Linkers { holders: &self.holders, takes_retiring: self.relies_on_retiring };
         for link in self.links.values() {
             let linked = self.securing.holders(link.to);
-            let holders = source(link.from, cluster.catalog().tables()).holders.iter();
-            for &holder in holders.filter(|&&it| !linked.contains(&it) && cluster.fleet.is_live(it))
-            {
+            let holders = linkers.of(link, cluster.observer()).into_iter();
+            for holder in holders.filter(|&it| !linked.contains(&it) && cluster.fleet.is_live(it)) {
                 due.entry(holder).or_default().push(*link);
             }
         }

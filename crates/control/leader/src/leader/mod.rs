@@ -29,6 +29,7 @@ use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::temporary::TemporaryTables;
 use crate::workers::departures::Departures;
+use crate::workers::draining;
 use crate::workers::ephemeral::gone_workers;
 use crate::workers::heartbeats::Heartbeats;
 use crate::workers::sessions::Sessions;
@@ -239,6 +240,9 @@ impl Leader {
             self.stop_ended_jobs();
         }
         self.submissions.plan_stages(&mut self.jobs, &mut self.cluster.decider());
+        if self.heartbeats.is_outdated(self.cluster.catalog()) {
+            self.announce_heartbeats();
+        }
         self.maintenance.delete_tombstoned(&mut self.cluster.proposer());
     }
 
@@ -254,7 +258,8 @@ impl Leader {
 
     fn announce_heartbeats(&mut self) {
         let is_busy = self.jobs.iter().next().is_some() || self.maintenance.is_repairing();
-        self.heartbeats.announce(is_busy, &mut self.cluster.fleet, &mut self.cluster.outbox);
+        let Cluster { log, fleet, outbox, .. } = &mut self.cluster;
+        self.heartbeats.announce(is_busy, log.catalog(), fleet, outbox);
     }
 
     fn begin_session(&mut self, worker: WorkerId, retained: RetainedWork) {
@@ -311,7 +316,8 @@ impl Leader {
 
     fn review_departures(&mut self) {
         self.forget_gone_workers();
-        self.departures.review(&self.jobs, &mut self.cluster.decider());
+        draining::dismiss_unneeded(&self.jobs, &mut self.cluster.asker());
+        self.departures.forget_ended(self.cluster.log.catalog(), &mut self.cluster.outbox);
         for (worker, losses) in self.cluster.catalog().roster().retiring().clone() {
             if self.departures.advance(
                 worker,
@@ -338,6 +344,9 @@ impl Leader {
         match event {
             Event::Heartbeat(heartbeat) => {
                 cluster.fleet.hear(worker, &heartbeat);
+                if heartbeat.draining {
+                    draining::note_drain(worker, cluster.log);
+                }
                 maintenance.hear(worker, &heartbeat, cluster.fleet.now());
                 self.departures.hear(worker, &heartbeat, cluster.observer());
                 jobs.hear(worker, &heartbeat, cluster.observer());
@@ -351,7 +360,10 @@ impl Leader {
                 }
                 jobs.copied(worker, segment, result, cluster);
             }
-            Event::Input(state) => note_input_state(worker, &state, cluster.log),
+            Event::Input(state) => {
+                note_input_state(worker, &state, cluster.log);
+                maintenance.input_search.note_input(worker, state);
+            }
             Event::InputHistory(history) => {
                 recovery::recall_input(worker, history, &self.sessions, cluster.log, cluster.outbox)
             }
@@ -403,6 +415,9 @@ impl Leader {
             }
             Topic::Found(asked) => {
                 maintenance.found_confirmed(worker, asked, answer, &mut cluster.decider())
+            }
+            Topic::InputSearch => {
+                maintenance.input_search.answered(worker, answer, &mut cluster.decider())
             }
             Topic::Trim(segment) => {
                 let is_lost = maintenance.trimming.answer(worker, segment, &answer);

@@ -13,6 +13,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question, StoredCopy};
 use lazyjoin_scheduler::Step;
 
+use super::input_search::{InputSearch, Scope};
 use super::repairs::Repairs;
 use super::trimming::Trimming;
 use super::verification::batch;
@@ -47,6 +48,7 @@ pub(crate) struct Maintenance {
     lost_early: BTreeSet<(WorkerId, SegmentId)>,
     repairs: Repairs,
     pub trimming: Trimming,
+    pub input_search: InputSearch,
     repairs_reviewed_at: Duration,
     /// The last tombstone for which deletions have been ordered.
     newest_tombstone: Option<JobId>,
@@ -86,11 +88,13 @@ impl Maintenance {
         self.unshown.remove(&worker);
         self.repairs.copies.forget(worker);
         self.trimming.forget(worker);
+        self.input_search.forget(worker);
         self.repairs.invalidate();
     }
 
-    /// Has the worker list its store, at the next review.
+    /// Has the worker list its store and search its `--input`, at the next review.
     pub fn take_inventory(&mut self, worker: WorkerId) {
+        self.input_search.schedule(worker, Scope::WithNoFileHere);
         self.inventories_due.insert(worker);
     }
 
@@ -105,6 +109,7 @@ impl Maintenance {
     pub fn scrub(&mut self, outbox: &mut Outbox) -> u64 {
         let workers = outbox.sessions();
         self.inventories_due.extend(&workers);
+        workers.iter().for_each(|&it| self.input_search.schedule(it, Scope::WithAnyFileElsewhere));
         outbox.broadcast(Order::Scrub);
         workers.len() as u64
     }
@@ -206,13 +211,14 @@ impl Maintenance {
             cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
         }
         self.ask_for_inventories(cluster.log.catalog(), cluster.outbox);
+        self.input_search.review(&mut cluster.decider());
         if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
             return;
         }
         self.repairs_reviewed_at = now;
         for worker in cluster.outbox.sessions() {
             if !self.has_listed_store(worker) && !cluster.outbox.is_asking(worker, is_listing) {
-                self.take_inventory(worker);
+                self.inventories_due.insert(worker);
             }
             self.ask_about_found(worker, cluster.outbox);
         }

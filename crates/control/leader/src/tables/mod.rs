@@ -2,6 +2,7 @@
 
 pub mod authorization;
 pub mod confirmers;
+mod input_search;
 pub mod keepers;
 pub mod maintenance;
 mod repairs;

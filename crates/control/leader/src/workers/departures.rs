@@ -1,5 +1,4 @@
-//! Lets workers leave. A worker that is draining may stop when no join needs it. One that is
-//! retiring leaves the roster for good, when no table needs it either.
+//! Retires workers. One leaves the roster for good, when no job and no table needs it.
 //!
 //! ```text
 //! staying <--> retiring --witnessed, its files verified elsewhere, no job needs it--> retired
@@ -16,13 +15,14 @@ use lazyjoin_model::{
     Address, DataLoss, Failure, JobId, RecoveryState, SegmentId, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::client::{Reply, Response, Retirement};
-use lazyjoin_protocol::session::{Answer, Heartbeat, Order};
+use lazyjoin_protocol::session::{Answer, Heartbeat};
 use lazyjoin_scheduler::Fleet;
 
+use super::draining::is_needed_by;
 use super::remaining_copies::RemainingCopies;
 use crate::cluster::manifests::KEEPERS;
 use crate::cluster::outbox::{Outbox, Topic};
-use crate::cluster::views::{Asker, Decider, Director, Observer};
+use crate::cluster::views::{Asker, Director, Observer};
 use crate::jobs::{Jobs, Runner};
 use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
 use crate::tables::keepers::Keepers;
@@ -59,7 +59,15 @@ enum FileSafety {
     /// A copy can be made, or a holder that is not counted as down has yet to verify its own.
     Pending,
     /// The workers that stay cannot give it enough copies.
-    Stranded,
+    Stranded(Lack),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lack {
+    /// No worker that could be read has the file.
+    Source,
+    /// Too few workers, machines or racks could take it.
+    Targets,
 }
 
 /// The files that still hold up a retirement.
@@ -113,34 +121,15 @@ impl Departures {
             let (steps, restarts, manifests) =
                 retiring.map_or((0, 0, 0), |it| (it.steps, it.restarts, it.manifests_left));
             let obstacle = stranded.or(self.job_in_the_way(worker, jobs, cluster));
-            let obstacle = obstacle.or_else(|| witnesses_in_the_way(worker, cluster));
-            let obstacle = obstacle.or_else(|| retiring?.doubt.clone());
+            let absence = witnesses_in_the_way(worker, cluster).or_else(|| retiring?.doubt.clone());
+            let obstacle = obstacle.or(absence.filter(|_| !cluster.expects_workers()));
             Retirement::UnderWay { files: files + manifests, bytes, steps, restarts, obstacle }
         };
         let retirement = roster.retiring().get(&worker).map_or(Retirement::NotAsked, under_way);
         Ok(Response::Retirement(retirement))
     }
 
-    /// Dismisses each draining worker that no join needs. Call it after the joins have been
-    /// reviewed, which is when they take note of who is leaving.
-    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Decider) {
-        for worker in cluster.outbox.sessions() {
-            let is_needed = |runner: &Runner| {
-                is_needed_by(runner, worker, cluster.observer())
-                    || may_be_needed_by(runner, worker, cluster.observer())
-            };
-            if cluster.fleet.is_draining(worker) && !jobs.iter().any(is_needed) {
-                cluster.outbox.order(worker, Order::DrainComplete);
-                let roster = cluster.catalog().roster();
-                if !(roster.has_stopped(worker) || roster[worker].site.is_ephemeral()) {
-                    cluster.log.must_apply(WorkerCommand::Stopped(worker));
-                }
-            }
-        }
-        self.forget_ended(cluster.log.catalog(), cluster.outbox);
-    }
-
-    fn forget_ended(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
+    pub fn forget_ended(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
         let retiring = catalog.roster().retiring();
         for (worker, _) in self.retiring.extract_if(.., |it, _| !retiring.contains_key(it)) {
             outbox.cancel_questions(|topic| *topic == Topic::Retirement(worker));
@@ -233,8 +222,8 @@ impl Departures {
         for (version, file, safety) in self.unsafe_files(worker, losses, cluster) {
             remainder.files += 1;
             remainder.bytes += file.stats.bytes;
-            if remainder.stranded.is_none() && safety == FileSafety::Stranded {
-                remainder.stranded = Some(explain_stranding(version, file, cluster));
+            if let (None, FileSafety::Stranded(lack)) = (&remainder.stranded, safety) {
+                remainder.stranded = Some(explain_stranding(version, file, lack, cluster));
             }
         }
         remainder
@@ -250,7 +239,8 @@ impl Departures {
         let attainable = Attainable::without(Some(worker), cluster);
         files_of(worker, cluster.log.catalog()).filter_map(move |(version, file)| {
             let safety = self.safety(version, file, worker, losses, &attainable, cluster);
-            let is_given_up = safety == FileSafety::Stranded && losses == DataLoss::Accepted;
+            let is_given_up =
+                matches!(safety, FileSafety::Stranded(_)) && losses == DataLoss::Accepted;
             (safety != FileSafety::Safe && !is_given_up).then_some((version, file, safety))
         })
     }
@@ -281,7 +271,7 @@ impl Departures {
             return match verified().next() {
                 Some(_) => FileSafety::Safe,
                 None if may_be_shown => FileSafety::Pending,
-                None => FileSafety::Stranded,
+                None => FileSafety::Stranded(Lack::Source),
             };
         };
         let mut rule = attainable.demanded(rule);
@@ -291,9 +281,10 @@ impl Departures {
         if roster.spreads(rule, verified()) {
             return FileSafety::Safe;
         }
-        match file.holders.iter().any(is_there) && attainable.allows(rule) {
-            true => FileSafety::Pending,
-            false => FileSafety::Stranded,
+        match (file.holders.iter().any(is_there), attainable.allows(rule)) {
+            (true, true) => FileSafety::Pending,
+            (true, false) => FileSafety::Stranded(Lack::Targets),
+            (false, _) => FileSafety::Stranded(Lack::Source),
         }
     }
 
@@ -366,26 +357,6 @@ fn doubt(
     })
 }
 
-fn is_needed_by(runner: &Runner, worker: WorkerId, cluster: Observer) -> bool {
-    let Runner::Join(join) = runner else { return false };
-    cluster.view(join.job).is_some_and(|view| join.schedule.needs(worker, view))
-}
-
-/// A join needs nothing of a silent worker, nor of one that has too few others to hand over to. But a
-/// dismissal is final, so it waits until those who are silent have been heard, or are down.
-fn may_be_needed_by(runner: &Runner, worker: WorkerId, cluster: Observer) -> bool {
-    let Runner::Join(join) = runner else { return false };
-    let Some(view) = cluster.view(join.job) else { return false };
-    let are_enough = |states: &[WorkerState]| {
-        let staying = view.roster.staying().map(|(it, _)| it);
-        let staying = staying.filter(|&it| !view.fleet.is_leaving(it));
-        let present = staying.filter(|&it| states.contains(&view.fleet.state(it)));
-        view.roster.spreads(view.ledger.redundancy(), present)
-    };
-    use WorkerState::{Resting, Silent, Up};
-    !view.fleet.is_live(worker) || are_enough(&[Up, Resting]) != are_enough(&[Up, Resting, Silent])
-}
-
 /// Explains why the worker cannot leave the set of witnesses, if too few of them are up.
 fn witnesses_in_the_way(worker: WorkerId, cluster: Observer) -> Option<String> {
     let sets = cluster.catalog().witnesses();
@@ -404,19 +375,22 @@ fn files_of(worker: WorkerId, catalog: &Catalog) -> impl Iterator<Item = (&Versi
     files.filter(move |(_, file)| file.holders.contains(&worker))
 }
 
-fn explain_stranding(version: &Version, file: &TableFile, cluster: Observer) -> String {
+fn explain_stranding(version: &Version, file: &TableFile, lack: Lack, cluster: Observer) -> String {
     let table = match cluster.catalog().tables().name_of(version.table.job) {
         Some(name) => format!("table `{name}`"),
         None => "a table that a join is reading".into(),
     };
-    let is_down = |&holder: &WorkerId| cluster.fleet.state(holder) == WorkerState::Down;
     let location = &file.location;
     match version.redundancy {
         None => {
             format!("`{location}` of {table} is attached, and no other worker that is up has it")
         }
-        Some(_) if file.holders.iter().all(is_down) => {
-            format!("{location} of {table} has no copy on a worker that is up")
+        Some(_) if lack == Lack::Source => {
+            let holders = Vec::from_iter(file.holders.iter().map(|&it| cluster.address(it).0));
+            let holders = holders.join(" or ");
+            format!(
+                "{location} of {table} has no copy on a worker that is up, until you start {holders}"
+            )
         }
         Some(rule) if rule.is_across_racks() => {
             format!("too few racks would be left for two copies of {table}")

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lazyjoin_catalog::Catalog;
 use lazyjoin_protocol::session::Order;
 use lazyjoin_scheduler::Fleet;
 
@@ -17,12 +18,19 @@ pub(crate) struct Heartbeats {
     /// The interval that was last announced, and when. It is zero before the first announcement.
     interval: Duration,
     announced_at: Duration,
+    had_joins: bool,
     busy_at: Duration,
 }
 
 impl Heartbeats {
-    pub fn announce(&mut self, is_busy: bool, fleet: &mut Fleet, outbox: &mut Outbox) {
-        let now = fleet.now();
+    pub fn announce(
+        &mut self,
+        is_busy: bool,
+        catalog: &Catalog,
+        fleet: &mut Fleet,
+        outbox: &mut Outbox,
+    ) {
+        let (now, has_joins) = (fleet.now(), has_joins(catalog));
         if is_busy {
             self.busy_at = now;
         } else {
@@ -36,11 +44,22 @@ impl Heartbeats {
         } else {
             fleet.heartbeat_interval().max(IDLE_INTERVAL)
         };
+        let has_changed = (interval, has_joins) != (self.interval, self.had_joins);
         // A busy leader announces at every tick, because the order's delay shows how long the queue
         // on a worker's inbound link is.
-        if is_busy || interval != self.interval || now >= self.announced_at + IDLE_INTERVAL {
-            (self.announced_at, self.interval) = (now, interval);
-            outbox.broadcast(Order::LeaderHeartbeat { every: interval, sent_at: now });
+        if is_busy || has_changed || now >= self.announced_at + IDLE_INTERVAL {
+            (self.announced_at, self.interval, self.had_joins) = (now, interval, has_joins);
+            outbox.broadcast(Order::LeaderHeartbeat { every: interval, sent_at: now, has_joins });
         }
     }
+
+    /// Whether the last join has ended unannounced. That cannot wait for a tick, since a cluster is often
+    /// stopped right then, and its workers would drain for nothing.
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        self.had_joins && !has_joins(catalog)
+    }
+}
+
+pub(super) fn has_joins(catalog: &Catalog) -> bool {
+    catalog.jobs().all_running().iter().any(|job| job.join.is_some())
 }

@@ -2,6 +2,7 @@
 
 mod addresses;
 pub mod departures;
+pub mod draining;
 pub mod ephemeral;
 pub mod heartbeats;
 mod records;

@@ -17,6 +17,7 @@ use lazyjoin_protocol::session::{Capacity, Hello, HelloReply, Order, RecordsCurs
 use lazyjoin_scheduler::Fleet;
 
 use super::addresses::Addresses;
+use super::heartbeats::has_joins;
 use super::records;
 use crate::cluster::announcements::{Directory, coordinators, peers, revocations};
 use crate::cluster::arrivals::Arrivals;
@@ -119,7 +120,11 @@ impl Sessions {
         outbox.order(worker, revocations(catalog));
         outbox.order(
             worker,
-            Order::LeaderHeartbeat { every: fleet.heartbeat_interval(), sent_at: fleet.now() },
+            Order::LeaderHeartbeat {
+                every: fleet.heartbeat_interval(),
+                sent_at: fleet.now(),
+                has_joins: has_joins(catalog),
+            },
         );
         self.directory.orders(catalog).iter().for_each(|it| outbox.order(worker, it.clone()));
         if let Some(order) = catalog.membership().map(coordinators) {

@@ -475,3 +475,15 @@ fn a_drop_can_make_room_for_a_manifest_after_the_quorum_has_restarted() {
     assert_eq!(script.reply_to(drop_of("u", other, 1)), Ok(Response::Dropped));
     assert_eq!(script.deleted, [other].into());
 }
+
+#[test]
+fn a_new_leader_advises_force_only_once_the_workers_have_had_time_to_find_it() {
+    let mut script = with_workers(10).with_next_leader();
+    let mut advises_force = |seconds| {
+        pass(&mut script, seconds, 2);
+        let Ok(Response::Status(status)) = script.reply_to(Request::Status) else { panic!() };
+        status.unconfirmed.is_some_and(|it| it.contains("--force"))
+    };
+    assert!(!advises_force(1));
+    assert!(advises_force(3));
+}

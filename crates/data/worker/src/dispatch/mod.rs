@@ -76,6 +76,8 @@ pub struct Dispatcher {
     clock: HeartbeatClock,
     /// Whether the last order was [`Order::IsolateNext`].
     is_next_suspect: bool,
+    /// Whether the cluster had any join when a leader was last heard.
+    cluster_has_joins: bool,
     is_drain_complete: bool,
 }
 
@@ -112,6 +114,7 @@ impl Dispatcher {
                 last_from_leader: None,
             },
             is_next_suspect: false,
+            cluster_has_joins: false,
             is_drain_complete: false,
         }
     }
@@ -158,7 +161,7 @@ impl Dispatcher {
     fn has_drained(&self, since: Instant) -> bool {
         /// How long an idle worker waits for its leader to note that it has stopped cleanly.
         const GOODBYE_TIME_MAX: Duration = Duration::from_secs(3);
-        let is_idle = self.jobs.is_empty() && self.resolving.is_none();
+        let is_idle = self.jobs.is_empty() && self.resolving.is_none() && !self.cluster_has_joins;
         let is_unheard = !self.context.outbox.is_connected() || since.elapsed() > GOODBYE_TIME_MAX;
         (is_idle && is_unheard) || self.is_drain_complete
     }
@@ -207,7 +210,8 @@ impl Dispatcher {
         let (context, is_suspect) = (&mut self.context, std::mem::take(&mut self.is_next_suspect));
         let node = context.node.clone();
         match order {
-            Order::LeaderHeartbeat { every, sent_at: leader_sent_at } => {
+            Order::LeaderHeartbeat { every, sent_at: leader_sent_at, has_joins } => {
+                self.cluster_has_joins = has_joins;
                 let now = self.clock.epoch.elapsed();
                 self.clock.interval = every.clamp(HEARTBEAT_INTERVAL_MIN, HEARTBEAT_INTERVAL_MAX);
                 self.clock.last_from_leader =

@@ -394,3 +394,39 @@ fn files_that_lie_once_are_attached_only_on_the_users_word_and_those_that_lie_tw
     assert!(shell.ok("attach partial single --allow-absent-workers").stderr.contains(SINGLE));
     assert_eq!(shell.json("attach single single --min-copies 1")["warnings"], json!([]));
 }
+
+fn files_that_are(state: &str, shell: &Shell) -> u64 {
+    shell.json("tables")["tables"][0][format!("files_{state}")].as_u64().unwrap()
+}
+
+#[test]
+fn the_copies_of_a_worker_that_missed_the_attach_count_once_it_can_read_them() {
+    let (cluster, shell) = cluster_with_files(3, [&[0, 1], &[1, 2], &[2, 0]]);
+    shell.ok("attach scans scans");
+    cluster.kill(Node::Worker(0));
+    assert_attaches_all_rows(&shell, "scans scans --min-copies 2 --replace");
+    assert_eq!(files_that_are("short", &shell), 4);
+
+    let disk = unmount(&cluster, 0);
+    cluster.restart(cluster.leader().unwrap()).unwrap();
+    cluster.start_node(Node::Worker(0)).unwrap();
+    cluster.wait_until_up().unwrap();
+    assert_eq!(files_that_are("short", &shell), 4);
+    fs::rename(disk, cluster.input_dir(0)).unwrap();
+    wait_until(|| files_that_are("short", &shell) == 0);
+
+    cluster.kill(Node::Worker(1));
+    shell.ok("load parcels parcels");
+    shell.join_and_check();
+}
+
+#[test]
+fn a_scrub_finds_later_copies_of_attached_files_but_none_with_other_bytes() {
+    let (cluster, shell) = cluster_with_files(3, [&[0], &[0], &[0, 1]]);
+    shell.ok("attach scans scans --min-copies 1");
+    place_scans(&cluster, &shell, "scans", [&[1], &[1], &[]]);
+    crate::samples::corrupt_last_page(&cluster.input_dir(1).join("scans/0.parquet"));
+    cluster.kill(Node::Worker(0));
+    shell.ok("scrub");
+    wait_until(|| files_that_are("unavailable", &shell) == 1);
+}

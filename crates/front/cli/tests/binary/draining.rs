@@ -3,7 +3,8 @@
 use lazyjoin_testbed::{Client, ClusterSpec, Node};
 
 use crate::busy::Busy;
-use crate::harness::{cluster, cluster_from, spec, wait_until};
+use crate::harness::{Shell, cluster, cluster_from, spec, wait_until};
+use crate::samples;
 
 /// Longer than any test waits, so a worker that exits has finished draining and not timed out.
 const NO_LIMIT: &str = "--drain-time=1h";
@@ -79,7 +80,57 @@ fn an_idle_worker_stops_without_a_coordinator() {
     assert_eq!(cluster.wait_for_exit(DEPARTING), Some(0));
 }
 
-/// A worker that has not yet opened the join is free to stop at once.
+/// The job cannot begin before the drain, since the only holder of its other inputs is down until then.
+fn stays_for(job: &str, prepare: impl FnOnce(&Shell)) {
+    let (cluster, shell) =
+        cluster_from(ClusterSpec { worker_args: vec![NO_LIMIT.into()], ..spec(4) });
+    for (worker, table, columns) in
+        [(0, "last", ["m", "z"]), (1, "a", ["k", "x"]), (1, "b", ["k", "m"])]
+    {
+        let rows = if table == "last" { 0..1000 } else { 0..100_000 };
+        let path = cluster.input_dir(worker).join(table).join("0.parquet");
+        samples::write(&path, columns.map(|name| (name, samples::numbers(rows.clone()))));
+        shell.ok(&format!("attach {table} {table} --min-copies 1"));
+    }
+    cluster.kill(Node::Worker(1));
+    prepare(&shell);
+    let job = shell.spawn_job(&format!("{job} --into out --stall-timeout 60s --json"), "j");
+    cluster.terminate(DEPARTING);
+    wait_until(|| !cluster.is_running(DEPARTING) || shell.ok("status").stdout.contains("resting"));
+    // This is the fault's length. A worker that has opened no join used to leave after 3 s.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert!(cluster.is_running(DEPARTING), "it has left with the only copy");
+    cluster.start_node(Node::Worker(1)).unwrap();
+    assert_eq!(job.exits(0).json().unwrap()["rows"], 1000);
+    assert_eq!(cluster.wait_for_exit(DEPARTING), Some(0));
+}
+
+const CHAIN: &str = "sql `SELECT x, z FROM a JOIN b USING (k) LEFT JOIN last ON x + b.m = 2 * last.m WHERE x < 1000`";
+
+#[test]
+fn a_worker_stays_for_the_only_copy_of_a_later_stages_input() {
+    stays_for(&format!("{CHAIN} --lookup-size 0"), |_| ());
+}
+
+#[test]
+fn a_worker_stays_for_the_only_copy_of_a_lookup() {
+    stays_for(CHAIN, |_| ());
+}
+
+#[test]
+fn a_worker_stays_for_the_only_copy_of_a_table_that_a_check_does_not_read() {
+    stays_for("join b last --on m --validate 1:m", |_| ());
+}
+
+#[test]
+fn a_worker_stays_for_the_only_copy_of_a_queued_joins_input() {
+    stays_for("join b last --on m --priority low", |shell| {
+        for name in (0..10).map(|it| format!("earlier{it}")) {
+            shell.spawn_job(&format!("join a b --on k --into {name}"), &name);
+        }
+    });
+}
+
 fn join_of_only_copies() -> (Busy, Client) {
     let busy = Busy::start(spec(4), 1, &[NO_LIMIT]);
     let join = busy.begin_join("out");
@@ -109,14 +160,17 @@ fn a_drain_ends_when_the_drain_time_is_up() {
     let busy = endless_drain("--drain-time=1s");
     assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0));
     assert!(busy.cluster.log(DEPARTING).contains("--drain-time is up"));
+    wait_until(|| busy.shell.ok("status").stdout.contains("stopped"));
 }
 
 #[test]
 fn a_second_signal_ends_a_drain() {
     let busy = endless_drain(NO_LIMIT);
     wait_until(|| busy.shell.ok("status").stdout.contains("resting"));
+    assert!(!busy.shell.ok("status").stdout.contains("stopped"));
     busy.cluster.terminate(DEPARTING);
     assert_eq!(busy.cluster.wait_for_exit(DEPARTING), Some(0), "{}", busy.cluster.log(DEPARTING));
+    wait_until(|| busy.shell.ok("status").stdout.contains("stopped"));
 }
 
 #[test]

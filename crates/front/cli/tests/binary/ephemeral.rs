@@ -198,9 +198,59 @@ fn stable_workers_that_were_shut_down_are_replaced_with_one_command() {
     shell.join_and_check();
 
     shut_down(&cluster, &shell, 6..9);
-    shell.fails("retire --stopped", 2, &["table `"]);
+    shell.fails("retire --stopped", 2, &["table `", "until you start"]);
     start(&cluster, 6..9);
     await_roster(&cluster, 6..9);
     assert_eq!(shell.json("retire --stopped")["workers"], serde_json::json!([]));
     shell.check_table("out", "inner");
+}
+
+fn is_up(cluster: &Cluster, worker: Node) -> bool {
+    let (status, address) =
+        (cluster.status().unwrap().unwrap_or_default(), cluster.address(worker));
+    let mut listed = status["workers"].as_array().into_iter().flatten();
+    listed.any(|it| it["address"] == address.to_string() && it["state"] == "up")
+}
+
+/// A worker stays only for the joins that it had scanned for, and no later one waits for it.
+#[test]
+fn a_join_into_iceberg_commits_while_workers_drain_and_just_after() {
+    let shell = Shell::new();
+    samples::write_tables(&shell.path("lake"));
+    let lake = shell.path("lake").display().to_string();
+    let worker_args = vec![format!("--shared={lake}"), "--drain-time=1h".into()];
+    let spec = ClusterSpec { worker_args, stable_workers: 3, ..spec(6) };
+    let cluster = Cluster::start(spec).unwrap();
+    let fleet = Fleet { shell: shell.on(&cluster), cluster };
+    let Fleet { cluster, shell } = &fleet;
+    let commit = |table: &str| {
+        shell.ok(&format!("{} --format iceberg", fleet.join(table)));
+        shell.ok(&format!("attach {table} file://{lake}/{table}"));
+        shell.ok(&format!("sql `SELECT * FROM {table}` --into {table}_read"));
+        shell.check_table(&format!("{table}_read"), "inner");
+    };
+
+    // This join cannot end, so the workers that have scanned for it drain for as long as it runs.
+    samples::write_tables(&cluster.input_dir(0));
+    shell.ok("attach parcels parcels --min-copies 1");
+    kill(cluster, 0..1);
+    let stuck = format!(
+        "join file://{lake}/scans parcels --on id --how full --into out --stall-timeout 1h"
+    );
+    let (ephemeral, mut round) = (|| (3..6).map(Node::Worker), 0);
+    // If the machine held them all up before their first scans, they leave at once, and it is tried again.
+    wait_until(|| {
+        round += 1;
+        start(cluster, 3..6);
+        ephemeral().for_each(|it| wait_until(|| is_up(cluster, it)));
+        let _stuck = shell.spawn_job(&stuck, &format!("stuck{round}"));
+        wait_until(|| shell.json(&format!("job stuck{round}"))["fraction"].as_f64() > Some(0.0));
+        ephemeral().for_each(|it| cluster.terminate(it));
+        commit(&format!("during{round}"));
+        let is_any_draining = ephemeral().any(|it| cluster.is_running(it));
+        shell.ok(&format!("cancel stuck{round}"));
+        ephemeral().for_each(|it| assert_eq!(cluster.wait_for_exit(it), Some(0)));
+        is_any_draining
+    });
+    commit("later");
 }

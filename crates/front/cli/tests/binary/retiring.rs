@@ -1,6 +1,9 @@
 //! `lazyjoin retire`.
 
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
 
 use crate::busy::Busy;
 use crate::harness::{
@@ -138,4 +141,65 @@ fn retired_workers_no_longer_count_as_witnesses() {
     [leader, follower].into_iter().for_each(|node| cluster.start_node(node).unwrap());
     wait_until(|| cluster.status().unwrap().is_some());
     shell.join_and_check();
+}
+
+#[test]
+fn refusals_stop_no_other_retirement_and_are_all_named() {
+    let (cluster, shell) = cluster_with_tables(3);
+    let strangers = Vec::from_iter((1..=70).map(|port| format!("127.0.0.1:{port}")));
+    let address = cluster.address(DEPARTING).to_string();
+    let line = format!("retire {} {address}", strangers.join(" "));
+    let outcome = shell.fails(&line, 2, &["127.0.0.1:1;", "127.0.0.1:70;"]);
+    assert_eq!((&outcome["workers"], &outcome["left"]), (&json!([address]), &json!(strangers)));
+    assert!(!is_listed(&shell, &cluster, DEPARTING));
+}
+
+#[test]
+fn every_retirement_that_stalls_is_named() {
+    let (cluster, shell) = cluster(4);
+    shell.ok("load scans scans");
+    shell.ok("drop scans");
+    // With no witness left, no retirement can end.
+    cluster.workers().for_each(|it| cluster.kill(it));
+    let [one, other] = [0, 1].map(|it| cluster.address(Node::Worker(it)).to_string());
+    let line = format!("retire 127.0.0.1:1 {one} {other} --stall-timeout 1s");
+    shell.fails(&line, 1, &[&one, &other, "127.0.0.1:1"]);
+}
+
+#[test]
+fn a_worker_that_was_not_seen_to_stop_is_named_as_left_out() {
+    let (cluster, shell) = cluster(3);
+    cluster.kill(DEPARTING);
+    let left = json!([cluster.address(DEPARTING).to_string()]);
+    wait_until(|| shell.json("retire --stopped")["left"] == left);
+    assert!(is_listed(&shell, &cluster, DEPARTING));
+}
+
+/// A refresh renames its files, so copies of the old names would be begun again after each.
+#[test]
+fn a_refresh_leaves_no_file_with_a_worker_that_is_retiring() {
+    let Busy { cluster, shell, .. } = &Busy::of(3);
+    let attach = |table: &str, file: usize, rows: i64| {
+        let keys = samples::numbers((0..rows).map(|it| it % 50));
+        let mut random = StdRng::seed_from_u64(79);
+        let noise = samples::numbers((0..rows).map(|_| random.random()));
+        for worker in 0..3 {
+            let path = cluster.input_dir(worker).join(format!("{table}/{file}.parquet"));
+            samples::write(&path, [("k", keys.clone()), (table, noise.clone())]);
+        }
+        shell.ok(&format!("attach {table} {table} --replace"));
+    };
+    let refresh = || shell.json("join big small --on k --into out --refresh")["refresh"].take();
+    attach("small", 0, 50);
+    attach("big", 0, 1_000_000);
+    refresh();
+    attach("big", 1, 10);
+    let segments = shell.json("segments out")["segments"].take();
+    let largest = segments.as_array().unwrap().iter().max_by_key(|it| it["bytes"].as_u64());
+    let leaver = &largest.unwrap()["holders"][0]["address"];
+    let mut retiring = shell.spawn(&format!("retire {}", leaver.as_str().unwrap()));
+    retiring.until(|it| it.stderr().contains("to go"));
+    assert_eq!(refresh(), "incremental");
+    assert!(!shell.json("segments out").to_string().contains(&leaver.to_string()));
+    retiring.exits(0);
 }
