@@ -87,6 +87,12 @@ pub fn run(seed: u64, is_traced: bool) -> Report {
     simulate(Scenario::draw(seed), is_traced)
 }
 
+/// Runs that scenario with other delays and choices for each `timing`. Timing 0 is that of [`run`].
+pub fn run_retimed(seed: u64, timing: u64) -> Report {
+    let scenario = Scenario::draw(seed);
+    simulate(Scenario { seed: scenario.seed ^ timing, ..scenario }, false)
+}
+
 /// Runs a script with each of its timing seeds, and returns the first run that breaks a promise, or
 /// else the last. Fails if the script is invalid.
 pub fn run_script(script: &str, is_traced: bool) -> anyhow::Result<Report> {

@@ -38,6 +38,17 @@ fn lines_with<const N: usize>(script: &str, words: [&str; N]) -> [(f64, String);
     })
 }
 
+/// For bugs that only some timings show. Any change to the leader's messages makes each timing another run.
+fn assert_commits_with_any_timing(script: &str) {
+    for timing in 0..500 {
+        println!("timing {timing}");
+        lines_with(
+            &script.replace("timing_seeds=", &format!("timing_seeds={timing}")),
+            ["LOG Commit"],
+        );
+    }
+}
+
 #[test]
 fn a_join_that_lacks_workers_fails_after_one_stall_timeout_whatever_else_it_could_do() {
     for name in ["only-holder-is-lost", "second-machine-is-lost"] {
@@ -146,7 +157,7 @@ fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_a_worker_that_serves_
 #[test]
 fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_two_workers_in_turn() {
     known_issue("F1", "no progress for", || {
-        lines_with(&timed("two-cuts-within-a-stall-timeout-of-five-seconds"), ["LOG Commit"]);
+        assert_commits_with_any_timing(&timed("two-cuts-within-a-stall-timeout-of-five-seconds"));
     });
 }
 
@@ -154,9 +165,7 @@ fn a_join_with_a_stall_timeout_of_five_seconds_goes_around_two_workers_in_turn()
 fn a_join_goes_around_a_worker_whose_partners_are_all_cut_from_it_or_full() {
     let script = timed("only-partners-are-cut-or-full");
     lines_with(&script.replace("stall_timeout=30s", "stall_timeout=120s"), ["LOG Commit"]);
-    known_issue("F1", "has no `LOG Commit`", || {
-        lines_with(&script, ["LOG Commit"]);
-    });
+    known_issue("F1", "has no `LOG Commit`", || assert_commits_with_any_timing(&script));
 }
 
 #[test]
@@ -269,7 +278,9 @@ fn a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout() {
 
 #[test]
 fn a_join_ends_though_only_very_slow_workers_have_room() {
-    lines_with(&timed("only-slow-workers-have-room"), ["LOG Commit"]);
+    known_issue("F1", "no progress for 120 s", || {
+        assert_commits_with_any_timing(&timed("only-slow-workers-have-room"))
+    });
 }
 
 #[test]
