@@ -10,4 +10,5 @@
 
 **Test.** `cli/tests/binary/lookup_copies.rs`.
 
-**What is left.** If every copy has changed, the job fails only at its stall timeout, with exit code 1, where a scan exits with 2 at once.
+**If every copy has changed,** the job at first still failed only at its stall timeout, with exit code 1, since every failure of a fetch counted as a passing one. Once each holder of an attached file has itself
+answered that the file is changed or missing, or has sent wrong bytes, the job now exits with 2 and the file's name, as for a scan. A holder that is down is still waited for. The same test ends with this case.

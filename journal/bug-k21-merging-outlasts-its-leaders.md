@@ -24,10 +24,26 @@ Pieces that cannot be published as they are must still be rewritten, so a leader
 
 The catalog has one more field, `later_leaders`. A planned handover counts too, so a rolling restart during a long merge can leave small files, with a warning.
 
-## What is still open
+## Short-lived leaders
 
-Each leader still starts the stall timeout afresh. So a job that cannot finish does not fail while every leader lasts less than that timeout.
-`a_job_that_cannot_finish_fails_though_no_leader_lasts_a_stall_timeout` shows it, and is expected to fail.
+Each leader also started the stall timeout afresh, so a job that could not finish never failed while every leader lasted less than that.
 
-Two designs were considered, and neither was built. To log the time for which a job has stood still misses this very bug, since a merge that starts again reports steps, and those count as progress.
-To fail a job after so many leaders with nothing logged would also fail one that waits behind others, and one whose progress is only in the store.
+Leaders now log for how long each job has stood still (`leader/jobs/standstills.rs`), and the next one inherits it. The other options were only reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Fail after so many leaders with nothing logged | It fails a job that waits behind others, and one whose progress is only in the store. |
+| Log the time of the last progress | An outage of the quorum, or a clock that jumps, fails a healthy job. |
+| Inherit the standstill, and erase it at any progress | Each leader asks its questions again, and their first steps look like progress. |
+| Inherit it, and fail at one stall timeout | A leader that was cut from its workers leaves the next, which could finish the job, no time. |
+| **Inherit it, fail at two, and erase it only for lasting progress** | Built. One change of leader behaves as before. |
+
+Lasting progress is an entry in the ledger, another stage, or any progress once the stage has run for a stall timeout in this term. Other progress only erases this term's part.
+Nothing is added while work rises, while a job is held or queued, or for a standstill of under 3 s.
+
+**Cost.** A job that stands still logs one small entry a second, and fewer after four minutes. The catalog has one more field and command.
+
+**Tests.** `a_job_that_cannot_finish_fails_though_no_leader_lasts_a_stall_timeout` and `a_join_fails_once_it_has_stood_still_for_two_stall_timeouts_under_any_number_of_leaders` failed before.
+`changes_of_leader_do_not_fail_a_join_that_advances` guards the other side.
+
+**Not covered.** A job whose repeated work still advances whenever its leader is lost never stands still. It ends once a leader lasts. Nor is the wait for a client or a table after a restart of the quorum carried over.

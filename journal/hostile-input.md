@@ -74,6 +74,5 @@ The fuzzers were not run against the old code, so how many of those they would f
 
 - A reader that asks for a table of a million files and does not read the reply holds it in the
   coordinator's memory for up to two minutes, on each of its connections.
-- `head` and `cat` decode pages with the `parquet` crate, which has no limit on a page. That can hurt
-  only the client.
+- `head` and `cat` had no limit on a page, which [has since been fixed](bug-k32-a-huge-page-fills-the-client.md).
 - Some look-ups of columns by name are quadratic, so planning a join near 50,000 columns is slow.

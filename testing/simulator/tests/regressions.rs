@@ -271,9 +271,7 @@ fn a_task_goes_to_a_disk_that_has_room_again_before_those_that_are_still_full() 
 
 #[test]
 fn a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout() {
-    known_issue("F1", "no progress for 20 s", || {
-        lines_with(&timed("long-scan-fails-once"), ["LOG Commit"]);
-    });
+    lines_with(&timed("long-scan-fails-once"), ["LOG Commit"]);
 }
 
 #[test]

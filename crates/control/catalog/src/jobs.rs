@@ -81,6 +81,9 @@ pub struct Job {
     /// then all differ from this release's.
     #[serde(default)]
     pub is_of_other_release: bool,
+    /// For how long it has stood still at its present stage, under all of its leaders.
+    #[serde(default)]
+    pub standstill_seconds: u64,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -126,6 +129,7 @@ impl Job {
             awaits_client: false,
             is_table_unasked: false,
             is_of_other_release: false,
+            standstill_seconds: 0,
         }
     }
 
@@ -389,6 +393,12 @@ impl Jobs {
         let joins = self.running.iter_mut().filter_map(|job| job.join.as_mut());
         for writing in joins.filter_map(|it| it.writing.as_mut()).filter(|it| it.sealed.is_some()) {
             writing.later_leaders = writing.later_leaders.saturating_add(1);
+        }
+    }
+
+    pub(crate) fn note_standstill(&mut self, id: JobId, seconds: u64) {
+        if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
+            job.standstill_seconds = seconds;
         }
     }
 

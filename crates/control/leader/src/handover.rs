@@ -22,8 +22,8 @@ use crate::jobs::Jobs;
 /// Seekers are ignored for this long, because a worker still counts as one for a moment after it
 /// has found the leader.
 const SEEKING_TIME_MIN: Duration = Duration::from_secs(4);
-/// Each new leader restarts a job's stall timer. Without this limit, a job that no coordinator can
-/// finish would be handed around for ever and never time out.
+/// Each new leader has some work done again. Without this limit, a job that no coordinator can
+/// finish would disturb all others until it timed out.
 const HANDOVERS_PER_JOB_MAX: u8 = 3;
 
 #[derive(Default)]

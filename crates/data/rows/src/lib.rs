@@ -80,9 +80,9 @@ pub use footer::{
 pub use guard::{caught, expects_panic, guarded};
 pub use indexed::{Indexed, index};
 pub use input::{
-    Description, DiskFile, FileError, Origin, PREFETCH_BYTES, PageSpiller, Prefetched, RangeSink,
-    Remote, bounded_batches, cancellable, describe, describe_remote, describe_with,
-    page_spiller_in_memory, stats_estimator,
+    Description, DiskFile, FileError, Origin, PREFETCH_BYTES, PageSpiller, PageStreams, Prefetched,
+    RangeSink, Remote, bounded_batches, cancellable, describe, describe_remote, describe_with,
+    next_page_size, page_spiller_in_memory, stats_estimator,
 };
 pub use join::{
     BlockHandle, JoinError, JoinInput, Joined, StoredBlock, join, join_in_layout, light_level,

@@ -2,7 +2,7 @@
 //! this worker's store if it is there, and otherwise from its holders.
 //!
 //! Every failure is a [`Fault::Transfer`], since the leader would take any other to be about the file
-//! that is scanned.
+//! that is scanned. Only an attached file that no holder has unchanged fails the job.
 
 use std::cell::RefCell;
 use std::io;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use lazyjoin_model::{Location, TableFile, WorkerId};
+use lazyjoin_model::{Failure, Location, TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, PIECE_BYTES_MAX};
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, FileError, ReadAt, Remote};
@@ -152,9 +152,11 @@ async fn fetch<T>(
     let (mut untried, mut asked) = (file.holders.clone(), FuturesUnordered::new());
     rand::seq::SliceRandom::shuffle(&mut untried[..], &mut rand::rng());
     let (mut reason, mut reason_of_holders) = ("no worker has it".to_owned(), None);
+    let mut may_have_it = file.holders.clone();
     loop {
-        asked.extend(untried.pop().map(|holder| fetch_from(node, holder, requests)));
-        reason = match tokio::time::timeout(HEDGE_AFTER, asked.next()).await {
+        let ask = |holder| fetch_from(node, holder, requests).map(move |answer| (holder, answer));
+        asked.extend(untried.pop().map(ask));
+        let (holder, error) = match tokio::time::timeout(HEDGE_AFTER, asked.next()).await {
             Err(_) => continue,
             Ok(None) => match reason_of_holders.replace(reason.clone()) {
                 Some(reason) => {
@@ -165,12 +167,24 @@ async fn fetch<T>(
                     continue;
                 }
             },
-            Ok(Some(Ok(bytes))) => match check(bytes) {
+            Ok(Some((holder, Ok(bytes)))) => match check(bytes) {
                 Some(checked) => return Ok(checked),
-                None => Fault::Changed.to_string(),
+                None => (holder, TransferError::Refused(Fault::Changed)),
             },
-            Ok(Some(Err(error))) => error.into_reason(),
+            Ok(Some((holder, Err(error)))) => (holder, error),
         };
+        // A stored file may yet be repaired.
+        if let TransferError::Refused(Fault::Changed | Fault::Missing) = error
+            && file.location.segment().is_none()
+        {
+            may_have_it.retain(|&it| it != holder);
+            if may_have_it.is_empty()
+                && let Some(worker) = node.peers.get(holder).address
+            {
+                return Err(Failure::FileChanged { file: file.location.to_string(), worker }.into());
+            }
+        }
+        reason = error.into_reason();
     }
 }
 

@@ -30,6 +30,8 @@ pub enum QuorumCommand {
     DoubtWitness(WorkerId),
     /// The nodes now speak this version of the protocol. See [`Job::is_of_other_release`](crate::Job).
     BeginProtocol(u16),
+    /// The job has stood still for so long, which the next leader is to know.
+    StandStill { job: JobId, seconds: u64 },
 }
 
 impl Subject for QuorumCommand {
@@ -41,9 +43,11 @@ impl Subject for QuorumCommand {
             Self::SetWitnesses(_) | Self::DoubtWitness(_) => Witnessing::NotNeeded,
             // If it is lost, the next leader logs it again.
             Self::BeginProtocol(_) => Witnessing::NotNeeded,
-            Self::HandOver | Self::Witnessed(_) | Self::AwaitClient(_) | Self::Claim(_) => {
-                Witnessing::NotNeeded
-            }
+            Self::HandOver
+            | Self::StandStill { .. }
+            | Self::Witnessed(_)
+            | Self::AwaitClient(_)
+            | Self::Claim(_) => Witnessing::NotNeeded,
         }
     }
 }
@@ -66,6 +70,7 @@ impl Catalog {
             AwaitClient(job) => self.jobs.await_client(job, true),
             Claim(job) => self.jobs.await_client(job, false),
             DoubtWitness(worker) => self.moves.note(worker),
+            StandStill { job, seconds } => self.jobs.note_standstill(job, seconds),
             HandOver => self.jobs.count_handover(),
             ChangeMembership(membership) => {
                 if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {

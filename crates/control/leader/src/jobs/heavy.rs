@@ -1,5 +1,6 @@
 //! Tells which joins are *heavy*: they have so many columns, splits or rows to look up that the smallest worker has
-//! no memory to keep several open. Those run one at a time, the oldest first, and others pass them.
+//! no memory to keep several open. Those run one at a time, the oldest first unless a more
+//! urgent one [displaces](super::displacing) it, and others pass them.
 
 use lazyjoin_history::JobHistory;
 use lazyjoin_model::{JobId, MIB};

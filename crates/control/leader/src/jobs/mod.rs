@@ -14,6 +14,7 @@
 mod adoption;
 mod answering;
 pub mod attach;
+mod displacing;
 mod earlier;
 mod heavy;
 mod kept_work;
@@ -26,6 +27,7 @@ mod runner;
 mod securing;
 mod sharing;
 mod stage_plan;
+mod standstills;
 mod unchanged;
 mod unclaimed;
 
@@ -41,6 +43,7 @@ use lazyjoin_scheduler::Fleet;
 use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
+use self::displacing::Displacing;
 use self::kept_work::KeptWork;
 use self::load::Load;
 use self::refresh::Step;
@@ -48,6 +51,7 @@ use self::runner::Contention;
 pub(crate) use self::runner::Runner;
 use self::securing::Securing;
 use self::sharing::{AtTable, contender};
+use self::standstills::{Standstills, log_standstill};
 use self::unchanged::Unchanged;
 use self::unclaimed::{Unclaimed, claimed_by};
 use crate::cluster::outbox::{Subject, Topic};
@@ -66,6 +70,8 @@ pub(crate) struct Jobs {
     answering: Answering,
     contention: Contention,
     kept: KeptWork,
+    displacing: Displacing,
+    standstills: Standstills,
     /// Those of each join into object storage, until it is `Finishing`.
     indexes: BTreeMap<JobId, Indexes>,
 }
@@ -274,6 +280,7 @@ impl Jobs {
                 _ => continue,
             }
             if let Some(mut runner) = self.start(job, cluster) {
+                self.standstills.hand_to(job, &mut runner, cluster.catalog());
                 if let Some(join) = runner.as_join() {
                     self.kept.hand_to(join, &mut self.contention.progress, cluster);
                 }
@@ -381,21 +388,39 @@ impl Jobs {
         timer: StallTimer,
         cluster: &mut Director,
     ) -> Option<Join> {
-        let open = self.runners.values_mut().filter_map(Runner::as_join);
-        let open = Vec::from_iter(open.filter_map(|it| contender(it.job, cluster.observer())));
+        let open = self.open_joins();
+        let displaced = self.displacing.choose(job, &open, cluster.observer());
+        let open = open.into_iter().filter(|it| !displaced.contains(it));
+        let open = Vec::from_iter(open.filter_map(|it| contender(it, cluster.observer())));
         let new = contender(job, cluster.observer())?;
-        if !new.may_start(&open) || self.lacks_memory(job, cluster.observer()) {
+        if !new.may_start(&open) || self.lacks_memory(job, &displaced, cluster.observer()) {
             return None;
         }
+        self.displace(displaced, &mut cluster.decider());
         let progress = &mut self.contention.progress;
         Some(Join::start(job, policy, new.overtakes(&open), timer, progress, cluster))
     }
 
+    fn open_joins(&self) -> Vec<JobId> {
+        self.runners.keys().copied().filter(|&it| self.join(it).is_some()).collect()
+    }
+
+    fn displace(&mut self, joins: Vec<JobId>, cluster: &mut Decider) {
+        for job in joins {
+            if let Some(Runner::Join(mut join)) = self.runners.insert(job, Runner::Queued) {
+                tracing::info!(%job, "a join makes room for a more urgent one");
+                self.displacing.note(job, cluster.observer());
+                cluster.outbox.cancel_questions(|it| matches!(it, Topic::Job(of, _) if *of == job));
+                join.close(cluster);
+            }
+        }
+    }
+
     /// Workers also resolve a result's columns in order to merge its files.
-    fn lacks_memory(&self, job: JobId, cluster: Observer) -> bool {
+    fn lacks_memory(&self, job: JobId, displaced: &[JobId], cluster: Observer) -> bool {
         let is_open = |runner: &Runner| matches!(runner, Runner::Join(_) | Runner::Finishing(_));
         let open = self.runners.iter().filter(|(_, it)| is_open(it)).map(|(&other, _)| other);
-        heavy::must_wait(job, open, cluster)
+        heavy::must_wait(job, open.filter(|it| !displaced.contains(it)), cluster)
     }
 
     fn share(&mut self, cluster: Observer) {
@@ -414,6 +439,14 @@ impl Jobs {
 
     pub fn review(&mut self, cluster: &mut Director) {
         if !cluster.is_awaiting_workers() || cluster.arrivals.has_ended() {
+            // A new leader opens every join that had begun, before it knows the workers' memory.
+            for job in self.open_joins() {
+                if self.join(job).is_some() {
+                    let displaced =
+                        self.displacing.choose(job, &self.open_joins(), cluster.observer());
+                    self.displace(displaced, &mut cluster.decider());
+                }
+            }
             self.share(cluster.observer());
             for (&job, runner) in &mut self.runners {
                 let parent = cluster.catalog().jobs().running(job);
@@ -422,6 +455,7 @@ impl Jobs {
                     *runner = Runner::Queued;
                 }
                 runner.review(&mut self.contention, cluster);
+                log_standstill(job, runner, &mut cluster.proposer());
             }
             earlier::remake_lost_results(&mut cluster.decider());
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lazyjoin_model::{JobRequest, MIB, Priority, Timestamp};
 
 /// More joins at once would only divide the same links and memory further. The rest wait.
-const JOINS_MAX: usize = 4;
+pub(super) const JOINS_MAX: usize = 4;
 /// So many more may start for each reason to pass the others, so that no reason shuts out a better one.
 const PASSING_JOINS: usize = 2;
 /// A small join has at most so much input for each worker, which is a moment's work.

@@ -229,6 +229,18 @@ impl Runner {
         }
     }
 
+    /// The timer of the stage that the catalog has the job at. A wait that a new epoch imposes is no such stage.
+    pub(super) fn stage_timer(&mut self) -> Option<&mut StallTimer> {
+        match self {
+            Runner::Join(join) => Some(&mut join.stalls.timer),
+            Runner::Load(_) | Runner::Adoption(_) | Runner::Unchanged(_) => {
+                self.securing().map(|it| &mut it.timer)
+            }
+            Runner::Rechecking(_) => None,
+            _ => self.question_timer(),
+        }
+    }
+
     pub(super) fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
         match self {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}

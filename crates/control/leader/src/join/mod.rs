@@ -334,6 +334,9 @@ impl Join {
             self.metrics.note_entry(gain, self.history.millis(cluster.observer()))
         });
         cluster.log.apply(JobCommand::Enter(self.job, entry))?;
+        if gain.is_some() {
+            self.stalls.timer.forget_earlier_terms();
+        }
         Ok(gain
             .inspect(|&gain| self.stalls.note_entry(gain, progress, cluster.observer()))
             .is_some())

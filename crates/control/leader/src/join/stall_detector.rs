@@ -30,6 +30,8 @@ use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Stage, Watermarks};
 /// How long a timeout is put off after work got further: two heartbeats at the longest interval.
 /// With any longer, failing attempts that each get a little further could put it off for ever.
 const PROMISING_FOR: Duration = Duration::from_secs(2);
+/// One failure may be a passing fault, so a worker's second attempt at the same work still counts.
+const ATTEMPTS_AFTER_FAILURE_MAX: u64 = 2;
 /// A join that has entered more copies than this for each segment in its ledger is going in
 /// circles.
 const ENTRIES_PER_SEGMENT_MAX: usize = 10;
@@ -142,8 +144,9 @@ impl StallDetector {
         now: Duration,
     ) {
         let Some(Rise { times_done, rising_for, furthest_for }) = rise else { return };
-        let is_doubtful =
-            times_done > ATTEMPTS_MAX || self.lacks_workers || self.failed.contains(&worker);
+        let attempts_max =
+            if self.failed.contains(&worker) { ATTEMPTS_AFTER_FAILURE_MAX } else { ATTEMPTS_MAX };
+        let is_doubtful = times_done > attempts_max || self.lacks_workers;
         let Some(lasted) = (if is_doubtful { furthest_for } else { Some(rising_for) }) else {
             return;
         };
@@ -183,7 +186,7 @@ impl StallDetector {
         {
             self.doomed = None;
         } else if self.doomed.is_none() {
-            self.doomed.insert(self.timer).advance(cluster.fleet.now());
+            self.doomed = Some(self.timer.afresh(now));
         }
         // Only a transfer can clear a worker of serving nobody, and the join has no other worker to use.
         // Work that rises meanwhile is no reason to wait, since its results could not be delivered.

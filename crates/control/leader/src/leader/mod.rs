@@ -67,10 +67,10 @@ impl Leader {
     pub fn new(settings: Settings, catalog: Catalog) -> Leader {
         Leader {
             maintenance: Maintenance::new(&catalog),
+            reads: ReadsInFlight::new(&catalog),
             cluster: Cluster::new(catalog, settings),
             sessions: Sessions::default(),
             heartbeats: Heartbeats::default(),
-            reads: ReadsInFlight::default(),
             departures: Departures::default(),
             keys: Keys::default(),
             polls: Polls::default(),
@@ -131,7 +131,7 @@ impl Leader {
     pub fn take_actions(&mut self) -> Vec<Action> {
         let Cluster { log, fleet, outbox, arrivals, .. } = &mut self.cluster;
         log.advance(fleet, arrivals.expected(fleet.now()), outbox);
-        self.reads.guard(outbox.take_actions(), self.cluster.catalog())
+        self.reads.guard(outbox.take_actions(), outbox, log.catalog())
     }
 
     /// The catalog as this leader has it, with the commands that are not logged yet.
@@ -155,6 +155,7 @@ impl Leader {
         let Cluster { log, fleet, arrivals, .. } = &mut self.cluster;
         let worker = self.sessions.enrol(&hello, fleet.now(), arrivals, log);
         self.end_session(worker);
+        self.reads.begin_session(worker, hello.incarnation);
         self.sessions.welcome(worker, hello, &mut self.cluster.log);
         worker
     }

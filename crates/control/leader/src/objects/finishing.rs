@@ -40,7 +40,7 @@ const LOST_RACES_MAX: u32 = 20;
 /// Unless the user has asked for a size, no merge begins once merging has taken as long as the join did, and
 /// at least this long. That is far beyond what it was planned to take.
 const MERGING_TIME_MIN: Duration = Duration::from_secs(60);
-/// A merge ends with its leader's session, and the next leader has a new stall timer. So the leader that is this
+/// A merge ends with its leader's session, and is progress again under the next. So the leader that is this
 /// many after the sealing one merges no more, or a job could outlast leader after leader.
 const LATER_LEADERS_MAX: u8 = 3;
 /// A shorter join may have waited only for the round trips of small objects, which a merge makes many at a time.
@@ -57,7 +57,6 @@ pub(crate) struct Finishing {
     sealed_at: u64,
     /// When the merging should end, if that is known.
     merged_at: Option<Duration>,
-    stall_timeout: Duration,
     pub timer: StallTimer,
     /// The job that last had the turn at the table, how many races it had lost, and whether it had an intent.
     ahead: Option<(JobId, u32, bool)>,
@@ -173,7 +172,6 @@ impl Finishing {
             lost_races: *lost_races,
             sealed_at: cluster.log.to_witness(),
             merged_at: (!merging_time.is_zero()).then(|| now + merging_time),
-            stall_timeout: request.stall_timeout,
             timer: StallTimer::new(job, request.stall_timeout, now),
             ahead: None,
             compacting: Compacting::new(
@@ -286,7 +284,7 @@ impl Finishing {
             Subject::Compaction { task, .. } => {
                 match self.compacting.answer(worker, task, answer, cluster) {
                     Ok(true) => {
-                        self.timer = StallTimer::new(job, self.stall_timeout, cluster.fleet.now());
+                        self.timer.advance(cluster.fleet.now());
                         self.review(turns, &mut cluster.decider());
                     }
                     Ok(false) => {}

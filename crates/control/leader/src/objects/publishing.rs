@@ -112,8 +112,7 @@ impl Publishing {
             }
             // One such answer may come from a worker that met the log while it was being cleaned.
             _ if is_undecided => {
-                let mut fresh = self.timer;
-                fresh.advance(cluster.fleet.now());
+                let fresh = self.timer.afresh(cluster.fleet.now());
                 if self.undecided.get_or_insert(fresh).has_expired(cluster.fleet.now()) {
                     self.abandon(cluster);
                 }

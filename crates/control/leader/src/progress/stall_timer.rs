@@ -9,11 +9,14 @@ use crate::progress::recent::RecentProgress;
 
 const PERIODS_PER_STALL_TIMEOUT: u32 = 5;
 const STALLING_AFTER: Duration = Duration::from_secs(5);
-/// How long one leader waits for a store that is down or refuses. That is long, because an operator
+/// How long a job waits for a store that is down or refuses. That is long, because an operator
 /// who restores access gets the result, and one who will not can abandon the job sooner.
 const TRYING_MAX: Duration = Duration::from_secs(24 * 3600);
 /// A request may give any time at all. With a century, no sum or multiple overflows.
 const STALL_TIMEOUT_MAX: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+/// A shorter standstill may be only the arrival of the workers, or the gap between two heartbeats.
+const STANDSTILL_MIN: Duration = Duration::from_secs(3);
 
 /// The time since a job last made progress. The job's runner decides what counts as progress.
 #[derive(Clone, Copy)]
@@ -22,17 +25,45 @@ pub(crate) struct StallTimer {
     stall_timeout: Duration,
     pub started_at: Duration,
     advanced_at: Duration,
+    /// For how long the job stood still at the ends of earlier terms.
+    inherited: Duration,
 }
 
 impl StallTimer {
     pub fn new(job: JobId, stall_timeout: Duration, now: Duration) -> StallTimer {
         let stall_timeout = stall_timeout.min(STALL_TIMEOUT_MAX);
-        StallTimer { job, stall_timeout, started_at: now, advanced_at: now }
+        StallTimer {
+            job,
+            stall_timeout,
+            started_at: now,
+            advanced_at: now,
+            inherited: Duration::ZERO,
+        }
+    }
+
+    /// A timer for the same job that has counted nothing yet.
+    pub fn afresh(&self, now: Duration) -> StallTimer {
+        StallTimer::new(self.job, self.stall_timeout, now)
+    }
+
+    pub fn inherit(&mut self, standstill: Duration) {
+        self.inherited = standstill.min(STALL_TIMEOUT_MAX);
+    }
+
+    /// The job has gained something that is not merely done again under each leader.
+    pub fn forget_earlier_terms(&mut self) {
+        self.inherited = Duration::ZERO;
+    }
+
+    /// What the next leader is to inherit. Work that has `risen_at` some time may yet turn out to be progress.
+    pub fn standstill(&self, risen_at: Option<Duration>, now: Duration) -> Duration {
+        let own = now - self.advanced_at.max(risen_at.unwrap_or_default());
+        self.inherited + if own > STANDSTILL_MIN { own } else { Duration::ZERO }
     }
 
     /// Restarts the timer.
     pub fn advance(&mut self, now: Duration) {
-        self.advanced_at = now;
+        self.advance_to(now);
     }
 
     /// Restarts the timer, and those of the joins that wait for this job at some worker.
@@ -43,6 +74,9 @@ impl StallTimer {
 
     pub fn advance_to(&mut self, at: Duration) {
         self.advanced_at = self.advanced_at.max(at);
+        if at > self.started_at + self.stall_timeout {
+            self.forget_earlier_terms();
+        }
     }
 
     /// How long work that the ledger does not show must last before it counts as progress.
@@ -51,16 +85,24 @@ impl StallTimer {
     }
 
     pub fn has_expired(&self, now: Duration) -> bool {
-        now - self.advanced_at > self.stall_timeout
+        self.spent(now) > self.stall_timeout
+    }
+
+    /// The old leader may itself have been the obstacle, so the first stall timeout of what is inherited is free.
+    fn spent(&self, now: Duration) -> Duration {
+        match now - self.advanced_at {
+            own if own <= STANDSTILL_MIN => own,
+            own => own + self.inherited.saturating_sub(self.stall_timeout),
+        }
     }
 
     pub fn is_half_spent(&self, now: Duration) -> bool {
-        now - self.advanced_at > self.stall_timeout / 2
+        self.spent(now) > self.stall_timeout / 2
     }
 
     /// Whether a job that cannot fail has waited so long that it is to end with its outcome unknown.
     pub fn is_hopeless(&self, now: Duration) -> bool {
-        now - self.advanced_at > self.stall_timeout.max(TRYING_MAX)
+        self.spent(now) > self.stall_timeout.max(TRYING_MAX)
     }
 
     /// Whether the job has stood still long enough to try a remedy, while there is still time for

@@ -8,22 +8,31 @@
 //!
 //! Suspects are in the catalog, so they hold for the next leader and for the next job. A suspect is
 //! cleared once some worker has read all of it.
+//!
+//! A leader that is lost with the worker logs nothing. So unless every worker reaches the next leader
+//! as the same process, that one treats all that it asks for the jobs it took over as suspect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_catalog::{Catalog, Suspect, WorkerCommand};
-use lazyjoin_model::{JobId, Location, SplitId, WorkerId};
+use lazyjoin_model::{Incarnation, JobId, Location, SplitId, WorkerId};
 use lazyjoin_protocol::objects::StorageRequest;
 use lazyjoin_protocol::session::{Answer, Event, JobEvent, JobOrder, Order, Question, Scan};
 use lazyjoin_scheduler::Fleet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::cluster::log::Log;
+use crate::cluster::outbox::{Outbox, Topic};
 use crate::interface::Action;
 
 /// The reads of input files that each worker has been ordered to do, and has not finished.
-#[derive(Default)]
-pub(crate) struct ReadsInFlight(BTreeMap<WorkerId, BTreeMap<Read, Suspect>>);
+pub(crate) struct ReadsInFlight {
+    reads: BTreeMap<WorkerId, BTreeMap<Read, Suspect>>,
+    /// The jobs for which an earlier leader may have ordered reads.
+    inherited: BTreeSet<JobId>,
+    /// The workers of the last term that have not been seen alive in this one.
+    unseen: BTreeMap<WorkerId, Incarnation>,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Read {
@@ -32,19 +41,46 @@ enum Read {
 }
 
 impl ReadsInFlight {
+    pub fn new(catalog: &Catalog) -> ReadsInFlight {
+        ReadsInFlight {
+            reads: BTreeMap::new(),
+            inherited: catalog.jobs().all_running().iter().map(|it| it.id).collect(),
+            unseen: catalog.roster().iter().map(|(worker, it)| (worker, it.incarnation)).collect(),
+        }
+    }
+
+    pub fn begin_session(&mut self, worker: WorkerId, incarnation: Incarnation) {
+        if self.unseen.get(&worker) == Some(&incarnation) {
+            self.unseen.remove(&worker);
+        }
+    }
+
     /// Notes the reads that these actions order, and puts [`Order::IsolateNext`] before each read
     /// of a suspect.
-    pub fn guard(&mut self, actions: Vec<Action>, catalog: &Catalog) -> Vec<Action> {
+    pub fn guard(
+        &mut self,
+        actions: Vec<Action>,
+        outbox: &Outbox,
+        catalog: &Catalog,
+    ) -> Vec<Action> {
         let mut guarded = Vec::with_capacity(actions.len());
         for action in actions {
             if let Action::Order(worker, order) = &action
-                && self.note(*worker, order).is_some_and(|it| catalog.is_suspect(it))
+                && self.note(*worker, order).is_some_and(|it| {
+                    catalog.is_suspect(it) || self.may_have_killed(*worker, order, outbox)
+                })
             {
                 guarded.push(Action::Order(*worker, Order::IsolateNext));
             }
             guarded.push(action);
         }
         guarded
+    }
+
+    fn may_have_killed(&self, worker: WorkerId, order: &Order, outbox: &Outbox) -> bool {
+        let Order::Ask(number, _) = order else { return false };
+        !self.unseen.is_empty()
+            && matches!(outbox.topic(worker, *number), Some(Topic::Job(job, _)) if self.inherited.contains(job))
     }
 
     /// Returns what the order has the worker read, if anything.
@@ -61,13 +97,13 @@ impl ReadsInFlight {
                 return None;
             }
             Order::Close(job) => {
-                let reads = self.0.get_mut(&worker)?;
+                let reads = self.reads.get_mut(&worker)?;
                 reads.retain(|read, _| !matches!(read, Read::Scan(of, _) if of == job));
                 return None;
             }
             _ => return None,
         };
-        self.0.entry(worker).or_default().insert(read, suspect);
+        self.reads.entry(worker).or_default().insert(read, suspect);
         Some(suspect)
     }
 
@@ -93,7 +129,7 @@ impl ReadsInFlight {
     /// Suspects the reads of workers that have fallen silent. One that dumps its core or swaps is
     /// silent long before its session ends, and its work is given to others meanwhile.
     pub fn review(&self, fleet: &Fleet, log: &mut Log) {
-        for (&worker, reads) in &self.0 {
+        for (&worker, reads) in &self.reads {
             if !fleet.is_live(worker) {
                 suspect_all(reads, log);
             }
@@ -101,11 +137,11 @@ impl ReadsInFlight {
     }
 
     pub fn end_session(&mut self, worker: WorkerId, log: &mut Log) {
-        suspect_all(&self.0.remove(&worker).unwrap_or_default(), log);
+        suspect_all(&self.reads.remove(&worker).unwrap_or_default(), log);
     }
 
     fn end(&mut self, worker: WorkerId, read: Read) -> Option<Suspect> {
-        self.0.get_mut(&worker)?.remove(&read)
+        self.reads.get_mut(&worker)?.remove(&read)
     }
 }
 

@@ -8,7 +8,7 @@ use lazyjoin_model::*;
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 
-use crate::script::{Script, ask, schema_of, submit};
+use crate::script::{Script, ask, request, schema_of, submit};
 
 fn attach(script: &mut Script, table: &str, columns: usize, files: usize) {
     let columns = String::from_iter((0..columns).map(|it| format!("optional int64 c{it};")));
@@ -21,9 +21,14 @@ fn attach(script: &mut Script, table: &str, columns: usize, files: usize) {
 }
 
 fn join(script: &mut Script, name: &str, table: &str) -> JobId {
+    join_at(Priority::Normal, script, name, table)
+}
+
+fn join_at(priority: Priority, script: &mut Script, name: &str, table: &str) -> JobId {
     let spec = JoinSpec::new(vec![Sides::from_fn(|_| "c0".into())], JoinType::Semi);
     let tables = Sides::from_fn(|_| table.into());
-    script.feed([submit(name, Work::Join(JoinRequest::new(tables, spec, Policy::Lazy)))]);
+    let usual = request(name, Work::Join(JoinRequest::new(tables, spec, Policy::Lazy)));
+    script.feed([ask(Request::Submit(JobRequest { priority, ..usual }.into()))]);
     settle(script);
     script.last_job()
 }
@@ -86,4 +91,50 @@ fn workers_are_told_how_many_splits_one_of_them_must_scan() {
     attach(&mut script, "t", 1, 101);
     let job = join(&mut script, "a", "t");
     assert_eq!(script.opened[&job].scans_min, 101);
+}
+
+#[test]
+fn a_wide_join_makes_room_for_a_more_urgent_one_and_then_goes_on_but_not_for_ever() {
+    let (mut script, [first, ..]) = joining(4 * MIB);
+    let is_passed = |number: &u32| {
+        let name = format!("urgent{number}");
+        (script.opened, script.closed) = Default::default();
+        let urgent = join_at(Priority::High, &mut script, &name, "wide");
+        if script.closed.is_empty() {
+            assert_eq!(opened(&script), BTreeSet::new());
+            return false;
+        }
+        assert_eq!(opened(&script), BTreeSet::from([urgent]));
+        script.feed([ask(Request::Cancel(name))]);
+        settle(&mut script);
+        assert_eq!(opened(&script), BTreeSet::from([first, urgent]));
+        true
+    };
+    assert_eq!((0..20).take_while(is_passed).count(), 8);
+}
+
+#[test]
+fn the_youngest_of_four_joins_that_take_memory_makes_room_for_a_more_urgent_one() {
+    let (mut script, _) = joining(GIB);
+    script.feed([ask(Request::Cancel("c".into()))]);
+    let [_, youngest, waiting] = ["d", "e", "f"].map(|name| join(&mut script, name, "wide"));
+    assert!(opened(&script).contains(&youngest) && !opened(&script).contains(&waiting));
+    script.opened.clear();
+    let urgent = join_at(Priority::High, &mut script, "urgent", "wide");
+    assert_eq!(opened(&script), BTreeSet::from([urgent]));
+    script.feed([ask(Request::Cancel("urgent".into()))]);
+    settle(&mut script);
+    assert_eq!(opened(&script), BTreeSet::from([youngest, urgent]));
+}
+
+#[test]
+fn a_new_leader_does_not_keep_a_displaced_join_open_beside_the_urgent_one() {
+    let (mut script, [first, ..]) = joining(4 * MIB);
+    join_at(Priority::High, &mut script, "urgent", "wide");
+    let mut script = script.with_next_leader();
+    settle(&mut script);
+    script.opened.clear();
+    script.feed([ask(Request::Cancel("urgent".into()))]);
+    settle(&mut script);
+    assert_eq!(opened(&script), BTreeSet::from([first]));
 }

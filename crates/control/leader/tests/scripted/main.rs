@@ -12,6 +12,7 @@ mod script;
 mod stalls;
 mod stamps;
 mod store;
+mod suspects;
 mod temporary_tables;
 mod times;
 mod trimming;

@@ -109,8 +109,7 @@ fn a_job_that_cannot_finish_fails_though_no_leader_lasts_a_stall_timeout() {
         script.read_slowly(2, timeout.as_secs() / 3);
         script = script.with_next_leader();
     }
-    let check = || assert!(script.leader.catalog().jobs().all_running().is_empty(), "it runs on");
-    lazyjoin_testbed::known_issue("Short-lived leaders", "it runs on", check);
+    assert!(script.leader.catalog().jobs().all_running().is_empty(), "it runs on");
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub struct Script {
     pub closed: BTreeSet<WorkerId>,
     /// The numbers of the questions that were withdrawn.
     pub cancelled: BTreeSet<u64>,
+    /// How many reads were to be tried in a child process.
+    pub isolated: usize,
     /// What the workers that connect from now on say of themselves.
     pub task_bytes_max: u64,
     /// The pages of earlier records that workers were sent.
@@ -108,6 +110,7 @@ impl Script {
             trimmed,
             deleted,
             pages: Vec::new(),
+            isolated: 0,
             opened: BTreeMap::new(),
             closed: BTreeSet::new(),
             cancelled: BTreeSet::new(),
@@ -174,6 +177,7 @@ impl Script {
                 Action::Order(_, Order::Open(join)) => _ = self.opened.insert(join.job, join),
                 Action::Order(worker, Order::Close(_)) => _ = self.closed.insert(worker),
                 Action::Order(_, Order::CancelQuestion(it)) => _ = self.cancelled.insert(it),
+                Action::Order(_, Order::IsolateNext) => self.isolated += 1,
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }

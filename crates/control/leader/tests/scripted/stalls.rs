@@ -28,3 +28,36 @@ fn a_join_waits_behind_reading_that_is_for_no_job_while_that_advances() {
     assert!(!fails_while_queued(&[u64::MAX]));
     assert!(fails_while_queued(&[]));
 }
+
+/// Plays one term for each pair of seconds. The join advances for the first, and stands still for the second.
+fn fails_in_terms(terms: &[(u64, u64)]) -> bool {
+    let mut script = Script::joining("out", None);
+    for &(advancing, still) in terms {
+        for beat in 0..2 * (advancing + still) {
+            script.now += Duration::from_millis(500);
+            script.witness_and_confirm();
+            let advancing_questions = Vec::from_iter((beat < 2 * advancing).then_some(u64::MAX));
+            let (queued, advancing_questions) =
+                (vec![script.last_job()], advancing_questions.into());
+            let beat = Heartbeat { queued, advancing_questions, ..Heartbeat::default() };
+            let beats = [0, 1].map(|it| Input::Event(WorkerId(it), Event::Heartbeat(beat.clone())));
+            script.feed(beats.into_iter().chain([Input::Tick]));
+        }
+        script = script.with_next_leader();
+    }
+    script.commands().any(|it| matches!(it, Command::Job(JobCommand::Fail(..))))
+}
+
+#[test]
+fn a_join_fails_once_it_has_stood_still_for_two_stall_timeouts_under_any_number_of_leaders() {
+    assert!(fails_in_terms(&[(0, 45); 3]));
+    assert!(fails_in_terms(&[(0, 6); 25]));
+    assert!(fails_in_terms(&[(20, 30); 6]), "what each leader does again is no progress");
+}
+
+#[test]
+fn changes_of_leader_do_not_fail_a_join_that_advances() {
+    assert!(!fails_in_terms(&[(20, 0); 50]));
+    assert!(!fails_in_terms(&[(0, 58), (0, 58)]));
+    assert!(!fails_in_terms(&[(0, 50), (0, 50), (70, 50), (0, 50)]));
+}

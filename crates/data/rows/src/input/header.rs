@@ -75,6 +75,22 @@ pub fn read(input: &mut impl BufRead) -> io::Result<Header> {
     Ok(Header { page, uncompressed_bytes: size(top[2])?, compressed_bytes: size(top[3])?, crc })
 }
 
+/// The memory that the page at `position` says it needs, and the position of the next. Pages that hold no values
+/// are passed over. `open` reads the file from a position on.
+pub fn next_page_size<R: BufRead>(
+    mut position: u64,
+    open: impl Fn(u64) -> io::Result<R>,
+) -> io::Result<(usize, u64)> {
+    loop {
+        let mut input = open(position)?.take(u64::MAX);
+        let Header { page, uncompressed_bytes, compressed_bytes, .. } = read(&mut input)?;
+        position += u64::MAX - input.limit() + compressed_bytes as u64;
+        if !matches!(page, PageKind::Other) {
+            return Ok((uncompressed_bytes.max(compressed_bytes), position));
+        }
+    }
+}
+
 /// Returns a struct's scalar fields, and stores those of each nested struct in `members` under its
 /// field id.
 fn read_struct(input: &mut impl BufRead, members: &mut [Scalars]) -> io::Result<Scalars> {

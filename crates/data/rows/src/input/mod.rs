@@ -70,13 +70,14 @@ pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read
 pub(crate) use deleted::{DeletedRows, deleted_positions};
 pub use describe::{Description, describe, describe_remote, describe_with, stats_estimator};
 pub use disk_file::DiskFile;
+pub use header::next_page_size;
 use leaf::{Absent, LeafPlan};
 pub(crate) use limits::check_row;
 use limits::check_size;
 pub(crate) use limits::too_large;
 pub use page_spill::{PageSpiller, page_spiller_in_memory};
 pub(crate) use parts::GroupRows;
-pub use plain_pages::bounded_batches;
+pub use plain_pages::{PageStreams, bounded_batches};
 use range_reader::RangeReader;
 pub(crate) use reader::{BATCH_ROWS_MAX, Reader};
 use remote::RemoteFile;

@@ -11,6 +11,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::marker::PhantomData;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, mpsc};
@@ -118,6 +119,36 @@ fn read(
         }
     }
     Err(too_large("a row", row_bytes_max()))
+}
+
+/// Small plain pages in place of a file's own, for a caller that drives Arrow's reader and bounds its batches
+/// itself. A thread may have one at a time, whose pages must be read on that thread while it lives.
+pub struct PageStreams(PhantomData<Rc<()>>);
+
+impl PageStreams {
+    /// So many `leaves` are read side by side, and a page is streamed if it is over its share of `page_bytes`.
+    pub fn open(file: Rc<dyn Remote>, leaves: usize, page_bytes: usize) -> Result<PageStreams> {
+        let file = Rc::new(VerifiedFile::Remote(RemoteFile::open(file)?));
+        DECODERS.set(Some(Decoders {
+            share_bytes: page_bytes / leaves.max(1),
+            batch_bytes_max: usize::MAX,
+            ..Decoders::new(file, leaves, PAGE_BYTES / ENTRY_BYTES)
+        }));
+        Ok(PageStreams(PhantomData))
+    }
+
+    /// The pages of one chunk. They end those of the leaf's previous chunk.
+    pub fn of(leaf: usize, chunk: &ColumnChunkMetaData) -> ParquetResult<Box<dyn PageReader>> {
+        decoders(|it| it.open(leaf, chunk)).map_err(fail)?;
+        Ok(Box::new(PlainPages(leaf)))
+    }
+}
+
+impl Drop for PageStreams {
+    fn drop(&mut self) {
+        DECODERS.take();
+        FAILURE.take();
+    }
 }
 
 fn chunk_of(column: &ColumnChunkMetaData) -> Chunk {
@@ -352,8 +383,7 @@ impl Iterator for Chunks {
     fn next(&mut self) -> Option<Self::Item> {
         let mut groups = self.groups.by_ref().map(|it| self.footer.row_group(it));
         let column = groups.find(|it| it.num_rows() > 0)?.column(self.leaf);
-        let opened = decoders(|it| it.open(self.leaf, column)).map_err(fail);
-        Some(opened.map(|()| Box::new(PlainPages(self.leaf)) as _))
+        Some(PageStreams::of(self.leaf, column))
     }
 }
 

@@ -161,9 +161,7 @@ fn a_file_kills_no_second_worker_though_the_leader_is_lost_with_the_first() {
     let (outcome, deaths) = poisoned.supervise(attach);
     assert_eq!(outcome.code, Some(2), "{outcome:#?}");
     assert!(outcome.stderr.contains(FILE) && outcome.stderr.contains("kills the process"));
-    lazyjoin_testbed::known_issue("Fatal files", "one more dies", || {
-        assert_eq!(deaths, 0, "one more dies");
-    });
+    assert_eq!(deaths, 0, "one more dies");
 }
 
 #[test]

@@ -34,4 +34,7 @@ fn a_lookup_fetches_the_files_whose_own_copies_have_changed() {
     shell.ok("sql --file q.sql --into out --stall-timeout 60s");
     shell.ok("export out read");
     shell.check_sql("read", "SELECT i AS k, 1 AS z FROM range(200000) t(i)");
+
+    write(1, "d", 0, &half(0, 2));
+    shell.fails("sql --file q.sql --into none --stall-timeout 60s", 2, &["d/0.parquet", "changed"]);
 }

@@ -12,7 +12,7 @@ use arrow_array::{
 };
 use arrow_ipc::reader::StreamReader;
 use arrow_schema::{ArrowError, DataType, Field, Schema, TimeUnit};
-use lazyjoin_testbed::Node;
+use lazyjoin_testbed::{Node, Process};
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, encode_arrow_schema};
 use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::WriterProperties;
@@ -233,4 +233,41 @@ fn a_stream_keeps_a_zone_in_any_unit_and_states_no_false_order_of_numbers() {
     let head = shell.json("head t");
     assert_eq!(head["head"], json!([["2027-01-02T00:30:00+01:00", "20"]]));
     assert_eq!(head["columns"][1]["type"], "Int64");
+}
+
+/// The second row group is one page of 256 MiB.
+#[test]
+fn a_huge_page_is_never_held_whole() {
+    let (cluster, shell) = cluster(2);
+    let text = |row: usize| format!("{row:08}").repeat(if row < 32_768 { 1 } else { 1024 });
+    let texts: ArrayRef = Arc::new(StringArray::from_iter_values((0..65_536).map(text)));
+    let table = RecordBatch::try_from_iter([("text", texts)]).unwrap();
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_dictionary_enabled(false)
+        .set_max_row_group_row_count(Some(32_768))
+        .set_data_page_row_count_limit(usize::MAX)
+        .set_data_page_size_limit(1 << 30);
+    let folder = cluster.input_dir(0).join("t");
+    fs::create_dir_all(&folder).unwrap();
+    let file = fs::File::create(folder.join("0.parquet")).unwrap();
+    let mut writer =
+        parquet::arrow::ArrowWriter::try_new(file, table.schema(), Some(properties.build()))
+            .unwrap();
+    writer.write(&table).unwrap();
+    writer.close().unwrap();
+    shell.ok("attach t t --min-copies 1");
+
+    let (mut command, (output, input)) = (shell.command("cat t"), std::io::pipe().unwrap());
+    command.stdout(input);
+    let (mut process, mut rows, mut peak) = (Process::spawn(command).unwrap(), 0, 0);
+    for batch in StreamReader::try_new(output, None).unwrap() {
+        peak = process.usage().peak_memory_bytes.max(peak);
+        for found in batch.unwrap().column(0).as_string::<i32>() {
+            assert!(found == Some(&text(rows)), "row {rows}");
+            rows += 1;
+        }
+    }
+    assert_eq!(rows, 65_536);
+    assert!((1..192 << 20).contains(&peak), "{peak}");
 }

@@ -3,22 +3,29 @@
 //! Arrow's reader fills each batch with a fixed number of rows. So every page is measured before that
 //! reader gets it. If the batch could grow too large, the reader is stopped, and the row group is read
 //! again in smaller batches, of which the rows that were already yielded are dropped.
+//!
+//! That reader also holds each page whole. So from the first page that is too large for that, the file is
+//! read through [`PageStreams`].
 
 use std::collections::{HashMap, VecDeque};
+use std::io::BufReader;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use arrow_array::RecordBatch;
 use arrow_schema::ArrowError;
 use lazyjoin_model::MIB;
+use lazyjoin_rows::{PageStreams, next_page_size};
 use parquet::arrow::FieldLevels;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
-use parquet::basic::{Encoding, Type};
+use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
 use parquet::data_type::{AsBytes, DataType};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::reader::ChunkReader;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::ColumnDescPtr;
 
@@ -26,6 +33,10 @@ use super::chunks::ChunkedFile;
 
 /// Only a batch of one row may be larger.
 const BATCH_BYTES_MAX: u64 = 32 * MIB;
+/// One page of each column may take so much together, and each so much, before they are streamed.
+const PAGES_BYTES: usize = 128 << 20;
+const PAGE_BYTES_MIN: usize = 2 << 20;
+const PAGE_BYTES_MAX: usize = 16 << 20;
 const SHRINK_FACTOR: usize = 4;
 /// What Arrow needs for a value's offset and levels.
 const OVERHEAD_BYTES: u64 = 8;
@@ -35,6 +46,7 @@ pub(super) struct Batches {
     file: Arc<ChunkedFile>,
     footer: Arc<ParquetMetaData>,
     levels: FieldLevels,
+    leaves: usize,
     usual_rows: usize,
     yielded_rows: u64,
 }
@@ -46,6 +58,8 @@ struct Attempt {
     footer: Arc<ParquetMetaData>,
     groups: Range<usize>,
     batch_rows: usize,
+    /// The largest page that may be held, or `None` if pages are streamed.
+    page_bytes_max: Option<usize>,
     tally: Arc<Mutex<Tally>>,
 }
 
@@ -56,6 +70,8 @@ struct Tally {
     /// The part of each leaf's latest page, which goes on into the next batch.
     latest: HashMap<usize, u64>,
     is_too_large: bool,
+    /// Whether what is too large is a page, and not the batch.
+    needs_streams: bool,
 }
 
 impl Batches {
@@ -63,9 +79,10 @@ impl Batches {
         file: ChunkedFile,
         footer: Arc<ParquetMetaData>,
         levels: FieldLevels,
+        leaves: usize,
         usual_rows: usize,
     ) -> Batches {
-        Batches { file: file.into(), footer, levels, usual_rows, yielded_rows: 0 }
+        Batches { file: file.into(), footer, levels, leaves, usual_rows, yielded_rows: 0 }
     }
 
     /// Passes each row to `sink` once, until the file ends or `sink` returns false.
@@ -80,9 +97,13 @@ impl Batches {
         let count = starts.len() - 1;
         let group_of = |row: u64| starts.partition_point(|&start| start <= row) - 1;
         let (mut groups, mut batch_rows) = (0..count, self.usual_rows);
+        let page_bytes = (PAGES_BYTES / self.leaves.max(1)).clamp(PAGE_BYTES_MIN, PAGE_BYTES_MAX);
+        let mut streams = None;
         while !groups.is_empty() {
             let (file, footer, tally) = (self.file.clone(), self.footer.clone(), Arc::default());
-            let attempt = Attempt { file, footer, groups: groups.clone(), batch_rows, tally };
+            let page_bytes_max = streams.is_none().then_some(page_bytes);
+            let attempt =
+                Attempt { file, footer, groups: groups.clone(), batch_rows, page_bytes_max, tally };
             let mut row = starts[groups.start];
             let reader = ParquetRecordBatchReader::try_new_with_row_groups(
                 &self.levels,
@@ -106,7 +127,12 @@ impl Batches {
             // Where a reader begins again depends on the footer's counts, so those must be right.
             let miscounted =
                 || ArrowError::ParquetError("a row group has too many or too few rows".into());
-            if attempt.tally().is_too_large {
+            if attempt.tally().needs_streams {
+                let file = Rc::new(ChunkedFile::clone(&self.file));
+                let opened = PageStreams::open(file, self.leaves, self.leaves * page_bytes);
+                streams = Some(opened.map_err(|it| ArrowError::ParquetError(it.to_string()))?);
+                groups.start = group_of(self.yielded_rows).min(groups.end - 1);
+            } else if attempt.tally().is_too_large {
                 let (first, last) =
                     (group_of(self.yielded_rows), group_of(row + batch_rows as u64));
                 groups = first..count.min(last.max(first) + 1);
@@ -163,22 +189,39 @@ impl Iterator for Chunks {
     type Item = Result<Box<dyn PageReader>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let group = self.attempt.groups.next()?;
+        let Attempt { groups, footer, .. } = &mut self.attempt;
+        let group = groups.find(|&it| footer.row_group(it).num_rows() > 0)?;
         let (attempt, leaf) = (self.attempt.clone(), self.leaf);
         let group = self.attempt.footer.row_group(group);
         let (chunk, rows) = (group.column(leaf), group.num_rows() as usize);
         let column = chunk.column_descr_ptr();
-        let pages = SerializedPageReader::new(attempt.file.clone(), chunk, rows, None);
+        let pages = match attempt.page_bytes_max {
+            Some(_) => SerializedPageReader::new(attempt.file.clone(), chunk, rows, None)
+                .map(|it| Box::new(it) as _),
+            None => PageStreams::of(leaf, chunk),
+        };
+        let ((start, bytes), codec) = (chunk.byte_range(), chunk.compression());
+        let unread = start..start.saturating_add(bytes);
         Some(pages.map(|pages| {
             let (dictionary, entry_bytes_max) = Default::default();
-            Box::new(MeasuredPages { pages, attempt, leaf, column, dictionary, entry_bytes_max })
-                as _
+            Box::new(MeasuredPages {
+                pages,
+                unread,
+                codec,
+                attempt,
+                leaf,
+                column,
+                dictionary,
+                entry_bytes_max,
+            }) as _
         }))
     }
 }
 
 struct MeasuredPages {
-    pages: SerializedPageReader<ChunkedFile>,
+    pages: Box<dyn PageReader>,
+    unread: Range<u64>,
+    codec: Compression,
     attempt: Attempt,
     leaf: usize,
     column: ColumnDescPtr,
@@ -187,6 +230,26 @@ struct MeasuredPages {
 }
 
 impl MeasuredPages {
+    /// Stops the attempt before a page that must be streamed.
+    fn admit_next(&mut self) -> Result<()> {
+        let Some(bytes_max) = self.attempt.page_bytes_max.filter(|_| !self.unread.is_empty())
+        else {
+            return Ok(());
+        };
+        let open = |position| Ok(BufReader::new(self.attempt.file.get_read(position)?));
+        let (bytes, next) = next_page_size(self.unread.start, open)?;
+        self.unread.start = next;
+        // Arrow's reader inflates these to their ends, whatever size the page states.
+        let may_understate =
+            matches!(self.codec, Compression::GZIP(_) | Compression::BROTLI(_) | Compression::LZ4);
+        if bytes <= bytes_max && !may_understate {
+            return Ok(());
+        }
+        let mut tally = self.attempt.tally();
+        (tally.is_too_large, tally.needs_streams) = (true, true);
+        Err(ParquetError::General("the page is too large".into()))
+    }
+
     fn charge(&self, page: &Page) -> Result<()> {
         let (mut tally, mut bytes) = (self.attempt.tally(), self.bound(page));
         let varies = self.column.max_rep_level() > 0 || self.width().is_none();
@@ -325,6 +388,7 @@ fn longest_entry(mut entries: &[u8]) -> u64 {
 
 impl PageReader for MeasuredPages {
     fn get_next_page(&mut self) -> Result<Option<Page>> {
+        self.admit_next()?;
         let page = self.pages.get_next_page()?.map(|page| self.without_padding(page));
         match &page {
             Some(page) if page.is_dictionary_page() => {
@@ -342,7 +406,7 @@ impl PageReader for MeasuredPages {
     }
 
     fn skip_next_page(&mut self) -> Result<()> {
-        self.pages.skip_next_page()
+        self.get_next_page().map(drop)
     }
 
     fn at_record_boundary(&mut self) -> Result<bool> {

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::{Buf, Bytes, BytesMut};
 use lazyjoin_protocol::data::CHUNK_RANGES_MAX;
-use lazyjoin_rows::CHUNK_BYTES;
+use lazyjoin_rows::{CHUNK_BYTES, FileError, ReadAt, Remote};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use tokio::sync::{mpsc, oneshot};
@@ -193,6 +193,29 @@ impl ChunkReader for ChunkedFile {
             bytes.extend_from_slice(&self.piece(start + bytes.len() as u64, length - bytes.len())?);
         }
         Ok(bytes.freeze())
+    }
+}
+
+impl Remote for ChunkedFile {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn fetch(
+        &self,
+        mut range: Range<u64>,
+        sink: &mut dyn FnMut(&[u8]) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
+        while !range.is_empty() {
+            let piece = self.piece(range.start, (range.end - range.start) as usize)?;
+            range.start += piece.len() as u64;
+            sink(&piece)?;
+        }
+        Ok(())
+    }
+
+    fn spill(&self, _: &[u8]) -> io::Result<Box<dyn ReadAt>> {
+        Err(io::Error::other("a client has no scratch"))
     }
 }
 

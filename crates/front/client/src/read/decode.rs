@@ -55,13 +55,19 @@ pub(super) fn rows(
         let chunks =
             groups.flat_map(|group| leaves.iter().map(|&leaf| group.column(leaf).byte_range()));
         file.expect_ranges(chunks.map(|(start, bytes)| start..start.saturating_add(bytes)));
-        let projection = ProjectionMask::leaves(stored, leaves);
+        let projection = ProjectionMask::leaves(stored, leaves.iter().copied());
         let row_bytes = stats.decoded_bytes.div_ceil(stats.rows + deleted.count()).max(1);
         let batch_rows =
             (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX.min(rows + deleted.count()));
         let levels =
             parquet_to_arrow_field_levels(stored, projection, Some(described.schema().fields()))?;
-        let reader = Batches::new(file, described.metadata().clone(), levels, batch_rows as usize);
+        let reader = Batches::new(
+            file,
+            described.metadata().clone(),
+            levels,
+            leaves.len(),
+            batch_rows as usize,
+        );
 
         let mut rows_left = rows as usize;
         reader.read(|batch| {

@@ -1,0 +1,57 @@
+//! Chooses the joins to close when the workers have no memory to open a more urgent one beside them.
+//!
+//! A *displaced* join keeps its ledger and loses its runs. It waits again, in its old place.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use lazyjoin_model::JobId;
+
+use super::heavy;
+use super::precedence::JOINS_MAX;
+use super::sharing::contender;
+use crate::cluster::views::Observer;
+
+/// A join that has been displaced this often stays until it has gained a segment, so that it never starves.
+const TIMES_WITHOUT_GAIN_MAX: u32 = 8;
+
+/// How many segments each join had when it was last displaced, and how often it was with so many.
+#[derive(Default)]
+pub(super) struct Displacing(BTreeMap<JobId, (usize, u32)>);
+
+impl Displacing {
+    /// Those of the `open` joins whose memory `job` needs, and may take.
+    pub fn choose(&self, job: JobId, open: &[JobId], cluster: Observer) -> Vec<JobId> {
+        let with_memory = |job| match heavy::is_light(job, cluster) {
+            true => None,
+            false => Some((job, contender(job, cluster)?)),
+        };
+        let Some((_, new)) = with_memory(job) else { return Vec::new() };
+        let others = open.iter().copied().filter(|&it| it != job);
+        let mut others = Vec::from_iter(others.filter_map(with_memory));
+        let excludes = |other| heavy::must_wait(job, std::iter::once(other), cluster);
+        others.sort_by_key(|&(other, it)| (!excludes(other), it.urgency, Reverse(it.place)));
+        let mut chosen = Vec::new();
+        for &(other, it) in &others {
+            let is_in_the_way = excludes(other) || others.len() - chosen.len() >= JOINS_MAX;
+            if is_in_the_way && new.holds(it) && self.times(other, cluster) < TIMES_WITHOUT_GAIN_MAX
+            {
+                chosen.push(other);
+            }
+        }
+        chosen
+    }
+
+    pub fn note(&mut self, job: JobId, cluster: Observer) {
+        self.0.retain(|&it, _| cluster.catalog().jobs().running(it).is_some());
+        self.0.insert(job, (segments(job, cluster), self.times(job, cluster) + 1));
+    }
+
+    fn times(&self, job: JobId, cluster: Observer) -> u32 {
+        self.0.get(&job).filter(|it| it.0 >= segments(job, cluster)).map_or(0, |it| it.1)
+    }
+}
+
+fn segments(job: JobId, cluster: Observer) -> usize {
+    cluster.catalog().jobs().join(job).map_or(0, |it| it.ledger.segments().len())
+}
