@@ -135,7 +135,7 @@ def test_each_node_reads_the_segments_that_it_holds(nodes: Any, work_dir: Path, 
         empty: Any = cluster.dataset("none", columns=["scan"])
         assert (empty.count(), empty.columns()) == (0, ["scan"])
 
-        node_at = {worker.address: node for node, worker in cluster._workers.ready().items()}
+        node_at = {address: node for node, address in cluster._workers.ready().items()}
         node_of_scan: dict[object, str] = {}
         for segment in cluster._ask("segments", ["out"], {})["segments"]:
             command = ["cat", *cluster._cluster, f"--segments={segment['index']}"]
@@ -164,10 +164,57 @@ def test_a_task_that_is_run_again_on_another_node_reads_the_same_segments() -> N
     assignment = _Assignment(segments)
 
     def indexes(number: int, address: str) -> list[int]:
-        return sorted(it["index"] for it in assignment.segments_of(_Task(0, 3, number), address))
+        return sorted(it["index"] for it in assignment.segments_of(_Task(3, number), address))
 
     assert [indexes(2, "a"), indexes(0, "b"), indexes(1, "a")] == [[0, 2], [1, 4, 5], [3, 6]]
     assert indexes(2, "b") == [0, 2]
+
+
+def test_the_parts_of_a_seeded_split_have_every_row_once(
+    nodes: Any, work_dir: Path, lake: Path
+) -> None:
+    with lazyjoin.ray.start(memory=MEMORY, work_dir=work_dir, shared=[lake]) as cluster:
+        attach(cluster, lake)
+        cluster.join("scans", "parcels", on="id", into="out")
+        dataset: Any = cluster.dataset("out")
+        dataset.context.execution_options.preserve_order = True
+        for seed in range(3):
+            parts = dataset.streaming_train_test_split(0.2, seed=seed)
+            batches = (batch for part in parts for batch in part.iter_batches(batch_size=None))
+            scans = [scan for batch in batches for scan in batch["scan"].tolist()]
+            assert len(scans) == len(set(scans)) == SCANS
+
+
+def test_a_dataset_outlives_the_nodes_on_which_it_was_opened(
+    nodes: Any, work_dir: Path, lake: Path
+) -> None:
+    labels = {"pool": "replaced"}
+    old = [add_node(nodes, labels=labels) for _ in range(2)]
+    wait_until(lambda: ray.cluster_resources().get("CPU") == 8)
+    with lazyjoin.ray.start(
+        memory=MEMORY, work_dir=work_dir, shared=[lake], labels=labels
+    ) as cluster:
+        attach(cluster, lake)
+        cluster.join("scans", "parcels", on="id", into="out")
+        dataset, addresses = cluster.dataset("out"), cluster._workers.ready()
+        new = [add_node(nodes, labels=labels) for _ in old]
+        wait_until(lambda: workers_up(cluster) == 4)
+        gone: set[str] = set()
+
+        def is_repaired() -> bool:
+            segments = cluster._ask("segments", ["out"], {})["segments"]
+            holders = ({it["address"] for it in segment["holders"]} for segment in segments)
+            return all(len(it - gone) >= 2 for it in holders)
+
+        for node in old:
+            wait_until(is_repaired)
+            gone.add(addresses[node.node_id])
+            nodes.remove_node(node, allow_graceful=False)
+        wait_until(lambda: ray.cluster_resources().get("CPU") == 8)
+        assert_is_the_join(dataset)
+    for node in new:
+        nodes.remove_node(node, allow_graceful=False)
+    wait_until(lambda: ray.cluster_resources().get("CPU") == 4)
 
 
 def test_nodes_die_and_arrive_during_a_join_and_before_a_read(

@@ -3,8 +3,10 @@
 import json
 import os
 import subprocess
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+import tempfile
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from lazyjoin._command import binary
 from lazyjoin._errors import FailedError
@@ -43,3 +45,26 @@ class HostedNode:
         """Closes the node's stdin, and waits until it has cleaned up."""
         if self._process.returncode is None:
             self._process.communicate()
+
+
+class PortableKeys:
+    """The keys of a node, for a process on another machine."""
+
+    def __init__(self, keys: str, work_dir: str | os.PathLike[str] | None) -> None:
+        self._files = {file.name: file.read_bytes() for file in Path(keys).iterdir()}
+        self._work_dir = work_dir
+
+    @contextmanager
+    def folder(self) -> Iterator[str]:
+        """A private folder with the keys. A janitor removes it, even if this process is killed."""
+        if self._work_dir is not None:
+            Path(self._work_dir).mkdir(parents=True, exist_ok=True)
+        folder = tempfile.mkdtemp(prefix="lazyjoin-", dir=self._work_dir)
+        janitor = [binary(), "hosted", "janitor", folder]
+        with subprocess.Popen(
+            janitor, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, process_group=0
+        ):
+            for name, content in self._files.items():
+                Path(folder, name).touch(0o600)
+                Path(folder, name).write_bytes(content)
+            yield folder

@@ -18,8 +18,8 @@ import ray.data
 from lazyjoin._client import Client, Path, _flags
 from lazyjoin._command import Json
 from lazyjoin._errors import FailedError
-from lazyjoin._hosted import HostedNode
-from lazyjoin.ray._dataset import open_dataset
+from lazyjoin._hosted import HostedNode, PortableKeys
+from lazyjoin.ray._dataset import Access, open_dataset
 from lazyjoin.ray._workers import WorkerPlan, Workers
 
 __all__ = ["Cluster", "start"]
@@ -81,9 +81,10 @@ def start(
     secret = secrets.token_hex(32)
     own = {"host": ray.util.get_node_ip_address(), "work_dir": work_dir, "one_copy": one_copy}
     coordinator = HostedNode(["coordinator", *_flags(own)], secret, {})
-    cluster = Cluster(coordinator, Workers(coordinator.address, secret, plan_worker))
+    workers = Workers(coordinator.address, secret, plan_worker)
+    cluster = Cluster(coordinator, workers, dict(labels or {}), work_dir)
     try:
-        cluster._workers.start(timeout)
+        workers.start(timeout)
     except BaseException:
         cluster.stop()
         raise
@@ -93,9 +94,16 @@ def start(
 class Cluster(Client):
     """A cluster from `start`, and a `Client` of it. Its tables are gone once it has stopped."""
 
-    def __init__(self, coordinator: HostedNode, workers: Workers) -> None:
+    def __init__(
+        self,
+        coordinator: HostedNode,
+        workers: Workers,
+        labels: Mapping[str, str],
+        work_dir: Path | None,
+    ) -> None:
         super().__init__(coordinator.address, coordinator.keys)
         self._coordinator, self._workers = coordinator, workers
+        self._labels, self._work_dir = labels, work_dir
         self.page = coordinator.page
         """The link to the cluster's page. It includes the page's token."""
 
@@ -127,4 +135,5 @@ class Cluster(Client):
         is_same = listing["version"] == opened.version
         command += [f"--if-version={listing['exact_version'] if is_same else opened.version}"]
         command += [f"--column={name}" for name in opened.schema.names if columns]
-        return open_dataset(table, command, opened.schema, listing["segments"], workers)
+        access = Access(PortableKeys(self._coordinator.keys, self._work_dir), self._labels, workers)
+        return open_dataset(table, command, opened.schema, listing["segments"], access)

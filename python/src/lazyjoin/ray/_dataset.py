@@ -3,12 +3,14 @@
 Ray Data cannot place each task of a read on a node of its own. So the segments follow the tasks
 instead: wherever Ray starts a task, it asks one small actor for segments that lie on that node, and
 gets others only when none of those are left. Rows never pass through that actor or the driver.
+
+A task keeps its segments for as long as the dataset lives. Ray seeds a sample or a split by the
+task's number, and executes the dataset once for each part, so each execution must be the same.
 """
 
 import functools
-import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -19,41 +21,40 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from lazyjoin._client import _flags
 from lazyjoin._command import Json
+from lazyjoin._hosted import PortableKeys
 from lazyjoin._table import stream_batches
-from lazyjoin.ray._workers import Actor, Worker
+from lazyjoin.ray._workers import Actor
 
-# Each execution of a dataset assigns the segments afresh. To bound the memory that this takes,
-# executions after this many reuse an earlier assignment, which is still right but less local.
-ASSIGNMENTS_MAX = 64
 
-_executions = itertools.count()
+class Access(NamedTuple):
+    """How tasks reach the cluster, also from a node that is added later or has no worker."""
+
+    keys: PortableKeys
+    labels: Mapping[str, str]
+    """Those of the nodes on which tasks may run."""
+    workers: Mapping[str, str]
+    """By node id, the address of each worker that may hold a segment now."""
 
 
 def open_dataset(
-    table: str,
-    command: Sequence[str],
-    schema: pa.Schema,
-    segments: Sequence[Json],
-    workers: Mapping[str, Worker],
+    table: str, command: Sequence[str], schema: pa.Schema, segments: Sequence[Json], access: Access
 ) -> ray.data.Dataset:
-    """`command` is a `lazyjoin cat` without its keys and segments. `workers` is by node id."""
+    """`command` is a `lazyjoin cat` without its keys and segments."""
     dataset: ray.data.Dataset
     if segments := [segment for segment in segments if segment["rows"]]:
         here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=False)
         assigner = ray.remote(_Assigner).options(num_cpus=0, scheduling_strategy=here)
-        source = _Source(table, command, schema, segments, assigner.remote(segments, workers))
-        # A task needs the keys of a worker, so it must run on a node that has one.
-        with_worker = {"ray.io/node-id": f"in({','.join(workers)})"}
-        dataset = ray.data.read_datasource(source, label_selector=with_worker)
+        read = functools.partial(_read, table, command, assigner.remote(segments, access))
+        source = _Source(read, schema, segments)
+        dataset = ray.data.read_datasource(source, label_selector=dict(access.labels))
     else:
         dataset = ray.data.from_arrow(schema.empty_table())
     return dataset
 
 
 class _Task(NamedTuple):
-    """Task `number` of the `total` that make one execution of a dataset."""
+    """Task `number` of the `total` that read a dataset."""
 
-    execution: int
     total: int
     number: int
 
@@ -61,15 +62,13 @@ class _Task(NamedTuple):
 class _Source(ray.data.Datasource):
     def __init__(
         self,
-        table: str,
-        command: Sequence[str],
+        read: Callable[[_Task], Iterator[pa.Table]],
         schema: pa.Schema,
         segments: Sequence[Json],
-        assigner: Actor,
     ) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._read = functools.partial(_read, table, command, assigner)
-        self._schema, self._segment_count = schema, len(segments)
+        self._read, self._schema, self._segment_count = read, schema, len(segments)
+        self._total: int | None = None
         self._bytes: int = sum(segment["decoded_bytes"] for segment in segments)
 
     def get_name(self) -> str:
@@ -81,14 +80,12 @@ class _Source(ray.data.Datasource):
     def get_read_tasks(
         self, parallelism: int, per_task_row_limit: int | None = None, data_context: object = None
     ) -> list[ray.data.ReadTask]:
-        execution, total = (
-            next(_executions) % ASSIGNMENTS_MAX,
-            min(parallelism, self._segment_count),
-        )
+        # Ray asks for more tasks when its cluster has grown, which would move rows between them.
+        total = self._total = self._total or min(parallelism, self._segment_count)
         metadata = BlockMetadata(
             num_rows=None, size_bytes=self._bytes // total, input_files=None, exec_stats=None
         )
-        reads = (functools.partial(self._read, _Task(execution, total, n)) for n in range(total))
+        reads = (functools.partial(self._read, _Task(total, n)) for n in range(total))
         return [ray.data.ReadTask(it, metadata, self._schema, per_task_row_limit) for it in reads]
 
 
@@ -96,50 +93,47 @@ def _read(table: str, command: Sequence[str], assigner: Actor, task: _Task) -> I
     """Runs in a Ray task. When Ray runs it again, it keeps the blocks that the first attempt had
     yielded. So a task always gets the same segments, and `--segments` keeps their rows in order.
     """
-    segments, actor = ray.get(assigner.assign.remote(task, ray.get_runtime_context().get_node_id()))
-    address, keys = ray.get(actor.describe.remote())
+    node_id = ray.get_runtime_context().get_node_id()
+    segments, address, keys = ray.get(assigner.assign.remote(task, node_id))
     indexes = [str(segment["index"]) for segment in segments]
-    flags = _flags({"keys": keys, "prefer": address, "segments": indexes})
-    for batch in stream_batches([*command, *flags], table, sum(it["rows"] for it in segments)):
-        yield pa.Table.from_batches([batch])
+    with keys.folder() as folder:
+        flags = _flags({"keys": folder, "prefer": address, "segments": indexes})
+        for batch in stream_batches([*command, *flags], table, sum(it["rows"] for it in segments)):
+            yield pa.Table.from_batches([batch])
 
 
 class _Assigner:
     """The actor. It lives on the driver's node for as long as the dataset does."""
 
-    def __init__(self, segments: Sequence[Json], workers: Mapping[str, Worker]) -> None:
-        self._workers = workers
-        self._assignments: dict[tuple[int, int], _Assignment] = defaultdict(
-            lambda: _Assignment(segments)
-        )
+    def __init__(self, segments: Sequence[Json], access: Access) -> None:
+        self._assignment, self._access = _Assignment(segments), access
 
-    def assign(self, task: _Task, node_id: str) -> tuple[list[Json], Actor]:
-        """Returns the task's segments, and the actor of the worker on its node."""
-        worker = self._workers[node_id]
-        assignment = self._assignments[task.execution, task.total]
-        return assignment.segments_of(task, worker.address), worker.actor
+    def assign(self, task: _Task, node_id: str) -> tuple[list[Json], str | None, PortableKeys]:
+        """Returns the task's segments, the address of any worker on its node, and the keys."""
+        address = self._access.workers.get(node_id)
+        return self._assignment.segments_of(task, address), address, self._access.keys
 
 
 class _Assignment:
-    """Gives every segment to exactly one task of an execution, and the same number to each."""
+    """Gives every segment to exactly one task, and the same number to each."""
 
     def __init__(self, segments: Sequence[Json]) -> None:
         self._count = len(segments)
         self._unassigned = {segment["index"]: segment for segment in segments}
         self._by_task: dict[int, list[Json]] = {}
         # For each worker's address, the unassigned segments that it holds.
-        self._held: dict[str, set[int]] = defaultdict(set)
+        self._held: dict[str | None, set[int]] = defaultdict(set)
         for segment in segments:
             for holder in segment["holders"]:
                 self._held[holder["address"]].add(segment["index"])
 
-    def segments_of(self, task: _Task, address: str) -> list[Json]:
+    def segments_of(self, task: _Task, address: str | None) -> list[Json]:
         if task.number not in self._by_task:
             share = range(task.number, self._count, task.total)
             self._by_task[task.number] = [self._take(address) for _ in share]
         return self._by_task[task.number]
 
-    def _take(self, address: str) -> Json:
+    def _take(self, address: str | None) -> Json:
         """One segment from this worker, or else from the worker that has the most left."""
         choices = self._held[address] or max(self._held.values(), key=len) or self._unassigned
         segment = self._unassigned.pop(next(iter(choices)))

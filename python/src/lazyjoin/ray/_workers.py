@@ -30,20 +30,14 @@ class WorkerPlan:
     env: dict[str, str]
 
 
-@dataclass(frozen=True)
-class Worker:
-    actor: Actor
-    address: str
-
-
 class _WorkerActor:
     """Runs in a process of Ray's, whose death closes the worker's stdin."""
 
     def __init__(self, flags: Sequence[str], secret: str, env: Mapping[str, str]) -> None:
         self._node = HostedNode(["worker", *flags], secret, env)
 
-    def describe(self) -> tuple[str, str]:
-        return self._node.address, self._node.keys
+    def address(self) -> str:
+        return self._node.address
 
     def stop(self) -> None:
         self._node.stop()
@@ -67,17 +61,15 @@ class Workers:
         if not self._actors:
             raise BadInputError("no Ray node has CPUs and the given labels", "usage")
         self._thread.start()
-        answers, errors = self._ask_all("describe", timeout)
+        answers, errors = self._ask_all("address", timeout)
         if not answers:
             cause = errors[0] if errors else None
             reason = cause or f"no node had the memory free within {timeout} s"
             raise FailedError(f"no worker has started: {reason}", "stuck") from cause
 
-    def ready(self) -> dict[str, Worker]:
-        """The workers that are running now, by node id."""
-        actors = self._actors
-        answers, _ = self._ask_all("describe", ANSWER_SECONDS, actors)
-        return {node: Worker(actors[node], address) for node, (address, _) in answers.items()}
+    def ready(self) -> dict[str, str]:
+        """The addresses of the workers that are running now, by node id."""
+        return self._ask_all("address", ANSWER_SECONDS)[0]
 
     def stop(self) -> None:
         self._stopping.set()
@@ -90,13 +82,9 @@ class Workers:
                 ray.kill(actor)
         self._actors = {}
 
-    def _ask_all(
-        self, method: str, timeout: float, actors: Mapping[str, Actor] | None = None
-    ) -> tuple[dict[str, Any], list[RayError]]:
+    def _ask_all(self, method: str, timeout: float) -> tuple[dict[str, Any], list[RayError]]:
         """Returns the answers that came in time, by node id, and the errors of actors that died."""
-        calls = {
-            getattr(it, method).remote(): node for node, it in (actors or self._actors).items()
-        }
+        calls = {getattr(it, method).remote(): node for node, it in self._actors.items()}
         done = ray.wait(list(calls), num_returns=len(calls), timeout=timeout)[0] if calls else []
         answers, errors = {}, []
         for call in done:
