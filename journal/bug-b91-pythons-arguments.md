@@ -18,3 +18,13 @@ Shorter ones stay on the command line, since JSON cannot carry a path that is no
 `load` accepted the name, and `join` and `sql` read it as the list in the file `x`. It now means the table unless there is such a file. No table's name has a slash, so `list:./x` is always a list.
 To refuse the name would have stranded the tables that have it, and a new way to quote would have been more syntax. A mistyped list is now reported as a missing table and a missing file at once.
 The test is `a_table_whose_name_is_like_that_of_a_list_is_joined`.
+
+## `partition_by`, `on`, and other kinds of values
+
+`partition_by=["a,b"]` and `on=["a,b"]` were cut in the same way, and the second silently joined on other columns. `--partition-by` had no way to spell such a name, nor one such as `price (usd)`.
+It now takes a name in double quotes, with any quote in it doubled, and the package quotes each item that needs it and is no call of a transform. A quote counts only at the start of a name, so `5"` means what it did.
+A single string is still the flag's own text. A name with a comma inside a transform has no quoted form.
+
+The tester's other leads were true too. A set, a NumPy array or integer raised `TypeError`, and any iterable or real number is now taken. `read(limit=-1)` had `num_rows == -1`, and is now refused.
+
+The ten cases of `test_each_item_of_partition_by_is_one_column`, `test_each_item_of_any_collection_is_one_key` and `test_a_negative_limit_is_refused` fail without the fixes.

@@ -1,7 +1,9 @@
 """Joins with no cluster, expressions as keys, and the descriptions of jobs and tables."""
 
 from pathlib import Path
+from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -49,6 +51,30 @@ def test_each_item_of_select_is_one_column(tmp_path: Path) -> None:
     assert pq.read_table(out).to_pydict() == {"a,b": [4], "c": [3]}
     lazyjoin.join(left, right, on="k", into=out, select=["a", "b"], replace=True)
     assert pq.read_table(out).to_pydict() == {"a": [2], "b": [3]}
+
+
+@pytest.mark.parametrize("name", ["a,b", "price (usd)", "a)", '"a"', 'a,5"'])
+def test_each_item_of_partition_by_is_one_column(tmp_path: Path, name: str) -> None:
+    left, right, out = tmp_path / "l.parquet", tmp_path / "r.parquet", tmp_path / "out"
+    write(left, pa.table({"k": [1], "a": [2], "b": [3], name: [4]}))
+    write(right, pa.table({"k": [1]}))
+    lazyjoin.join(left, right, on="k", into=out, partition_by=[name, "k"])
+    assert [it.parent for it in out.rglob("*.parquet")] == [out / f"{name}=4" / "k=1"]
+
+
+@pytest.mark.parametrize("on", [["a,b"], {"a,b": "a,b"}, {"a,b"}, np.array(["a,b"])])
+def test_each_item_of_any_collection_is_one_key(tmp_path: Path, on: Any) -> None:
+    table, rows = tmp_path / "t.parquet", np.arange(5)[4]
+    write(table, pa.table({"a": [1, 2], "b": [1, 2], "a,b": [4, 4]}))
+    summary = lazyjoin.join(
+        table, table, on=on, into=tmp_path / "out", suffixes=("_l", "_r"), min_rows=rows
+    )
+    assert summary.rows == 4
+
+
+def test_a_negative_limit_is_refused(client: Client) -> None:
+    with pytest.raises(lazyjoin.BadInputError, match="`limit` is -1"):
+        client.read("scans", limit=-1)
 
 
 def test_a_statement_may_be_longer_than_a_command_line(tmp_path: Path) -> None:

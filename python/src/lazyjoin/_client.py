@@ -4,9 +4,11 @@ Each call runs the `lazyjoin` command once, so the package needs no protocol cod
 """
 
 import os
+import re
 import secrets
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from datetime import UTC, datetime, timedelta
+from numbers import Real
 from typing import Any, Literal, TypedDict, Unpack
 
 from lazyjoin._command import Json, Run
@@ -18,6 +20,8 @@ from lazyjoin._table import Table
 Path = str | os.PathLike[str]
 Duration = str | timedelta
 Keys = str | Sequence[str] | Mapping[str, str]
+
+_TRANSFORM = re.compile(r"(?i) *(identity|year|month|day|hour|bucket|truncate|void)s? *\(.*\) *")
 
 
 class JobOptions(TypedDict, total=False):
@@ -65,6 +69,7 @@ class QueryOptions(JobOptions, total=False):
     sole_writer: bool
     """Vouch that no other program commits to the table while the join runs."""
     partition_by: str | Sequence[str]
+    """Each item of a list is one column, or one of Iceberg's transforms such as `day(at)`."""
     format: Literal["parquet", "delta", "iceberg"]
     """The default is `iceberg` for `iceberg:CATALOG.NAMESPACE.TABLE`, `delta` for a URL, and
     `parquet` for a local folder."""
@@ -227,7 +232,9 @@ class Client:
         Reading fails once no copy of some file has been reachable for `stall_timeout`.
         """
         names = [columns] if isinstance(columns, str) else columns
-        if names is not None and not names:
+        if limit is not None and limit < 0:
+            raise BadInputError(f"`limit` is {limit}; leave it out to read every row", "usage")
+        if names is not None and len(names) == 0:
             raise BadInputError("`columns` is empty; name some, or leave it out", "usage")
         flags = _flags({"stall_timeout": stall_timeout})
         flags += [f"--column={name}" for name in names or []]
@@ -332,7 +339,7 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags.append(flag)
             case str() | os.PathLike():
                 flags.append(f"{flag}={os.fspath(value)}")
-            case int() | float():
+            case Real():
                 flags.append(f"{flag}={value}")
             case timedelta():
                 flags.append(f"{flag}={value // timedelta(milliseconds=1)}ms")
@@ -341,17 +348,26 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             case Mapping() if name == "tables":
                 flags += [f"--table={table}={os.fspath(path)}" for table, path in value.items()]
             case Mapping():
-                flags.append(f"{flag}={','.join(f'{a}={b}' for a, b in value.items())}")
-            case Sequence() if name == "select":
-                flags.append(f"{flag}={','.join(map(_one_column, value))}")
-            case Sequence():
-                flags.append(f"{flag}={','.join(value)}")
+                pairs = (f"{_one_item(name, a)}={_one_item(name, b)}" for a, b in value.items())
+                flags.append(f"{flag}={','.join(pairs)}")
+            case Iterable():
+                # A set is sorted, so that a repeat of its job id is the same request.
+                items = sorted(value) if isinstance(value, Set) else value
+                flags.append(f"{flag}={','.join(_one_item(name, it) for it in items)}")
             case _:
                 raise TypeError(f"`{name}` cannot be {value!r}")
     return flags
 
 
-def _one_column(item: str) -> str:
-    """Quotes a plain name that has a comma, at which the command would cut it in two."""
+def _one_item(option: str, item: str) -> str:
+    """Quotes a column's name if the command would take a part of it for syntax."""
+    quoted = '"' + item.replace('"', '""') + '"'
     is_cut = "," in item and set(item).isdisjoint("([{'\"")
-    return f'"{item}" AS "{item}"' if is_cut else item
+    match option:
+        case "select" if is_cut:
+            return f"{quoted} AS {quoted}"
+        case "on" if is_cut:
+            return quoted
+        case "partition_by" if not _TRANSFORM.fullmatch(item) and set(item) & set(',()" '):
+            return quoted
+    return item

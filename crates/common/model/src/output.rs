@@ -120,6 +120,10 @@ impl FromStr for PartitionField {
     type Err = String;
 
     fn from_str(text: &str) -> Result<PartitionField, String> {
+        // In double quotes, commas and parentheses are part of the name.
+        if let Some(name) = text.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+            return Ok(PartitionField::identity(&name.replace("\"\"", "\"")));
+        }
         let Some((function, arguments)) =
             text.trim().strip_suffix(')').and_then(|it| it.split_once('('))
         else {

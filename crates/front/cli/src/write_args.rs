@@ -148,12 +148,19 @@ pub fn local_url(path: &Path) -> CliResult<Url> {
     })
 }
 
-/// Splits at the commas that are outside parentheses.
+/// Splits at the commas that are outside parentheses, and outside a name in double quotes.
 fn parse_partition_fields(text: &str) -> Result<PartitionFields, String> {
-    let mut depth = 0;
-    let fields = text.split(|letter| {
+    let (mut depth, mut first, mut is_quoted) = (0, None, false);
+    let fields = text.split(|letter: char| {
+        first = first.or(Some(letter).filter(|it| !it.is_whitespace()));
+        is_quoted ^= letter == '"' && first == Some('"');
+        if is_quoted {
+            return false;
+        }
         depth += i32::from(letter == '(') - i32::from(letter == ')');
-        letter == ',' && depth == 0
+        let is_end = letter == ',' && depth == 0;
+        first = first.filter(|_| !is_end);
+        is_end
     });
     // Only the spaces beside a comma are for looks. Any others may be part of a column's name.
     let mut fields = Vec::from_iter(fields);
