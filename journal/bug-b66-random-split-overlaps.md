@@ -15,7 +15,7 @@
 
 **Fix.** `RowPositions` looks at each whole query before it is planned. A join stays in Spark under a sample, under any expression that is not deterministic, and under an offset or a limit with no order, as in `df.subtract(df.limit(n))`.
 It looks from the top because Spark's strategies take several nodes at once, so that the plugin is never asked about some. A shuffle in between is no exception, since adaptive execution and range partitions follow the sizes that they observe.
-A limit at the very top is an exception, or no `show()` would be handed over.
+A limit at the very top was an exception at first, so that `show()` would be handed over.
 
 **What remains.** A plan does not show what code does with an RDD or within `mapPartitions`. One `df.rdd` or a cached join has one result, and so stable partitions. Two separate runs do not. Nor need they agree on the row that `first` or `dropDuplicates` picks, which Spark does not promise either.
 
@@ -24,4 +24,15 @@ A limit at the very top is an exception, or no `show()` would be handed over.
 **Tests.** `test_the_parts_of_a_random_split_have_every_row_once`, `test_a_row_has_one_generated_id_throughout_a_query` and `test_a_join_stays_in_spark_if_the_positions_of_its_rows_matter`.
 The first passed without the fix at first, with 200,000 rows and the default size of partitions. It now has more rows and small partitions, and fails without the fix.
 
-A model that tried to break the fix showed what the exemption of a final limit costs: of `df.limit(1000)`, 915 rows were also in `df.offset(1000)`, and none with the plugin off. Spark promises no order there. It is open, and has no test.
+## A final limit
+
+A model that tried to break the fix showed what the exemption of a final limit cost: of `df.limit(1000)`, 915 rows were also in `df.offset(1000)`, and none with the plugin off. The offset ran in Spark, and the limit in lazyjoin.
+
+A join under a final limit with no order, or under a `Tail`, now stays in Spark too. Two limits are still exempt, since no program gets their choice of rows: that of `show()`, which is known by its `ToPrettyString` columns, and one with no columns, as `isEmpty` adds.
+To drop the exemption whole would have been simpler, but `join.groupBy(...).count().show()` is how most people first try the plugin. So `show()` may print other rows than without the plugin.
+
+The cost is that `take`, `head` and `LIMIT` with no order run at Spark's speed, also above a grouping. Spark removes the limit above a single row, so `agg(...).first()` is still handed over.
+
+PySpark's `tail` was expected to be covered too, and the test showed that it is not: it has no node in the plan, and reads the end of the frame's own result. At planning it cannot be told from `collect()`, so only keeping every join in Spark would reach it.
+
+`test_a_limit_and_an_offset_or_a_tail_have_every_row_once` fails without the fix. One case of an older test demanded that a final `LIMIT 9` be handed over, and now demands the opposite.

@@ -42,7 +42,7 @@ Two failed only with the plugin, with an error and never with wrong rows:
 
 - **A stream into Iceberg with fanout off, above a join of two static tables.** That is fixed: a join stays in Spark under a stream's write that sorts by a float. The test in `test_iceberg.py` gained this case, and fails without the fix.
 - **A join that is cached and then written.** It is planned before any write is known, so no rule about writes can reach it, and to keep every cached join with a float in Spark would cost far more. Spark promises no order of a join's rows,
-  and fails by itself with the float from the other side. The manual says how to avoid it.
+  and fails by itself with the float from the other side.
 
-The cached join is the known issue "Cached joins". `test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros` is expected to fail. It demands that the join stay in Spark, so it fails in any order of the rows.
+The cached join was fixed later, as [K38](bug-k38-a-cached-join-with-both-zeros.md).
 A second review read the rule for streams, and found no fault: it can only keep more joins in Spark. The changed test demands all that it did.

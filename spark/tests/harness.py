@@ -4,13 +4,14 @@ import os
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import unquote, urlparse
 
 import lazyjoin.spark
+import psutil
 import pyarrow.parquet as pq
 from pyspark.sql import DataFrame, SparkSession
 
@@ -84,6 +85,17 @@ class Joins:
 
 def driver_host(spark: SparkSession):
     return spark._jvm.io.lazyjoin.spark.cluster.DriverHost.current()
+
+
+def executors(spark) -> dict[str, psutil.Process]:
+    driver = psutil.Process(spark._jvm.ProcessHandle.current().pid())
+    found = {}
+    for child in driver.children():
+        # A zombie raises this too.
+        with suppress(psutil.NoSuchProcess):
+            if "--executor-id" in (line := child.cmdline()):
+                found[line[line.index("--executor-id") + 1]] = child
+    return found
 
 
 @contextmanager
@@ -209,3 +221,10 @@ def check_awkward_write(spark: SparkSession, using: str, table: str) -> None:
     counts = " UNION ALL ".join(f'SELECT "{it}", count(*) FROM {{0}} WHERE {it}' for it in filters)
     with plugin_off(spark):
         assert_same(*(rows(spark.sql(counts.format(it))) for it in [f"{table}_on", f"({select})"]))
+
+
+def join_with_both_zeros(spark: SparkSession) -> DataFrame:
+    """Spark's own join yields each 0.0 of `z` before any -0.0, and in lazyjoin's they alternate."""
+    zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
+    spark.sql(f"CREATE TABLE IF NOT EXISTS signs USING parquet AS {zeros}")
+    return spark.sql("SELECT /*+ MERGE(a) */ b.id, a.z, k FROM signs a JOIN signs b USING (k)")

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,7 +15,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from harness import Joins, compare, counting, make_tables, plugin_off, session, wait_for
+from harness import Joins, compare, counting, executors, make_tables, plugin_off, session, wait_for
 
 BINARY = os.environ["LAZYJOIN_BINARY"]
 ROWS = 200_000
@@ -48,17 +49,6 @@ def nodes(folder: Path, role: str = "") -> list[psutil.Process]:
         for it, line in commands
         if it.info["name"] == "lazyjoin" and str(folder) in line and role in line
     ]
-
-
-def executors(spark) -> dict[str, psutil.Process]:
-    driver = psutil.Process(spark._jvm.ProcessHandle.current().pid())
-    found = {}
-    for child in driver.children():
-        # A zombie raises this too.
-        with suppress(psutil.NoSuchProcess):
-            if "--executor-id" in (line := child.cmdline()):
-                found[line[line.index("--executor-id") + 1]] = child
-    return found
 
 
 def local_paths(folder: Path, pattern: str) -> list[Path]:
@@ -152,6 +142,25 @@ def test_a_result_that_is_lost_while_it_is_read_is_made_again_and_no_row_comes_t
                 (tmp_path / "go").touch()
             assert sorted(id for ids in answer.result() for id in ids) == list(range(ROWS))
         assert joins == Joins(completed=1)
+
+
+def test_nothing_outlives_a_driver_that_is_killed_during_a_join(tmp_path):
+    script = f"""
+from test_executors import *
+folder = Path("{tmp_path}")
+with session(folder, "local-cluster[2,1,1024]", **SLOW) as spark:
+    spark.conf.set("spark.lazyjoin.stallTimeout", "1h")
+    prepare(spark, folder)
+    wait_for(lambda: spark.sparkContext.defaultParallelism == len(executors(spark)) == 2, "executors")
+    disturbed(spark, psutil.Process(spark._jvm.ProcessHandle.current().pid()).kill)
+    os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parent, check=True)
+    try:
+        wait_for(lambda: not nodes(tmp_path), "every process of lazyjoin to end")
+    finally:
+        for process in nodes(tmp_path):
+            process.kill()
 
 
 def states(folder: Path) -> list[str]:

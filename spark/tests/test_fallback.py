@@ -32,7 +32,8 @@ def compare_outcomes(spark, query: str) -> Joins:
         try:
             return rows(spark.sql(query))
         except (PySparkException, Py4JJavaError) as error:
-            return Counter([re.search(r"\[[A-Z_.]{9,}]", str(error))[0]])
+            kind = r"\[[A-Z_.]{9,}]|UnsupportedOperationException: \S+"
+            return Counter([re.search(kind, str(error))[0]])
 
     with plugin_off(spark):
         expected = outcome()
@@ -68,6 +69,7 @@ def test_statistics_hide_no_overflow(spark, condition, is_ansi, joins):
 
 
 DAY, TIME = datetime.date(2027, 1, 5), datetime.datetime(2027, 1, 5, 6, 7)
+FIXED_AND_TEXT = pa.array([(b"ab", "c")], pa.struct({"a": pa.binary(2), "b": pa.string()}))
 
 
 @pytest.mark.parametrize(
@@ -82,6 +84,14 @@ DAY, TIME = datetime.date(2027, 1, 5), datetime.datetime(2027, 1, 5, 6, 7)
         ({"x": [{"a": 1, "b": None}]}, "struct<a: bigint, b: string>", GIVEN_BACK),
         ({"x": [1], "X": [2]}, "bigint", GIVEN_BACK),
         ({"x": [{"a": 1, "A": 2}]}, "struct<a: bigint>", GIVEN_BACK),
+        ({"x": pa.array([7], pa.uint32())}, "int", GIVEN_BACK),
+        ({"x": pa.array([7], pa.uint64())}, "int", GIVEN_BACK),
+        ({"x": pa.array([7], pa.uint64())}, "bigint", GIVEN_BACK),
+        ({"x": pa.array([b"ab"], pa.binary(2))}, "string", GIVEN_BACK),
+        ({"x": pa.array([[b"ab"]], pa.list_(pa.binary(2)))}, "array<string>", GIVEN_BACK),
+        ({"x": FIXED_AND_TEXT}, "struct<a: string, b: string>", GIVEN_BACK),
+        ({"x": FIXED_AND_TEXT}, "struct<a: binary, b: string>", COMPLETED),
+        ({"x": pa.array([60000], pa.uint16())}, "int", COMPLETED),
         ({"X": [1]}, "bigint", COMPLETED),
         ({"x": [None]}, "int", COMPLETED),
         ({"x": [DAY]}, "timestamp_ntz", COMPLETED),

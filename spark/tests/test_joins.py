@@ -134,6 +134,32 @@ def test_latest_rows_are_handed_over_only_if_lazyjoin_takes_them(spark, kind, ke
         assert joins == Joins(completed=1)
 
 
+def latest(table: str, order: str, kept: str = "rn = 1") -> str:
+    numbered = (
+        f"SELECT *, row_number() OVER (PARTITION BY parcel_id ORDER BY {order}) rn FROM {table}"
+    )
+    return f"(SELECT parcel_id, {order} FROM ({numbered}) WHERE {kept})"
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        *(
+            f"{latest('scans', 'scan')} {it} JOIN {latest('parcels', 'note')} USING (parcel_id)"
+            for it in KINDS
+        ),
+        f"""{latest("scans", "scan")} JOIN {latest("parcels", "note")} USING (parcel_id)
+            JOIN parcels USING (parcel_id)""",
+        f"scans s JOIN {latest('parcels', 'price')} p ON s.parcel_id = p.parcel_id AND scan > price",
+        f"parcels p SEMI JOIN {latest('scans', 'scan')} s ON s.parcel_id = p.parcel_id + 1",
+        """(SELECT * FROM parcels a FULL JOIN (SELECT note FROM parcels) b USING (note))
+            JOIN scans USING (parcel_id)""",
+    ],
+)
+def test_latest_rows_on_both_sides_or_a_large_lookup_need_no_second_stage(spark, tables):
+    assert compare(spark, f"SELECT * FROM {tables}") == Joins(completed=1)
+
+
 def test_a_join_may_be_cached_or_be_in_a_subquery(spark):
     count = f"(SELECT count(*) FROM {ON} WHERE scan > {{}})"
     query = f"SELECT id + {count.format(100)}, id + {count.format(300)} FROM range(2)"

@@ -11,6 +11,7 @@ from harness import (
     check_write,
     counting,
     explain,
+    join_with_both_zeros,
     make_tables,
     session,
     setting,
@@ -162,17 +163,28 @@ def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "parquet", "stored")
 
 
-@pytest.mark.xfail(strict=True, reason='the known issue "Cached joins"')
-def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
-    zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
-    spark.sql(f"CREATE TABLE signs USING parquet AS {zeros}")
-
+@pytest.mark.parametrize("keep", ["cache", "localCheckpoint"])
+@pytest.mark.parametrize("is_planned", [True, False])
+def test_a_kept_join_is_written_to_the_partitions_of_both_zeros(spark, keep, is_planned):
     def write(table: str) -> None:
-        joined = spark.sql("SELECT /*+ MERGE(a) */ b.id, a.z FROM signs a JOIN signs b USING (k)")
-        try:
-            joined.cache().write.partitionBy("z").saveAsTable(table)
-        finally:
-            joined.unpersist()
+        joined = getattr(join_with_both_zeros(spark), keep)()
+        joined.write.partitionBy("z", "k").saveAsTable(table)
+        joined.unpersist()
 
-    # If the rows of a join that was handed over happen to be written, the count still fails this.
-    assert check_write(spark, write, "cached") == Joins()
+    with setting(spark, **{"spark.sql.optimizer.plannedWrite.enabled": is_planned}):
+        assert check_write(spark, write, f"{keep}_{is_planned}") == Joins(completed=1)
+
+
+@pytest.mark.parametrize(("column", "wrote_files"), [("plain", 1), ("nested", 1), ("short", 0)])
+def test_plain_files_keep_the_metadata_of_their_columns(spark, tmp_path, column, wrote_files):
+    spark.sql(f"""
+        CREATE TABLE noted_{column} (parcel_id bigint, plain string COMMENT 'a', short varchar(5),
+            nested array<struct<n: int COMMENT 'b'>>) USING parquet""")
+    spark.sql(f"INSERT INTO noted_{column} VALUES (101, 'x', 'y', array(struct(1)))")
+    query = f"SELECT {column}, city FROM noted_{column} JOIN parcels USING (parcel_id)"
+
+    def write(name: str) -> None:
+        spark.sql(query).write.parquet(str(tmp_path / name))
+        spark.read.parquet(str(tmp_path / name)).createOrReplaceTempView(name)
+
+    assert check_write(spark, write, "noted") == Joins(completed=1, wrote_files=wrote_files)

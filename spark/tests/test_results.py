@@ -62,6 +62,22 @@ def test_the_parts_of_a_random_split_have_every_row_once(spark):
     assert len(both) == len(set(both)) == ROWS
 
 
+def test_a_limit_and_an_offset_or_a_tail_have_every_row_once(spark):
+    joined = spark.sql(f"SELECT id FROM {JOIN} WHERE label = 7")
+    first, rest = joined.limit(1000).collect(), joined.offset(1000).collect()
+    assert len(set(first + rest)) == ROWS // awkward.ROWS
+    assert joined._jdf.tail(len(rest))[0].getLong(0) == rest[0].id
+
+
+def test_a_join_is_handed_over_if_its_first_rows_are_only_shown_or_counted(spark):
+    joined = spark.sql(f"SELECT * FROM {JOIN}")
+    with counting(spark) as joins:
+        joined.show()
+        joined.groupBy("label").count().show()
+        assert not joined.isEmpty()
+    assert joins == Joins(completed=3)
+
+
 def test_a_row_has_one_generated_id_throughout_a_query(spark):
     numbered = spark.sql(f"SELECT *, monotonically_increasing_id() AS n FROM {JOIN}")
     pairs = numbered.select("n", "id").join(numbered.selectExpr("n", "id AS other", "noise"), "n")
@@ -79,6 +95,7 @@ def test_a_row_has_one_generated_id_throughout_a_query(spark):
         f"SELECT id, spark_partition_id() FROM {JOIN}",
         f"SELECT id, monotonically_increasing_id() FROM (SELECT * FROM {JOIN} ORDER BY noise)",
         f"SELECT id FROM labels EXCEPT (SELECT id FROM {JOIN} LIMIT 9)",
+        f"SELECT id FROM {JOIN} LIMIT 9",
         f"SELECT id FROM {JOIN} LIMIT 9 OFFSET 9",
         f"SELECT (SELECT sum(id) FROM {JOIN} WHERE rand(1) < 0.5)",
     ],
@@ -92,7 +109,8 @@ def test_a_join_stays_in_spark_if_the_positions_of_its_rows_matter(spark, query)
 @pytest.mark.parametrize(
     "query",
     [
-        f"SELECT * FROM {JOIN} LIMIT 9",
+        f"SELECT * FROM {JOIN} ORDER BY noise LIMIT 9",
+        f"SELECT max(noise) FROM {JOIN} LIMIT 9",
         f"SELECT max(id) FROM (SELECT id FROM {JOIN} ORDER BY noise LIMIT 9 OFFSET 9)",
         f"SELECT max(id) FROM {JOIN} UNION ALL SELECT rand(1)",
     ],

@@ -14,7 +14,7 @@ import io.lazyjoin.spark.Json
 
 /**
  * One run of the `lazyjoin` command, which is followed through its `--events`. It has succeeded only
- * if it both says so and exits with 0. Closing it stops the process.
+ * if it both says so and exits with 0. The process ends when this is closed, or the JVM dies.
  */
 final class Command(
     arguments: Seq[String],
@@ -23,7 +23,7 @@ final class Command(
     onProgress: JsonNode => Unit = _ => ())
     extends AutoCloseable {
 
-  private val process = Command.builder(arguments :+ "--events", environment)
+  private val process = Command.builder(arguments :+ "--events", environment + Command.EndsWithJvm)
     .redirectOutput(if (keepsOutput) Redirect.PIPE else Redirect.DISCARD)
     .start()
   @volatile private var outcome: Option[JsonNode] = None
@@ -59,6 +59,7 @@ final class Command(
 
 object Command {
   private val StopMillis = 10000L
+  private val EndsWithJvm = "LAZYJOIN_END_WITH_STDIN" -> "1"
 
   /** The variables of a cluster or a session in the JVM's own environment must not leak in. */
   def builder(arguments: Seq[String], environment: Map[String, String]): ProcessBuilder = {

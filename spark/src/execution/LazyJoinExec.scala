@@ -1,6 +1,6 @@
 package io.lazyjoin.spark.execution
 
-import io.lazyjoin.spark.planner.{EligibleJoin, JoinRequest, StaysInSpark}
+import io.lazyjoin.spark.planner.{EligibleJoin, JoinRequest, OneStage, StaysInSpark}
 import io.lazyjoin.spark.tables.Credentials
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -69,8 +69,7 @@ object LazyJoinExec {
 
   /** Columns that are equal, as the two keys of an inner join are, travel and are stored once. */
   def apply(join: EligibleJoin, columns: Seq[NamedExpression]): LazyJoinExec = {
-    // lazyjoin can make a lost segment again only for a job of one stage.
-    StaysInSpark.when(!join.isOneStage, "a side's first rows must be filtered again before it")
+    OneStage.check(join)
     val values = columns.map(EligibleJoin.unaliased)
     val identities = values.map(value => join.keyThatEquals(value).toLeft(value.canonicalized))
     val distinct = identities.distinct

@@ -28,10 +28,7 @@ private final class DeclaredTable(prefix: String, side: JoinSide, carriesTextAsB
       val partitionValue: DataFile => Option[String])
 
   /** Declares a key or a column of the result, and returns its name. */
-  def column(source: Attribute): String = {
-    val dataType = if (carriesTextAsBytes) Types.textAsBytes(source.dataType) else source.dataType
-    declare(source, dataType)
-  }
+  def column(source: Attribute): String = declare(source, carriesTextAsBytes)
 
   /** A constant, such as the day of a nightly `INSERT`, is a partition value of every file. */
   def constant(value: Literal): String = {
@@ -67,15 +64,16 @@ private final class DeclaredTable(prefix: String, side: JoinSide, carriesTextAsB
 
   def operand(source: Attribute): String =
     declared.find(_.shared.exists(_.exprId == source.exprId))
-      .fold(declare(source, source.dataType))(_.field.name)
+      .fold(declare(source, textAsBytes = false))(_.field.name)
 
-  private def declare(source: Attribute, dataType: DataType): String = {
+  private def declare(source: Attribute, textAsBytes: Boolean): String = {
     StaysInSpark.when(
       !Types.isCarried(source.dataType),
       s"lazyjoin does not carry ${source.name}, which is a ${source.dataType.sql}")
     val name = s"$prefix${declared.size}_${source.name.replaceAll("\\W", "").take(40)}"
-    val field = side.table.declare(source.withDataType(dataType))
-    val shared = Option.when(dataType == source.dataType)(source)
+    val typed = side.table.declare(source)
+    val field = if (textAsBytes) Types.textAsBytes(typed) else typed
+    val shared = Option.when(field.dataType == typed.dataType)(source)
     declared += new Declared(field.copy(name = name), shared, _.partitionValues.get(field.name))
     name
   }

@@ -44,17 +44,8 @@ final class EligibleJoin private (val left: JoinSide, val links: Seq[Link], val 
   /** Whether `lazyjoin join` can express it. */
   def isPlain: Boolean = links.map(_.condition) == Seq(None) && sides.forall(_.firstRows.isEmpty)
 
-  /**
-   * Whether lazyjoin runs it as one stage. A side's first rows are chosen in the join's own tasks, so
-   * any further filter on them must be able to wait until after the join.
-   */
-  def isOneStage: Boolean = {
-    val filtered = Seq(left, right).filter(_.firstRows.exists(!_.isPrefix))
-    !filtered.exists(side => side.isPadded || (side == right && Seq("semi", "anti").contains(how)))
-  }
-
   /** The bytes of the files that the join reads. This lists them, and so comes last in planning. */
-  def bytes: Long = sides.flatMap(_.files).map(_.bytes).sum
+  def bytes: Long = sides.map(_.bytes).sum
 
   def credentials: Credentials = sides.map(_.table.credentials).reduce(_ ++ _)
 

@@ -35,6 +35,8 @@ final class JoinSide private (
 
   lazy val files: Seq[DataFile] = table.files(partitionFilters, rowFilters)
 
+  def bytes: Long = files.map(_.bytes).sum
+
   /** The side as a plan that yields the table's columns, for a join with `other`. */
   def plan(other: JoinSide): LogicalPlan = {
     conjuncts.collect { case it: DynamicPruningSubquery => it }.foreach { pruning =>

@@ -34,15 +34,27 @@ private final class QueryRequest(
 
   override def tables: Seq[FileList] = declared.map(_.fileList)
 
-  override def arguments: Seq[String] = Seq("sql", statement)
+  /** As a lookup, a small side's first rows would be chosen in a stage of their own. */
+  override def arguments: Seq[String] = Seq("sql", statement) ++
+    Option.when(join.sides.forall(_.firstRows.isDefined))("--lookup-size=0")
 
   override def tablePrefixes: Seq[String] = declared.indices.map(at => s"--table=t$at=")
 
   private def source(at: Int): String = {
     val where = declared(at).filter(keepsUnmatched = true).fold("")(" WHERE " + _)
     val qualify =
-      join.sides(at).firstRows.fold("")(" QUALIFY " + _.sql(declared(at).operand, select))
+      join.sides(at).firstRows.fold("")(" QUALIFY " + _.sql(declared(at).operand, asKey))
     s"(SELECT * FROM t$at$where$qualify) s$at"
+  }
+
+  /** Each name that the keys have for the column, which is an operand if it meets an expression. */
+  private def asKey(column: Attribute): String = {
+    val isOperand = join.left.keys.zip(join.right.keys).exists {
+      case (_: Attribute, _: Attribute) => false
+      case (l, r) => Seq(l, r).exists(column.semanticEquals)
+    }
+    val names = select(column) +: Option.when(isOperand)(tableOf(column).operand(column)).toSeq
+    names.distinct.mkString(", ")
   }
 
   private def select(column: Expression): String = column match {

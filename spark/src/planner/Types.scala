@@ -40,13 +40,25 @@ object Types {
   /** Keys are compared bit by bit, which is not how Spark compares NaNs and zeros. */
   def isKey(dataType: DataType): Boolean = isCompared(dataType) && !isFloat(dataType)
 
-  def textAsBytes(dataType: DataType): DataType = dataType match {
+  /** It marks each field that it changes, since Spark reads bytes from more files than strings. */
+  def textAsBytes(field: StructField): StructField = {
+    val metadata = new MetadataBuilder().withMetadata(field.metadata)
+    if (hasOwnText(field.dataType)) metadata.putBoolean("lazyjoin.text", true)
+    field.copy(dataType = textAsBytes(field.dataType), metadata = metadata.build())
+  }
+
+  private def hasOwnText(dataType: DataType): Boolean = dataType match {
+    case array: ArrayType => hasOwnText(array.elementType)
+    case map: MapType => hasOwnText(map.keyType) || hasOwnText(map.valueType)
+    case other => other == StringType
+  }
+
+  private def textAsBytes(dataType: DataType): DataType = dataType match {
     case StringType => BinaryType
     case array: ArrayType => ArrayType(textAsBytes(array.elementType), array.containsNull)
     case map: MapType =>
       MapType(textAsBytes(map.keyType), textAsBytes(map.valueType), map.valueContainsNull)
-    case struct: StructType =>
-      StructType(struct.map(member => member.copy(dataType = textAsBytes(member.dataType))))
+    case struct: StructType => StructType(struct.map(member => textAsBytes(member)))
     case other => other
   }
 

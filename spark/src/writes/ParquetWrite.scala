@@ -7,6 +7,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.SortOrder
 import org.apache.spark.sql.catalyst.expressions.objects.AssertNotNull
 import org.apache.spark.sql.catalyst.plans.logical.Sort
+import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.datasources.WriteFiles
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
@@ -29,6 +30,9 @@ private object ParquetWrite {
     StaysInSpark.when(write.bucketSpec.isDefined, "the table is bucketed")
     write.partitionColumns.foreach(it => Layout.checkPartitionType(it.name, it.dataType))
     checkSettings(write, session)
+    // Spark notes such a length in the footer without enforcing it, and a layout cannot.
+    for (column <- write.child.output if CharVarcharUtils.getRawType(column.metadata).isDefined)
+      StaysInSpark.because(s"${column.name} has a declared length")
 
     // Spark sorts rows by their partition only so that its tasks have one file open at a time.
     def isByPartition(order: SortOrder) = write.partitionColumns.exists(order.child.semanticEquals)

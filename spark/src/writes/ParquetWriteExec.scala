@@ -2,6 +2,7 @@ package io.lazyjoin.spark.writes
 
 import java.util.UUID
 
+import io.lazyjoin.spark.Json
 import io.lazyjoin.spark.execution.LazyJoinExec
 import io.lazyjoin.spark.planner.StaysInSpark
 import io.lazyjoin.spark.tables.{Credentials, FileList, StoredAs}
@@ -14,7 +15,7 @@ import org.apache.spark.sql.connector.write.WriterCommitMessage
 import org.apache.spark.sql.execution.{LeafExecNode, QueryExecution, SparkPlan}
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils
-import org.apache.spark.sql.types.{StructField, StructType}
+import org.apache.spark.sql.types.{MetadataBuilder, StructField, StructType}
 
 /**
  * Takes the place of the tasks that write a plain Parquet table. Spark's command still deletes what
@@ -45,13 +46,7 @@ case class ParquetWriteExec(child: SparkPlan)(write: WriteFiles, join: WrittenJo
     val job = spec.description
     val hidden = new Path(job.path, s"_lazyjoin-${UUID.randomUUID()}")
     val fs = hidden.getFileSystem(job.serializableHadoopConf.value)
-    // A column may still have the physical name of a table that it came from. Spark ignores that.
-    val columns = job.allColumns.map { column =>
-      StoredAs.annotate(StructField(column.name, column.dataType, true, column.metadata)) { it =>
-        val id = Option.when(ParquetUtils.hasFieldId(it))(ParquetUtils.getFieldId(it).toLong)
-        StoredAs(it.name, id)
-      }
-    }
+    val columns = job.allColumns.map(stored)
     val partitionBy = job.partitionColumns.map(it => PartitionField(it.name, Seq(it.name)))
     val layout =
       Layout(StructType(columns), columns.map(_.name), partitionBy, storesPartitionColumns = false)
@@ -69,6 +64,21 @@ case class ParquetWriteExec(child: SparkPlan)(write: WriteFiles, join: WrittenJo
           sparkContext.parallelize(reports, reports.size)
       }
     } finally fs.delete(hidden, true)
+  }
+
+  private def stored(column: Attribute): StructField = {
+    val field = StructField(column.name, column.dataType, true, column.metadata)
+    // A column may still have the physical name of a table that it came from. Spark ignores that.
+    val named = StoredAs.annotate(field) { it =>
+      StoredAs(
+        it.name,
+        Option.when(ParquetUtils.hasFieldId(it))(ParquetUtils.getFieldId(it).toLong))
+    }
+    // Plain files have no other place than their footers for comments and other metadata.
+    val metadata = new MetadataBuilder().withMetadata(named.metadata)
+    named.copy(metadata = metadata.putString(
+      "lazyjoin.footer",
+      Json.of(StructType(Seq(field))).at("/fields/0").toString).build())
   }
 
   override def output: Seq[Attribute] = Nil

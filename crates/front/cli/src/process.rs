@@ -12,7 +12,7 @@ use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::outcome::{CliError, CliResult};
+use crate::outcome::{CliError, CliResult, Exit};
 
 /// A thread that is stuck on a dead disk must not keep the process alive.
 const BLOCKED_THREADS_WAIT: Duration = Duration::from_millis(500);
@@ -26,6 +26,15 @@ static IS_TEARING_DOWN: AtomicBool = AtomicBool::new(false);
 pub fn prepare() {
     lazyjoin_wire::raise_descriptor_limit();
     abort_on_bugs();
+    if std::env::var_os("LAZYJOIN_END_WITH_STDIN").is_some() {
+        std::thread::spawn(end_with_stdin);
+    }
+}
+
+/// Lets a host's commands die with it, as its nodes do. They would otherwise wait for those nodes.
+fn end_with_stdin() {
+    io::copy(&mut io::stdin(), &mut io::sink()).ok();
+    std::process::exit(Exit::Unknown as i32);
 }
 
 /// Makes every file and folder that this process creates readable by its own user alone. Nodes

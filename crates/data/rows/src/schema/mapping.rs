@@ -42,6 +42,9 @@ pub struct StoredAs {
     /// this column, or for having its name twice in different cases.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_strict: bool,
+    /// Whether a strict column's bytes stand for Spark's strings, which no file may store at a fixed length.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_text: bool,
     /// One for each child of the Parquet node. The inner levels of lists and maps are matched by
     /// position, so only their children matter.
     pub children: Vec<StoredAs>,
@@ -105,6 +108,12 @@ impl StoredAs {
     pub fn make_strict(&mut self) {
         self.is_strict = true;
         self.children.iter_mut().for_each(StoredAs::make_strict);
+    }
+
+    /// Sets [`StoredAs::is_text`] for the column and all its parts.
+    pub fn make_text(&mut self) {
+        self.is_text = true;
+        self.children.iter_mut().for_each(StoredAs::make_text);
     }
 
     /// Makes `plain` the default of the field `id`, and has the structs above it exist if it is not null.
@@ -274,7 +283,8 @@ fn check_strictly(
     stored_as: Option<&StoredAs>,
     stored: &TypePtr,
 ) -> Result<(), Unmappable> {
-    let is_refused = stored_as.is_some_and(|it| it.is_strict) && spark_refuses(stored, table);
+    let is_refused =
+        stored_as.is_some_and(|it| it.is_strict && spark_refuses(stored, table, it.is_text));
     if is_refused { Err(Unmappable::Unlike) } else { Ok(()) }
 }
 

@@ -198,10 +198,12 @@ pub fn partition_source(table: &[Field], path: &[String]) -> Option<PartitionSou
 impl Field {
     /// The column as a table's files store it, with its physical names and field ids.
     pub fn physical(&self) -> Field {
-        match &self.metadata.stored_as {
-            Some(stored_as) => Field::of(physical_node(&self.node, stored_as)),
-            None => self.clone(),
-        }
+        let Some(stored_as) = &self.metadata.stored_as else { return self.clone() };
+        let mut physical = Field::of(physical_node(&self.node, stored_as));
+        // A declared length belongs to the table, which may change it and keep its files.
+        physical.metadata.spark = (self.metadata.spark.clone())
+            .filter(|it| it.char_marker().is_none() && it.is_implied_by(&physical.node));
+        physical
     }
 
     /// The column in microseconds, if it is a timestamp in INT96 or in milliseconds. Partition

@@ -144,13 +144,18 @@ impl Widening {
 }
 
 /// Whether Spark's Parquet reader refuses a stored type under its table's, or reads other values from
-/// it. The answer matters only for the pairs that the engine could read.
-pub fn spark_refuses(stored: &TypePtr, table: &TypePtr) -> bool {
+/// it. The answer matters only for the pairs that the engine could read. `is_text` says that Spark
+/// reads the table's bytes as strings.
+pub fn spark_refuses(stored: &TypePtr, table: &TypePtr, is_text: bool) -> bool {
     use Family::*;
     match (Family::of(stored), Family::of(table)) {
         // Spark takes a column with no type for the `INT32` that it is stored as.
         (_, family) if node::is_untyped(stored) => {
             !node::is_untyped(table) && !matches!(family, Integer { .. } | Double | Date)
+        }
+        (Integer { bits: from, is_signed: false }, Integer { bits: to, .. }) => from >= to,
+        (Other, Bytes) => {
+            is_text && matches!(node::storage(stored), Some((Storage::FIXED_LEN_BYTE_ARRAY, _)))
         }
         (Integer { bits, is_signed }, Double) => bits == 64 || (bits == 32 && !is_signed),
         // The instant at which a day begins depends on the time zone.

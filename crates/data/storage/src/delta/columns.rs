@@ -19,6 +19,10 @@ use crate::Result;
 
 /// The key of a column's metadata that has the lengths of its `CHAR`s and `VARCHAR`s.
 const LENGTHS: &str = "__CHAR_VARCHAR_TYPE_STRING";
+/// Marks a column of a file list whose binary parts stand for strings.
+const TEXT: &str = "lazyjoin.text";
+/// Holds the JSON by which the footers of a layout's files are to describe a column to Spark.
+const FOOTER: &str = "lazyjoin.footer";
 
 pub(crate) fn declare(schema: &StructType, mode: ColumnMappingMode) -> Result<Schema> {
     declare_columns(members(schema, mode)?, schema)
@@ -43,9 +47,17 @@ fn declare_columns(columns: Vec<DeclaredColumn>, schema: &StructType) -> Result<
 pub(crate) fn declare_target(schema: &str, is_mapped: bool) -> Result<Schema> {
     let schema: StructType = serde_json::from_str(schema).map_err(invalid)?;
     let columns = schema.fields().map(|it| target_member(it, is_mapped)).collect::<Result<_>>()?;
-    let limited = schema.fields().filter(|it| it.metadata().contains_key(LENGTHS));
-    let limited = serde_json::json!({ "type": "struct", "fields": Vec::from_iter(limited) });
-    lazyjoin_rows::declare(columns, &limited.to_string()).map_err(invalid)
+    let described = schema.fields().filter_map(|field| {
+        let own = serde_json::to_value(field).ok()?;
+        let Some(stated) = own["metadata"][FOOTER].as_str() else {
+            return field.metadata().contains_key(LENGTHS).then_some(own);
+        };
+        let mut stated: serde_json::Map<_, _> = serde_json::from_str(stated).ok()?;
+        stated.insert("name".to_owned(), own["name"].clone());
+        Some(Value::Object(stated))
+    });
+    let described = serde_json::json!({ "type": "struct", "fields": Vec::from_iter(described) });
+    lazyjoin_rows::declare(columns, &described.to_string()).map_err(invalid)
 }
 
 fn target_member(field: &StructField, is_mapped: bool) -> Result<DeclaredColumn> {
@@ -112,6 +124,9 @@ fn members(schema: &StructType, mode: ColumnMappingMode) -> Result<Vec<DeclaredC
 fn member(field: &StructField, mode: ColumnMappingMode) -> Result<DeclaredColumn> {
     let mut column = part(field.name(), field.data_type(), Repetition::OPTIONAL, mode)?;
     column.stored_as.name = field.physical_name(mode).to_owned();
+    if field.metadata().contains_key(TEXT) {
+        column.stored_as.make_text();
+    }
     if mode == ColumnMappingMode::Id {
         let id = field.column_mapping_id().and_then(|id| id.try_into().ok());
         column.stored_as.field_id = Some(id.ok_or_else(|| invalid("a column has no field id"))?);

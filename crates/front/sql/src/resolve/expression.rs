@@ -371,7 +371,8 @@ fn can_fail(tree: &Expr, terms: &[Term], result: &DataType) -> bool {
         Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => {
             let from = terms[0].data_type();
             let widens = (from.is_signed_integer() && *result == DataType::Int64)
-                || (from.is_numeric() && *result == DataType::Float64);
+                || (from.is_numeric() && *result == DataType::Float64)
+                || fits_decimal(&from, result);
             converts() && !widens && *result != DataType::Utf8
         }
         Expr::BinaryOp { op: DuckIntegerDivide | Modulo, .. } => !terms[1].is_constant(),
@@ -384,6 +385,20 @@ fn can_fail(tree: &Expr, terms: &[Term], result: &DataType) -> bool {
         },
         _ => false,
     }
+}
+
+/// Whether `to` is a decimal with room for every value of `from`.
+fn fits_decimal(from: &DataType, to: &DataType) -> bool {
+    let digits = |it: &DataType| match *it {
+        DataType::Int8 => Some((3, 0)),
+        DataType::Int16 => Some((5, 0)),
+        DataType::Int32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::Decimal128(all, scale) => Some((i16::from(all) - i16::from(scale), scale)),
+        _ => None,
+    };
+    let fits = digits(from).zip(digits(to)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1);
+    fits && !to.is_integer()
 }
 
 fn kind(tree: &Expr, terms: &[Term]) -> Kind {

@@ -1,0 +1,21 @@
+# K38: a cached join failed when it was written partitioned by a float
+
+**Found by** a model that reviewed [the fix for writes straight from a join](bug-new-spark-both-zeros.md).
+
+**How it showed.** `join.cache().write.partitionBy("z")` failed only with the plugin, where `z` had both 0.0 and -0.0.
+
+**Cause.** Spark sorts the two zeros as one value and writes them as two partitions, so it fails if they alternate. A cached join is planned before any write is known, so the rule that keeps such joins in Spark never saw it. `localCheckpoint` failed in the same way.
+
+| Option | Why it was taken or not |
+|---|---|
+| Keep every join with a float column in Spark | The planner is not told that it plans a cache, so this would reach most joins. |
+| Have the write go round the cache, and join again in Spark | The cache may hold rows that its tables no longer have. A checkpoint has no plan at all. |
+| **Sort the zeros apart** | The write then succeeds in any order, with the same rows in the same partitions. Only this was built. |
+
+**Fix.** `SignedZeros` adds the sign to the sort of a write that is partitioned by a float and reads a cache or an RDD.
+With `plannedWrite` off, Spark sorts once more by itself. That sort keeps ties in order unless it spills, so there a task that spills can still fail, as it can without the plugin.
+
+**Cost.** Such a write of plain files sorts twice, even if no join is behind its cache. It was not timed.
+
+**Tests.** `test_a_kept_join_is_written_to_the_partitions_of_both_zeros` has four cases, and `test_a_cached_join_is_written_to_the_partitions_of_both_zeros` is for Iceberg. All fail without the fix.
+They replace an expected failure which demanded that the join stay in Spark. They demand the same table, from a join that is handed over.
