@@ -173,15 +173,19 @@ impl<'a> Rows<'a> {
         values.into_iter().zip(operands).map(excused).collect()
     }
 
-    /// As [`Rows::strict`], for a binary kernel. A literal stays a scalar, instead of being repeated for each row.
+    /// The operands of a binary kernel. A literal stays a scalar, instead of being repeated for each row.
     fn pair(
         &self,
+        op: &Op,
         operands: &[Expr],
         evaluate: fn(&Self, &Expr) -> Result<ArrayRef>,
         prepare: fn(ArrayRef) -> ArrayRef,
     ) -> Result<[Box<dyn Datum>; 2]> {
-        let values = self
-            .strict(operands, |it| it.constant().cloned().map_or_else(|| evaluate(self, it), Ok))?;
+        let value = |it: &Expr| it.constant().cloned().map_or_else(|| evaluate(self, it), Ok);
+        let values = match op {
+            Op::NullSafeEqual => operands.iter().map(value).collect::<Result<_>>()?,
+            _ => self.strict(operands, value)?,
+        };
         Ok([0, 1].map(|at| match (operands[at].constant(), prepare(values[at].clone())) {
             (Some(_), value) => Box::new(Scalar::new(value)) as Box<dyn Datum>,
             (None, values) => Box::new(values),
@@ -257,7 +261,7 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
                 Op::Compare(Comparison::LessOrEqual) => cmp::lt_eq,
                 _ => cmp::not_distinct,
             };
-            let [left, right] = rows.pair(operands, Rows::array, comparable)?;
+            let [left, right] = rows.pair(op, operands, Rows::array, comparable)?;
             Arc::new(kernel(&*left, &*right)?)
         }
         Op::In | Op::Between | Op::Named(..) => unreachable!("it is bound as something else"),
@@ -295,7 +299,7 @@ pub fn apply(op: &Op, operands: &[Expr], rows: &Rows) -> Result<ArrayRef> {
                 Arithmetic::Divide | Arithmetic::Quotient => numeric::div,
                 Arithmetic::Remainder => numeric::rem,
             };
-            let [left, right] = rows.pair(operands, Rows::guarded, std::convert::identity)?;
+            let [left, right] = rows.pair(op, operands, Rows::guarded, std::convert::identity)?;
             kernel(&*left, &*right)?
         }
         Op::Pad(length) => {

@@ -92,6 +92,8 @@ fn a_null_guards_too() {
 fn a_row_that_passes_its_guards_still_fails_the_job() {
     let shell = tables();
     for query in [
+        "FROM a WHERE s::INT IS NOT DISTINCT FROM nullif(j, 0)",
+        "FROM a WHERE s::INT IS DISTINCT FROM nullif(j, 0)",
         "FROM a WHERE id IN (SELECT k FROM b) AND s::INT > 3",
         "FROM a JOIN b ON id = k WHERE NOT is_sound AND s::INT > 3",
         "FROM a JOIN b ON id = k AND s::INT > 3",

@@ -193,6 +193,7 @@ write('b', pa.table({'id': [2, 3], 'x': pa.array(['p', None]).dictionary_encode(
         "SELECT a.id, b.x FROM a JOIN b ON a.x IS NOT DISTINCT FROM b.x",
         "SELECT id, coalesce(x, 'none') AS x FROM a WHERE x IS NULL",
         "SELECT count(*), count(x), count(DISTINCT x), max(x) IS NULL AS m FROM a GROUP BY x",
+        "SELECT id, max(x) AS most, any_value(x) AS one FROM a GROUP BY id",
         "SELECT count(*) FROM (SELECT x FROM a UNION SELECT NULL)",
         "SELECT id, x NOT IN (SELECT x FROM a) AS lacks FROM b",
     ];

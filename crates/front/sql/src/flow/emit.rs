@@ -280,7 +280,8 @@ fn check_types(wanted: &Wanted, schema: &Schema) -> Result<()> {
     let found = lazyjoin_rows::column_types(schema).expect("it has been resolved");
     for ((name, column), (_, found)) in wanted.iter().zip(found) {
         // The planner knows no type for a bare `NULL`, or for the state of an aggregate.
-        let [planned, found] = [stored_type(&column.data_type), found].map(|it| without_marks(&it));
+        let [planned, found] =
+            [&column.data_type, &found].map(|it| without_marks(&stored_type(it)));
         if !column.data_type.is_null() && planned != found {
             let why = format!("{}, which would change from {planned} to {found},", quote(name));
             return Err(SqlError::Unsupported(why));
