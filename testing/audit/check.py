@@ -5,11 +5,13 @@ Each check yields violations, and counts in `judged` how often it had something 
 
 import json
 from collections import Counter, defaultdict
-from typing import NamedTuple
 
 from data import HELD, LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
-from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, Event, History, is_outdated
+from deaths import censuses
+from excuses import awaits_its_command, may_be_unasked, seconds_unheld, stopped_unasked
+from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, Event, History, Violation, is_outdated, left_its_id_open
 from order import ABSENT, misfits
+from rival_checks import bouts
 
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
 OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
@@ -18,12 +20,6 @@ LANDING_SECONDS = 5  # How long after a fault a write that it held up may land.
 STARVING_SECONDS = 60
 SHOWN_AT_MOST = 4
 INSTANT = 1e-5  # Less than any two times in a record differ by.
-
-
-class Violation(NamedTuple):
-    promise: str
-    sentence: str
-    events: list
 
 
 def replies(history, judged):
@@ -44,6 +40,9 @@ def replies(history, judged):
 
 
 def outcomes(history, judged):
+    for request in history.requests:
+        if request.job and left_its_id_open(request) and not may_be_unasked(history.jobs[request.job], request):
+            yield Violation("P21", "A job's id is open again, though its table had answered or it has none to ask.", [request])
     for job in history.jobs.values():
         judged["jobs"] += 1
         for later in job.sightings:
@@ -52,7 +51,9 @@ def outcomes(history, judged):
                 yield Violation("P32", f"A job that had been {(job.commit or job.known).state} was forgotten.", [(job.commit or job.known).request, later.request])
             elif outcome and later.state != outcome.state and (later.begin > outcome.end or later.state not in ("absent", "running")):
                 yield Violation("P21", f"A job was {outcome.state}, and then {later.state}.", [outcome.request, later.request])
-            elif later.request.last and later.state == "running":
+            elif later.request.reply.get("state") == "unknown" != later.state and not may_be_unasked(job, later.request):
+                yield Violation("P21", "A job is unknown, though its table had answered or it has none to ask.", [later.request])
+            elif later.state == "running" and (later.request.last or (later.request.overdue and not awaits_its_command(history, job, later))):
                 yield Violation("P39", "A job never ended.", [job.submissions[0], later.request])
             else:
                 continue
@@ -252,7 +253,7 @@ def has_a_reason(history, request):
         return True
     if request.error_kind == "forestalled" and request.replace and request.table in LAKE_TABLES:
         return lost_to_an_append(history, request, history.failed_since(request), request.end)
-    if request.code == 3 and request.command in ("join", "cancel") and was_given_up(history, request):
+    if request.code == 3 and request.command in ("join", "cancel") and (was_given_up(history, request) or stopped_unasked(history, request)):
         return True
     if request.error_kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)
@@ -320,17 +321,17 @@ def orphans(history, judged):
 
 def carrying_on(history, judged):
     """If the cluster has enough all through a long fault, some job that began in it must end in it. So must each, if calm joins are short.
-    A held join waits for a more urgent one, which is judged instead."""
+    A held join is excused only the time for which a more urgent one ran."""
     calm = [request.end - request.begin for request in history.requests if request.command == "join" and not history.faults_during(request.begin, request.end)]
     too_long = max(history.settings["patience"], 3 * max(calm, default=0))
     for fault in [fault for fault in history.faults if fault.nodes and fault.end - fault.begin > history.settings["patience"] + 10]:
         jobs = [request for request in history.requests if request.command in ("join", "load") and fault.begin < request.begin < fault.begin + 10 and request is history.jobs[request.job].submissions[0]]
         inputs = lambda request: [version for table in (request.left, request.right) if table for version in history.current(table, request.begin, request.end)]
-        jobs = [request for request in jobs if request.code == 0 and not request.was_held and hardship(history, request, fault.begin, inputs(request)) == "a machine"]
+        jobs = [request for request in jobs if request.code == 0 and seconds_unheld(history, request, fault.end) > history.settings["patience"] and hardship(history, request, fault.begin, inputs(request)) == "a machine"]
         judged["long faults that had to be worked round"] += bool(jobs)
         if jobs and all(request.end > fault.end for request in jobs):
             yield Violation("P38", "Every job waited for a fault to end, though the cluster had enough without that node.", [fault, *jobs])
-        elif waiting := [request for request in jobs if request.begin + too_long < fault.end < request.end]:
+        elif waiting := [request for request in jobs if seconds_unheld(history, request, fault.end) > too_long and fault.end < request.end]:
             yield Violation("P38", "A job waited for a fault to end, though the cluster had enough without that node.", [fault, *waiting])
 
 
@@ -484,6 +485,7 @@ def store(history, judged):
     """A data file that no version has may stay only if it landed late, or if its job may have ended as unknown or been forgotten."""
     judged["requests that the store failed or delayed"] += sum(event.requests for event in history.events["struck"])
     lasting = [(job.submissions[0].begin, sighting.end) for job in history.jobs.values() for sighting in job.sightings if sighting.state == "unknown"]
+    lasting += [(history.jobs[it.job].submissions[0].begin, it.end) for it in history.requests if it.command == "cancel" and "cancelled by force" in it.reply.get("error", "")]
     for end in history.events["end"]:
         if end.leaks:
             yield Violation("P64", "The workers' secrets for S3 are in a log, a reply or a node's files.", [Event(**vars(end) | {"leftovers": None})])
@@ -594,7 +596,7 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, bouts, censuses, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
 
 
 def check(history):

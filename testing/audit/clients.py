@@ -67,8 +67,8 @@ class Client:
         self.name, self.load, self.cluster, self.record = name, workload, workload.cluster, workload.record
         self.rng, self.patience = random.Random(f"{workload.settings['seed']} {name}"), ["--stall-timeout", f"{workload.settings['patience']}s"]
 
-    def ask(self, words, look=None, **meaning):
-        """Returns the exit code and the JSON. `look` adds what a reader received to the record.
+    def ask(self, words, look=None, meanwhile=None, **meaning):
+        """Returns the exit code and the JSON. `look` adds what a reader received to the record. `meanwhile` gets the line and the process, in a thread.
 
         `through` names the coordinators to ask, and `keys` the folder to ask with. `expected` is a promise and the exit codes that keep it.
         The request of an `errand` gets a command of another name, since the history does not follow those tables.
@@ -81,6 +81,8 @@ class Client:
         flags = [*self.cluster.flags(self.rng.sample(coordinators, len(coordinators)), meaning.get("keys")), "--events" if is_stream else "--json"]
         process = subprocess.Popen([*self.cluster.inside(self.name), self.cluster.binary, *words, *flags], stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True)
         self.load.running[line] = self.name, process
+        if meanwhile:
+            threading.Thread(target=meanwhile, args=[line, process]).start()
         try:
             (out, err), code = process.communicate(timeout=self.load.settings["hang_seconds"]), process.returncode
         except subprocess.TimeoutExpired:
@@ -171,9 +173,9 @@ class Client:
             self.read(table)
         return code
 
-    def repeat_if_unknown(self, job):
-        """Only a repeat looks for the commit of a job that has ended as unknown."""
-        if self.ask(["job", job], job=job)[1].get("state") == "unknown":
+    def repeat_if_unknown(self, job, overdue=False):
+        """Only a repeat looks for the commit of a job that has ended as unknown, or claims an `overdue` one that awaits its command."""
+        if self.ask(["job", job], job=job, overdue=overdue)[1].get("state") in ["unknown", *["running"] * overdue]:
             for words, meaning in [entry for entry in self.load.jobs if entry[1]["job"] == job]:
                 self.ask(words, **meaning)
 
@@ -195,7 +197,7 @@ class Client:
 
     def export(self, table):
         folder = Path(f"export{next(self.load.numbers)}")
-        return self.ask(["export", table, str(folder), *self.patience], lambda _: self.look_at_folder(folder), table=table)
+        return self.ask(["export", table, str(folder), *self.patience], lambda _: self.look_at_folder(folder, table), table=table)
 
     def look_at_stream(self, out):
         try:
@@ -203,11 +205,13 @@ class Client:
         except (pa.ArrowException, OSError) as error:
             return {"unreadable": str(error)[:200]}
 
-    def look_at_folder(self, folder):
+    def look_at_folder(self, folder, table):
         if not folder.exists():
             return {}
         files = sorted(folder.glob("*.parquet"))
         holders = self.cluster.holders(list(map(fingerprint, files)))
+        if table == REFRESHED and any(holders.values()):  # A file that the export has written anew can equal one of another table.
+            holders = self.cluster.holders(list(holders), self.ask(["describe", table])[1].get("version", "none"))
         seen = {"fingerprints": list(holders), "copies": list(holders.values()), "counted": self.record.now()}
         try:
             seen["found"] = digest(self.load.db.cursor().read_parquet(list(map(str, files))))

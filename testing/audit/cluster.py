@@ -155,18 +155,18 @@ class Cluster:
     def stored(self, name):
         return list(filter(is_parquet, self.files(name)))
 
-    def fingerprints(self, name, sizes=None):
+    def fingerprints(self, name, sizes=None, version=None):
         found = set()
-        for path in self.stored(name):
+        for path in [path for path in self.stored(name) if version in (None, path.parent.name)]:
             with suppress(OSError):
                 if (status := path.stat()).st_mode & 0o400 and (sizes is None or status.st_size in sizes):
                     found.add(fingerprint(path))
         return found
 
-    def holders(self, fingerprints):
+    def holders(self, fingerprints, version=None):
         """For each of these files, the workers that store the same bytes and can open them."""
         sizes = {int(wanted.partition("-")[0]) for wanted in fingerprints}
-        held = {worker: self.fingerprints(worker, sizes) for worker in self.workers}
+        held = {worker: self.fingerprints(worker, sizes, version) for worker in self.workers}
         return {wanted: [worker for worker in self.workers if wanted in held[worker]] for wanted in fingerprints}
 
     def start(self, *names):

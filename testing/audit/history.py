@@ -5,11 +5,14 @@ from collections import defaultdict
 from functools import cache
 from math import inf
 from types import SimpleNamespace
+from typing import NamedTuple
 
 from data import LAKE_TABLES, Files, Joined
 
 SUBMITS, READS = ("load", "attach", "join"), ("export", "cat")
 RECOVERY_SECONDS = 5  # A node counts as troubled for this long after its fault has ended.
+UNASKED = "this run has added nothing"  # In the error of a job that ended before its Delta or Iceberg table had answered.
+LEAP_SECONDS = 4  # A node whose wall clock leaps forward so far counts as restarted.
 UNKNOWN = "unknown rows"  # What a version holds once it has been reported as wrong. It matches anything, so one bug is one violation.
 
 
@@ -22,9 +25,28 @@ class Event(SimpleNamespace):
         return None
 
 
+class Violation(NamedTuple):
+    promise: str
+    sentence: str
+    events: list
+
+
 def is_outdated(request):
     """Whether a repeat was refused because its job had committed, and the table on the cluster is no longer that job's."""
     return request.command in SUBMITS and request.code == 2 and request.error_kind == "job_outdated" and request.table not in LAKE_TABLES
+
+
+def left_its_id_open(request):
+    """Whether a run has stalled before its table answered, so that the next command with its id starts another."""
+    error = request.reply.get("error") or ""
+    return request.error_kind == "table_unasked" or (request.code == 3 and "no progress" in error and UNASKED in error)
+
+
+def leaps(jump):
+    """A clock that is put forward leaps as its fault begins, and one that is put back as its fault ends."""
+    for time, sign in (jump.begin, 1), (jump.end, -1):
+        if nodes := [node for node, seconds in jump.jumps.items() if sign * seconds >= LEAP_SECONDS]:
+            yield Event(event="fault", kind="clock leap", line=jump.line, time=time, begin=time, end=time, nodes=nodes, destroys=[])
 
 
 class History:
@@ -42,6 +64,7 @@ class History:
                 vars(by_line[event.ask]).update(line | {"line": event.ask, "reply": reply, "error_kind": reply.get("error_kind"), "answered": True})
             elif event.event == "fault" and event.ask:
                 by_line[event.ask].killed = True
+        self.events["fault"] += [leap for fault in self.events["fault"] if fault.jumps for leap in leaps(fault)]
         self.faults, self.requests = self.events["fault"], [ask for ask in self.events["ask"] if ask.answered]
         self.retirements = [request for request in self.requests if request.command == "retire" and not request.cancel]
         self.on_table, self.jobs = defaultdict(list), defaultdict(lambda: Event(submissions=[], sightings=[]))
@@ -52,7 +75,9 @@ class History:
             self.on_table[request.table].append(request)
             if request.command in SUBMITS:
                 self.jobs[request.job].submissions.append(request)
-            if (state := self.state_shown(request)) == "absent" and (loss := self.loss_before(request)):
+            if left_its_id_open(request):
+                self.jobs[request.job].reopened = self.jobs[request.job].reopened or request.end
+            elif (state := self.state_shown(request)) == "absent" and (loss := self.loss_before(request)):
                 self.jobs[request.job].forgotten = loss.end
             elif state:
                 self.jobs[request.job].sightings.append(Event(request=request, state=state, begin=request.begin, end=request.end))
@@ -61,7 +86,7 @@ class History:
             job.outcome = next((sighting for sighting in job.sightings if sighting.state not in ("absent", "running")), None)
             # Only an outcome is confirmed as saved. A job that was merely running may be forgotten when most disks go back.
             rollback = max((fault.begin for fault in self.faults_during(0, job.outcome.end if job.outcome else inf) if fault.kind == "old coordinators"), default=0)
-            job.known = next((sighting for sighting in job.sightings if sighting is job.outcome or (sighting.state == "running" and sighting.begin > rollback)), None)
+            job.known = next((sighting for sighting in job.sightings if sighting is job.outcome or (sighting.state == "running" and sighting.begin > max(rollback, job.reopened or 0))), None)
             job.commit = next((sighting for sighting in job.sightings if sighting.state == "committed"), None)
             job.doubt = self.doubt(job)
         for fault in self.faults:
@@ -69,11 +94,14 @@ class History:
 
     @staticmethod
     def state_shown(request):
-        """A submission that fails shows nothing, since it may have been refused before there was a job, unless it says that the job committed earlier."""
+        """A submission that fails shows nothing, since it may have been refused before there was a job, unless it says that the job committed earlier.
+        A job that was cancelled or refused before its table answered is `unknown`. No other cluster runs the audit's ids, so that counts as its outcome."""
         if request.command in SUBMITS:
             return "committed" if request.code == 0 or is_outdated(request) else None
         if request.command in ("job", "cancel"):
             state = request.reply.get("state")
+            if state == "unknown" and request.code == 0 and request.error_kind not in (None, "outcome_unknown"):
+                return "cancelled" if request.error_kind == "cancelled" else "failed"
             return "absent" if request.error_kind == "no_such_job" else state if request.code == 0 or state == "committed" else None
 
     @staticmethod

@@ -124,7 +124,7 @@ def record(binary, seed, minutes, out, rounds, small, s3):
     if fit:
         wait_until(lambda: not operator.ask(["status"])[1].get("jobs"), 6 * settings["patience"])
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(operator.repeat_if_unknown, {meaning["job"] for _, meaning in workload.jobs if meaning["table"] in LAKE_TABLES and s3}))
+            list(pool.map(lambda job: operator.repeat_if_unknown(job, overdue=True), {meaning["job"] for _, meaning in workload.jobs if meaning["table"] in LAKE_TABLES}))
             list(pool.map(lambda job: operator.ask(["job", job], job=job, last=True), set(workload.job_ids[-JOBS_REMEMBERED:])))
         nemesis.read_everything()
         for table in TABLES:

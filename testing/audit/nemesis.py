@@ -18,6 +18,7 @@ from pathlib import Path
 
 from clients import TABLES, Client
 from cluster import PORT, fingerprint, shell
+from contests import CONTESTS
 from data import LAKE_TABLES, ROWS_AT_MOST, STORE
 from errands import ERRANDS, Errand, every_copy_away
 from nights import nights
@@ -25,7 +26,7 @@ from queries import statements
 from sharing import a_backfill_among_urgent_joins, appends_that_outlive_their_nodes, ephemeral_workers
 from store_errands import STORE_ERRANDS
 
-ROUNDS = {}
+ROUNDS = dict(CONTESTS)
 NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder"]
 NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands", "throttled_store"]
 OUTAGES, FLAWS = ["down", "throttling", "silent", "lost replies"], ["down", "throttling", "lost replies", "late writes", "slow answers", "short bodies", "conflicts"]
@@ -225,7 +226,7 @@ class Nemesis:
 
     @contextmanager
     def shifted(self, nodes):
-        """Wall clocks jump, and jump back in the end. That excuses nothing."""
+        """Wall clocks jump, and jump back in the end. A leap forward counts as a restart, and one back excuses nothing."""
         jumps = {node: self.rng.choice([-1, 1]) * self.rng.choice([30, 600, 3000]) for node in nodes}
         with self.fault("clock jump", [], jumps=jumps):
             for node, seconds in jumps.items():

@@ -7,6 +7,7 @@ It must give violations of exactly the promises in its name, or none if its name
 import re
 
 from check import check
+from contest_stories import CONTEST_STORIES, excuse_stories
 from data import Files, Joined, Oracle
 from history import History
 
@@ -142,7 +143,7 @@ EXISTS = {"code": 2, "error": "table_exists", "replace": False}
 UNKNOWN = {"code": 3, "error": "outcome_unknown", "seconds": 21}
 DELTA, FORGOTTEN = {"table": "delta0"}, {"code": 2, "error": "no_such_job"}
 CONFLICT, OUTDATED = {"code": 1, "error": "forestalled"}, {"code": 2, "error": "job_outdated"}
-STORIES = {
+STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "nothing else happens": lambda s: s.tables().add("end", garbage=[], changed_inputs=[]),
     "P1 a join has one row too many": lambda s: s.join("k", RESULT, rows=ORACLE.digest(RESULT)["rows"] + 1),
     "P1 a value differs, with the right count": lambda s: s.read(RESULT, changed={"sum": "1"}),
@@ -226,7 +227,6 @@ STORIES = {
     "P37 an attach is refused by a healthy cluster": lambda s: s.attach("b", **STUCK),
     "an attach is refused while a worker is away": lambda s: s.fault("w7").attach("b", **STUCK),
     "P38 joins wait for a dead worker": lambda s: s.fault("w7").join("k", RESULT, seconds=45),
-    "a held join outlasts a fault": lambda s: s.fault("w7").load("m", SCANS).join("k", RESULT, seconds=45, was_held=True),
     "P38 one join of two waits for a dead worker": lambda s: s.fault("w7").load("m", SCANS).join("k", RESULT, seconds=45),
     "P39 a join hangs": lambda s: s.join("k", RESULT, code=None, seconds=240),
     "P39 a failure has no error": lambda s: s.fault("c0", "c1").ask("status", {"state": "failed"}, code=1),

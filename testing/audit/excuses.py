@@ -1,0 +1,73 @@
+"""What `docs/guarantees.md` allows a job that is held, that has not asked its table, or that has outlived a majority of the coordinators."""
+
+from typing import Any
+
+from data import LAKE_TABLES
+from history import RECOVERY_SECONDS, UNASKED, History
+
+PRIORITIES = ["low", "normal", "high"]
+HOLDING_SECONDS = 6  # How long an urgent join may hold others after its work.
+RUNS_ON = ("pause", "no descriptors")  # Any other fault of a coordinator may restart it.
+
+
+def urgency(request: Any) -> int:
+    words = [*request.words, "--priority", "normal"]
+    return PRIORITIES.index(words[words.index("--priority") + 1])
+
+
+def seconds_unheld(history: History, join: Any, until: float) -> float:
+    """For how long no more urgent join can have held this one."""
+    free, time = 0.0, join.begin
+    for other in history.requests if join.was_held else []:
+        if other.words[0] in ("join", "sql") and urgency(other) > urgency(join):
+            job = history.jobs.get(other.job)
+            end = job.outcome.end if job and job.outcome and other.code in (3, -9) else other.end
+            free += max(0, min(other.begin, until) - time)
+            time = max(time, end + HOLDING_SECONDS)
+    return float(free + max(0, until - time))
+
+
+def writes_a_log(job: Any) -> bool:
+    return any(submission.table in LAKE_TABLES for submission in job.submissions)
+
+
+def may_be_unasked(job: Any, request: Any) -> bool:
+    """Whether nothing before this request has shown that the job's Delta or Iceberg table had answered."""
+    earlier = [it.request.reply for it in job.sightings if it.end < request.begin]
+    ended = ("committed", "failed", "cancelled")
+    return writes_a_log(job) and not any(
+        reply.get("fraction")
+        or (reply.get("state") in ended and reply.get("error_kind") != "no_such_job")
+        for reply in earlier
+    )
+
+
+def stopped_unasked(history: History, request: Any) -> bool:
+    """Whether a cancel, or the join that it stopped, may exit with 3. The job must not commit then, unless it had stalled first."""
+    job, asks = history.jobs[request.job], history.events["ask"]
+    return (
+        UNASKED in request.reply.get("error", "")
+        and may_be_unasked(job, request)
+        and bool(job.reopened or not job.commit)
+        and any(
+            it.command == "cancel" and it.job == request.job and it.begin < request.end
+            for it in asks
+        )
+    )
+
+
+def awaits_its_command(history: History, job: Any, sighting: Any) -> bool:
+    """Whether a job with a log to write may still be running: a majority has restarted, and no command has waited for it since."""
+    asked = [it for it in job.submissions if it.begin < sighting.begin and it.code != 2]
+    if not asked or not writes_a_log(job):
+        return False
+    left = max(it.end for it in asked if it is asked[0] or not it.killed) - RECOVERY_SECONDS
+    restarts = [it for it in history.faults_during(left, sighting.end) if it.kind not in RUNS_ON]
+
+    def restarted(time: float) -> set[str]:
+        faults = [it for it in restarts if it.begin <= time <= it.end + RECOVERY_SECONDS]
+        return {node for it in faults for node in it.nodes if node in history.coordinators}
+
+    return any(
+        2 * len(restarted(it.begin)) > len(history.settings["coordinators"]) for it in restarts
+    )
