@@ -49,7 +49,7 @@ pub enum Fault {
     #[error("not allowed with these credentials")]
     Forbidden,
     /// Object storage could not be reached, or stayed busy through every retry.
-    #[error("the store is not answering: {0}")]
+    #[error("the store is unavailable: {0}")]
     StorageUnavailable(String),
     /// Object storage has answered, and would answer this worker in the same way again.
     #[error("{0}")]
@@ -62,8 +62,7 @@ pub enum Fault {
     FailsJob(Box<Failure>),
     /// The worker itself has dropped a request to object storage, so that another can go on.
     #[error(
-        "the store is not answering: the worker has no room for its metadata beside that of \
-         another table, and will try again"
+        "the worker has no room for its metadata beside that of another table, and will try again"
     )]
     NoRoom,
 }

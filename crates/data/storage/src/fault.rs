@@ -181,6 +181,10 @@ mod tests {
             answer("503 Busy", "SlowDown"),
             Fault::StorageUnavailable("SlowDown: No".into())
         );
+        assert_eq!(
+            answer("503 Busy", "SlowDown").to_string(),
+            "the store is unavailable: SlowDown: No"
+        );
         assert!(matches!(
             answer("400 Bad Request", "RequestTimeout"),
             Fault::StorageUnavailable(_)

@@ -13,10 +13,13 @@ use crate::jobs::{Jobs, Runner};
 
 pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
     let stages = job.earlier.as_ref().map(|earlier| earlier.progress());
+    // A join that waits again, having been displaced, keeps what it has joined.
+    let reached =
+        cluster.catalog().history_store().get(job.id).map_or(0.0, |it| it.fraction() as f32);
     let mut progress = match jobs.get(job.id) {
         _ if let Some(join) = jobs.shown(job.id) => join.history.progress(&join.schedule, cluster),
         _ if let Some((ended, all)) = stages.filter(|_| job.awaits_earlier()) => {
-            Progress { fraction: ended as f32 / all as f32, ..Progress::default() }
+            Progress { fraction: reached.max(ended as f32 / all as f32), ..Progress::default() }
         }
         Some(Runner::Staging) if job.stages.finished.iter().all(|it| !it.purpose.makes_rows()) => {
             Progress { phase: Phase::Scanning, ..Progress::default() }
@@ -27,6 +30,7 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
         Some(Runner::Finishing(it)) => it.progress(cluster.fleet.now()),
         Some(Runner::Publishing(it)) => it.progress(cluster),
         Some(Runner::Rechecking(it)) => it.progress(cluster),
+        Some(Runner::Queued) => Progress { fraction: reached, ..Progress::default() },
         _ => Progress::default(),
     };
     progress.stages = stages;
