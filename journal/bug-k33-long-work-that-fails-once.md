@@ -4,9 +4,11 @@
 
 **Cause.** After any failure, a worker's work counted as progress only beyond the point that an earlier attempt had reached. So a scan of 20 s that failed at its end used up a stall timeout of 20 s while it was done again.
 
-**Fix.** On such a worker the second attempt counts too, and only later ones must get further.
+**Fix.** The job is not failed while a second attempt advances. That attempt does not restart the timer.
 
-**Cost.** A join that goes in circles fails one attempt later.
+The first idea was to count it as progress. The regression `scan-fails-as-another-ends` refuted that: with a disk that stays bad, the job failed a whole scan late.
+
+**Cost.** If the second attempt outlasts the stall timeout and fails too, the job fails only then.
 
 **Test.** `a_join_outlasts_one_failure_of_a_scan_that_takes_a_stall_timeout` was an expected failure.
 

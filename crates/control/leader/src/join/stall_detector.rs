@@ -30,7 +30,7 @@ use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Stage, Watermarks};
 /// How long a timeout is put off after work got further: two heartbeats at the longest interval.
 /// With any longer, failing attempts that each get a little further could put it off for ever.
 const PROMISING_FOR: Duration = Duration::from_secs(2);
-/// One failure may be a passing fault, so a worker's second attempt at the same work still counts.
+/// One failure may be a passing fault, so the second attempt may run to its end, although it is no progress.
 const ATTEMPTS_AFTER_FAILURE_MAX: u64 = 2;
 /// A join that has entered more copies than this for each segment in its ledger is going in
 /// circles.
@@ -55,6 +55,8 @@ pub(crate) struct StallDetector {
     pub probes: Probes,
     /// When some work last rose in a way that is progress, or may yet turn out to be.
     pub risen_at: Option<Duration>,
+    /// When a first or second attempt at some work last rose.
+    tried_at: Option<Duration>,
     /// How many milestones the scheduler had reached at the last review. Each one, such as a
     /// smaller pass, has work start again although nothing has failed.
     milestones: u64,
@@ -95,6 +97,7 @@ impl StallDetector {
             doomed: None,
             probes: Probes::new(job, timer.started_at),
             risen_at,
+            tried_at: None,
             milestones: 0,
             queued_since,
         }
@@ -144,9 +147,11 @@ impl StallDetector {
         now: Duration,
     ) {
         let Some(Rise { times_done, rising_for, furthest_for }) = rise else { return };
-        let attempts_max =
-            if self.failed.contains(&worker) { ATTEMPTS_AFTER_FAILURE_MAX } else { ATTEMPTS_MAX };
-        let is_doubtful = times_done > attempts_max || self.lacks_workers;
+        if times_done <= ATTEMPTS_AFTER_FAILURE_MAX && !self.lacks_workers {
+            self.tried_at = Some(now);
+        }
+        let is_doubtful =
+            times_done > ATTEMPTS_MAX || self.lacks_workers || self.failed.contains(&worker);
         let Some(lasted) = (if is_doubtful { furthest_for } else { Some(rising_for) }) else {
             return;
         };
@@ -204,7 +209,8 @@ impl StallDetector {
         if std::mem::replace(&mut self.milestones, schedule.milestones()) < self.milestones {
             self.note_gain(progress, cluster.fleet.now());
         }
-        let is_promising = self.risen_at.is_some_and(|at| now < at + period.min(PROMISING_FOR));
+        let is_promising =
+            self.risen_at.max(self.tried_at).is_some_and(|at| now < at + period.min(PROMISING_FOR));
         let has_waited_in_vain =
             self.doomed.is_some_and(|timer| timer.has_expired(cluster.fleet.now()));
         if has_waited_in_vain || (self.timer.has_expired(cluster.fleet.now()) && !is_promising) {
