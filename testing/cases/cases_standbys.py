@@ -4,6 +4,9 @@ import os
 import shutil
 import struct
 import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from cases_admitted import Port
@@ -11,6 +14,11 @@ from cases_control import reroute, settle
 from rig import PATIENTLY, Nodes, case, cluster, must, run, until, write
 
 CLOCK_SOURCE = Path(__file__).resolve().parent.parent / "audit" / "clock.c"
+SLOW_SYNCS = """#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int fd) { usleep(50000); return syscall(SYS_fsync, fd); }
+int fdatasync(int fd) { usleep(50000); return syscall(SYS_fdatasync, fd); }
+"""
 
 
 def movable_clock() -> dict[str, str]:
@@ -67,14 +75,34 @@ def a_lone_coordinator_without_its_workers_gives_its_status_and_lets_an_operator
 
 
 @case
-def a_witness_that_lost_its_promise_does_not_revive_a_replaced_coordinator() -> str | None:
-    """The standby has the first two workers. The first then returns on an old disk, and joins the third at the original."""
+def a_lone_coordinator_without_its_workers_says_why_they_cannot_retire() -> str | None:
+    with cluster(3) as nodes:
+        load_first(nodes)
+        nodes.pause("c0")
+        nodes.kill(*nodes.workers)
+        nodes.resume("c0")
+        if not waits_for(nodes, "w2"):
+            return "it lists tables, though a standby may have replaced it"
+        said = [
+            nodes.json("retire", nodes.address(name), "--stall-timeout", "5s").get("error", "")
+            for name in nodes.workers
+        ]
+        # Only a stall of the machine makes it leave its epoch.
+        if not any("`first`" in it or "must hear from more nodes" in it for it in said):
+            return f"the table in the way is not named: {said}"
+    return None
+
+
+@contextmanager
+def replaced_coordinator(env: dict[str, str] | None = None) -> Iterator[Nodes]:
+    """A standby has loaded `second` with w0 and w1, which are now down, and w0 has an old disk. The original has w2."""
     nodes = Nodes(3, 1)
     port = Port(nodes.address("c0"), nodes.address("c1"))
     must(run("keygen", "keys"))
     try:
-        for name in "c1", *nodes.workers:
-            nodes.start(name, *(["--advertise", nodes.address("c0")] if name == "c1" else []))
+        nodes.start("c1", "--advertise", nodes.address("c0"), env=env)
+        for name in nodes.workers:
+            nodes.start(name)
         must(nodes.ask("init", *PATIENTLY))
         nodes.wait_for(3)
         load_first(nodes)
@@ -90,14 +118,39 @@ def a_witness_that_lost_its_promise_does_not_revive_a_replaced_coordinator() -> 
         shutil.rmtree("w0/data")
         os.rename("backup", "w0/data")
         reroute(port, nodes.address("c1"))
-        nodes.start("w0")
         nodes.resume("w2")
+        yield nodes
+    finally:
+        nodes.kill(*list(nodes.processes))
+
+
+@case
+def a_witness_that_lost_its_promise_does_not_revive_a_replaced_coordinator() -> str | None:
+    with replaced_coordinator() as nodes:
+        nodes.start("w0")
         if nodes.ask("load", "third", "rows", "--stall-timeout", "20s").returncode == 0:
             return "both the original and its standby have confirmed a commit"
         if not waits_for(nodes, "w1"):
             return "a confirmed table is forgotten, though only one disk is old"
-    finally:
-        nodes.kill(*list(nodes.processes))
+    return None
+
+
+@case
+def a_witness_that_lost_its_promise_answers_no_roll_call_before_it_is_doubted() -> str | None:
+    """Clients are already asking when it returns, and the original is slow to log its doubt."""
+    Path("slow.c").write_text(SLOW_SYNCS)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "slow.so", "slow.c"], check=True)
+    with replaced_coordinator({"LD_PRELOAD": os.path.abspath("slow.so")}) as nodes:
+        if not waits_for(nodes, "w1"):
+            return "it lists tables with one worker of three"
+        clients = []
+        for turn in range(20):
+            if turn == 10:
+                nodes.start("w0")
+            clients.append(nodes.begin("tables"))
+            time.sleep(0.09)
+        if 0 in [client.wait() for client in clients]:
+            return "the replaced coordinator has listed its old tables"
     return None
 
 

@@ -196,6 +196,13 @@ async fn ask_as_latest(node: &Node, request: Request, caller: Option<KeyInfo>) -
             status.unconfirmed = Some(Vec::from_iter(reasons).join("; also, "));
             Ok(Response::Status(status))
         }
+        // The operator must learn what blocks the way out. Such a refusal changes nothing.
+        (Err(_), Err(Refusal::Failed(mut failure))) if is_way_out => {
+            if let Failure::CannotRetire { reason, .. } = &mut failure {
+                reason.push_str(" (as far as this coordinator knows without its workers)");
+            }
+            Err(failure.into())
+        }
         (Err(error), _) if is_read_only => Err(Refusal::NotReady(error.to_string())),
         (Err(error), _) => Err(Refusal::Unconfirmed(error.to_string())),
     }

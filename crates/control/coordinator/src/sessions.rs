@@ -10,7 +10,7 @@ use lazyjoin_wire::{Connection, Receiver, Sender, WireError};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::term::{Call, Session, SessionId, Term};
+use crate::term::{Call, Enrolment, Session, SessionId, Term};
 use crate::{FRAME_BYTES_MAX, Node};
 
 /// How long a connection may be silent before its hello, or before its first report.
@@ -133,7 +133,7 @@ async fn carry(
     roll_calls: Option<watch::Receiver<u64>>,
     overhear: impl Fn(&Event),
 ) -> Result<(), WireError> {
-    let Session { id, orders, ended } = session;
+    let Session { id, orders, ended, enrolment } = session;
     let welcome =
         HelloReply::Welcome { worker: id.worker, cluster: term.cluster, term: term.number };
     if let Some(key) = connection.key() {
@@ -142,7 +142,7 @@ async fn carry(
     let (sender, receiver) = connection.split();
     let outcome = tokio::select! {
         () = ended.cancelled() => Ok(()),
-        outcome = send_orders(sender, welcome, orders, roll_calls) => outcome,
+        outcome = send_orders(sender, welcome, orders, roll_calls, enrolment) => outcome,
         outcome = receive_events(receiver, id, &term.calls, overhear) => outcome,
     };
     let _closed_if_deposed = term.calls.send(Call::SessionEnded(id)).await;
@@ -154,6 +154,7 @@ async fn send_orders(
     welcome: HelloReply,
     mut orders: mpsc::Receiver<Order>,
     mut roll_calls: Option<watch::Receiver<u64>>,
+    mut enrolment: Enrolment,
 ) -> Result<(), WireError> {
     sender.send(&welcome).await?;
     let mut batch = Vec::new();
@@ -167,6 +168,8 @@ async fn send_orders(
         batch.clear();
         let roll_call = async {
             let roll_calls = roll_calls.as_mut()?;
+            // The quorum weighs an answer by its own state, which must first show if this worker is in doubt.
+            enrolment.logged().await?;
             roll_calls.changed().await.ok().map(|()| *roll_calls.borrow_and_update())
         };
         tokio::select! {

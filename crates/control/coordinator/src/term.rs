@@ -13,7 +13,7 @@ use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, RetainedWork};
 use lazyjoin_quorum::rules::{Epoch, renumbered};
 use lazyjoin_quorum::{MemberState, ProposeError, Quorum};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -75,6 +75,20 @@ pub(crate) struct Session {
     pub id: SessionId,
     pub orders: mpsc::Receiver<Order>,
     pub ended: CancellationToken,
+    pub enrolment: Enrolment,
+}
+
+/// The commands with which the leader has welcomed a worker.
+pub(crate) struct Enrolment {
+    sequence: u64,
+    logged: watch::Receiver<u64>,
+}
+
+impl Enrolment {
+    /// Waits until the quorum's state has them. Returns `None` if the term ends first.
+    pub async fn logged(&mut self) -> Option<()> {
+        self.logged.wait_for(|&it| it >= self.sequence).await.ok().map(drop)
+    }
 }
 
 /// The leader's end of a session. Dropping it closes the connection.
@@ -95,6 +109,8 @@ struct Driver {
     replies: BTreeMap<Ticket, oneshot::Sender<Reply>>,
     /// The source of tickets and session numbers.
     calls_seen: u64,
+    /// The quorum has applied this leader's commands up to this sequence.
+    logged: watch::Sender<u64>,
 }
 
 pub(crate) async fn lead_whenever_elected(node: Node) {
@@ -128,6 +144,7 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
         sessions: BTreeMap::new(),
         replies: BTreeMap::new(),
         calls_seen: 0,
+        logged: watch::Sender::new(0),
     };
     driver.leader.begin_in_epoch(Epoch::of_term(term).0);
     driver.leader.begin_in_protocol(lazyjoin_wire::PROTOCOL_VERSION);
@@ -151,7 +168,8 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
         for action in driver.leader.take_actions() {
             match action {
                 Action::Log(batch) => {
-                    drop(awaited.spawn_on(log(node.quorum.clone(), term, batch), runtime))
+                    let logging = log(node.quorum.clone(), term, batch, driver.logged.clone());
+                    drop(awaited.spawn_on(logging, runtime))
                 }
                 Action::Confirm => {
                     drop(awaited.spawn_on(confirm(node.quorum.clone(), term), runtime))
@@ -190,11 +208,17 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
 
 /// Proposes a batch until it is logged. A batch names its place in the sequence, so proposing it
 /// twice does no harm.
-async fn log(quorum: Quorum<Replica>, term: u64, batch: Batch) -> Input {
+async fn log(
+    quorum: Quorum<Replica>,
+    term: u64,
+    batch: Batch,
+    logged: watch::Sender<u64>,
+) -> Input {
     loop {
         match quorum.propose(term, batch.clone()).await {
             Ok((is_in_effect, witnessed_position)) => {
                 assert!(is_in_effect, "the leader's catalog has parted from the quorum's");
+                logged.send_replace(batch.end());
                 return Input::Logged(witnessed_position);
             }
             Err(error @ ProposeError::TooLarge { .. }) => panic!("batches are bounded: {error}"),
@@ -275,7 +299,8 @@ impl Driver {
         let (sender, orders) = mpsc::channel(ORDERS_QUEUED_MAX);
         let handle = SessionHandle { id, orders: sender, _end_on_drop: ended.clone().drop_guard() };
         self.sessions.insert(worker, handle);
-        Ok(Session { id, orders, ended })
+        let (sequence, logged) = (self.leader.catalog().sequence(), self.logged.subscribe());
+        Ok(Session { id, orders, ended, enrolment: Enrolment { sequence, logged } })
     }
 
     /// Logs the present coordinators again if a recovery calls for that. Nobody awaits the reply.

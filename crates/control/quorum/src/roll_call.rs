@@ -96,11 +96,12 @@ impl RollCalls {
             self.answers.borrow().coordinators.iter().filter(|it| *it.1 >= number).map(|it| *it.0),
         );
         if !node.leaves_no_rival_with(present) {
+            // The answers are read first, so that the state has every doubt about those who gave them.
+            let answered = self.answers.borrow().witnesses.clone();
             let (witnesses, places) = node.state.read(|it| (it.witnesses(), it.places()));
-            let answers = self.answers.borrow();
-            let has_answered = |it: &Address| answers.witnesses.get(it) >= Some(&number);
+            let has_answered = |it: &Address| answered.get(it) >= Some(&number);
             let missing = missing_witnesses(&witnesses, &places, has_answered);
-            if let Some(workers) = missing.filter(|_| answers.passed < number) {
+            if let Some(workers) = missing.filter(|_| self.answers.borrow().passed < number) {
                 return Err(RollCallError::Unanswered { workers });
             }
         }

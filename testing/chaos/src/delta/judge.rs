@@ -31,6 +31,8 @@ pub struct Join {
     /// The exit codes of `join`, and of each `cancel`.
     pub code: Option<i32>,
     pub cancels: Vec<Option<i32>>,
+    /// Whether it had ended by a cancel, before a repeat asked its table.
+    pub was_stopped: bool,
     /// What `job` said once it had ended.
     pub outcome: Value,
     /// The version that this outcome names.
@@ -107,6 +109,7 @@ pub fn judge(Observations { joins, histories, other_writes }: &Observations) -> 
             (!join.claims_earlier_run(), "it took its own write for that of an earlier run"),
             (is_told_rightly, "its client was told otherwise"),
             (!is_committed || !join.cancels.contains(&Some(0)), "a cancel was accepted"),
+            (is_cancelled || !join.was_stopped, "a repeat has undone its cancel"),
             (!is_cancelled || !join.cancels.is_empty(), "nobody cancelled it"),
             (is_committed || is_cancelled || may_fail, "it had all that it needed"),
         ];

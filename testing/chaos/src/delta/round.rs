@@ -120,7 +120,8 @@ impl Round<'_> {
             };
             let mut outcome = ended()?;
             // It was cancelled before it had asked its table, which a repeat does.
-            if outcome["state"] == "unknown" && outcome["error_kind"] == "cancelled" {
+            let was_stopped = outcome["state"] == "unknown" && outcome["error_kind"] == "cancelled";
+            if was_stopped {
                 spawn(at)?.wait()?;
                 outcome = ended()?;
             }
@@ -140,6 +141,7 @@ impl Round<'_> {
                 racing_append: writes[1 - at].appends.then(|| names[1 - at].clone()),
                 code: told.code,
                 cancels,
+                was_stopped,
                 outcome,
             });
         }

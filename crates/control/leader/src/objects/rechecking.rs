@@ -2,9 +2,10 @@
 //!
 //! The catalog may have gone back to before that commit. So until the table has answered, the job
 //! neither goes on nor fails, and its outcome is unknown. A job that is past its intent stays here until a
-//! client has claimed it.
+//! client has claimed it. It keeps looking meanwhile, since an earlier leader's write may land yet.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Job, ObjectCommand};
 use lazyjoin_model::{JobId, WorkerId};
@@ -18,20 +19,30 @@ use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Observer, Proposer};
 use crate::progress::stall_timer::StallTimer;
 
-const UNCLAIMED: &str =
-    "the coordinators have restarted, so the job commits only once its command is run again";
+const UNCLAIMED: &str = "the coordinators restarted while the job was publishing, and its write may land \
+    yet; to finish it, run its command again with the same --job-id";
+/// The pause between two looks is half of the time since the first, within these bounds.
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+const PAUSE_MAX: Duration = Duration::from_secs(60);
 
 pub(crate) struct Rechecking {
     write: Arc<TableWrite>,
     pub timer: StallTimer,
     request: HedgedRequest,
-    is_answered: bool,
+    looks: Option<Looks>,
+}
+
+/// The table has answered, and did not have the commit.
+struct Looks {
+    /// As it was at the first answer. Later looks are no progress.
+    timer: StallTimer,
+    next_at: Duration,
 }
 
 impl Rechecking {
     pub fn new(job: JobId, timer: StallTimer, catalog: &Catalog) -> Rechecking {
         let (write, request) = (running_write(job, catalog), HedgedRequest::default());
-        Rechecking { write, timer, request, is_answered: false }
+        Rechecking { write, timer, request, looks: None }
     }
 
     pub fn is_current(&self, catalog: &Catalog) -> bool {
@@ -39,11 +50,11 @@ impl Rechecking {
     }
 
     pub fn review(&mut self, cluster: &mut Decider) {
-        if self.timer.is_hopeless(cluster.fleet.now()) {
+        if self.waited().is_hopeless(cluster.fleet.now()) {
             let reason = self.obstacle(cluster.observer());
             return cluster.log.abandon(self.write.job, reason);
         }
-        if self.is_answered {
+        if self.looks.as_ref().is_some_and(|it| cluster.fleet.now() < it.next_at) {
             return;
         }
         let topic = Topic::Job(self.write.job, Subject::Recheck);
@@ -52,34 +63,43 @@ impl Rechecking {
     }
 
     pub fn answer(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
-        let job = self.write.job;
+        let (job, now) = (self.write.job, cluster.fleet.now());
         match self.request.receive(worker, answer, &self.write.table, cluster.observer()) {
             _ if !self.is_current(cluster.catalog()) => {}
             Ok(Some(StorageResponse::Committed(commit))) => {
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit })
             }
+            _ if self.looks.is_some() => {}
             Ok(None) => {}
             Err(failure) if !failure.follows_search() => {}
             // The job's later stages meet any such failure again.
             Ok(Some(_)) | Err(_) => {
-                self.is_answered = true;
+                self.looks = Some(Looks { timer: self.timer, next_at: now });
                 cluster.log.must_apply(ObjectCommand::Unpublished(job));
             }
+        }
+        if let Some(Looks { timer, next_at }) = &mut self.looks {
+            *next_at = now + ((now - timer.started_at) / 2).clamp(PAUSE_MIN, PAUSE_MAX);
         }
     }
 
     pub fn progress(&self, cluster: Observer) -> Progress {
-        let obstacle = self.timer.has_expired(cluster.fleet.now()).then(|| self.obstacle(cluster));
+        let obstacle =
+            self.waited().has_expired(cluster.fleet.now()).then(|| self.obstacle(cluster));
         // A client that is told of an unknown outcome leaves, and so would claim nothing.
-        let unknown_outcome = obstacle.clone().filter(|_| !self.is_answered);
+        let unknown_outcome = obstacle.clone().filter(|_| self.looks.is_none());
         let warnings = Vec::from_iter(obstacle);
         Progress { phase: Phase::Waiting, unknown_outcome, warnings, ..Progress::default() }
     }
 
+    fn waited(&self) -> StallTimer {
+        self.looks.as_ref().map_or(self.timer, |it| it.timer)
+    }
+
     fn obstacle(&self, cluster: Observer) -> String {
-        match self.is_answered {
-            true => UNCLAIMED.into(),
-            false => self.request.obstacle(&self.write.table, cluster),
+        match self.looks {
+            Some(_) => UNCLAIMED.into(),
+            None => self.request.obstacle(&self.write.table, cluster),
         }
     }
 }

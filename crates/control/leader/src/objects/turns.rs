@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::Catalog;
+use lazyjoin_catalog::{Catalog, Job, Past};
 use lazyjoin_model::{JobId, Url};
 
 /// The job that is next to publish into each table.
@@ -19,7 +19,12 @@ impl PublishTurns {
     pub fn take(&mut self, job: JobId, table: &Url, catalog: &Catalog) -> bool {
         let jobs = catalog.jobs();
         self.0.retain(|_, holder| jobs.running(*holder).is_some());
-        let mut bound = jobs.all_running().iter().filter(|other| jobs.intent(other.id).is_some());
+        // Its client may never come. If it does, the job races like a writer from another cluster.
+        let is_unclaimed = |it: &Job| it.may_only_look() && it.past != Past::Unchecked;
+        let mut bound = jobs
+            .all_running()
+            .iter()
+            .filter(|it| jobs.intent(it.id).is_some() && !is_unclaimed(it));
         !bound.any(|other| other.request.destination().as_ref() == Some(table))
             && *self.0.entry(table.clone()).or_insert(job) == job
     }

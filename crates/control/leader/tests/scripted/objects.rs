@@ -413,29 +413,50 @@ fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     assert!([finds, prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
 }
 
+/// Returns a bound job that awaits its client, and is looking for its commit.
+fn unclaimed() -> Script {
+    let script = Script::publishing();
+    let job = script.leader.catalog().jobs().all_running()[0].id;
+    let doubt = lazyjoin_catalog::QuorumCommand::AwaitClient(job);
+    let mut script = script.with_next_leader_after(doubt.into());
+    script.work_until(|it| prepares(it) || publishes(it));
+    assert_eq!(script.asked_of(publishes), None);
+    script
+}
+
 #[test]
 fn a_bound_job_that_may_have_been_reported_failed_only_looks_until_a_client_claims_it() {
-    let held = || {
-        let script = Script::publishing();
-        let job = script.leader.catalog().jobs().all_running()[0].id;
-        let doubt = lazyjoin_catalog::QuorumCommand::AwaitClient(job);
-        let mut script = script.with_next_leader_after(doubt.into());
-        script.work_until(|it| prepares(it) || publishes(it));
-        assert_eq!(script.asked_of(publishes), None);
-        script
-    };
-    let mut script = held();
+    let mut script = unclaimed();
     script.answer_all(prepares, Answer::Storage(StorageResponse::Committed(Commit::default())));
     assert!(matches!(script.ending(), Some((Outcome::Committed(_), _))));
 
-    let (mut script, fault) = (held(), Failure::TableExists("out".into()).into());
+    let (mut script, fault) = (unclaimed(), Failure::TableExists("out".into()).into());
     script.answer_all(prepares, Answer::Failed { file: None, fault });
     script.witness_and_confirm();
     script.read_slowly(2, 5);
-    assert!([prepares, publishes].into_iter().all(|it| script.asked_of(it).is_none()));
+    assert_eq!(script.asked_of(publishes), None);
     let wait = std::time::Duration::from_secs(1);
     script.feed([ask(Request::Job { name: "join".into(), wait })]);
     script.work_until(publishes);
+}
+
+#[test]
+fn an_unclaimed_job_sees_a_write_that_lands_after_its_first_looks() {
+    let mut script = unclaimed();
+    (0..3).for_each(|_| script.find_table_ready());
+    script.work_until(prepares);
+    script.answer_all(prepares, Answer::Storage(StorageResponse::Committed(Commit::default())));
+    assert!(matches!(script.ending(), Some((Outcome::Committed(_), _))));
+}
+
+#[test]
+fn an_unclaimed_job_lets_other_jobs_into_its_table() {
+    let mut script = unclaimed();
+    script.find_table_ready();
+    script.submit_join("next", "s3://bucket/out", None);
+    script.work_through_merge();
+    script.work_until(inspects);
+    assert_eq!(script.asked_of(publishes), None);
 }
 
 #[test]

@@ -441,11 +441,17 @@ fn a_job_that_was_restored_to_before_its_uploads_deletes_no_file_of_its_forgotte
 
 /// A join commits `into`, Python runs `change`, and the cluster goes back to before the commit.
 fn check_that_files_outlast(into: &str, change: &str) {
+    [true, false].into_iter().for_each(|has_client| restore_after(into, change, has_client));
+}
+
+fn restore_after(into: &str, change: &str, has_client: bool) {
     let (lake, cluster) = catalog_on_cluster();
     let Lake { shell, s3 } = &lake;
     let is_cleaned = || !s3.keys("out").unwrap().iter().any(|key| key.contains("_staging"));
     let line = format!("join s3://lake/scans s3://lake/parcels --on id --into {into}");
-    let join = held_at(&lake, Gate::Inspections, &format!("{line} --stall-timeout 10m --json"));
+    // With no client, the restored job ends only at its stall timeout.
+    let flags = format!("--stall-timeout {} --json", if has_client { "10m" } else { "60s" });
+    let join = held_at(&lake, Gate::Inspections, &format!("{line} {flags}"));
     back_up(&cluster, shell);
     lake.release(ServerMode::Normal);
     let job = join.exits(0).json().unwrap()["job"].take();
@@ -458,8 +464,8 @@ fn check_that_files_outlast(into: &str, change: &str) {
     let staged = format!("{}/_staging/pack", published[0].rsplit_once('/').unwrap().0);
     s3.put(&parquet_files(&shell.path("scans"))[0], &staged).unwrap();
     start(&cluster);
-    // A restored job goes on only for a client.
-    let _repeat = shell.spawn(&format!("{line} --job-id {}", job.as_str().unwrap()));
+    let _repeat =
+        has_client.then(|| shell.spawn(&format!("{line} --job-id {}", job.as_str().unwrap())));
     wait_until(is_cleaned);
     assert_eq!(data_keys(&lake), published);
 }
