@@ -26,3 +26,7 @@ The foreign disks then count as empty ones, as the guarantees say.
 
 **Tests.** The case `foreign_disks_on_two_machines_of_three_do_not_replace_the_cluster_that_ran_on`, and `foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on`, which was expected to fail.
 `a_cluster_that_was_formed_by_mistake_does_not_oust_the_one_whose_disks_return` guards against the first fix's fault.
+
+## Review
+
+A model that reviewed it, by reading, found that the arguments for the first two remaining cases hold. The third names a fix that was not tried, so it is open, and not impossible.

@@ -28,3 +28,7 @@ Both had one cause: the failure of one run was shown as the outcome of its id, w
 
 **Tests.** In `earlier_runs.rs`: `a_job_that_is_cancelled_before_its_table_has_answered_is_unknown_until_a_repeat_asks`, `a_repeat_that_the_store_denies_is_not_recorded_as_the_failure_of_a_forgotten_job`
 and `a_job_that_failed_a_check_does_not_stay_failed_once_a_mended_input_has_committed_elsewhere`.
+
+## Review
+
+A model that reviewed it, by reading, found that the chaos round for tables in S3 had become weaker. It repeats a job that was cancelled before its table had answered, and would have accepted a commit by that repeat. It now demands that the job ends as cancelled.

@@ -54,9 +54,19 @@ The search in `failures.rs` now demands that no condition resumes a failed job. 
 The failure is told to one command, the coordinators lose it, and another command with that id claims the job. That command is truthfully told that it has committed. Take two histories, with the workers down and client B paused.
 
 1. Nothing else happens. The coordinators restart on their disks.
-2. The disks are copied, client A is told that the job has failed or is cancelled, and the coordinators restart on the copies.
+2. The disks are copied, client A is told that the job has failed, and the coordinators restart on the copies.
 
 When the workers and B return, every disk and every process is the same in both. Promise 3 demands that the first completes, so the second does. Only two ways out remain, and each gives up half of that promise:
 fail every job across a restart, or tell nobody of a failure while the workers are down. A middle way was worked through on paper and not built: only the submitting process may claim, and only it hears of an unwitnessed failure.
 The advised repeat after exit code 3 could then never resume a job, and `cancel` and `job` would have no answer while the workers are down.
-`a_cancelled_join_does_not_commit_for_a_client_that_has_missed_the_cancel` is the second history, and is expected to fail.
+`a_cancelled_join_does_not_commit_for_a_client_that_has_missed_the_cancel` is the second history, with `job` as client A, and is expected to fail.
+
+## Review
+
+A model that reviewed it, by reading, faulted that proof in part. Promise 3 demands that a stall is reported while the workers are down, but not that `cancel` succeeds. For stalls the proof rules out only the two extremes: the middle way keeps exit code 1 for the submitter, and is untried.
+
+So `cancel` now exits with 0 only once the witnesses of a commit have recorded the failure, and with 3 otherwise. The job stops all the same, and a repeat confirms that when they are back.
+The job's own command and `job` still report it as cancelled, like any failure, so that form stays open with the middle way. The expected failure now first demands that `cancel` does not exit with 0.
+Two tests that cancel while every worker is paused expected exit code 0, and now expect 3: `a_cancelled_join_publishes_nothing` and `a_refresh_can_be_cancelled_and_outlives_its_leader`.
+
+That model also found [B144](bug-b144-an-unclaimed-job-locks-its-table.md) and [B152](bug-b152-an-unclaimed-job-looks-once.md), and that the four tests in which files outlast a restore had come to cover only a job with a client. Each now runs with one and without.

@@ -59,3 +59,8 @@ So no other process continues its log, and its state is the newest that its clus
 
 Two cases of other bugs stop every worker beside a lone coordinator, only to set their scene: `a_reader_does_not_keep_a_dead_load_running` and `a_readers_unfinished_requests_do_not_take_a_worker_past_its_memory`. They now have three coordinators, and the same checks.
 In `a_worker_that_slept_while_a_standby_had_its_address_does_not_vouch_for_an_old_log`, the load that used to wait may now be refused. It must then succeed once the named worker is back, and the check for the table is unchanged.
+
+## Review
+
+A model that reviewed it, by reading, found that both remaining cases hold, the first only if exit code 1 for lost workers is kept. So does the argument for W5, and hosted joins survived a pause, a leap and a crash in its runs.
+It found [B145](bug-b145-the-roll-call-hides-a-refusal.md) and [B156](bug-b156-the-roll-call-outruns-a-doubt.md) in the fix.

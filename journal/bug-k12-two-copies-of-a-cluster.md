@@ -22,3 +22,11 @@ There promise 3 makes it fail the job. So in the second, one cluster reports a f
 The same holds for one id on any two clusters. The table still gets one commit for that id, and a repeat on the original finds it.
 
 `a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed_to_a_repeat` had come to demand the original's exit code 1. That line is an expected failure again.
+
+## Review
+
+A model that reviewed it, by reading, found that the proof holds if a job must exit with 1 while its store is down. But that expected failure is another history: the commit is in the table before the cancel, and the store answers.
+A look at the table, with a time limit, before any failure is reported would fix that form. **It is open, and not impossible.** It was not built. The client cannot simply repeat its request, since a cluster that had just been restored would start the job again.
+The leader would have to hold back each failure of a job with a table until a search has ended, and a failure that `job` has shown could still turn into a commit.
+
+`a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_committed_it` is the history of the proof. Both are expected to fail.

@@ -23,3 +23,7 @@ Now the join is run with `--append --job-id a`. It reads the same bytes in both,
 What can be known is used: an entry that is left refuses its id, the next commit with an id records it for good, and an upgraded catalog keeps it.
 
 **Test.** `a_job_id_of_release_0_1_that_was_cleaned_away_unrecorded_does_not_commit_again`, in `cli/tests/binary/table_logs.rs`, had been deleted. It is back, and is expected to fail.
+
+## Review
+
+A model that reviewed it, by reading, found that the proof holds, given this account of what 0.1 wrote, which it did not check.

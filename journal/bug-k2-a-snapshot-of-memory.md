@@ -32,3 +32,11 @@ A has the same memory and reads the same clocks in both, and the coordinators ha
 Believing no worker's memory would refuse the first, and would not close the bug: resume every node from a snapshot of one moment, and the whole cluster is bit for bit what it was at t.
 
 `a_worker_whose_memory_goes_back_does_not_vouch_for_an_old_log` is back, and is expected to fail. The pause that no clock shows, in which nothing is forgotten, is [fixed with K11](bug-k11-a-replaced-coordinator-answers.md).
+
+## Review
+
+A model that reviewed it, by reading, found that the proof holds for a rule that reads only clocks, disks and messages. Some hypervisors tell a guest of a restored snapshot by a generation id. Reading that would narrow the bug and not close it, and was not tried.
+
+It also ran a cost. With only ephemeral workers and one coordinator of three down, a step of 5 s in the clocks stopped the cluster until that coordinator returned (one run).
+That stays. Let two coordinators be saved, a commit be confirmed, the third die, the workers vanish, and the two be resumed 5 s behind. They see the same step, and the third has the only copy of the commit.
+A higher threshold would only choose which snapshots lose commits. Stable workers end the wait, since they can vouch.

@@ -43,3 +43,7 @@ In history 2, B was cut off, while the third coordinator and a standby founded a
 
 That is a proof only where B is under two fifths, so that A's promises suffice. For a larger B, history 2 needs a worker of B whose memory has lost a promise, or a `recover` that gave B up although it lived.
 The guarantees exclude both, so the sleepers could go on within them. But the wait saves the commit in both today, so it was kept.
+
+## Review
+
+A model that reviewed it, by reading, found that the proofs of parts 1 and 2 hold. Part 3 and some of part 4 are choices.

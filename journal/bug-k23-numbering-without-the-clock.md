@@ -32,3 +32,7 @@ E can still be the higher if `recover` founded it, if its log had no witness, if
 Choose the clocks so that E and F have the same numbers in both, and let E log as many entries. Then every disk holds the same log or position in both. To go on loses a confirmed commit in the second, although a worker that knows of it has answered.
 
 `a_position_from_before_the_clocks_jumped_back_stops_no_restart_in_which_it_first_shows` gives one worker such a position, with no promise behind it, and is still expected to fail.
+
+## Review
+
+A model that reviewed it, by reading, found that the proof holds.

@@ -21,7 +21,7 @@ With one promise lost, only w workers are free, so none of them succeeds.
 That left a race. A promises and forgets, its move is confirmed with B and C, and it confirms a commit with C. Only then does B promise, and the standby still holds A's word.
 So the bootstrapper collects promises twice, the second time for the next number. If A forgets before its second promise, that promise is intact or is not counted. If it forgets later, the first round was complete, and the count above applies.
 
-**Cost.** Under a lone coordinator or a bare majority, a worker's restart costs what its reboot did: if exactly two fifths of the set are left with it, they wait for one more. That happens when all of two or three workers die together, and all but one return.
+**Cost.** Under a lone coordinator or a bare majority, a worker's restart costs what its reboot did: if exactly two fifths of the set are left with it, they wait for one more. That happens when two or more of a set of two or three die together, and one of them stays away.
 A restart there takes three more entries in the log. A bootstrap takes one more hello from each worker. The log has a new command.
 
 **Tests.** The case `a_witness_that_lost_its_promise_does_not_revive_a_replaced_coordinator` is broken with the roll call alone. The model's `a_witness_may_lose_its_promise_if_it_then_counts_as_moved` finds the loss if the worker counts in full.
@@ -46,3 +46,11 @@ In the first two rows, waiting need save nothing, since there may be no disk lef
 **One more voucher only moves exception 1.** Writers and vouchers that share k workers are defeated by k old disks, by the lemma, and k is at most w. Today k is 2. Up to five workers, w is 2 at most, and every worker is already heard.
 With k = 3, clusters of six and seven would need every worker too, and larger ones would lose the commit with three old disks. A restore from one night's backups makes all of its disks old at once, so no k short of w helps against the likely cause.
 At k = w, one dead worker of 400 stops every restart. This was counted, and not built.
+
+## Review
+
+A model that reviewed it, by reading, found that the lemma holds, and that exception 1 is a trade. It ran a race in which the fixed form still gave old answers, which is [B156](bug-b156-the-roll-call-outruns-a-doubt.md).
+
+It also showed that the cost had been understated. Under a lone coordinator, two of three workers died and one returned. The two live workers then took no load (2 runs of 2), which the earlier build did.
+That stays, since it is the bug's own history as the original sees it: A and B fall silent together, and A returns with the disk that it had then. Taking the load there confirms a commit beside the standby's.
+Starting B, `retire --force` for B, or three coordinators avoid the wait.

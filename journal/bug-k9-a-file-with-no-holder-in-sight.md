@@ -26,3 +26,7 @@ The like argument for single copies was escaped by refusing both histories. That
 A user who knows the number of workers can state it with `--min-workers`, and a disk that was ever seen is missed.
 
 **Test.** `an_attach_misses_no_mirrored_pair_that_has_never_started`, in `cli/tests/binary/attach_inputs.rs`, is the second history, and is expected to fail.
+
+## Review
+
+A model that reviewed it, by reading, found that the proof holds. Only a statement by the user can name a holder that was never seen.

@@ -129,6 +129,15 @@ pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Propos
     }
 }
 
+/// A cancel promises that the job will never commit, which only witnesses can make true.
+pub fn tell_of_cancel(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Proposer) {
+    if let Some((_, Some(Outcome::Failed(_)))) = cluster.catalog().jobs().named(name) {
+        let reply = job_reply(name, jobs, cluster.observer());
+        return cluster.log.reply_as_to_commit(ticket, reply);
+    }
+    tell_of_job(ticket, name, jobs, cluster)
+}
+
 pub fn job_reply(name: &str, jobs: &Jobs, cluster: Observer) -> Reply {
     if cluster.catalog().needs_recovery() {
         return Err(Refusal::CatalogLost);

@@ -43,6 +43,8 @@ const BATCH_COMMANDS_MAX: usize = 10_000;
 /// Commands that take no more than this as messages fit an entry of the log. Its encoding is usually
 /// the smaller one, and 1.4 times as large in the worst case of `journal/stored-formats.md`.
 const UNMEASURED_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
+const UNRECORDED: &str =
+    "it cannot be confirmed until more of the workers can record it on their disks";
 
 /// Applies commands, and follows them until they are durable. Call [`Log::advance`] before the
 /// outbox is emptied.
@@ -66,6 +68,10 @@ pub(crate) struct Log {
     before_decisions: u64,
     /// Enough workers have witnessed the log up to this sequence.
     witnessed: u64,
+    /// The same without the rounds that ended because the quorum of witnesses was out of reach.
+    witnessed_by_quorum: u64,
+    /// Replies that are refused unless that quorum has the log up to their sequence.
+    awaiting_quorum: Vec<(u64, Action)>,
     /// With the manifests of the new tables that it covers.
     round: Option<(Round, FirstManifests)>,
     early_drops: EarlyDrops,
@@ -240,6 +246,12 @@ impl Log {
         self.flush();
     }
 
+    /// As [`Log::when_safe`], for a reply that is refused while the witnesses are out of reach.
+    pub fn when_witnessed_by_quorum(&mut self, reply: Action) {
+        self.awaiting_quorum.push((self.to_witness, reply));
+        self.flush();
+    }
+
     /// Does `action` once the quorum has the catalog as it now is. It must show nothing that lacks its
     /// witnesses.
     pub fn when_logged(&mut self, action: Action) {
@@ -303,12 +315,15 @@ impl Log {
         self.end_round(fleet, awaited, outbox);
         // A manifest that the last leader left unstored needs its holders to have found this one.
         let is_early = self.witnessed == 0 && awaited > 0 && !self.manifests.is_empty();
-        let is_due = !is_early && self.witnessed < self.to_witness.min(self.logged);
+        let lacks_quorum = |it: &(u64, _)| self.witnessed_by_quorum < it.0 && it.0 <= self.logged;
+        let is_wanted = self.awaiting_quorum.iter().any(lacks_quorum);
+        let is_due = !is_early && (is_wanted || self.witnessed < self.to_witness.min(self.logged));
         if self.round.is_none() && is_due {
             self.begin_round(fleet, outbox);
             self.end_round(fleet, awaited, outbox);
         }
         self.make_room(fleet, awaited, outbox);
+        self.review_awaiting_quorum(fleet, outbox);
         if self.held.iter().any(|held| held.is_reply_beyond(self.witnessed))
             && let Some(obstacle) = self.obstacle(fleet)
         {
@@ -341,6 +356,18 @@ impl Log {
             if !ready.is_empty() || is_round_waiting || self.changes.stage == Stage::Confirming {
                 self.confirming = Some(ready);
                 outbox.push(Action::Confirm);
+            }
+        }
+    }
+
+    fn review_awaiting_quorum(&mut self, fleet: &Fleet, outbox: &mut Outbox) {
+        for (sequence, action) in std::mem::take(&mut self.awaiting_quorum) {
+            if sequence <= self.witnessed_by_quorum {
+                self.when_logged(action);
+            } else if let Some(obstacle) = self.obstacle(fleet) {
+                refuse(action, &obstacle, outbox);
+            } else {
+                self.awaiting_quorum.push((sequence, action));
             }
         }
     }
@@ -446,10 +473,19 @@ impl Log {
         let witnesses = &round.witnesses;
         tracing::debug!(position = ?witnesses.position, "witnessed");
         let previous = std::mem::replace(&mut self.witnessed, witnesses.sequence);
-        if matches!(self.changes.stage, Stage::Witnessing(at) if at <= self.witnessed)
-            && witnesses.shortfall(context) == 0
-        {
-            self.changes.stage = Stage::Witnessed;
+        if witnesses.shortfall(context) == 0 {
+            self.witnessed_by_quorum = self.witnessed;
+            if matches!(self.changes.stage, Stage::Witnessing(at) if at <= self.witnessed) {
+                self.changes.stage = Stage::Witnessed;
+            }
+        } else {
+            for (_, reply) in self.awaiting_quorum.extract_if(.., |it| it.0 <= sequence) {
+                refuse(
+                    reply,
+                    absence(&self.catalog, fleet).as_deref().unwrap_or(UNRECORDED),
+                    outbox,
+                );
+            }
         }
         if witnesses.have_recorded_drops(roster) {
             self.must_apply(TableCommand::DropsRecorded(self.witnessed));
@@ -477,11 +513,14 @@ impl Log {
     /// expires.
     fn refuse_held_replies(&mut self, obstacle: &str, outbox: &mut Outbox) {
         for held in self.held.extract_if(.., |held| held.is_reply_beyond(self.witnessed)) {
-            if let Action::Reply(ticket, _) = held.action {
-                let refusal = Refusal::Unconfirmed(obstacle.into());
-                outbox.push(Action::Reply(ticket, Box::new(Err(refusal))));
-            }
+            refuse(held.action, obstacle, outbox);
         }
+    }
+}
+
+fn refuse(reply: Action, obstacle: &str, outbox: &mut Outbox) {
+    if let Action::Reply(ticket, _) = reply {
+        outbox.push(Action::Reply(ticket, Box::new(Err(Refusal::Unconfirmed(obstacle.into())))));
     }
 }
 

@@ -14,6 +14,11 @@ impl Log {
         self.when_safe(reply_action(ticket, reply));
     }
 
+    /// As [`Log::reply`], but never without the witnesses that a commit needs.
+    pub fn reply_as_to_commit(&mut self, ticket: Ticket, reply: Reply) {
+        self.when_witnessed_by_quorum(reply_action(ticket, reply));
+    }
+
     /// Fails the job, unless it has ended already or may have published in object storage. A query whose
     /// lookup is too large starts over without lookups instead.
     pub fn fail(&mut self, job: JobId, failure: Failure) {

@@ -74,8 +74,8 @@ pub(super) fn absence(catalog: &Catalog, fleet: &Fleet) -> Option<String> {
         format!("worker {}: {reason}", member.address)
     });
     Some(format!(
-        "a commit or a drop cannot be confirmed until {shortfall} more of the workers can record it \
-         on their disks ({}); {ADVICE}",
+        "a cancel, a commit or a drop cannot be confirmed until {shortfall} more of the workers can \
+         record it on their disks ({}); {ADVICE}",
         Vec::from_iter(reasons).join(", "),
     ))
 }

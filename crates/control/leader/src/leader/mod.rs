@@ -547,7 +547,7 @@ impl Leader {
                 if let Some((job, None)) = cluster.catalog().jobs().named(&name) {
                     cluster.log.fail(job.id, Failure::Cancelled);
                 }
-                return status::tell_of_job(ticket, &name, jobs, &mut cluster.proposer());
+                return status::tell_of_cancel(ticket, &name, jobs, &mut cluster.proposer());
             }
             Request::CancelOwn(own) => {
                 let named = cluster.catalog().jobs().named(&own.name);
@@ -562,7 +562,7 @@ impl Leader {
                     cluster.log.abandon(job, reason);
                     cluster.log.fail(job, Failure::Cancelled);
                 }
-                return status::tell_of_job(ticket, &name, jobs, &mut cluster.proposer());
+                return status::tell_of_cancel(ticket, &name, jobs, &mut cluster.proposer());
             }
             Request::Scrub => Ok(Response::Scrubbing(maintenance.scrub(cluster.outbox))),
             Request::Retire(address, losses) => {

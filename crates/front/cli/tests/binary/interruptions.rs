@@ -17,10 +17,12 @@ fn a_cancelled_join_publishes_nothing() {
     let (cluster, shell, join) = stalled_join("--stall-timeout 10m");
     assert_eq!(shell.json("job j")["state"], "running");
     assert_eq!(shell.json("status")["jobs"][0]["job"], "j");
-    assert_eq!(shell.json("cancel j")["state"], "cancelled");
+    shell.fails("cancel j", 3, &["cannot be confirmed"]);
     assert_eq!(join.exits(1).json().unwrap()["state"], "cancelled");
     cluster.workers().for_each(|worker| cluster.resume(worker));
     assert_eq!(shell.json("job j")["state"], "cancelled");
+    cluster.wait_until_up().unwrap();
+    assert_eq!(shell.json("cancel j")["state"], "cancelled");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
 

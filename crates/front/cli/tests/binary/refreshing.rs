@@ -296,7 +296,7 @@ fn a_refresh_can_be_cancelled_and_outlives_its_leader() {
     let cancelled = shell.spawn_job(&command, "first");
     let second = shell.spawn_job(&command, "second");
     assert_eq!(shell.json("status")["jobs"].as_array().unwrap().len(), 2, "no stage is listed");
-    shell.ok("cancel first");
+    shell.fails("cancel first", 3, &["cannot be confirmed"]);
     cancelled.exits(1);
     cluster.restart(cluster.leader().unwrap()).unwrap();
     cluster.workers().for_each(|worker| cluster.resume(worker));

@@ -217,13 +217,23 @@ fn a_restored_copy_of_a_cluster_does_not_commit_a_job_that_the_original_has_repo
 /// The copy has committed for a client of its own.
 #[test]
 fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed_to_a_repeat() {
+    cancel_after_a_copy_has_committed(ServerMode::Normal);
+}
+
+#[test]
+fn a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_committed_it() {
+    cancel_after_a_copy_has_committed(ServerMode::Down);
+}
+
+fn cancel_after_a_copy_has_committed(store: ServerMode) {
     let (lake, _cluster) = Lake::on_cluster();
     let flags = "--job-id night --stall-timeout 10m";
     let join = lake.join_up_to(Gate::Inspections, flags);
     python(&lake, COMMIT_AS_A_COPY);
     lake.shell.spawn("cancel night").wait();
-    lake.release(ServerMode::Normal);
+    lake.release(store);
     let code = join.wait().code;
+    lake.s3.set_mode(ServerMode::Normal).unwrap();
     lazyjoin_testbed::known_issue("K12", "it fails", || assert_ne!(code, Some(1), "it fails"));
     for line in [&format!("{JOIN} {flags}"), "job night"] {
         let report = lake.shell.json(line);

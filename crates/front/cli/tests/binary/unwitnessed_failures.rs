@@ -76,7 +76,11 @@ fn a_cancelled_join_does_not_commit_for_a_client_that_has_missed_the_cancel() {
     // The answer to its last poll must not tell it of the cancel.
     std::thread::sleep(std::time::Duration::from_secs(1));
     forget_failure(&cluster, &shell, || {
-        wait_until(|| shell.spawn("cancel j").wait().code == Some(0))
+        wait_until(|| {
+            assert_ne!(shell.spawn("cancel j").wait().code, Some(0), "no witness has the cancel");
+            let told = shell.spawn("job j --json").wait().json();
+            told.is_some_and(|it| it["state"] == "cancelled")
+        })
     });
     join.signal(libc::SIGCONT);
     let code = join.wait().code;
