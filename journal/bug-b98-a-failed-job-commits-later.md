@@ -68,5 +68,6 @@ A model that reviewed it, by reading, faulted that proof in part. Promise 3 dema
 So `cancel` now exits with 0 only once the witnesses of a commit have recorded the failure, and with 3 otherwise. The job stops all the same, and a repeat confirms that when they are back.
 The job's own command and `job` still report it as cancelled, like any failure, so that form stays open with the middle way. The expected failure now first demands that `cancel` does not exit with 0.
 Two tests that cancel while every worker is paused expected exit code 0, and now expect 3: `a_cancelled_join_publishes_nothing` and `a_refresh_can_be_cancelled_and_outlives_its_leader`.
+The simulator's clients ask for ever, so 8 of 4,400 seeds then hung in such a cancel. That client now gives up, but only if the failure is logged and under two fifths of the witnesses are sound.
 
 That model also found [B144](bug-b144-an-unclaimed-job-locks-its-table.md) and [B152](bug-b152-an-unclaimed-job-looks-once.md), and that the four tests in which files outlast a restore had come to cover only a job with a client. Each now runs with one and without.

@@ -19,8 +19,8 @@ use crate::data::{self, Content};
 use crate::disk::File;
 use crate::env::{Milestone, Trigger, trace};
 use crate::host::{address, host_at};
+use crate::oracle::{replies, retirements, shortages};
 use crate::world::World;
-use crate::{oracle::replies, oracle::retirements};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_WAIT: Duration = Duration::from_secs(1);
@@ -119,11 +119,17 @@ pub fn step(world: &mut World) {
 /// Has the oracle check a reply, and lets the client that waits for it choose its next request.
 pub fn deliver_reply(world: &mut World, ticket: Ticket, reply: Reply) {
     replies::check_reply(world, ticket, &reply);
-    if matches!(reply, Err(Refusal::Unconfirmed(_))) {
-        return world.env.count("path: a reply lacked its witnesses".into());
+    let is_unconfirmed = matches!(reply, Err(Refusal::Unconfirmed(_)));
+    if is_unconfirmed {
+        world.env.count("path: a reply lacked its witnesses".into());
     }
     let is_asker = |client: &Client| client.sent.is_some_and(|sent| sent.ticket == ticket);
     let Some(at) = world.clients.iter().position(is_asker) else { return };
+    // Such a cancel exits with 3. Every other request is sent again.
+    let gives_up = |request| shortages::cannot_confirm_cancel(world, request);
+    if is_unconfirmed && !world.clients[at].request.as_ref().is_some_and(gives_up) {
+        return;
+    }
     let next = match (world.clients[at].operations[0].clone(), reply) {
         (Operation::Run(_, files), Ok(Response::Job(job))) => follow(world, at, &job, &files),
         (Operation::Abandon(_, files), Ok(Response::Job(job))) => {

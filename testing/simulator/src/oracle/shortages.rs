@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::Job;
-use lazyjoin_model::Work;
+use lazyjoin_model::{Outcome, Work};
+use lazyjoin_protocol::client::Request;
 
 use super::endings::{can_supply, input_files, is_emptied};
 use crate::fault::FaultKind::{
@@ -77,6 +78,13 @@ pub(super) fn is_short_of_witnesses(world: &World, present: impl Fn(&Host) -> bo
     let latest = history.witness_sets.values().next_back();
     let mut sets = latest.into_iter().flat_map(|it| it.next.iter().chain([&it.current]));
     sets.any(|set| 5 * set.iter().filter(counts).count() < 2 * set.len())
+}
+
+/// Whether the request is a cancel that has stopped its job, and too few sound workers are left to witness that.
+pub fn cannot_confirm_cancel(world: &World, request: &Request) -> bool {
+    let Request::Cancel(name) = request else { return false };
+    matches!(world.quorum.catalog.jobs().named(name), Some((_, Some(Outcome::Failed(_)))))
+        && is_short_of_witnesses(world, Host::is_healthy)
 }
 
 /// Whether anything is amiss that could keep a worker from witnessing a commit.
