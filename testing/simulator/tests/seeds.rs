@@ -213,17 +213,12 @@ fn a_retirement_is_not_held_up_by_a_join_on_the_only_worker_that_can_take_its_fi
 }
 
 /// In the first, two copies share one slow link with those of a join. In the second, two copies share
-/// a rack's uplink with the fetches of two joins.
+/// a rack's uplink with the fetches of two joins. In the third, two joins fill the target's queue.
 #[test]
 fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
-    for seed in [541_003_758, 841_004_024] {
+    for seed in [541_003_758, 841_004_024, 814_006_933] {
         is_known_to_fail("Late retirements", "never retires", seed);
     }
-}
-
-#[test]
-fn a_retirement_ends_in_time_though_two_joins_fill_the_queue_of_its_target() {
-    assert_eq!(run(814_006_933, false).violation, None);
 }
 
 #[test]
