@@ -33,7 +33,7 @@ const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/3");
 pub struct Base<'a> {
     pub record: &'a Record,
     pub table: &'a Table,
-    /// Whether no other job has replaced or dropped it, and its copies are placed as the refresh wants.
+    /// Whether it is sure that no job has replaced or dropped it, and its copies are placed as the refresh wants.
     pub is_current: bool,
     pub is_reachable: &'a dyn Fn(&TableFile) -> bool,
     /// The most classes that every worker has the memory to keep as a set.

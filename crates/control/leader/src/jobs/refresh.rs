@@ -1,10 +1,10 @@
 //! Carries out what the `refresh` crate decides: it logs courses, starts stages, and hands over to the
 //! commit. It keeps no state, since the catalog has all of it.
 
-use lazyjoin_catalog::{Job, StageCommand, StageOf, Version};
+use lazyjoin_catalog::{Catalog, Job, StageCommand, StageOf, Version};
 use lazyjoin_model::{
-    Change, Failure, JobId, JobRequest, Plan, Reason, Record, Redundancy, Refreshed, StagePlan,
-    Summary, Table, TableFile, Work,
+    Change, Failure, JobId, JobRequest, Plan, Reason, Record, Redundancy, RefreshKind, Refreshed,
+    StagePlan, Summary, Table, TableFile, Work,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
 use rand::Rng;
@@ -93,6 +93,10 @@ pub(crate) fn forecast(
     rule: Redundancy,
     cluster: Observer,
 ) -> Refreshed {
+    // The results of its earlier stages do not exist yet.
+    if matches!(&request.work, Work::Join(join) if !join.is_refreshable_in_part()) {
+        return Refreshed { kind: RefreshKind::Full, reason: Reason::Query.to_string() };
+    }
     with_base(base, Patience::new(rule, request.stall_timeout, cluster), cluster, |base| {
         Course::new(base, &inputs(request, plan, cluster)).describe(base)
     })
@@ -102,8 +106,15 @@ pub(crate) fn forecast(
 pub(crate) type BaseParts<'a> = (&'a Record, &'a Table, bool);
 
 /// `rule` is the one by which the refresh must place its copies.
-pub(crate) fn parts_of(base: &Version, is_named: bool, rule: Redundancy) -> BaseParts<'_> {
-    let is_current = is_named && base.redundancy.is_none_or(|it| it == rule);
+pub(crate) fn parts_of<'a>(
+    base: &'a Version,
+    is_named: bool,
+    rule: Redundancy,
+    catalog: &Catalog,
+) -> BaseParts<'a> {
+    // A later recovery may learn that a restored version had been dropped or replaced.
+    let is_restored = base.table.origin.is_none() && base.order.epoch != catalog.recovery().epoch();
+    let is_current = is_named && !is_restored && base.redundancy.is_none_or(|it| it == rule);
     (base.record.as_deref().expect("a base has a record"), &base.table, is_current)
 }
 
@@ -111,7 +122,8 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
     let course = job.refresh.as_ref().and_then(|it| it.course.as_deref());
     let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
     let base = cluster.catalog().base_of(job.id).expect("it knows its base");
-    let base = base.map(|(version, is_named)| parts_of(version, is_named, job.redundancy));
+    let base = base
+        .map(|(version, is_named)| parts_of(version, is_named, job.redundancy, cluster.catalog()));
     with_base(base, Patience::of(job, cluster), cluster, |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(

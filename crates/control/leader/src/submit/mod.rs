@@ -316,7 +316,7 @@ impl Submission {
             None => cluster
                 .catalog()
                 .base_named(&request.into)
-                .map(|it| refresh::parts_of(it, true, redundancy)),
+                .map(|it| refresh::parts_of(it, true, redundancy, cluster.catalog())),
         };
         let verdict =
             || refresh::forecast(request, &planned.plan, base, redundancy, cluster.observer());

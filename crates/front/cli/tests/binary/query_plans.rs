@@ -216,3 +216,14 @@ fn a_lookup_that_is_too_large_for_the_workers_fails_with_advice() {
     assert!(error.is_bad_input() && error.to_string().contains("more --memory"), "{error}");
     crate::harness::assert_within_memory(&setting.cluster);
 }
+
+#[test]
+fn the_dry_run_of_a_refresh_with_earlier_stages_says_that_it_is_full() {
+    let (_cluster, shell) = crate::harness::cluster_with_tables(2);
+    let counts = "SELECT id, count(*) AS n FROM scans GROUP BY id";
+    let refresh =
+        format!("sql `SELECT n, count(*) AS m FROM ({counts}) GROUP BY n` --into r --refresh");
+    shell.ok(&refresh);
+    let forecast = shell.json(&format!("{refresh} --dry-run"));
+    assert_eq!(forecast["refresh"], "full", "{forecast}");
+}

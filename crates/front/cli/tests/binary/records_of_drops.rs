@@ -139,3 +139,20 @@ fn the_id_of_an_unchanged_refresh_does_not_run_again_after_a_recovery() {
     assert_is_spent(&shell, &refresh("tuesday"), "tuesday");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
+
+/// A later recovery may withdraw the restored version, and must not take the refresh with it.
+#[test]
+fn a_refresh_of_a_restored_table_commits_a_version_of_its_own() {
+    let (cluster, shell) = cluster(2);
+    shell.load_samples();
+    let refresh = "join scans parcels --on id --into t --refresh";
+    shell.ok(refresh);
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    let restored = version(&shell, "t");
+    for kind in ["incremental", "unchanged"] {
+        assert_eq!(shell.json(refresh)["refresh"], kind);
+    }
+    assert_ne!(version(&shell, "t"), restored);
+    shell.check_table("t", "inner");
+}
