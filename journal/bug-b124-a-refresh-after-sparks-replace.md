@@ -12,6 +12,8 @@ In Iceberg the UUID stays, but the main branch begins anew. The mark does not co
 
 **Limits.** `INSERT OVERWRITE` changes rows and not the table, so the next refresh is full, as documented. An Iceberg table that was replaced and written again, and whose replacing snapshot has expired, looks the same as that.
 
+**Later.** These checks let [too much](bug-b148-a-join-revives-a-refreshs-mark.md) and [too little](bug-b149-a-refresh-is-refused-after-ordinary-writes.md) through, and now read the table's history.
+
 **Cost.** One more search of the log's `txn` actions.
 
 **Tests.** `a_refresh_does_not_overwrite_a_delta_table_that_spark_has_replaced`, and its twin for Iceberg, in `cli/tests/binary/table_upkeep.rs`. With Spark, both refreshes now exit with 2.

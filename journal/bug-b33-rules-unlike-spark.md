@@ -30,5 +30,6 @@ The test is `a_remainder_by_zero_is_refused_as_in_spark`.
 
 Every reader gets the padded value, and a constraint must be true of the table's rows. So it is Spark's `INSERT` that errs: it refuses `'ab'` under `c = 'ab'`, and stores rows on which its own `UPDATE` fails.
 To copy it would bring this very bug back. The expected failure demanded that, and is replaced by `a_check_sees_a_char_with_its_padding_as_readers_do`, which pins four of these verdicts.
+A model that reviewed it repeated two of the cases with Spark, and agreed with the verdict and with the reversal of the test.
 
 The same model saw that `fitting_a_table` no longer sent a null struct through the fit. It now has one with a nullable member.

@@ -21,6 +21,6 @@ It proposed to record each commit's sequence number, but the records that exist 
 An overwritten commit is in none of them. This costs reads only while a loss is suspected.
 The test is `an_iceberg_snapshot_that_expired_after_its_table_was_replaced_is_not_called_lost`.
 
-If those files had been deleted too, the false report remained. Records now [have the sequence number](bug-k1-a-writer-with-no-condition.md#iceberg-now-reports-it-after-an-expiry), and a commit of version 1 gets no record.
+If those files had been deleted too, the false report remained. Records now [have the sequence number](bug-k1-a-writer-with-no-condition.md#iceberg-now-reports-it-after-an-expiry), and a commit of version 1 has [the number of its file](bug-b151-an-erased-commit-in-format-1.md).
 A record of an earlier release counts only if every metadata file back to the first can be read. So its loss goes unreported in a table of over 100 versions. The same test now also deletes the first file.
 Both tests here pretend that a commit was of version 1, so they now strip the number from its record too.

@@ -24,3 +24,7 @@ Three ways out remain, and none serves.
 Any expired snapshot used to silence the report for good. A record now has its commit's sequence number. A table gives each number once, so the commit was erased if another snapshot has that number, or nobody has taken it.
 The report thus lasts until the rival's own snapshot expires. It costs one read for each of the last 16 commits whose snapshot is gone.
 The test is `an_erased_iceberg_commit_is_reported_though_other_snapshots_have_expired` in `cli/tests/binary/table_upkeep.rs`.
+
+## Review
+
+A model that reviewed it found the proof sound: a rival that has only listed leaves no trace, and its write has no condition. It also found that format version 1 had no report, [which is fixed](bug-b151-an-erased-commit-in-format-1.md).

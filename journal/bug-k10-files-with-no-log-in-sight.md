@@ -12,3 +12,7 @@
 To refuse step 4 is to refuse step 1, which is every plain folder. Names such as `part-00000-UUID.c000.snappy.parquet` do not help, since Spark gives them to plain files too.
 
 `unmarked_files_of_a_table_whose_log_is_out_of_sight_are_refused` in `cli/tests/binary/table_upkeep.rs` is expected to fail.
+
+## Review
+
+A model that reviewed it found the proof sound: the two folders answer every request alike.

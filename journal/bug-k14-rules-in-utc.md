@@ -29,4 +29,6 @@ Our first version also cast an interval that met a timestamp, because Arrow call
 Java's abbreviations, such as `PST`, now mean what they do in Spark. An offset with seconds, which no place has today, is refused by name. The test is `a_table_may_state_its_zone_as_an_offset_with_a_prefix`.
 
 **Why a partition with no zone cannot be read better.** A writer in UTC that stores 18:00 UTC, and one in Los Angeles that stores 18:00 there, leave the same text in the log. The data files do not have the column.
-So no reader of the log can be right for both, and Spark itself reads the text in the zone of whoever asks. Refusing it would refuse every such table of `deltalake`, which means UTC. The property supplies the missing fact.
+So no reader of the log can be right for both, and Spark itself reads the text in the zone of whoever asks. Refusing it would refuse every such table of a Spark in UTC. The property supplies the missing fact.
+
+**Review.** A model that reviewed it found the main claim sound: the text in the log does not give the zone. We had argued that a refusal would hit `deltalake`'s tables. It need not, since a commit names its engine. The tables of a Spark in UTC are reason enough.

@@ -15,6 +15,8 @@ Leaving out the manifest's ranges also worked, but broke Spark's `manifests` tab
 **DuckDB 1.4.0.** It skips a chunk of strings that has a count of nulls and no bounds, even for `s = 'a'`. We give no bounds if the greatest value begins with 64 bytes that cannot be raised.
 Such a chunk now has no statistics at all, and DuckDB 1.4.0 finds its rows. A longer bound would have had no limit.
 
-**Cost.** Such files are not skipped by those columns. Merging decodes a row group with such a chunk, unless it is too large for that. Then it is copied, and the merged file has no statistics in its table, which a Delta table with an identity column refuses.
+**Cost.** Such files are not skipped by those columns. A merged file at first lost the statistics of all its columns ([B153](bug-b153-a-merged-file-with-no-statistics.md)).
+
+**Review.** A model that reviewed it found the bug not wholly fixed: the missed partition of NaN stays a known issue.
 
 **Tests.** `an_iceberg_manifest_states_nothing_by_which_spark_would_skip_a_nan` and `a_footer_states_no_counts_for_strings_that_have_no_bounds` in `cli/tests/binary/table_upkeep.rs`.

@@ -11,15 +11,24 @@ It costs one more reading of the table's metadata, and one more rename and sync.
 
 The test is `no_commit_lands_in_a_table_that_was_made_again_in_a_file_system` in `cli/tests/binary/commit_safety.rs`.
 
-## Object stores: no fix is possible
+A model that reviewed it found this sound by reading, provided that the log's folder goes. Deleting only its visible files would leave the staged one, and the fault with it.
+
+## Object stores with no atomic rename: no fix is possible
+
+This covers ordinary S3 buckets.
 
 1. Both formats define version N as the object of a fixed name. So some request R of ours creates that name.
 2. The network may hold R for any time after we have sent it, and our process may be dead by then. So only R's own conditions can stop it.
 3. Take two histories. In one, R arrives at the table that it was made for. In the other, that table is first deleted, and another gets versions 0 to N-1. R must succeed in the first, or no join could commit.
 4. A put, and the completion of a multipart upload, can have a condition only on their own key, which is absent in both. Deleting objects aborts no upload. So R succeeds in the second too.
-5. Only a copy or a composition depends on another object. S3, Azure and Google do not promise that it reads its source and creates its target at one instant, so step 3 applies between the two.
+5. In such a store only a copy or a composition depends on another object. S3 does not promise that it reads its source and creates its target at one instant, so step 3 applies between the two.
    It was also [tried](bug-new-an-intent-and-another-table.md#a-conditional-copy-was-tried-and-loses-commits): a server ignored the copy's condition, and a rival's commit was silently lost.
 6. Deleting the entry afterwards needs a live process, and would leave a gap under any commit that was built on it.
 
 A signature's expiry bounds the delay by a clock, but a table can be made again in less. A catalog removes the fault, since it checks the table's UUID in the same step.
 `a_write_that_has_landed_in_another_table_is_not_reported_as_committed` in `table_logs.rs` demands exit code 3, and has the expected failure again.
+
+## Object stores with an atomic rename: open
+
+The proof first claimed all object stores. A model that reviewed it found that too broad. Step 5 overlooked the renames of Azure with a hierarchical namespace and of S3's directory buckets, and Google's move of an object.
+Each can require an absent target, so the fix for file systems may carry over. That is from the model's memory of those interfaces. Nobody has run it or tried that fix.

@@ -16,3 +16,5 @@ We counted on Hadoop 3.5.0, with three data nodes and default settings.
 A first try read the counters through JMX, whose answers lag, and its control failed. No power was cut.
 
 **Test.** `check_syncs` in `testing/stores/stores.py` would notice a release of the library that stops asking. The manual is corrected.
+
+**Review.** A model that reviewed it agreed, from the library's code and the test's control. It did not repeat the counts.

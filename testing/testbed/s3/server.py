@@ -90,11 +90,15 @@ class Server:
             self.written.add(request["PATH_INFO"])
             self.refused += 1
             return refuse(respond, "409 Conflict", "ConditionalRequestConflict")
-        if self.mode == "unrouted" and "/namespaces/" in request["PATH_INFO"]:
+        if self.mode == "undeletable" and (request["REQUEST_METHOD"] == "DELETE" or request["QUERY_STRING"].startswith("delete")):
+            request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+            return refuse(respond, "403 Forbidden", "AccessDenied")
+        if self.mode in ["unrouted", "unroutedinjson"] and "/namespaces/" in request["PATH_INFO"]:
+            body = b"404 page not found" if self.mode == "unrouted" else b'{"error": {"code": 404, "message": "Not found"}}'
             self.mode = "normal"
             self.refused += 1
             respond("404 Not Found", [("Content-Type", "text/plain")])
-            return [b"404 page not found"]
+            return [body]
         if self.mode == "cutting" and request["REQUEST_METHOD"] == "PUT" and request["PATH_INFO"] not in self.cut:
             return self.cut_write(request, respond)
         step = step_of(request)

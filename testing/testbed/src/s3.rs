@@ -56,6 +56,10 @@ pub enum ServerMode {
     Conflicting,
     /// A gateway answers the next request for a catalog's table with a plain 404. The mode is then normal.
     Unrouted,
+    /// The same with an `error` object of the gateway's own.
+    UnroutedInJson,
+    /// It denies every deletion.
+    Undeletable,
     /// It refuses every write, even an empty one, as a bucket over its quota does.
     Full,
     /// It denies a write over an object, as Google's store does to a writer that may not delete.

@@ -106,6 +106,13 @@ pub struct ColumnStats {
     pub bounds: Option<(Scalar, Scalar)>,
 }
 
+impl ColumnStats {
+    /// Each row gives a leaf a value. So the default, which counts none, stands for statistics that are not known.
+    pub fn covers(&self, rows: u64) -> bool {
+        self.values > 0 || rows == 0
+    }
+}
+
 impl PartitionField {
     /// The field of a table that is partitioned by a column's own values.
     pub fn identity(column: &str) -> PartitionField {

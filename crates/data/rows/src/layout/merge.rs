@@ -42,7 +42,7 @@ pub struct MergeSource<'a> {
 
 pub struct Merged {
     pub stats: lazyjoin_model::FileStats,
-    /// Empty if a source had no statistics.
+    /// Empty if a source had no statistics at all.
     pub columns: Vec<ColumnStats>,
 }
 
@@ -108,9 +108,7 @@ fn append_file(
         .max(COPIED_BYTES_MIN);
     // A row of a result can be twice as long as any that may be read, however well it compresses.
     let is_large = |group: &parquet::file::metadata::RowGroupMetaData| {
-        // A copied chunk with no statistics would leave the file with no totals for the other columns either.
-        let stated = group.columns().iter().filter(|it| it.statistics().is_some()).count();
-        ([0, group.num_columns()].contains(&stated) && group.compressed_size() as u64 >= bytes_min)
+        group.compressed_size() as u64 >= bytes_min
             || group.total_byte_size() as usize >= input_row_bytes_max() / 2
     };
     let (large, small): (Vec<_>, Vec<_>) = (input.non_empty_groups().into_iter())

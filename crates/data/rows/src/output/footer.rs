@@ -49,8 +49,8 @@ pub struct Footer {
     records: Spool,
     /// The footer's bytes that follow the last record's chunk.
     unrecorded: Vec<u8>,
-    /// The statistics of each leaf over all row groups, unless one was copied that had none.
-    pub totals: Option<Vec<ColumnStats>>,
+    /// The statistics of each leaf over all row groups, unless one was copied that had none for it.
+    pub totals: Vec<Option<ColumnStats>>,
 }
 
 /// A column chunk that has been written.
@@ -73,7 +73,7 @@ impl Footer {
     pub fn new(fields: &[Field], scratch: Box<dyn Scratch>) -> Result<Footer> {
         let (root, hints) = schema::footer_parts(fields)?;
         let descriptor = Arc::new(SchemaDescriptor::new(root));
-        let totals = Some(vec![ColumnStats::default(); descriptor.num_columns()]);
+        let totals = vec![Some(ColumnStats::default()); descriptor.num_columns()];
         let (records, unrecorded) = (Spool::new(scratch), Vec::new());
         Ok(Footer { descriptor, hints, groups: 0, rows: 0, records, unrecorded, totals })
     }
@@ -101,12 +101,12 @@ impl Footer {
             let lengths = parts.map(|part| (part.len() as u32).to_le_bytes());
             self.records.push(&[lengths.as_flattened(), parts[0], parts[1], parts[2]])?;
             bytes.clear();
-            match (&mut self.totals, chunk.statistics) {
-                (Some(totals), Some(more)) => {
+            match (&mut self.totals[at], chunk.statistics) {
+                (Some(total), Some(more)) => {
                     let bytes = chunk.end - chunk.start;
-                    statistics::add(&mut totals[at], &ColumnStats { bytes, ..more })
+                    statistics::add(total, &ColumnStats { bytes, ..more })
                 }
-                _ => self.totals = None,
+                _ => self.totals[at] = None,
             }
         }
         let mut group = Struct::after(1, bytes);

@@ -387,7 +387,11 @@ impl<'a> SegmentWriter<'a> {
     pub fn finish_file(mut self) -> Result<(WrittenFile, &'a mut dyn Write), JoinError> {
         self.end_group()?;
         let (rows, parts_max) = (self.footer.rows, self.footer.groups.max(1) as u32);
-        let columns = self.footer.totals.take().unwrap_or_default();
+        let totals = std::mem::take(&mut self.footer.totals);
+        let columns = match totals.iter().any(Option::is_some) {
+            true => totals.into_iter().map(Option::unwrap_or_default).collect(),
+            false => Vec::new(),
+        };
         self.footer.finish(&mut self.sink)?;
         self.sink.out.flush().map_err(JoinError::Write)?;
 

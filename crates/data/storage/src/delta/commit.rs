@@ -156,9 +156,9 @@ pub(super) fn build(
     Ok(text)
 }
 
-/// The refresh whose rows this job would replace.
+/// The refresh whose mark this job would replace.
 pub(super) fn replaced_refresh(write: &TableWrite, log: Option<&Log>) -> Result<Option<JobId>> {
-    log.filter(|_| write.mode.replaces_all()).map_or(Ok(None), Log::last_refresh)
+    log.filter(|_| write.mode.replaces_all()).map_or(Ok(None), Log::marked_refresh)
 }
 
 fn commit_info(

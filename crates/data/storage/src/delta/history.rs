@@ -66,23 +66,63 @@ impl Log {
         other.map_or(Ok(None), |name| self.receipt(&name))
     }
 
-    /// The refresh that made the table. Spark's `REPLACE TABLE` keeps the `txn` actions, but gives the table a new id.
-    pub fn last_refresh(&self) -> Result<Option<JobId>> {
-        let number = |name| {
-            let version = guarded(|| self.snapshot.get_app_id_version(name, &*self.engine))?;
-            Result::Ok(version.filter(|&it| it != 0).map(|it| it as u64))
-        };
-        let Some(job) = number(LAST_REFRESH)?.map(JobId) else { return Ok(None) };
-        let is_same_table = match number(REFRESHED_TABLE)? {
-            Some(hash) => hash == id_hash(self.id()),
-            None => self.id_at_commit_of(job)?.is_none_or(|it| it == self.id()),
-        };
-        Ok(is_same_table.then_some(job))
+    /// The refresh that the table names, though another program may have replaced the table since.
+    pub fn marked_refresh(&self) -> Result<Option<JobId>> {
+        Ok(self.transaction_number(LAST_REFRESH)?.map(JobId))
     }
 
-    /// The table's id when a job committed, if the log still has that version.
-    fn id_at_commit_of(&self, job: JobId) -> Result<Option<String>> {
-        let Some((_, version)) = self.commit_where(|it| it.job == job)? else { return Ok(None) };
+    /// The refresh that made the table. Spark's `REPLACE TABLE` keeps the `txn` actions, but gives the table a new id.
+    pub fn last_refresh(&self) -> Result<Option<JobId>> {
+        let Some(job) = self.marked_refresh()? else { return Ok(None) };
+        let (mut then, now) = (self.transaction_number(REFRESHED_TABLE)?, id_hash(self.id()));
+        if then != Some(now)
+            && let Some((_, version)) = self.commit_where(|it| it.job == job)?
+        {
+            if then.is_none() {
+                then = self.id_at(version)?.map(|it| id_hash(&it));
+            }
+            if let Some(hash) = then.filter(|&it| it != now) {
+                return match self.only_merges_changed_id(version + 1, hash) {
+                    // The log no longer shows what changed it.
+                    Err(Fault::Unreadable(_)) => Ok(None),
+                    outcome => Ok(outcome?.then_some(job)),
+                };
+            }
+        }
+        Ok(then.is_none_or(|it| it == now).then_some(job))
+    }
+
+    fn transaction_number(&self, name: &str) -> Result<Option<u64>> {
+        let version = guarded(|| self.snapshot.get_app_id_version(name, &*self.engine))?;
+        Ok(version.filter(|&it| it != 0).map(|it| it as u64))
+    }
+
+    /// Whether nothing but merges, from version `first` on, led from the id with this `hash` to the present one.
+    /// A `MERGE` of delta-rs gives the table a new id if it adds a column.
+    fn only_merges_changed_id(&self, first: u64, mut hash: u64) -> Result<bool> {
+        let range = CommitRange::builder_for(self.snapshot.table_root(), first);
+        let range =
+            guarded(|| range.with_end_version(self.snapshot.version()).build(&*self.engine))?;
+        let actions = [DeltaAction::Metadata, DeltaAction::CommitInfo];
+        let mut commits = guarded(|| range.commits(self.engine.clone(), None, &actions))?;
+        while let Some(commit) = guarded(|| commits.next().transpose())? {
+            let mut batches = guarded(|| commit.get_actions(&*self.engine))?;
+            let (before, mut is_merge) = (hash, false);
+            while let Some(batch) = guarded(|| batches.next().transpose())? {
+                for row in json_rows(batch)? {
+                    hash = row["metaData"]["id"].as_str().map_or(hash, id_hash);
+                    is_merge |= row["commitInfo"]["operation"] == "MERGE";
+                }
+            }
+            if hash != before && !is_merge {
+                return Ok(false);
+            }
+        }
+        Ok(hash == id_hash(self.id()))
+    }
+
+    /// The table's id at a version, if the log still has that.
+    fn id_at(&self, version: u64) -> Result<Option<String>> {
         let then = Snapshot::builder_for(self.snapshot.table_root()).at_version(version);
         match guarded(|| then.build(&*self.engine)) {
             Err(Fault::Unreadable(_)) => Ok(None),

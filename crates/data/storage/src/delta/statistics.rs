@@ -37,7 +37,9 @@ enum Member<'a> {
 pub(crate) fn statistics_json(file: &DataFile, leaves: &[StoredLeaf], indexed: usize) -> String {
     let mut all = Statistics { num_records: file.rows, ..Statistics::default() };
     let columns = leaves.iter().zip(&file.columns).filter(|(leaf, _)| leaf.is_value);
-    for (StoredLeaf { path, .. }, stats) in columns.take(indexed) {
+    for (StoredLeaf { path, .. }, stats) in
+        columns.take(indexed).filter(|(_, it)| it.covers(file.rows))
+    {
         insert(&mut all.null_count, path, stats.nulls.to_string());
         // For Spark, NaN is greater than any number, and JSON cannot say NaN.
         let bounds = stats.bounds.as_ref().filter(|_| stats.nans == 0);

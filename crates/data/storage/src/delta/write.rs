@@ -155,9 +155,13 @@ pub(crate) async fn intend(
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
         let refresh = commit::replaced_refresh(write, log)?;
-        Ok((changing.unwrap_or_default(), target.definition.partition_keys()?, token, refresh))
+        let maker =
+            log.filter(|_| write.refreshes.is_some()).map_or(Ok(None), Log::last_refresh)?;
+        let (keys, has_symlinks) =
+            (target.definition.partition_keys()?, log.map_or(Ok(false), Log::has_symlinks)?);
+        Ok((changing.unwrap_or_default(), keys, token, refresh, maker, has_symlinks))
     });
-    let (changing, partition_keys, token, refresh) = checked.await?;
+    let (changing, partition_keys, token, refresh, maker, has_symlinks) = checked.await?;
     opened.close().await?;
     *replaced_refresh = refresh;
     for version in changing {
@@ -172,7 +176,7 @@ pub(crate) async fn intend(
         }
     }
     if let Some(latest) = latest {
-        check_refreshable(write, refresh).map_err(|why| conflict(write, latest, why))?;
+        check_refreshable(write, maker).map_err(|why| conflict(write, latest, why))?;
     }
     let empty = Some(Scalar::Text(String::new()));
     for (at, (_, field)) in partition_keys.iter().enumerate() {
@@ -184,6 +188,9 @@ pub(crate) async fn intend(
             ))
             .into());
         }
+    }
+    if has_symlinks {
+        warnings.extend(symlinks::warn_if_unwritable(bucket, &write.table).await?);
     }
     Ok(Found::Ready(Intent { token, ..intent }))
 }

@@ -83,9 +83,11 @@ impl RestCatalog {
             Some(body) => self.send(Method::POST, &url, JSON, body.to_string().into()).await,
             None => self.send(Method::GET, &url, JSON, Vec::new()).await,
         }?;
-        // A gateway that has no route says so too, but without the protocol's error.
-        let is_catalogs =
-            || super::metadata::parse_json(&response.body).is_ok_and(|it| it["error"].is_object());
+        // A gateway that has no route says so too, but without the protocol's type of error.
+        let is_catalogs = || {
+            super::metadata::parse_json(&response.body)
+                .is_ok_and(|it| it["error"]["type"].is_string())
+        };
         match response.status == StatusCode::NOT_FOUND && !is_catalogs() {
             true => Err(Fault::StorageUnavailable(format!(
                 "something other than the Iceberg catalog `{}` answered 404 Not Found",

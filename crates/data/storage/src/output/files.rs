@@ -116,7 +116,12 @@ pub(super) async fn publish(
         let line = ListedFile {
             partition: file.partition.iter().map(text_of).collect(),
             stats: delta::statistics_json(&file, &leaves, delta::INDEXED_COLUMNS),
-            columns: leaves.iter().zip(&file.columns).map(column).collect(),
+            columns: leaves
+                .iter()
+                .zip(&file.columns)
+                .filter(|(_, it)| it.covers(file.rows))
+                .map(column)
+                .collect(),
             path: file.path,
             rows: file.rows,
             bytes: file.bytes,

@@ -21,7 +21,7 @@ const RECORD_BYTES_MAX: usize = 1024;
 const LOSSES_NAMED_MAX: usize = 10;
 
 /// The records of the commits to one table that were reported. Each holds the name of its job, and in
-/// Iceberg a second line with its sequence number.
+/// Iceberg a second line with its slot, such as its sequence number.
 pub(crate) struct CommitRecords {
     bucket: Bucket,
     folder: Url,
@@ -33,13 +33,8 @@ impl CommitRecords {
         CommitRecords { bucket: bucket.clone(), folder: metadata.hidden_folder() }
     }
 
-    pub async fn add(
-        &self,
-        version: u64,
-        job_name: &str,
-        sequence_number: Option<i64>,
-    ) -> Result<()> {
-        let text = sequence_number.map_or(job_name.into(), |it| format!("{job_name}\n{it}"));
+    pub async fn add(&self, version: u64, job_name: &str, slot: Option<String>) -> Result<()> {
+        let text = slot.map_or(job_name.into(), |it| format!("{job_name}\n{it}"));
         match self.bucket.create(&self.url(version), text.into()).await {
             // The commit stands, and a store that refuses the record would keep it from being reported.
             Err(Fault::StorageRefused(reason)) => {
@@ -50,12 +45,12 @@ impl CommitRecords {
         }
     }
 
-    /// The job's name and the sequence number, unless the record has been deleted.
-    pub async fn read(&self, version: u64) -> Result<Option<(String, Option<i64>)>> {
+    /// The job's name and the slot, which may be empty, unless the record has been deleted.
+    pub async fn read(&self, version: u64) -> Result<Option<(String, String)>> {
         Ok(self.bucket.get(&self.url(version), RECORD_BYTES_MAX).await?.map(|bytes| {
             let text = String::from_utf8_lossy(&bytes);
-            let (job_name, number) = text.split_once('\n').unwrap_or((&text, ""));
-            (job_name.to_owned(), number.parse().ok())
+            let (job_name, slot) = text.split_once('\n').unwrap_or((&text, ""));
+            (job_name.to_owned(), slot.to_owned())
         }))
     }
 

@@ -528,9 +528,11 @@ fn a_gateways_404_is_not_taken_for_a_missing_table() {
     let lake = with_ids(lake_with_catalog());
     let line = copy_ids(CATALOG_TABLE, "--append --job-id night");
     lake.shell.ok(&line);
-    for line in [format!("join {CATALOG_TABLE} ids --on id --into read"), line] {
-        lake.s3.set_mode(ServerMode::Unrouted).unwrap();
-        assert_eq!(lake.shell.json(&line)["rows"], 2);
+    for line in [format!("join {CATALOG_TABLE} ids --on id --into read --replace"), line] {
+        for mode in [ServerMode::Unrouted, ServerMode::UnroutedInJson] {
+            lake.s3.set_mode(mode).unwrap();
+            assert_eq!(lake.shell.json(&line)["rows"], 2);
+        }
     }
     assert!(lake.s3.counts().unwrap().refused > 0);
 }

@@ -43,10 +43,36 @@ def delta_replaced():
         is_refreshed_only_with_replace("--format=delta")
 
 
-def iceberg_replaced():
-    flags = ["--format=iceberg", "--sole-writer"]
-    copy(ids(1), "t", "--refresh", *flags)
+ICEBERG = ["--format=iceberg", "--sole-writer"]
+
+
+def next_metadata():
+    number = len(glob.glob("t/metadata/v*.metadata.json"))
+    last = os.path.abspath(f"t/metadata/v{number}.metadata.json")
+    shutil.copy(last, f"t/metadata/v{number + 1}.metadata.json")
     with edited_metadata("t") as table:
+        listed = {"metadata-file": f"file://{last}", "timestamp-ms": table["last-updated-ms"]}
+        table.setdefault("metadata-log", []).append(listed)
+    return edited_metadata("t")
+
+
+def expire():
+    """As pyiceberg does, which erases the id of an expired parent."""
+    with next_metadata() as table:
+        table |= {"snapshots": [current_snapshot(table)], "snapshot-log": []}
+        del table["snapshots"][0]["parent-snapshot-id"]
+
+
+def current_snapshot(table):
+    return next(
+        it for it in table["snapshots"] if it["snapshot-id"] == table["current-snapshot-id"]
+    )
+
+
+def refresh_and_rewrite():
+    """Another program's snapshot follows a refresh's, and has inherited no files."""
+    copy(ids(1), "t", "--refresh", *ICEBERG)
+    with next_metadata() as table:
         [first] = table["snapshots"]
         summary = {key: value for key, value in first["summary"].items() if "lazyjoin" not in key}
         table["snapshots"].append(
@@ -54,7 +80,61 @@ def iceberg_replaced():
         )
         table["current-snapshot-id"] = table["refs"]["main"]["snapshot-id"] = 7
         table |= {"last-sequence-number": 2, "snapshot-log": []}
-    is_refreshed_only_with_replace(*flags)
+
+
+def iceberg_replaced():
+    refresh_and_rewrite()
+    is_refreshed_only_with_replace(*ICEBERG)
+
+
+def iceberg_replaced_and_joined():
+    for mode, expires in [("--append", False), ("--replace", False), ("--append", True)]:
+        refresh_and_rewrite()
+        copy(ids(8), "t", mode, *ICEBERG)
+        if expires:
+            expire()
+        is_refreshed_only_with_replace(*ICEBERG)
+
+
+def iceberg_overwritten():
+    refresh_and_rewrite()
+    with edited_metadata("t") as table:
+        current_snapshot(table)["parent-snapshot-id"] = table["snapshots"][0]["snapshot-id"]
+    expire()
+    copy(ids(2), "t", "--refresh", *ICEBERG)
+    holds("t", 2)
+
+
+def delta_merged():
+    copy(ids(1), "t", "--format=delta", "--refresh")
+    first = DeltaTable("t").metadata().id
+    merge = DeltaTable("t").merge(
+        pa.table({"id": [5], "z": [1]}), "s.id = t.id", "s", "t", merge_schema=True
+    )
+    merge.when_not_matched_insert_all().execute()
+    assert DeltaTable("t").metadata().id != first
+    copy(ids(2), "t", "--refresh")
+    holds("t", 2)
+
+
+def erased_in_version_1():
+    append = ["t", "--append", *ICEBERG]
+    copy(ids(1), *append)
+    with edited_metadata("t") as table:
+        table |= {"format-version": 1, "schema": table["schemas"][0], "partition-spec": []}
+        table |= {"snapshots": [], "snapshot-log": [], "refs": {}, "current-snapshot-id": -1}
+        del table["last-sequence-number"]
+    shutil.rmtree("t/metadata/_lazyjoin")
+    copy(ids(2), *append), copy(ids(3), *append)
+    expire()
+    with next_metadata():
+        pass
+    os.rename(contested := "t/metadata/v5.metadata.json", "late")
+    assert copy(ids(4), *append, "--job-id=night")["warnings"] == []
+    os.rename("late", contested)
+    for id in [5, 6]:
+        [warning] = copy(ids(id), *append)["warnings"]
+        assert "job `night` committed earlier" in warning
 
 
 def orphans_removed():
@@ -168,6 +248,15 @@ def symlink_manifests():
     assert linked() == {"p=a b%2Fé%3A": [1], "p=__HIVE_DEFAULT_PARTITION__": [2, 3]}
     copy(pa.table({"id": [4], "p": ["c"]}), "t", "--replace", "--format=delta")
     assert linked() == {"p=c": [4]}
+
+
+def symlink_checksums():
+    properties = {"delta.compatibility.symlinkFormatManifest.enabled": "true"}
+    define("t", {}, {"minWriterVersion": 2}, properties)
+    copy(ids(1), "t", "--append")
+    open("t/_symlink_format_manifest/.manifest.crc", "w").write("crc")
+    assert copy(ids(2), "t", "--append")["warnings"] == []
+    assert os.listdir("t/_symlink_format_manifest") == ["manifest"]
 
 
 def strings_with_no_bound():

@@ -1,5 +1,10 @@
 //! What other programs' upkeep and mishaps leave in a Delta or Iceberg table misleads no join.
 
+use lazyjoin_testbed::s3::ServerMode;
+
+use crate::s3::Lake;
+use crate::table_logs::{copy_ids, python, with_ids};
+
 #[track_caller]
 fn case(name: &str) {
     crate::writing::case_among(include_str!("table_upkeep.py"), name);
@@ -13,6 +18,31 @@ fn a_refresh_does_not_overwrite_a_delta_table_that_spark_has_replaced() {
 #[test]
 fn a_refresh_does_not_overwrite_an_iceberg_table_that_spark_has_replaced() {
     case("iceberg_replaced");
+}
+
+#[test]
+fn a_join_into_a_replaced_iceberg_table_does_not_let_a_refresh_overwrite_it() {
+    case("iceberg_replaced_and_joined");
+}
+
+#[test]
+fn a_refresh_goes_on_after_an_overwrite_and_an_expiry_that_erases_the_parent() {
+    case("iceberg_overwritten");
+}
+
+#[test]
+fn a_refresh_goes_on_after_a_merge_has_given_its_delta_table_a_new_id() {
+    case("delta_merged");
+}
+
+#[test]
+fn an_erased_iceberg_commit_is_reported_in_format_version_1() {
+    case("erased_in_version_1");
+}
+
+#[test]
+fn a_rewritten_symlink_manifest_keeps_no_checksum_of_the_old_one() {
+    case("symlink_checksums");
 }
 
 #[test]
@@ -56,8 +86,50 @@ fn a_commit_updates_the_symlink_manifests_of_a_table_that_asks_for_them() {
 }
 
 #[test]
+fn a_commit_is_reported_though_its_symlink_manifests_may_not_be_changed() {
+    let lake = with_ids(Lake::alone());
+    let create = r#"
+write_deltalake("s3://lake/out", pa.table({"id": [7], "p": ["old"]}), partition_by="p", storage_options=options)
+delta().alter.set_table_properties({"delta.compatibility.symlinkFormatManifest.enabled": "true"}, False)
+s3.put_object(Bucket="lake", Key="out/_symlink_format_manifest/p=old/manifest", Body=b"old.parquet")"#;
+    python(&lake, create);
+    let line = |flags| copy_ids("s3://lake/out", &format!("--format delta --sole-writer {flags}"));
+    for (mode, flags, is_stale) in [
+        (ServerMode::Undeletable, "--replace --job-id first", false),
+        (ServerMode::WriteOnce, "--append --job-id second", true),
+    ] {
+        lake.s3.set_mode(mode).unwrap();
+        let report = lake.shell.json(&line(flags));
+        assert_eq!(report["warnings"].to_string().contains("symlink manifests"), is_stale);
+        assert_eq!(lake.shell.json(&line(flags))["delta_version"], report["delta_version"]);
+    }
+    let check = r#"
+holds(1, 1, 2, 2)
+assert s3.get_object(Bucket="lake", Key="out/_symlink_format_manifest/p=old/manifest")["ContentLength"] == 0"#;
+    python(&lake, check);
+}
+
+#[test]
 fn a_footer_states_no_counts_for_strings_that_have_no_bounds() {
     case("strings_with_no_bound");
+}
+
+#[test]
+fn blobs_with_no_bound_cost_a_merged_file_only_their_own_statistics() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let create = r#"
+blobs = [b"\xff" * 15_000 + str(id).encode() if id else None for id in range(12_000)]
+rows = pa.table({"id": range(len(blobs)), "blob": blobs})
+for name, it in [("blobs", rows), ("ids", rows.select(["id"]))]:
+    pq.write_table(it, "0.parquet", row_group_size=200)
+    s3.upload_file("0.parquet", "lake", f"{name}/0.parquet")"#;
+    python(&lake, create);
+    lake.shell.ok("join s3://lake/blobs s3://lake/ids --on id --into s3://lake/out --format delta --target-file-size 256MiB");
+    let check = r#"
+lines = s3.get_object(Bucket="lake", Key=f"out/_delta_log/{0:020}.json")["Body"].iter_lines()
+[stats] = [json.loads(it["add"]["stats"]) for it in map(json.loads, lines) if "add" in it]
+assert (stats.get("maxValues"), stats.get("nullCount")) == ({"id": 11_999}, {"id": 0}), stats"#;
+    python(&lake, check);
 }
 
 #[test]

@@ -16,13 +16,14 @@ use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
 use super::deletes::describe_deletes;
+use super::lineage::{last_refresh, marked_refresh};
 use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
 use super::{
     Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, Numbered, REPLACES_TABLE, check_defaults,
-    committed_earlier, conflict, decode, encode, last_refresh, receipt_property, refused, rivals,
-    secure, snapshot_id, summary,
+    committed_earlier, conflict, decode, encode, receipt_property, refused, rivals, secure,
+    snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
@@ -111,8 +112,10 @@ pub(crate) async fn intend(
                 "it changed rows that this job would remove",
             ));
         }
-        check_refreshable(write, last_refresh(&metadata.table))
-            .map_err(|why| conflict(write, &metadata.table, why))?;
+        if write.refreshes.is_some() {
+            check_refreshable(write, last_refresh(buckets, &metadata.table).await?)
+                .map_err(|why| conflict(write, &metadata.table, why))?;
+        }
         check_right_to_commit(&table).await?;
         let losses = rivals::check(buckets, write, &table, metadata).await?;
         warnings.extend(losses.into_iter().filter(|it| !output.warnings.contains(it)));
@@ -165,7 +168,7 @@ pub(crate) async fn intend(
             json!({ receipt_property(&write.job_name): format!("{receipt}/{matches}") });
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     }
-    *replaced_refresh = current.filter(|_| write.mode.replaces_all()).and_then(last_refresh);
+    *replaced_refresh = current.filter(|_| write.mode.replaces_all()).and_then(marked_refresh);
     if write.refreshes.is_some() {
         let properties = json!({ LAST_REFRESH: write.job.to_string() });
         updates.push(json!({ "action": "set-properties", "updates": properties }));

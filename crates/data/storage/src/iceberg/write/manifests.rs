@@ -245,8 +245,9 @@ pub(super) fn describe(
         };
         let partition =
             Struct::from_iter(file.partition.iter().zip(partition_type.fields()).map(value));
+        let known = || leaves.iter().zip(&file.columns).filter(|(_, it)| it.covers(file.rows));
         // Readers take counts and bounds to be about rows, which those inside a list or a map are not.
-        let columns = || leaves.iter().zip(&file.columns).filter(|(leaf, _)| !leaf.is_repeated);
+        let columns = || known().filter(|(leaf, _)| !leaf.is_repeated);
         // For Spark, NaN is greater than any number. But its Iceberg reader would skip a file for `x > 3` by bounds,
         // which leave NaN out, or by a count that shows nothing else.
         let floats = columns().filter(|(leaf, stats)| {
@@ -273,9 +274,7 @@ pub(super) fn describe(
             .partition(partition)
             .record_count(file.rows)
             .file_size_in_bytes(file.bytes)
-            .column_sizes(
-                leaves.iter().zip(&file.columns).map(|(leaf, it)| (leaf.id, it.bytes)).collect(),
-            )
+            .column_sizes(known().map(|(leaf, it)| (leaf.id, it.bytes)).collect())
             .value_counts(columns().map(|(leaf, it)| (leaf.id, it.values)).collect())
             .null_value_counts(columns().map(|(leaf, it)| (leaf.id, it.nulls)).collect())
             .nan_value_counts(floats.map(|(leaf, it)| (leaf.id, it.nans)).collect())

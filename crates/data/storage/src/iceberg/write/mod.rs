@@ -15,6 +15,7 @@ mod definition;
 mod deletes;
 mod hint;
 mod intend;
+mod lineage;
 mod manifests;
 mod named;
 mod prepare;
@@ -24,11 +25,10 @@ mod true_partition;
 mod uuid_partitions;
 
 use std::collections::BTreeMap;
-use std::iter::successors;
 
 use iceberg::spec::{
     Literal, MAIN_BRANCH, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
-    Snapshot, SnapshotRef, TableMetadata, Type,
+    Snapshot, TableMetadata, Type,
 };
 use lazyjoin_model::{Commit, Failure, JobId};
 use lazyjoin_protocol::Fault;
@@ -42,6 +42,7 @@ pub(crate) use self::named::{data_folder_of, find_commit, named_files};
 pub(super) use self::prepare::destination;
 pub(crate) use self::prepare::prepare;
 pub(crate) use self::publish::publish;
+use self::rivals::Slot;
 use super::metadata::Metadata;
 use super::table::Table;
 use super::unreadable;
@@ -55,6 +56,8 @@ const MATCHES: &str = "lazyjoin.matches";
 const REPLACES_TABLE: &str = "lazyjoin.replaces-table";
 /// The property that has the id of the last refresh, until another job replaces its rows.
 const LAST_REFRESH: &str = "lazyjoin.refresh";
+/// As many as Iceberg lists by default.
+const EARLIER_FILES_MAX: usize = 100;
 
 /// What a job knew of its table when it began. It is kept in the job's `Output`.
 #[derive(Serialize, Deserialize)]
@@ -87,15 +90,14 @@ struct Existing {
 /// A commit that was seen in a table.
 struct Numbered {
     snapshot_id: u64,
-    /// `None` in format version 1, and once the snapshot has expired. Its loss could then never be proved.
-    sequence_number: Option<i64>,
+    /// `None` once the snapshot has expired. Its loss could then never be proved.
+    slot: Option<Slot>,
 }
 
 impl Numbered {
     fn of(snapshot_id: u64, metadata: &Metadata) -> Numbered {
         let snapshot = metadata.table.snapshot_by_id(snapshot_id as i64);
-        let sequence_number = snapshot.map(|it| it.sequence_number()).filter(|&it| it > 0);
-        Numbered { snapshot_id, sequence_number }
+        Numbered { snapshot_id, slot: snapshot.and_then(|it| Slot::of(it, metadata)) }
     }
 }
 
@@ -128,8 +130,8 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
 /// Shows a commit to readers of the version hint, and records it. Whoever reports one calls this first.
 async fn secure(buckets: &Buckets, table: &Table, job_name: &str, commit: Numbered) -> Result<()> {
     hint::update_hint(buckets, table).await?;
-    match rivals::records(buckets, table)?.zip(commit.sequence_number) {
-        Some((records, number)) => records.add(commit.snapshot_id, job_name, Some(number)).await,
+    match rivals::records(buckets, table)?.zip(commit.slot) {
+        Some((records, slot)) => records.add(commit.snapshot_id, job_name, Some(slot.text())).await,
         None => Ok(()),
     }
 }
@@ -174,23 +176,6 @@ fn receipt_of_any_try(
         (task? == lazyjoin_model::as_try(name)?.0).then_some(name)
     });
     receipt(job_name, table).or_else(|| receipt(tries.min()?, table))
-}
-
-/// The refresh that made the table. Spark's `REPLACE TABLE` keeps the properties, but begins the main branch anew.
-fn last_refresh(table: &TableMetadata) -> Option<JobId> {
-    let job = u64::from_str_radix(table.properties().get(LAST_REFRESH)?, 16).ok()?;
-    let parent = |it: &&SnapshotRef| table.snapshot_by_id(it.parent_snapshot_id()?);
-    let main = successors(table.current_snapshot(), parent).take(table.snapshots().len());
-    let is_ours = main.clone().any(|it| summary(it, JOB_NAME).is_some());
-    (is_ours || !begins_a_history(main.last()?)).then_some(JobId(job))
-}
-
-/// Some writers erase the id of a parent that expires, so the snapshot must also have inherited no files.
-fn begins_a_history(snapshot: &Snapshot) -> bool {
-    let count = |name| summary(snapshot, name).unwrap_or("0");
-    snapshot.parent_snapshot_id().is_none()
-        && count("total-data-files") == count("added-data-files")
-        && count("deleted-data-files") == "0"
 }
 
 fn summary<'a>(snapshot: &'a Snapshot, key: &str) -> Option<&'a str> {

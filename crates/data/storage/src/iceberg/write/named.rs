@@ -10,11 +10,10 @@ use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, JobId, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn};
 
+use super::lineage::marked_refresh;
 use super::prepare::{data_folder, has_every_snapshot};
 use super::rivals::load_final;
-use super::{
-    Numbered, commit_in, last_refresh, receipt_of_any_try, receipt_property, secure, snapshot_id,
-};
+use super::{Numbered, commit_in, receipt_of_any_try, receipt_property, secure, snapshot_id};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
@@ -85,7 +84,7 @@ fn has_had_snapshot(table: &TableMetadata, id: u64, author: Option<JobId>) -> Re
     let receipts = table.properties().iter().filter(|(key, _)| key.starts_with(&prefix));
     let mut receipts = receipts.filter_map(|(_, text)| Receipt::parse(text));
     let is_shown = table.snapshot_by_id(id as i64).is_some()
-        || author.is_some() && author == last_refresh(table)
+        || author.is_some() && author == marked_refresh(table)
         || receipts.any(|it| it.commit.version == id || Some(it.job) == author);
     match is_shown || has_every_snapshot(table) {
         true => Ok(is_shown),

@@ -18,9 +18,10 @@ use serde_json::json;
 use uuid::Uuid;
 
 use super::hint::STAGED_HINT;
+use super::lineage::{begins_a_history, last_refresh};
 use super::{
-    Base, Existing, JOB_NAME, Numbered, begins_a_history, committed_earlier, definition, encode,
-    last_refresh, refused, rivals, secure, summary,
+    Base, EARLIER_FILES_MAX, Existing, JOB_NAME, Numbered, committed_earlier, definition, encode,
+    refused, rivals, secure, summary,
 };
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
@@ -32,8 +33,6 @@ use crate::output::{Found, Standing, read_version};
 use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
-/// As many as Iceberg lists by default.
-pub(super) const EARLIER_FILES_MAX: usize = 100;
 const MANAGED: &str = "it has no version hint; name it as iceberg:CATALOG.NAMESPACE.TABLE";
 
 pub(crate) async fn prepare(
@@ -77,7 +76,10 @@ pub(crate) async fn prepare(
             let version = base.existing.as_ref().and_then(|it| it.snapshot_id).unwrap_or(0) as u64;
             standing = Some(Standing {
                 origin: Origin { table: metadata.identity(MAIN_BRANCH), version },
-                last_refresh: last_refresh(&metadata.table),
+                last_refresh: match write.refreshes {
+                    Some(_) => last_refresh(buckets, &metadata.table).await?,
+                    None => None,
+                },
                 takes_deletes: metadata.table.format_version() > FormatVersion::V1,
             });
             (base, property("write.data.path").cloned())

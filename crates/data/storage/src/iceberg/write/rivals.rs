@@ -4,11 +4,12 @@
 //! And where the version hint cannot be replaced on a condition, a late write of ours can put it back
 //! behind any other program's commit. A catalog has neither danger, nor have Azure and Google's store.
 
+use iceberg::spec::Snapshot;
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::objects::TableWrite;
 
-use super::prepare::{EARLIER_FILES_MAX, has_every_snapshot};
-use super::{JOB_NAME, summary};
+use super::prepare::has_every_snapshot;
+use super::{EARLIER_FILES_MAX, JOB_NAME, summary};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::{Table, file_number, latest_file, load_file};
 use crate::iceberg::url;
@@ -16,6 +17,37 @@ use crate::output::{CommitRecords, has_no_copy, refuse_rival};
 use crate::{Buckets, Result};
 
 const REMEDY: &str = "keep the table in a catalog";
+
+/// What a commit was seen to occupy. A table gives each only once, so a commit that has lost it was erased.
+#[derive(Clone, Copy)]
+pub(super) enum Slot {
+    SequenceNumber(i64),
+    /// The number of a metadata file that had the snapshot. Format version 1 has no sequence numbers.
+    File(u64),
+}
+
+impl Slot {
+    pub fn of(snapshot: &Snapshot, metadata: &Metadata) -> Option<Slot> {
+        match snapshot.sequence_number() {
+            0 => file_number(&metadata.location).map(Slot::File),
+            number => Some(Slot::SequenceNumber(number)),
+        }
+    }
+
+    pub fn text(self) -> String {
+        match self {
+            Slot::SequenceNumber(number) => number.to_string(),
+            Slot::File(number) => format!("v{number}"),
+        }
+    }
+
+    fn parse(text: &str) -> Option<Slot> {
+        match text.strip_prefix('v') {
+            Some(number) => number.parse().ok().map(Slot::File),
+            None => text.parse().ok().map(Slot::SequenceNumber),
+        }
+    }
+}
 
 /// Fails if the table shows a rival, and otherwise returns a warning for each commit that it has lost.
 pub(super) async fn check(
@@ -83,19 +115,27 @@ async fn erased(
     recorded: &[u64],
 ) -> Result<Vec<u64>> {
     let lacks = |it: &Metadata, id: u64| it.table.snapshot_by_id(id as i64).is_none();
-    let mut suspects = Vec::new();
+    let (mut lost, mut suspects) = (Vec::new(), Vec::new());
     for id in Vec::from_iter(recorded.iter().copied().filter(|&id| lacks(metadata, id))) {
-        suspects.extend(records.read(id).await?.map(|(_, number)| (id, number)));
+        let Some((_, slot)) = records.read(id).await? else { continue };
+        match Slot::parse(&slot) {
+            Some(Slot::File(number)) => {
+                let then = load_ancestor(buckets, metadata, number).await?;
+                lost.extend(then.is_some_and(|it| lacks(&it, id)).then_some(id));
+            }
+            Some(Slot::SequenceNumber(number)) => suspects.push((id, Some(number))),
+            None => suspects.push((id, None)),
+        }
     }
     let is_suspect = |it: &Metadata, (id, number): (u64, Option<i64>)| {
         lacks(it, id)
             && (has_every_snapshot(&it.table) || number.is_some_and(|number| is_reused(it, number)))
     };
     if !suspects.iter().any(|&it| is_suspect(metadata, it)) {
-        return Ok(Vec::new());
+        return Ok(lost);
     }
     // Another job may have committed, and recorded that, since the table was read.
-    let Some(latest) = table.load(buckets).await? else { return Ok(Vec::new()) };
+    let Some(latest) = table.load(buckets).await? else { return Ok(lost) };
     suspects.retain(|&it| is_suspect(&latest, it));
     // A record with no number is of an earlier release, and may be of a snapshot of version 1, whose expiry leaves
     // no gap. It counts only if its snapshot is in none of the table's metadata files.
@@ -111,7 +151,23 @@ async fn erased(
     }
     let is_proved =
         |(id, number): (_, Option<_>)| (number.is_some() || oldest_read == 1).then_some(id);
-    Ok(suspects.into_iter().filter_map(is_proved).collect())
+    lost.extend(suspects.into_iter().filter_map(is_proved));
+    Ok(lost)
+}
+
+/// The metadata file of this number, if it is `metadata`'s own or one that this lists, and is still there.
+async fn load_ancestor(
+    buckets: &Buckets,
+    metadata: &Metadata,
+    number: u64,
+) -> Result<Option<Metadata>> {
+    let earlier = metadata.table.metadata_log().iter();
+    let file = earlier
+        .map(|it| &it.metadata_file)
+        .chain([&metadata.location])
+        .find(|it| file_number(it) == Some(number));
+    let Some(file) = file else { return Ok(None) };
+    load_file(buckets, &url(file)?).await
 }
 
 /// A table gives each sequence number once. So it has lost the commit that took one which is free, or another's.
