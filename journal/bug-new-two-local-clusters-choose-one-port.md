@@ -26,8 +26,7 @@ One descriptor for each port. No format or message changed.
 
 ## What is still open
 
-A stopped cluster holds no claims, so a new one can take its ports, and it cannot start again until that one ends. That is the known issue "Local ports", and `a_new_cluster_leaves_the_ports_of_a_stopped_one_alone` is expected to fail.
-No fix was tried. A process that has ended can hold no port, and a record outside `--data` would bind only other local clusters. To move to free ports would change the address of every coordinator at once, by which its quorum knows it.
+A stopped cluster holds no claims, so a new one could take its ports. That is [K40](bug-k40-local-ports.md).
 
 ## The attempt to break it
 

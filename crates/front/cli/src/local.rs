@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::net::{TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -27,6 +27,8 @@ use crate::outcome::{CliError, CliResult, Exit, Report};
 use crate::{children, console, process};
 
 const COORDINATORS: usize = 3;
+/// The lines of `addresses` at which the coordinators serve the page.
+const PAGES: std::ops::Range<usize> = COORDINATORS..2 * COORDINATORS;
 /// Below the ports that the kernel gives to outgoing connections, so that none takes one first.
 const PORTS: std::ops::Range<u16> = 20_000..32_000;
 pub const START_TIME: Duration = Duration::from_secs(120);
@@ -297,7 +299,8 @@ pub async fn wait_for_workers(client: &Client, count: usize) -> CliResult<()> {
     }
 }
 
-/// A node is known by its address, so a cluster that starts again must have the same ones.
+/// A node is known by its address, so a cluster that starts again must have the same ones. Only a
+/// page can move, so the pages stay on `localhost`, where tunnels look for them.
 ///
 /// A port is free until its node listens, so another local cluster could choose it too. Each one
 /// therefore holds the UDP ports of the same numbers as its claims, and skips those that are held.
@@ -308,30 +311,51 @@ fn addresses(
 ) -> io::Result<(Vec<Address>, Vec<UdpSocket>)> {
     let path = folder.join("addresses");
     let recorded = if path.try_exists()? { fs::read_to_string(&path)? } else { String::new() };
-    let mut addresses: Vec<String> = recorded.lines().map(String::from).collect();
-    if !addresses.iter().all(|line| line.parse::<std::net::SocketAddr>().is_ok()) {
-        return Err(io::Error::other("it has a file `addresses` that lazyjoin did not write"));
-    }
-    let mut claims = Vec::from_iter(addresses.iter().filter_map(|it| UdpSocket::bind(it).ok()));
-    for port in (start..PORTS.end).chain(PORTS.start..start) {
-        if addresses.len() >= count {
-            if addresses.len() > recorded.lines().count() {
-                let mut file = tempfile::NamedTempFile::new_in(folder)?;
-                writeln!(file, "{}", addresses.join("\n"))?;
-                file.as_file().sync_all()?;
-                file.persist(&path)?;
+    let recorded = Result::<Vec<SocketAddr>, _>::from_iter(recorded.lines().map(str::parse))
+        .map_err(|_| io::Error::other("it has a file `addresses` that lazyjoin did not write"))?;
+    let own_host = recorded.first().map_or_else(new_host, SocketAddr::ip);
+    let mut claims = Vec::from_iter(recorded.iter().filter_map(|it| UdpSocket::bind(it).ok()));
+    let mut ports = (start..PORTS.end).chain(PORTS.start..start);
+    let mut choose = |host: IpAddr| {
+        for address in ports.by_ref().map(|port| SocketAddr::new(host, port)) {
+            let claim = UdpSocket::bind(address);
+            let is_claimed = claim.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AddrInUse);
+            if !recorded.contains(&address) && !is_claimed && TcpListener::bind(address).is_ok() {
+                claims.extend(claim);
+                return Ok(address);
             }
-            return Ok((addresses.into_iter().take(count).map(Address).collect(), claims));
         }
-        let address = format!("127.0.0.1:{port}");
-        let claim = UdpSocket::bind(&address);
-        let is_claimed = claim.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::AddrInUse);
-        if !addresses.contains(&address) && !is_claimed && TcpListener::bind(&address).is_ok() {
-            claims.extend(claim);
-            addresses.push(address);
+        Err(io::Error::other("too few ports are free"))
+    };
+    let mut addresses = recorded.clone();
+    for line in 0..count {
+        match (recorded.get(line), PAGES.contains(&line)) {
+            (Some(page), true) if TcpListener::bind(page).is_err() => {
+                addresses[line] = choose(page.ip())?
+            }
+            (Some(_), _) => {}
+            (None, true) => addresses.push(choose(Ipv4Addr::LOCALHOST.into())?),
+            (None, false) => addresses.push(choose(own_host)?),
         }
     }
-    Err(io::Error::other("too few ports are free"))
+    if addresses != recorded {
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        addresses.iter().try_for_each(|address| writeln!(file, "{address}"))?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+    }
+    Ok((addresses[..count].iter().map(|it| Address(it.to_string())).collect(), claims))
+}
+
+/// A stopped cluster can hold no port, so each has a loopback address that nobody else uses. Only Linux
+/// has more than one.
+fn new_host() -> IpAddr {
+    match cfg!(target_os = "linux") {
+        true => {
+            [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)].into()
+        }
+        false => Ipv4Addr::LOCALHOST.into(),
+    }
 }
 
 fn quoted(word: &str) -> String {
@@ -377,12 +401,29 @@ mod tests {
     }
 
     #[test]
-    fn a_new_cluster_leaves_the_ports_of_a_stopped_one_alone() {
+    #[cfg(target_os = "linux")]
+    fn a_stopped_cluster_keeps_its_nodes_addresses_though_a_new_one_has_chosen_the_same_ports() {
         let (stopped, new) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (first, _) = addresses(stopped.path(), 8, PORTS.start + 100).unwrap();
-        let (second, _) = addresses(new.path(), 8, PORTS.start + 100).unwrap();
-        lazyjoin_testbed::known_issue("Local ports", "it took them", || {
-            assert!(first.iter().all(|it| !second.contains(it)), "it took them");
+        let listen = |folder: &Path| {
+            let (mut all, _claims) = addresses(folder, 8, PORTS.start + 100).unwrap();
+            let listeners = Vec::from_iter(all.iter().map(|it| TcpListener::bind(&it.0).unwrap()));
+            all.drain(PAGES);
+            (all, listeners)
+        };
+        let (nodes, _) = listen(stopped.path());
+        let _running = listen(new.path());
+        assert_eq!(listen(stopped.path()).0, nodes);
+    }
+
+    #[test]
+    fn a_cluster_on_localhost_can_listen_though_another_program_has_a_nodes_port() {
+        let (folder, other) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        fs::write(folder.path().join("addresses"), other.local_addr().unwrap().to_string())
+            .unwrap();
+        let (all, _claims) = addresses(folder.path(), 8, PORTS.start + 200).unwrap();
+        lazyjoin_testbed::known_issue("Local ports", "it is taken", || {
+            TcpListener::bind(&all[0].0).expect("it is taken");
         });
     }
 }

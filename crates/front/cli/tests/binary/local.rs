@@ -16,7 +16,7 @@ pub fn start(shell: &mut Shell, flags: &str) -> (Running, Vec<String>) {
     shell.env = local.stdout().lines().map(variable).collect();
     let stderr = local.stderr();
     let (_, nodes) = stderr.split_once("pid").expect("it lists its nodes");
-    let addresses = nodes.split_whitespace().filter(|word| word.starts_with("127.0.0.1:"));
+    let addresses = nodes.split_whitespace().filter(|word| word.starts_with("127."));
     let addresses: Vec<_> = addresses.map(String::from).collect();
     assert_eq!(addresses.iter().filter(listens).count(), 5);
     (local, addresses)
