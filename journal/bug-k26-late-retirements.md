@@ -23,5 +23,5 @@ Three ways to make joins yield were built in the simulator. Each cell is the sec
 | both | 34 | 20 | 40 | late | 25 |
 | all joins are held | 29 | 18 | 21 | 30 | 11 |
 
-Only the last helps every time. But in 841004024 it moved a join's commit from 133 s to 256 s, and in 541003758 the join no longer committed. A held join runs for a thirteenth of the time, so a retirement of hours would ruin a night's jobs.
+Only the last helps every time. But in 841004024 it moved a join's commit from 133 s to 256 s, and in 541003758 the join was so late that it met a later fault, and failed. A held join runs for a thirteenth of the time, so a retirement of hours would ruin a night's jobs.
 That is worse than a slow retirement, so none was kept. A fix needs weights between the transfers on one link, which the workers do not have.

@@ -64,6 +64,7 @@ mod worker;
 pub use budget::{Budget, MEMORY_BYTES_MIN};
 pub use compute::{ISOLATED_COMMAND, read_isolated};
 pub use config::{Config, WorkerError};
+pub use members::FILE_NAME as MEMBERS_FILE_NAME;
 pub use metrics::{Metrics, MetricsSnapshot};
 pub use process_memory::{private_bytes, resident_bytes};
 pub use store::{ScrubConfig, segment_path};

@@ -14,7 +14,7 @@ use crate::disk::{Disk, is_transient_process_error};
 use crate::pool::lock;
 
 /// The suffix keeps it apart from whatever else an operator has in `--data`.
-const FILE_NAME: &str = "workers.lazyjoin";
+pub const FILE_NAME: &str = "workers.lazyjoin";
 
 pub struct Members {
     disk: Arc<Disk>,

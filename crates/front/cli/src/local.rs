@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use lazyjoin_client::{Client, Error};
-use lazyjoin_model::{Address, Failure, WorkerState};
+use lazyjoin_model::{Address, WorkerState};
 use lazyjoin_wire::{Role, Security, Token};
-use lazyjoin_worker::WorkerError;
+use lazyjoin_worker::{MEMBERS_FILE_NAME, WorkerError};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -142,7 +142,7 @@ async fn serve(layout: &Layout, args: &LocalArgs, nodes: &mut Vec<Node>) -> Endi
             });
         }
     };
-    let late = |_| Err(CliError::failed("some workers did not come up; see their logs in --data"));
+    let late = |_| Err(CliError::failed("some nodes did not come up; see their logs in --data"));
     match ready.unwrap_or_else(late) {
         Ok(()) => layout.announce(nodes),
         Err(error) => return Ending::Failed(error),
@@ -249,15 +249,27 @@ impl Layout {
             None => Security::insecure(),
         };
         let client = Client::new(self.coordinators.clone(), security);
-        match client.init(START_TIME).await {
-            Ok(_) => wait_for_workers(&client, self.workers.len()).await?,
-            // The cure that it names needs the nodes to run.
-            Err(Error::Failed(failure @ Failure::CannotInit(_))) => {
-                console::stderr(format_args!("warning: {failure}"))
-            }
-            Err(error) => return Err(error.into()),
+        // `init` refuses to replace a lost catalog only if some worker has started in time to object.
+        if !self.has_been_formed() {
+            client.init(START_TIME).await?;
         }
-        Ok(())
+        loop {
+            match client.status().await {
+                Ok(_) => return wait_for_workers(&client, self.workers.len()).await,
+                // That cure needs the nodes to run.
+                Err(error) if error.to_string().contains("`lazyjoin recover`") => {
+                    console::stderr(format_args!("warning: {error}"));
+                    return Ok(());
+                }
+                Err(Error::NoLeader { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    fn has_been_formed(&self) -> bool {
+        let data = |(number, _): &(usize, _)| self.folder.join(format!("worker-{number}"));
+        self.workers.iter().any(|it| data(it).join(MEMBERS_FILE_NAME).exists())
     }
 
     fn announce(&self, nodes: &[Node]) {
