@@ -10,4 +10,4 @@
 
 **Cost.** One idle thread in each command. On a standing cluster the job itself still runs on, as the manual says.
 
-**Test.** `test_nothing_outlives_a_driver_that_is_killed_during_a_join`.
+**Test.** `test_nothing_outlives_a_driver_that_is_killed_during_a_join`. Without the fix, a process was still there after 70 s.

@@ -94,6 +94,8 @@ def table_name(using: str, name: str) -> str:
 def spark(tmp_path_factory):
     folder = tmp_path_factory.mktemp("spark")
     settings = {"spark.lazyjoin.fallback": True, "spark.deploy.maxExecutorRetries": -1}
+    # At this rate a join lasts long enough for a kill to meet it.
+    settings["spark.lazyjoin.worker.options"] = "--bandwidth=24Mbit"
     settings |= table_formats(folder) if "delta" in FORMATS else {}
     with session(folder, f"local-cluster[{EXECUTORS},1,1024]", **settings) as spark:
         for using in FORMATS:
@@ -204,7 +206,8 @@ def test_random_pipelines_give_sparks_rows_and_tables(spark):
                     wait([run], timeout=dice.choice([0, dice.random() / 2]))
                     tally[f"killed when {phase}"] += not run.done()
                     for process in list(executors(spark).values())[: dice.choice([1, 1, 2, 3])]:
-                        process.kill()
+                        with suppress(psutil.NoSuchProcess):
+                            process.kill()
                 assert run.result() == expected, f"seed {seed}"
             tally["handed over" if own.completed else "run by Spark"] += 1
             tally[f"{pipeline.using} written by workers"] += own.wrote_files

@@ -64,6 +64,7 @@ private object DeltaTable {
     (source.location, source.fileFormat) match {
       case (index: PreparedDeltaFileIndex, format: DeltaParquetFileFormat) if !format.isCDCRead =>
         new DeltaTable(relation, source, index, format.metadata)
-      case _ => StaysInSpark.because("it reads Delta's change feed, or is part of a Delta command")
+      case _ =>
+        StaysInSpark.because("it reads Delta's change feed, or a Delta table within a Delta command or a write to Iceberg")
     }
 }
