@@ -9,3 +9,9 @@
 **Cost.** One deletion for each manifest that Spark has written since.
 
 **Test.** `a_rewritten_symlink_manifest_keeps_no_checksum_of_the_old_one` in `cli/tests/binary/table_upkeep.rs`.
+
+## Two leads of the same model that are no bugs
+
+A `DOUBLE` partition of 1e10 gets two folders of manifests, since Spark logs `1.0E10` and we log `10000000000.0`. Spark's `GENERATE` makes the same two. After a join, and after Spark's insert and delete, each file was listed exactly once.
+
+Spark's `expire_snapshots` throws after a join has replaced an Iceberg table with a lost manifest. It does so after its own `CREATE OR REPLACE` too. In both cases the old snapshot is gone and the rows are right.
