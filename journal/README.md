@@ -458,5 +458,88 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [W12: a refresh counted a copy that had rotted](bug-w12-a-refresh-keeps-a-rotten-copy.md)
 - [An empty string in a Delta partition column became null](bug-w25-empty-partition-value.md)
 - [B121: a second `recover` trusts what the first restored](bug-b121-a-second-recovery-trusts-the-first.md)
+- [B78: a draining worker left with the only copy of a job's input](bug-b78-a-drain-leaves-a-job.md)
+- [B79: frequent refreshes kept a worker from retiring](bug-b79-retiring-among-refreshes.md)
+- [B81: a worker that missed an attach was never used for that table](bug-b81-a-returned-holder.md)
+- [B82: one refusal kept other workers from retiring](bug-b82-one-refusal-stops-retire.md)
+- [B83: `retire --stopped` skipped a worker that had used all of its drain time](bug-b83-a-stop-that-was-not-logged.md)
+- [B85: a lookup kept reading a changed copy](bug-b85-a-lookup-keeps-a-changed-copy.md)
+- [B86: an urgent join waited for the memory of a low one](bug-b86-an-urgent-join-waits-for-memory.md)
+- [B122 and B130: a job across an upgrade mixed two releases' work](bug-b122-a-job-across-an-upgrade.md)
+- [B123: an old version of a cleaned Delta log was read with rows missing](bug-b123-a-log-without-its-start.md)
+- [B124: a refresh overwrote the table that Spark's `CREATE OR REPLACE` had made](bug-b124-a-refresh-after-sparks-replace.md)
+- [B125: a stray file or a stale hint made a Delta table unusable](bug-b125-litter-in-a-delta-log.md)
+- [B126: a Delta table with a column of Spark's vectors could not be used](bug-b126-user-defined-types.md)
+- [B127: a commit left a Delta table's symlink manifests stale](bug-b127-symlink-manifests.md)
+- [B128: three mishaps around an Iceberg commit](bug-b128-mishaps-around-a-commit.md)
+- [B129: a statement's receipt depended on its plan](bug-b129-a-receipt-hashed-the-plan.md)
+- [B131: a refresh asked only the first holders for its changed keys](bug-b131-former-holders.md)
+- [B132: an HDFS input that was replaced by a smaller file aborted workers](bug-b132-a-replaced-hdfs-file.md)
+- [B133: a refresh that mended one file and compacted others lost rows](bug-b133-mending-and-compacting.md)
+- [B134: the parts of a seeded split of a Ray dataset overlapped](bug-b134-a-split-in-ray-overlaps.md)
+- [B136: after an early start on a backup of 0.1, `recover` chose a replaced version](bug-b136-a-backup-of-0-1-starts-early.md)
+- [B137: a table of 0.1 and its escaped column name](bug-b137-an-escaped-name-of-0-1.md)
+- [B138: a gateway's 404 made a repeat call its commit lost](bug-b138-a-gateways-404.md)
+- [B139: equal left rows of an `ASOF` join got different partners](bug-b139-asof-ties.md)
+- [B141: a Ray dataset could be read only on the nodes of its opening](bug-b141-a-dataset-tied-to-its-nodes.md)
+- [B143: `keys check` passed while nodes did not answer](bug-b143-keys-check-and-silent-nodes.md)
+- [B144: an unclaimed job locked its table for a day](bug-b144-an-unclaimed-job-locks-its-table.md)
+- [B145: the roll call hid why a worker could not retire](bug-b145-the-roll-call-hides-a-refusal.md)
+- [B146: a committed job failed because a symlink manifest could not be changed](bug-b146-a-refused-symlink-manifest.md)
+- [B147: Hadoop could not read a symlink manifest that a join had rewritten](bug-b147-a-stale-checksum-of-a-symlink-manifest.md)
+- [B148: a plain join let a refresh overwrite the Iceberg table that Spark had replaced](bug-b148-a-join-revives-a-refreshs-mark.md)
+- [B149: a refresh was refused though nobody had replaced its table](bug-b149-a-refresh-is-refused-after-ordinary-writes.md)
+- [B150: a gateway's 404 in JSON still made a repeat call its commit lost](bug-b150-a-gateways-404-in-json.md)
+- [B151: an erased commit in an Iceberg table of format version 1 was never reported](bug-b151-an-erased-commit-in-format-1.md)
+- [B152: an unclaimed job looked for its commit only once](bug-b152-an-unclaimed-job-looks-once.md)
+- [B153: blobs with no bound cost a merged file all its statistics](bug-b153-a-merged-file-with-no-statistics.md)
+- [B154: `IS NOT DISTINCT FROM` took a failed cast for null](bug-b154-a-failed-cast-is-not-null.md)
+- [B155: `max` of a column of untyped nulls was refused](bug-b155-the-greatest-of-untyped-nulls.md)
+- [B156: a witness answered the roll call before it was doubted](bug-b156-the-roll-call-outruns-a-doubt.md)
+- [B157: a second `recover` undid a refresh that was confirmed as `unchanged`](bug-b157-a-recovery-undoes-an-unchanged-refresh.md)
+- [B158: `sql --refresh --dry-run` aborted one leader after another](bug-b158-a-dry-run-aborts-leaders.md)
+- [B159: a recovery's new name for a version was never stored on full disks](bug-b159-a-rename-on-full-disks.md)
+- [B160: a repeat with `--replace` is told to pass `--replace`](bug-b160-an-id-is-not-bound-to-replace.md)
+- [K1: a writer with no condition can erase a commit](bug-k1-a-writer-with-no-condition.md)
+- [K2: a node that is resumed from a snapshot of its memory helps to forget a commit](bug-k2-a-snapshot-of-memory.md)
+- [K3 and W13: old disks forget a commit](bug-k3-old-disks-forget-a-commit.md)
+- [K4: a delayed commit lands in a table that was deleted and made again](bug-k4-a-commit-in-a-table-made-again.md)
+- [K5: HDFS was said to confirm a commit from memory, and does not](bug-k5-hdfs-syncs.md)
+- [K9: `attach` misses a file of which it can see no holder](bug-k9-a-file-with-no-holder-in-sight.md)
+- [K10: a table's files are read with their deleted rows if its log is out of sight](bug-k10-files-with-no-log-in-sight.md)
+- [K11: a replaced coordinator answered from its old state](bug-k11-a-replaced-coordinator-answers.md)
+- [K12: a restored copy of a cluster committed a job that the original had failed](bug-k12-two-copies-of-a-cluster.md)
+- [K13: a job id of release 0.1 runs again once its Delta entry is cleaned away](bug-k13-an-id-that-left-no-trace.md)
+- [K15: a `CHAR` that was added with a default reads unpadded](bug-k15-a-char-with-a-default.md)
+- [K16 and K55: expressions that differed from DuckDB](bug-k16-expressions-that-differ.md)
+- [K17: two other readers lost rows of a result under a filter](bug-k17-readers-that-lose-rows.md)
+- [K18: nodes forgot revocations](bug-k18-nodes-forget-revocations.md)
+- [K19: a worker that was cut off served revoked keys and dropped tables](bug-k19-a-worker-that-is-cut-off.md)
+- [K20: the bytes that had overwritten an attached file were served](bug-k20-an-overwritten-file-is-served.md)
+- [K22: the waits for witnesses](bug-k22-the-waits-for-witnesses.md)
+- [K23: a restart waits after the clocks have jumped back](bug-k23-numbering-without-the-clock.md)
+- [K24: jobs on several large tables that hang fail late](bug-k24-tables-that-hang.md)
+- [K27: reads that hang in dozens of folders block a sound one](bug-k27-dozens-of-folders-that-hang.md)
+- [K31: a fatal file kills another worker if the leader is lost with the first](bug-k31-a-fatal-file-and-a-lost-leader.md)
+- [K32: a huge page filled `head` and `cat`](bug-k32-a-huge-page-fills-the-client.md)
+- [K33: a join was failed as stuck after long work had failed once](bug-k33-long-work-that-fails-once.md)
+- [K34: a lookup that was too large failed a valid query](bug-k34-a-lookup-too-large.md)
+- [K36: a condition failed on a row that had no partner](bug-k36-a-row-with-no-partner.md)
+- [K37: a large table on a slow store holds up other large ones](bug-k37-large-tables-wait-for-each-other.md)
+- [K38: a cached join failed when it was written partitioned by a float](bug-k38-a-cached-join-with-both-zeros.md)
+- [K40: a stopped local cluster could lose its ports](bug-k40-local-ports.md)
+- [K45: unpublished files stay in a store](bug-k45-unpublished-files.md)
+- [K47: needless advice to use `--force`](bug-k47-needless-advice-to-force.md)
+- [K48: messages that name a wrong cause](bug-k48-messages-with-a-wrong-cause.md)
+- [K49: Iceberg's version hint can go back behind another program's commit](bug-k49-the-version-hint-goes-back.md)
+- [K52: an expected failure could stop showing its bug unseen](bug-k52-expected-failures-that-pass.md)
+- [A version that one recovery had renamed took a dropped table's name at the next](bug-new-a-renamed-version-takes-its-name-back.md)
+- [A `lazyjoin join` outlived the Spark driver that had started it](bug-new-spark-a-command-outlives-its-driver.md)
+- [Plain files that the workers wrote for Spark lost their columns' metadata](bug-new-spark-lost-column-metadata.md)
+- [W11: after `recover`, the id of an `unchanged` refresh ran again](bug-w11-an-unchanged-refresh-runs-again.md)
+- [The testers' leads in SQL](leads-in-sql.md)
+- [Random statements against DuckDB](random-statements.md)
+- [A review of the oracles and tests that were widened after a failure](review-of-widened-oracles.md)
+- [A seeded test of rival clients](rival-clients.md)
 
 [An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. Each takes a binary, and `--control`.
