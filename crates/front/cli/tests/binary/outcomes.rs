@@ -97,3 +97,15 @@ fn a_load_that_a_recovery_has_forgotten_does_not_end_the_load_that_took_its_id()
     }
     assert_eq!(shell.tables(), ["parcels", "parcels-a", "parcels-b", "scans"]);
 }
+
+#[test]
+fn a_repeat_with_replace_is_not_told_to_pass_replace() {
+    let (lake, _cluster) = crate::s3::Lake::on_cluster();
+    let join = "join s3://lake/scans s3://lake/parcels --on id --into s3://lake/out";
+    lake.shell.ok(join);
+    lake.shell.fails(&format!("{join} --job-id again"), 2, &["--replace"]);
+    let advice = lake.shell.spawn(&format!("{join} --job-id again --replace")).wait().stderr;
+    lazyjoin_testbed::known_issue("B160", "it is told so", || {
+        assert!(!advice.contains("--replace"), "it is told so");
+    });
+}

@@ -106,3 +106,12 @@ fn a_row_that_passes_its_guards_still_fails_the_job() {
         shell.fails(&format!("sql `{query}` --into out"), 2, &["'none'"]);
     }
 }
+
+#[test]
+fn another_table_guards_a_key() {
+    let shell = tables();
+    let query = "SELECT id FROM a JOIN b ON is_sound AND id = k AND s::INT = k";
+    lazyjoin_testbed::known_issue("B61", "'none'", || {
+        shell.ok(&format!("sql `{query}` --into out"));
+    });
+}

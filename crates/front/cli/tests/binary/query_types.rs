@@ -199,3 +199,12 @@ write('b', pa.table({'id': [2, 3], 'x': pa.array(['p', None]).dictionary_encode(
     ];
     shell.check_queries(&queries.map(|it| (it, "")), &["a", "b"]);
 }
+
+#[test]
+fn a_column_of_untyped_nulls_has_a_sum() {
+    let shell = written("write('a', pa.table({'id': [1, 2], 'x': pa.nulls(2)}))");
+    let outcome = shell.spawn("sql `SELECT sum(x) AS total FROM a` --into out").wait();
+    lazyjoin_testbed::known_issue("B155", "it is refused", || {
+        assert_ne!(outcome.code, Some(2), "it is refused");
+    });
+}
