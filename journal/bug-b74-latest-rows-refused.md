@@ -18,7 +18,7 @@ A further condition leads there because Spark derives an `IS NOT NULL` from it.
 ## Latest rows on both sides, and four more shapes
 
 A model that tried to break the fix found that latest rows on both sides were still handed over and then refused. Random joins with the fallback off then varied the windows, filters, kinds, conditions and lookups.
-Of 130, 13 were refused after the first change below. Of 400, 22 were refused before the last.
+Of 130, 13 were refused after the first change below. Of 400, 22 were refused before the last. Of 250 on Spark 4.3, none was refused after it, and 131 joins were handed over.
 
 | Shape | Why it took two stages | Change |
 |---|---|---|
