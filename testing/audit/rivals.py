@@ -177,7 +177,7 @@ class Bout:
         code, told = self.ask(command.words, meanwhile=meanwhile)
         facts = {name: told.get(name) for name in ("rows", "error", "error_kind")}
         facts |= {"began": began, "ended": self.record.now(), "code": code}
-        # `--replace` only permits, so a repeat may add it or leave it out.
+        # A job id is not bound to `--replace`: see B160 in journal/what-the-audit-missed.md.
         typed = " ".join(word for word in command.words if word != "--replace")
         self.bids.append((command, facts | {"typed": typed}))
         return code
