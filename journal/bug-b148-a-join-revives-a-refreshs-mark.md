@@ -11,3 +11,4 @@ The branch is followed [through earlier metadata files](bug-b149-a-refresh-is-re
 **Limit.** Once those files are gone too, a replaced table that was written again looks like one that got an `INSERT OVERWRITE`, and is refreshed in full.
 
 **Test.** `a_join_into_a_replaced_iceberg_table_does_not_let_a_refresh_overwrite_it` in `cli/tests/binary/table_upkeep.rs`.
+`a_replacement_is_noticed_though_the_tables_history_is_gone` is expected to fail.

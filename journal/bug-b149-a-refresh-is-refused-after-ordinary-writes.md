@@ -14,3 +14,4 @@
 **Cost.** Only a refresh pays, and only if the id has changed or no refresh's snapshot is in sight. If that history has been cleaned away since the last refresh, one refresh needs `--replace`.
 
 **Tests.** `a_refresh_goes_on_after_a_merge_has_given_its_delta_table_a_new_id` and `a_refresh_goes_on_after_an_overwrite_and_an_expiry_that_erases_the_parent` in `cli/tests/binary/table_upkeep.rs`.
+`an_overwrite_is_no_replacement_though_the_tables_history_is_gone` is expected to fail.

@@ -96,11 +96,32 @@ def iceberg_replaced_and_joined():
         is_refreshed_only_with_replace(*ICEBERG)
 
 
-def iceberg_overwritten():
+def forget_history():
+    with edited_metadata("t") as table:
+        table["metadata-log"] = []
+
+
+def iceberg_replaced_with_no_history():
+    refresh_and_rewrite()
+    copy(ids(8), "t", "--append", *ICEBERG)
+    expire(), forget_history()
+    is_refreshed_only_with_replace(*ICEBERG)
+
+
+def overwrite_and_expire():
     refresh_and_rewrite()
     with edited_metadata("t") as table:
         current_snapshot(table)["parent-snapshot-id"] = table["snapshots"][0]["snapshot-id"]
     expire()
+
+
+def iceberg_overwritten_with_no_history():
+    overwrite_and_expire(), forget_history()
+    copy(ids(2), "t", "--refresh", *ICEBERG)
+
+
+def iceberg_overwritten():
+    overwrite_and_expire()
     copy(ids(2), "t", "--refresh", *ICEBERG)
     holds("t", 2)
 

@@ -136,3 +136,17 @@ assert (stats.get("maxValues"), stats.get("nullCount")) == ({"id": 11_999}, {"id
 fn unmarked_files_of_a_table_whose_log_is_out_of_sight_are_refused() {
     lazyjoin_testbed::known_issue("K10", "exited with 0", || case("files_without_their_log"));
 }
+
+#[test]
+fn a_replacement_is_noticed_though_the_tables_history_is_gone() {
+    lazyjoin_testbed::known_issue("B148", "exited with 0", || {
+        case("iceberg_replaced_with_no_history")
+    });
+}
+
+#[test]
+fn an_overwrite_is_no_replacement_though_the_tables_history_is_gone() {
+    lazyjoin_testbed::known_issue("B149", "exists; pass --replace", || {
+        case("iceberg_overwritten_with_no_history")
+    });
+}
