@@ -69,5 +69,6 @@ So `cancel` now exits with 0 only once the witnesses of a commit have recorded t
 The job's own command and `job` still report it as cancelled, like any failure, so that form stays open with the middle way. The expected failure now first demands that `cancel` does not exit with 0.
 Two tests that cancel while every worker is paused expected exit code 0, and now expect 3: `a_cancelled_join_publishes_nothing` and `a_refresh_can_be_cancelled_and_outlives_its_leader`.
 The simulator's clients ask for ever, so 8 of 4,400 seeds then hung in such a cancel. That client now gives up, but only if the failure is logged and under two fifths of the witnesses are sound.
+A model that reviewed this found it too loose, and it still is: a worker that is only cut from other workers counts as unsound, though it could witness.
 
 That model also found [B144](bug-b144-an-unclaimed-job-locks-its-table.md) and [B152](bug-b152-an-unclaimed-job-looks-once.md), and that the four tests in which files outlast a restore had come to cover only a job with a client. Each now runs with one and without.

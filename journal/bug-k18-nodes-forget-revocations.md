@@ -9,9 +9,10 @@ between the loss of the catalog and `recover`, and by clients.
 |---|---|---|
 | A node learned its list only from a working quorum. | A worker reads its records as it starts, and a coordinator its stored log, committed or not. | `a_node_that_starts_alone_refuses_a_revoked_key_from_its_first_connection` |
 | Each list replaced the last, so an empty catalog cleared the workers' lists. Only `recover` told the coordinators. | A process's list only grows. A worker's hello carries it, and the leader passes on all that it knows. | `a_revoked_key_is_refused_before_a_recovery` |
+| Only the witnesses of a revocation recorded it. Once their disks were replaced, a recovery lost it. This was found while fixing the others. | Workers take over revocations with the records of drops. | `a_revocation_outlasts_every_disk_that_witnessed_it` |
 
-One guess was wrong: that only the witnesses of a revocation record it, so that a recovery loses it once their disks are replaced. A fix was written, but its test,
-`a_revocation_outlasts_every_disk_that_witnessed_it`, passed without it, since every new session has the worker record all revocations. The fix was taken out, and the test stays.
+The third fix was taken out for a while, since its test passes without it: a new session already has the worker record all revocations. A model that reviewed that found, by reading,
+that this is skipped until a new leader has logged its first entry, and is not retried. So the fix is back, with no test that fails without it.
 
 A list of its own in each `--data` was considered. It would have been a second copy of what both kinds of node store already.
 

@@ -249,7 +249,9 @@ impl Catalog {
     ) -> Vec<Fact> {
         let names = after.is_none().then(|| self.jobs.forgotten.committed().map(Fact::Spent));
         let drops = self.recovery.drops_between(after.unwrap_or(0), until);
-        let facts = drops.chain(names.into_iter().flatten());
+        // They come first, so that one more between two pages repeats a record and skips none.
+        let revoked = self.keys.facts().filter(|_| after < Some(self.recovery.revoked_at()));
+        let facts = revoked.chain(drops).chain(names.into_iter().flatten());
         self.mark_generated(
             facts.take(page.end.min(EARLIER_RECORDS_MAX)).skip(page.start).collect(),
         )

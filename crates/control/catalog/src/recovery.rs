@@ -101,6 +101,10 @@ impl Recovery {
         self.revoked_at > self.drops_recorded
     }
 
+    pub(crate) fn revoked_at(&self) -> u64 {
+        self.revoked_at
+    }
+
     pub(crate) fn note_revocation(&mut self, sequence: u64) {
         self.revoked_at = sequence;
     }

@@ -433,6 +433,7 @@ fn a_bound_job_that_may_have_been_reported_failed_only_looks_until_a_client_clai
     let (mut script, fault) = (unclaimed(), Failure::TableExists("out".into()).into());
     script.answer_all(prepares, Answer::Failed { file: None, fault });
     script.witness_and_confirm();
+    assert_eq!(script.asked_of(prepares), None);
     script.read_slowly(2, 5);
     assert_eq!(script.asked_of(publishes), None);
     let wait = std::time::Duration::from_secs(1);

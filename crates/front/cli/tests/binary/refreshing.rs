@@ -301,6 +301,7 @@ fn a_refresh_can_be_cancelled_and_outlives_its_leader() {
     cluster.restart(cluster.leader().unwrap()).unwrap();
     cluster.workers().for_each(|worker| cluster.resume(worker));
     assert_eq!(second.exits(0).json().unwrap()["refresh"], "incremental");
+    shell.ok("cancel first");
     nights.check();
     nights.drop_all();
 }
