@@ -16,3 +16,5 @@ An export of an attached file reads it twice, unless its checksums are cached. W
 Stored tables and traffic between nodes are as before.
 
 The test is `no_byte_of_an_attached_file_that_was_overwritten_is_served`, in `cli/tests/binary/access.rs`.
+
+This took away the trigger of `a_late_write_from_a_refused_copy_does_not_reach_the_export`, which needs a worker to send damaged bytes. It now damages a stored copy, with the same assertions.

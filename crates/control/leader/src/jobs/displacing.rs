@@ -39,7 +39,7 @@ impl Displacing {
                 chosen.push(other);
             }
         }
-        chosen
+        if chosen.is_empty() || lacks_input(job, cluster) { Vec::new() } else { chosen }
     }
 
     pub fn note(&mut self, job: JobId, cluster: Observer) {
@@ -50,6 +50,16 @@ impl Displacing {
     fn times(&self, job: JobId, cluster: Observer) -> u32 {
         self.0.get(&job).filter(|it| it.0 >= segments(job, cluster)).map_or(0, |it| it.1)
     }
+}
+
+fn lacks_input(job: JobId, cluster: Observer) -> bool {
+    let catalog = cluster.catalog();
+    let read = catalog.jobs().join(job).into_iter().flat_map(|it| it.plan.reads());
+    let mut files =
+        read.filter_map(|it| catalog.tables().table(it)).flat_map(|it| it.needed_files());
+    files.any(|it| {
+        it.location.url().is_none() && !it.holders.iter().any(|&it| cluster.fleet.is_live(it))
+    })
 }
 
 fn segments(job: JobId, cluster: Observer) -> usize {

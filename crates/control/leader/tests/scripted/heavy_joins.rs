@@ -138,3 +138,29 @@ fn a_new_leader_does_not_keep_a_displaced_join_open_beside_the_urgent_one() {
     settle(&mut script);
     assert_eq!(opened(&script), BTreeSet::from([first]));
 }
+
+#[test]
+fn no_join_makes_room_for_one_whose_input_has_no_holder_that_is_up() {
+    let (mut script, _) = joining(4 * MIB);
+    script.connect(2, Default::default());
+    script.feed([submit(
+        "away",
+        Work::Attach {
+            folder: "away".into(),
+            options: AttachOptions { min_copies: Some(1), ..Default::default() },
+        },
+    )]);
+    let columns = String::from_iter((0..2000).map(|it| format!("optional int64 c{it};")));
+    let stats = FileStats { rows: 1, bytes: 100, ..FileStats::default() };
+    let files = vec![DescribedFile { path: "away/0.parquet".into(), stats, schema_index: 0 }];
+    let described = Described { schemas: vec![schema_of(&columns)], files, ..Default::default() };
+    let describes = |it: &Question| matches!(it, Question::Describe { .. });
+    script.witness_and_confirm();
+    script.answer(2, describes, Answer::Described(described));
+    (0..2).for_each(|it| script.answer(it, describes, Answer::Described(Default::default())));
+    script.witness_and_confirm();
+    script.feed([Input::SessionEnded(WorkerId(2))]);
+    let attach = script.last_job();
+    assert_ne!(join_at(Priority::High, &mut script, "urgent", "away"), attach);
+    assert!(script.closed.is_empty());
+}

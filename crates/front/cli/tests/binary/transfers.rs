@@ -257,22 +257,25 @@ int fsync(int file) {
 }
 "#;
 
+/// It takes a stored file, since a worker sends no byte of an attached one that has changed.
 #[test]
 fn a_late_write_from_a_refused_copy_does_not_reach_the_export() {
     let (cluster, mut shell) = cluster(2);
-    let copies = [0, 1].map(|worker| cluster.input_dir(worker).join("t/0.parquet"));
-    copies.iter().for_each(|it| samples::write(it, [("id", samples::numbers(0..100_000))]));
-    shell.ok("attach t t");
-    let sound = fs::read(&copies[0]).unwrap();
+    samples::write(&shell.path("t/0.parquet"), [("id", samples::numbers(0..100_000))]);
+    let sound = fs::read(shell.path("t/0.parquet")).unwrap();
     let damaged = [&sound[..20], b"DAMAGED!", &sound[28..]].concat();
     shell.env.extend(shell.preload(LATE_WRITE, "UNUSED"));
     // Either copy may be asked for first, and a worker that seems down for a moment changes which.
-    for round in (0..20).take_while(|_| !shell.path("struck").exists()) {
-        let (bad, out) = (round % 2, &format!("out{round}"));
-        fs::write(&copies[bad], &damaged).unwrap();
-        fs::write(&copies[1 - bad], &sound).unwrap();
-        shell.ok(&format!("export t {out}"));
-        assert!(contents(&shell.path(out)) == [sound.clone()]);
+    for round in (0..40).take_while(|_| !shell.path("struck").exists()) {
+        shell.ok(&format!("load t{round} t"));
+        let version = shell.json(&format!("describe t{round}"))["version"].take();
+        let store = cluster.data_dir(cluster.workers().nth(round % 2).unwrap()).join("store");
+        let bad = &crate::harness::parquet_files(&store.join(version.as_str().unwrap()))[0];
+        let time = bad.metadata().unwrap().modified().unwrap();
+        fs::write(bad, &damaged).unwrap();
+        fs::File::open(bad).unwrap().set_modified(time).unwrap();
+        shell.ok(&format!("export t{round} out{round}"));
+        assert!(contents(&shell.path(&format!("out{round}"))) == [sound.clone()]);
     }
     assert!(shell.path("struck").exists());
 }
