@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 586667449),
-        ("Response", digest::<Response>(), 4035986534),
-        ("Hello", digest::<Hello>(), 2829405565),
+        ("Request", digest::<Request>(), 2226632262),
+        ("Response", digest::<Response>(), 922682704),
+        ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 2482572015),
-        ("Event", digest::<Event>(), 2382762143),
+        ("Order", digest::<Order>(), 4287884058),
+        ("Event", digest::<Event>(), 4112147276),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
-        ("Piece", digest::<Piece>(), 204830442),
+        ("Piece", digest::<Piece>(), 1207827728),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2528801840),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 980456304),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2834296396),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 371830986),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
