@@ -541,5 +541,12 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Random statements against DuckDB](random-statements.md)
 - [A review of the oracles and tests that were widened after a failure](review-of-widened-oracles.md)
 - [A seeded test of rival clients](rival-clients.md)
+- [B161: the sort for signed zeros lost a write's order](bug-b161-a-sort-for-signed-zeros.md)
+- [B162: an urgent statement that could not advance stopped a healthy one](bug-b162-a-stuck-urgent-join-displaces-another.md)
+- [B163: the sort for signed zeros named a dropped column](bug-b163-a-sort-by-a-dropped-column.md)
+- [B164: a seeded split overlapped once the Ray cluster had grown](bug-b164-a-ray-cluster-grows.md)
+- [B165: Python sorted `dict.keys()`](bug-b165-the-keys-of-a-dict-were-sorted.md)
+- [B166: urgent statements that recurred starved a longer one](bug-b166-urgent-joins-starve-another.md)
+- [What the audit missed, and how it now finds it](what-the-audit-missed.md)
 
-[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. Each takes a binary, and `--control`.
+[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on. Each takes a binary, and `--control`.

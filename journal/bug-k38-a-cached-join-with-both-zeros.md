@@ -19,3 +19,6 @@ With `plannedWrite` off, Spark sorts once more by itself. That sort keeps ties i
 
 **Tests.** `test_a_kept_join_is_written_to_the_partitions_of_both_zeros` has four cases, and `test_a_cached_join_is_written_to_the_partitions_of_both_zeros` is for Iceberg. All fail without the fix.
 They replace an expected failure which demanded that the join stay in Spark. They demand the same table, from a join that is handed over.
+
+**This fix was undone,** since it caused [B161 and B163](bug-b161-a-sort-for-signed-zeros.md) in queries with no join. The expected failure is back.
+A second try should reach only caches that hold a join which was handed over, and should extend the user's own sort and not add one.

@@ -221,10 +221,3 @@ def check_awkward_write(spark: SparkSession, using: str, table: str) -> None:
     counts = " UNION ALL ".join(f'SELECT "{it}", count(*) FROM {{0}} WHERE {it}' for it in filters)
     with plugin_off(spark):
         assert_same(*(rows(spark.sql(counts.format(it))) for it in [f"{table}_on", f"({select})"]))
-
-
-def join_with_both_zeros(spark: SparkSession) -> DataFrame:
-    """Spark's own join yields each 0.0 of `z` before any -0.0, and in lazyjoin's they alternate."""
-    zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
-    spark.sql(f"CREATE TABLE IF NOT EXISTS signs USING parquet AS {zeros}")
-    return spark.sql("SELECT /*+ MERGE(a) */ b.id, a.z, k FROM signs a JOIN signs b USING (k)")

@@ -11,7 +11,6 @@ from harness import (
     check_write,
     counting,
     explain,
-    join_with_both_zeros,
     make_tables,
     session,
     setting,
@@ -163,16 +162,20 @@ def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "parquet", "stored")
 
 
-@pytest.mark.parametrize("keep", ["cache", "localCheckpoint"])
-@pytest.mark.parametrize("is_planned", [True, False])
-def test_a_kept_join_is_written_to_the_partitions_of_both_zeros(spark, keep, is_planned):
-    def write(table: str) -> None:
-        joined = getattr(join_with_both_zeros(spark), keep)()
-        joined.write.partitionBy("z", "k").saveAsTable(table)
-        joined.unpersist()
+@pytest.mark.xfail(strict=True, reason='the known issue "Cached joins"')
+def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
+    zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
+    spark.sql(f"CREATE TABLE signs USING parquet AS {zeros}")
 
-    with setting(spark, **{"spark.sql.optimizer.plannedWrite.enabled": is_planned}):
-        assert check_write(spark, write, f"{keep}_{is_planned}") == Joins(completed=1)
+    def write(table: str) -> None:
+        joined = spark.sql("SELECT /*+ MERGE(a) */ b.id, a.z FROM signs a JOIN signs b USING (k)")
+        try:
+            joined.cache().write.partitionBy("z").saveAsTable(table)
+        finally:
+            joined.unpersist()
+
+    # If the rows of a join that was handed over happen to be written, the count still fails this.
+    assert check_write(spark, write, "cached") == Joins()
 
 
 @pytest.mark.parametrize(("column", "wrote_files"), [("plain", 1), ("nested", 1), ("short", 0)])

@@ -6,7 +6,7 @@ Each call runs the `lazyjoin` command once, so the package needs no protocol cod
 import os
 import re
 import secrets
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from numbers import Real
 from typing import Any, Literal, TypedDict, Unpack
@@ -352,7 +352,7 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags.append(f"{flag}={','.join(pairs)}")
             case Iterable():
                 # A set is sorted, so that a repeat of its job id is the same request.
-                items = sorted(value) if isinstance(value, Set) else value
+                items = sorted(value) if isinstance(value, set | frozenset) else value
                 flags.append(f"{flag}={','.join(_one_item(name, it) for it in items)}")
             case _:
                 raise TypeError(f"`{name}` cannot be {value!r}")

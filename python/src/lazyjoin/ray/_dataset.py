@@ -46,7 +46,11 @@ def open_dataset(
         assigner = ray.remote(_Assigner).options(num_cpus=0, scheduling_strategy=here)
         read = functools.partial(_read, table, command, assigner.remote(segments, access))
         source = _Source(read, schema, segments)
-        dataset = ray.data.read_datasource(source, label_selector=dict(access.labels))
+        # Left to itself, Ray makes more blocks when its cluster has grown, which moves rows.
+        blocks = min(len(segments), 2 * int(ray.cluster_resources().get("CPU", 1)))
+        dataset = ray.data.read_datasource(
+            source, override_num_blocks=blocks, label_selector=dict(access.labels)
+        )
     else:
         dataset = ray.data.from_arrow(schema.empty_table())
     return dataset

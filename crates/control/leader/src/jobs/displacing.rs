@@ -12,12 +12,12 @@ use super::precedence::JOINS_MAX;
 use super::sharing::contender;
 use crate::cluster::views::Observer;
 
-/// A join that has been displaced this often stays until it has gained a segment, so that it never starves.
-const TIMES_WITHOUT_GAIN_MAX: u32 = 8;
+/// A join that has been displaced this often stays, so that it never starves.
+const TIMES_MAX: u32 = 2;
 
-/// How many segments each join had when it was last displaced, and how often it was with so many.
+/// How often each join has been displaced.
 #[derive(Default)]
-pub(super) struct Displacing(BTreeMap<JobId, (usize, u32)>);
+pub(super) struct Displacing(BTreeMap<JobId, u32>);
 
 impl Displacing {
     /// Those of the `open` joins whose memory `job` needs, and may take.
@@ -34,8 +34,7 @@ impl Displacing {
         let mut chosen = Vec::new();
         for &(other, it) in &others {
             let is_in_the_way = excludes(other) || others.len() - chosen.len() >= JOINS_MAX;
-            if is_in_the_way && new.holds(it) && self.times(other, cluster) < TIMES_WITHOUT_GAIN_MAX
-            {
+            if is_in_the_way && new.holds(it) && self.0.get(&other) < Some(&TIMES_MAX) {
                 chosen.push(other);
             }
         }
@@ -44,11 +43,7 @@ impl Displacing {
 
     pub fn note(&mut self, job: JobId, cluster: Observer) {
         self.0.retain(|&it, _| cluster.catalog().jobs().running(it).is_some());
-        self.0.insert(job, (segments(job, cluster), self.times(job, cluster) + 1));
-    }
-
-    fn times(&self, job: JobId, cluster: Observer) -> u32 {
-        self.0.get(&job).filter(|it| it.0 >= segments(job, cluster)).map_or(0, |it| it.1)
+        *self.0.entry(job).or_default() += 1;
     }
 }
 
@@ -60,8 +55,4 @@ fn lacks_input(job: JobId, cluster: Observer) -> bool {
     files.any(|it| {
         it.location.url().is_none() && !it.holders.iter().any(|&it| cluster.fleet.is_live(it))
     })
-}
-
-fn segments(job: JobId, cluster: Observer) -> usize {
-    cluster.catalog().jobs().join(job).map_or(0, |it| it.ledger.segments().len())
 }

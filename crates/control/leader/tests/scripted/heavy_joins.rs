@@ -25,17 +25,25 @@ fn join(script: &mut Script, name: &str, table: &str) -> JobId {
 }
 
 fn join_at(priority: Priority, script: &mut Script, name: &str, table: &str) -> JobId {
-    let spec = JoinSpec::new(vec![Sides::from_fn(|_| "c0".into())], JoinType::Semi);
-    let tables = Sides::from_fn(|_| table.into());
-    let usual = request(name, Work::Join(JoinRequest::new(tables, spec, Policy::Lazy)));
-    script.feed([ask(Request::Submit(JobRequest { priority, ..usual }.into()))]);
+    submit_at(priority, script, name, table);
     settle(script);
     script.last_job()
 }
 
-/// Lets the time for a plan's samples pass.
+fn submit_at(priority: Priority, script: &mut Script, name: &str, table: &str) {
+    let spec = JoinSpec::new(vec![Sides::from_fn(|_| "c0".into())], JoinType::Semi);
+    let tables = Sides::from_fn(|_| table.into());
+    let usual = request(name, Work::Join(JoinRequest::new(tables, spec, Policy::Lazy)));
+    script.feed([ask(Request::Submit(JobRequest { priority, ..usual }.into()))]);
+}
+
 fn settle(script: &mut Script) {
-    script.read_slowly(2, 2);
+    settle_with(2, script);
+}
+
+/// Lets the time for a plan's samples pass.
+fn settle_with(workers: u32, script: &mut Script) {
+    script.read_slowly(workers, 2);
     script.witness_and_confirm();
     script.now += Duration::from_millis(100);
     script.feed([Input::Tick]);
@@ -110,7 +118,7 @@ fn a_wide_join_makes_room_for_a_more_urgent_one_and_then_goes_on_but_not_for_eve
         assert_eq!(opened(&script), BTreeSet::from([first, urgent]));
         true
     };
-    assert_eq!((0..20).take_while(is_passed).count(), 8);
+    assert_eq!((0..20).take_while(is_passed).count(), 2);
 }
 
 #[test]
@@ -142,7 +150,6 @@ fn a_new_leader_does_not_keep_a_displaced_join_open_beside_the_urgent_one() {
 #[test]
 fn no_join_makes_room_for_one_whose_input_has_no_holder_that_is_up() {
     let (mut script, _) = joining(4 * MIB);
-    script.connect(2, Default::default());
     script.feed([submit(
         "away",
         Work::Attach {
@@ -156,11 +163,13 @@ fn no_join_makes_room_for_one_whose_input_has_no_holder_that_is_up() {
     let described = Described { schemas: vec![schema_of(&columns)], files, ..Default::default() };
     let describes = |it: &Question| matches!(it, Question::Describe { .. });
     script.witness_and_confirm();
-    script.answer(2, describes, Answer::Described(described));
-    (0..2).for_each(|it| script.answer(it, describes, Answer::Described(Default::default())));
+    script.answer(1, describes, Answer::Described(described));
+    script.answer(0, describes, Answer::Described(Default::default()));
     script.witness_and_confirm();
-    script.feed([Input::SessionEnded(WorkerId(2))]);
+    script.feed([Input::SessionEnded(WorkerId(1))]);
     let attach = script.last_job();
-    assert_ne!(join_at(Priority::High, &mut script, "urgent", "away"), attach);
+    submit_at(Priority::High, &mut script, "urgent", "away");
+    settle_with(1, &mut script);
+    assert_ne!(script.last_job(), attach);
     assert!(script.closed.is_empty());
 }

@@ -1,0 +1,5 @@
+# B165: Python sorted `dict.keys()`
+
+A model that tested fixes to the Python package found it. No release had it. Sets are sorted so that a repeat is the same request, and a view of keys counts as a set. So `partition_by` and `select` changed their order.
+
+Only `set` and `frozenset` are sorted now. Only the finder's script tests this.
