@@ -149,6 +149,7 @@ impl StandIn {
             Order::DeleteJob(job) => self.store.retain(|segment, _| segment.job != job),
             Order::DeleteSegments(ids) => self.store.retain(|segment, _| !ids.contains(segment)),
             Order::Trim(segment, _) => self.store.retain(|&id, _| id != segment),
+            Order::RollCall(number) => self.events.push(Event::Present(number)),
             Order::Ask(number, question) => {
                 self.events.push(Event::Answer(number, self.answer(question)));
             }
