@@ -12,3 +12,5 @@
 
 **If every copy has changed,** the job at first still failed only at its stall timeout, with exit code 1, since every failure of a fetch counted as a passing one. Once each holder of an attached file has itself
 answered that the file is changed or missing, or has sent wrong bytes, the job now exits with 2 and the file's name, as for a scan. A holder that is down is still waited for. The same test ends with this case.
+
+A model that tested this saw a cost: a lookup's file that is away for 3 s now fails the job with exit code 2, as a scan's does. It used to be waited for.

@@ -29,3 +29,5 @@ before the revocation: it must accept a coordinator in order to return, and an o
 
 Only a proof that expires could tell the two apart, and the thief must be unable to sign it. That takes the authority's key, which is kept offline.
 Node keys with a short `--valid-for` are such a proof, and a new authority ends the matter. `a_client_refuses_a_coordinator_whose_key_is_revoked` shows this part, as an expected failure.
+
+A model that reviewed the proof accepts it only for a client that reaches no honest node.

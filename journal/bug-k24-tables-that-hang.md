@@ -16,3 +16,5 @@ This is open. **Found by** a model that [attacked the giving way of tables](bug-
 So with one place and N such tables, the last cannot be told from a healthy one before N timeouts. A real fix must let a request wait without its metadata, as [K37](bug-k37-large-tables-wait-for-each-other.md) needs too.
 
 **Test.** `work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever`. Its expected failure contradicts its first assertion, since the leader sees the same in both cases.
+
+A model that reviewed this could not fault it.

@@ -8,3 +8,5 @@ This is open. A model found it while it [reviewed the fix of C5](bug-c5-input-di
 To count threads by file server, from the table of mounts, would serve the likely case of one server with many mounts. It needs a test with real mounts, and links hide which mount a path is on.
 
 **Test.** `so_do_a_hundred_folders`, in `worker/src/folder_pool.rs`, is expected to fail.
+
+A model that reviewed this accepts it only for folders on separate servers.

@@ -28,3 +28,81 @@ Not timed: shared relations and checks in SQL, the Spark plugin's commits, the s
 
 A second series alternated 48ea14f5 with 53cfc4dc, on `testbed scenario slow-both --calm-seconds 28 --size standard --runs 1 --seed 1 --no-check`.
 It took 32.8, 32.7 and 32.9 s before, and 33.0, 32.5 and 33.0 s after. The CPU seconds were 379, 371 and 382, against 387, 364 and 391.
+
+## Commit 4ed2b8b7, with the roll call and the later manifests
+
+Release builds, alternated three times, no warm-up, 32 cores (AMD EPYC) running nothing else. All runs exited with 0. No result was checked against DuckDB.
+The host was busy in the first run of 48ea14f5: processors waited 85.7, 8.5, 4.9 s (48ea14f5) and 3.2, 9.9, 6.9 s (4ed2b8b7).
+Small figures are per command, with process start. The mid table is 359 MiB, just written, so probably in the page cache.
+
+| | 48ea14f5 | 4ed2b8b7 |
+|---|---|---|
+| first tiny load, ms | 70.9, 61.3, 74.5 | 79.7, 68.8, 70.5 |
+| tiny `load --replace`, mean of 30, ms | 59.2, 48.1, 55.4 | 66.5, 59.5, 58.7 |
+| tiny join, mean of 30, ms | 68.2, 63.5, 73.7 | 76.5, 71.5, 71.7 |
+| drop, mean of 30, ms | 27.6, 27.0, 30.0 | 34.7, 33.9, 36.3 |
+| attach mid, ms | 139, 145, 136 | 141, 148, 150 |
+| load mid, ms | 2132, 2065, 2096 | 2111, 2034, 2176 |
+| export attached, mean of 3, ms | 644, 556, 614 | 617, 597, 633 |
+| export loaded, mean of 3, ms | 592, 573, 615 | 633, 570, 632 |
+| cat attached, mean of 2, ms | 1590, 1663, 1812 | 1681, 1599, 1638 |
+| cat loaded, mean of 2, ms | 1636, 1614, 1582 | 1586, 1665, 1664 |
+| Delta, first commit, ms | 444, 531, 515 | 528, 531, 424 |
+| Delta append, mean of 10, ms | 483, 499, 464 | 505, 506, 500 |
+| slow-both, s | 33.4, 32.6, 32.4 | 32.4, 32.9, 32.5 |
+| slow-both, CPU s | 407.5, 363.8, 366.6 | 365.9, 372.9, 383.6 |
+| slow-both, link MB | 6162, 6181, 6148 | 6174, 6154, 6175 |
+| whole script, s | 127.0, 102.1, 103.3 | 106.8, 103.7, 104.9 |
+
+Build, then each run (bash):
+
+```sh
+cargo build --release -p lazyjoin -p lazyjoin-testbed && mkdir in && target/release/testbed generate in/tiny --bytes 1MB --files 2 && target/release/testbed generate in/mid --bytes 400MB --files 8
+```
+
+```sh
+R=$PWD; L=$R/target/release/lazyjoin; W=$(mktemp -d -p $R); cd $W; O=; F=0
+t(){ k=$1; n=$2; s=$(date +%s%N); for i in $(seq $n); do eval "timeout 30 $L $3" >/dev/null 2>err || { O+="$k=FAILED($(tail -c 150 err)) "; F=1; return; }; done; O+="$k=$(( ($(date +%s%N)-s)/n/1000 ))us "; }
+$L local --workers 4 --data c --input $R/in >env 2>log & P=$!
+for i in $(seq 200); do grep -q 'export LAZYJOIN_KEYS' env && break; sleep .1; done; sleep 2
+eval "$(grep 'export LAZYJOIN' env)"
+t first 1 'load s $R/in/tiny/scans'
+t load 30 'load p $R/in/tiny/parcels --replace'
+t join 30 'join s p --on parcel_id --into j$i'
+t drop 30 'drop j$i'
+t attach 1 'attach a mid/scans'
+t loadmid 1 'load m $R/in/mid/scans'
+t export_attached 3 'export a ea$i'
+t export_loaded 3 'export m em$i'
+t cat_attached 2 'cat a'
+t cat_loaded 2 'cat m'
+kill $P; wait $P; unset LAZYJOIN_COORDINATORS LAZYJOIN_KEYS
+A='join $R/in/tiny/scans $R/in/tiny/parcels --on parcel_id --into d --format delta --append'
+t delta_first 1 "$A"
+t delta_append 10 "$A"
+cd $R; rm -rf $W
+timeout 100 target/release/testbed scenario slow-both --calm-seconds 28 --size standard --runs 1 --seed 1 --no-check >big 2>&1 || F=1
+tail -c 1200 big; du -sm in/mid/scans; echo "$O"; exit $F
+```
+
+### Calm and late, on 4ed2b8b7 alone
+
+48ea14f5 was not timed. A fresh machine of the same kind, no warm-up, results unchecked.
+Processors waited 87.0, 16.6, 4.6 s for the host.
+
+```sh
+cargo build --release -p lazyjoin -p lazyjoin-testbed
+target/release/testbed scenario calm late --size standard --runs 1 --seed 1 --no-check    # three times
+```
+
+| | Seconds | CPU s | Link MB | Over that run's calm |
+|---|---|---|---|---|
+| calm | 31.6, 31.5, 31.0 | 363.3, 350.0, 361.9 | 6082, 6091, 6103 | |
+| late | 32.1, 31.0, 31.8 | 380.7, 349.1, 369.2 | 6142, 6122, 6136 | 1.02, 0.98, 1.03 (bar 1.25) |
+
+slow-both over calm is 32.5 / 31.5 = 1.03 (bar 1.20), from the medians of two different series.
+The testbed printed 1.16 to 1.19 in series 1, but that is over the assumed `--calm-seconds 28`, not a measured calm run.
+Every run has seed 1, so one draw of data and victims.
+Oddity, not looked into: in runs 2 and 3 of late, one sample of "out victims" read 124% and 578% full.
+
+Calm took 31.5 s, against 28.4 s on d6c88c6. 48ea14f5 is as slow on `slow-both`, so these fixes are not the cause, which is unknown.

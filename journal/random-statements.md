@@ -28,3 +28,5 @@ The tables have at most 3,000 rows, and there is no cluster. The binary was repl
 
 **Some batches of 200 were lost, and are not counted.** The first version sized only whole chains of joins, in DuckDB's order. Three of its runs stuck in such a probe, one at 33 GB. In the fourth, a statement outlasted the test's wait here, and was not identified.
 Each join is now sized, with a limit on memory, and no statement has timed out since. The run from 800000 ended after 3,400 with an internal error of DuckDB's.
+
+One build, of commit c64bac66, then ran 21,000 fresh statements: 3,000 from each of the seeds 6100000, 6200000 and so on to 6700000. None differed. Seven processes took 14 minutes.
