@@ -10,4 +10,7 @@ A full run of CI failed with "No space left on device" while it wrote `target/de
 No test was left out.
 
 A run on a fresh clone of 53cfc4dc was sampled every 20 s. It left 1 MiB outside the clone, with the system's packages already installed. Its peak was 22.7 GiB, of which 18.0 were in the clone and 4.7 in the temporary folder.
-That **misses the aim of 20 GB**. To delete the test programs once they have run, or to build with no line tables, was not tried.
+That missed the aim of 20 GB.
+
+CI now builds with no line tables. On c64bac66 the peak was 19.0 GiB, or 20.4 GB, of which 14.9 GiB were in the clone and 4.1 in the temporary folder. In that run the Spark, Python and case steps were started by hand, beside the last Rust tests.
+To delete the test programs once they have run was not tried.
