@@ -481,6 +481,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B137: a table of 0.1 and its escaped column name](bug-b137-an-escaped-name-of-0-1.md)
 - [B138: a gateway's 404 made a repeat call its commit lost](bug-b138-a-gateways-404.md)
 - [B139: equal left rows of an `ASOF` join got different partners](bug-b139-asof-ties.md)
+- [B140: a dead data node of HDFS stalls a join](bug-b140-a-dead-data-node.md)
 - [B141: a Ray dataset could be read only on the nodes of its opening](bug-b141-a-dataset-tied-to-its-nodes.md)
 - [B143: `keys check` passed while nodes did not answer](bug-b143-keys-check-and-silent-nodes.md)
 - [B144: an unclaimed job locked its table for a day](bug-b144-an-unclaimed-job-locks-its-table.md)
