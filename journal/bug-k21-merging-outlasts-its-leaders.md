@@ -46,4 +46,23 @@ Nothing is added while work rises, while a job is held or queued, or for a stand
 **Tests.** `a_job_that_cannot_finish_fails_though_no_leader_lasts_a_stall_timeout` and `a_join_fails_once_it_has_stood_still_for_two_stall_timeouts_under_any_number_of_leaders` failed before.
 `changes_of_leader_do_not_fail_a_join_that_advances` guards the other side.
 
-**Not covered.** A job whose repeated work still advances whenever its leader is lost never stands still. It ends once a leader lasts. Nor is the wait for a client or a table after a restart of the quorum carried over.
+## A listing that outlasts every leader
+
+A listing ends with its leader's sessions, and advances again under the next. So it never stands still, and the rule above never failed it. A scripted attach outlasted 40 terms of 200 s, with a stall timeout of 60 s.
+Four stages are of this kind: an attach from disks, one from a store, the first look at a result's table, and its inspection before the commit.
+
+| Option | Verdict |
+|---|---|
+| Let the listing go on without a session | The job would finish. But an answer would no longer prove that its files were there in this session, which an attach's commit rests on. |
+| Fail after so many leaders | A burst of elections would fail a job within seconds, long before its stall timeout. |
+| Count all lost time as a standstill | One election late in an attach of an hour would fail it. |
+| Add part of each term to the standstill | It needs no new field. But it shortens the last leader's patience, and two real standstills and one election would fail a healthy job. |
+| **Log the time of each repeat, up to a quarter of the stall timeout, and fail at two timeouts** | Built, in `leader/jobs/repeats.rs`. The others were only reasoned about. |
+
+So it takes at least nine lost leaders, and two stall timeouts. Only earlier terms count, so a leader that begins a repeat lets it run to its end. Merging and the wait for another job's commit do not count.
+
+**Cost.** The catalog has one more field and command. A repeat logs one small entry a second, for a quarter of the stall timeout. A job that a tenth leader could have finished now fails.
+
+**Tests.** `a_listing_that_outlasts_every_leader_fails` failed before. `a_listing_outlasts_eight_leaders_and_any_number_within_two_stall_timeouts` guards the other side.
+
+**Not covered.** The wait for a client or a table after a restart of the quorum is not carried over.

@@ -84,6 +84,9 @@ pub struct Job {
     /// For how long it has stood still at its present stage, under all of its leaders.
     #[serde(default)]
     pub standstill_seconds: u64,
+    /// For how long leaders that took it over have been doing the listing of its present stage again.
+    #[serde(default)]
+    pub repeated_seconds: u64,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -130,6 +133,7 @@ impl Job {
             is_table_unasked: false,
             is_of_other_release: false,
             standstill_seconds: 0,
+            repeated_seconds: 0,
         }
     }
 
@@ -399,6 +403,12 @@ impl Jobs {
     pub(crate) fn note_standstill(&mut self, id: JobId, seconds: u64) {
         if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
             job.standstill_seconds = seconds;
+        }
+    }
+
+    pub(crate) fn note_repeat(&mut self, id: JobId, seconds: u64) {
+        if let Some(job) = self.running.iter_mut().find(|job| job.id == id) {
+            job.repeated_seconds = seconds;
         }
     }
 

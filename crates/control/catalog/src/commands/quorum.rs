@@ -32,6 +32,8 @@ pub enum QuorumCommand {
     BeginProtocol(u16),
     /// The job has stood still for so long, which the next leader is to know.
     StandStill { job: JobId, seconds: u64 },
+    /// The same for [`Job::repeated_seconds`](crate::Job).
+    Repeat { job: JobId, seconds: u64 },
 }
 
 impl Subject for QuorumCommand {
@@ -45,6 +47,7 @@ impl Subject for QuorumCommand {
             Self::BeginProtocol(_) => Witnessing::NotNeeded,
             Self::HandOver
             | Self::StandStill { .. }
+            | Self::Repeat { .. }
             | Self::Witnessed(_)
             | Self::AwaitClient(_)
             | Self::Claim(_) => Witnessing::NotNeeded,
@@ -71,6 +74,7 @@ impl Catalog {
             Claim(job) => self.jobs.await_client(job, false),
             DoubtWitness(worker) => self.moves.note(worker),
             StandStill { job, seconds } => self.jobs.note_standstill(job, seconds),
+            Repeat { job, seconds } => self.jobs.note_repeat(job, seconds),
             HandOver => self.jobs.count_handover(),
             ChangeMembership(membership) => {
                 if self.membership.as_ref().map_or(0, |last| last.version) < membership.version {

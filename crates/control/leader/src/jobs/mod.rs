@@ -23,6 +23,7 @@ mod patience;
 mod precedence;
 mod recopying;
 pub mod refresh;
+mod repeats;
 mod runner;
 mod securing;
 mod sharing;
@@ -47,6 +48,7 @@ use self::displacing::Displacing;
 use self::kept_work::KeptWork;
 use self::load::Load;
 use self::refresh::Step;
+use self::repeats::Repeats;
 use self::runner::Contention;
 pub(crate) use self::runner::Runner;
 use self::securing::Securing;
@@ -72,6 +74,7 @@ pub(crate) struct Jobs {
     kept: KeptWork,
     displacing: Displacing,
     standstills: Standstills,
+    repeats: Repeats,
     /// Those of each join into object storage, until it is `Finishing`.
     indexes: BTreeMap<JobId, Indexes>,
 }
@@ -226,6 +229,7 @@ impl Jobs {
         tracing::info!(%job, name, "a job has ended");
         self.answering.retain(|job| self.runners.contains_key(&job));
         self.indexes.remove(&job);
+        self.repeats.end_stage(job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
             matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
@@ -261,8 +265,13 @@ impl Jobs {
                 }
                 _ => false,
             };
-            if is_over && let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
-                join.close(cluster);
+            if is_over {
+                if !matches!(runner, Runner::Rechecking(_)) {
+                    self.repeats.end_stage(job);
+                }
+                if let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
+                    join.close(cluster);
+                }
             }
         }
     }
@@ -272,6 +281,9 @@ impl Jobs {
         self.advance_storage_stages(&mut cluster.decider());
         let mut has_started = false;
         let running = cluster.catalog().jobs().all_running();
+        for job in running.iter().filter(|it| !self.runners.contains_key(&it.id)) {
+            self.repeats.take_over(job.id, job.repeated_seconds);
+        }
         for job in Vec::from_iter(running.iter().map(|job| job.id)) {
             // A job from an earlier term is logged already.
             match *self.runners.entry(job).or_insert(Runner::Queued) {
@@ -456,6 +468,7 @@ impl Jobs {
                 }
                 runner.review(&mut self.contention, cluster);
                 log_standstill(job, runner, &mut cluster.proposer());
+                self.repeats.review(job, runner, &mut cluster.proposer());
             }
             earlier::remake_lost_results(&mut cluster.decider());
         }

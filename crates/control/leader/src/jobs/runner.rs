@@ -229,6 +229,17 @@ impl Runner {
         }
     }
 
+    /// The timer of a job that is listing a table's files, which a new leader would begin again.
+    pub(super) fn listing_timer(&self) -> Option<&StallTimer> {
+        match self {
+            Runner::Attach(it) => Some(&it.timer),
+            Runner::Listing(it) => Some(&it.timer),
+            Runner::Preflight(it) => Some(&it.timer),
+            Runner::Finishing(it) => it.is_inspecting().then_some(&it.timer),
+            _ => None,
+        }
+    }
+
     /// The timer of the stage that the catalog has the job at. A wait that a new epoch imposes is no such stage.
     pub(super) fn stage_timer(&mut self) -> Option<&mut StallTimer> {
         match self {

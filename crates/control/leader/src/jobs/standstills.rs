@@ -37,7 +37,11 @@ pub(super) fn log_standstill(job: JobId, runner: &mut Runner, cluster: &mut Prop
         None if is_parent => 0,
         None => return,
     };
-    if seconds < logged || seconds - logged > logged / GROWTH_DIVISOR {
+    if is_worth_logging(seconds, logged) {
         cluster.log.must_apply(QuorumCommand::StandStill { job, seconds });
     }
+}
+
+pub(super) fn is_worth_logging(seconds: u64, logged: u64) -> bool {
+    seconds < logged || seconds - logged > logged / GROWTH_DIVISOR
 }

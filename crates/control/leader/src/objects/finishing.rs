@@ -196,6 +196,11 @@ impl Finishing {
         self.compacting.tasks_left()
     }
 
+    /// Whether it waits for no merge and for no other job.
+    pub fn is_inspecting(&self) -> bool {
+        self.compacting.is_done() && self.ahead.is_none() && self.loss.is_none()
+    }
+
     pub fn review(&mut self, turns: &mut PublishTurns, cluster: &mut Decider) {
         let (job, table) = (self.job, &self.table);
         // A stage publishes nothing, so it needs no turn at the table.

@@ -58,7 +58,7 @@ impl Script {
     }
 
     /// Returns a join whose ledger is complete, and the worker that is inspecting its table.
-    fn inspecting(deadline: Option<Timestamp>) -> (Script, u32) {
+    pub fn inspecting(deadline: Option<Timestamp>) -> (Script, u32) {
         let mut script = Script::joining("s3://bucket/out", deadline);
         script.work_through_merge();
         let inspector = script.work_until(inspects);

@@ -1,13 +1,15 @@
-//! What a join's stall timeout counts as progress.
+//! What a job's stall timeout counts as progress.
 
 use std::time::Duration;
 
 use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_leader::Input;
-use lazyjoin_model::WorkerId;
+use lazyjoin_model::{Work, WorkerId};
+use lazyjoin_protocol::objects::StorageResponse;
 use lazyjoin_protocol::session::{Answer, Event, Heartbeat, Question};
 
-use crate::script::Script;
+use crate::objects::compacts;
+use crate::script::{Script, submit};
 
 /// Whether a join fails in two stall timeouts, for all of which its scans wait for threads.
 fn fails_while_queued(advancing_questions: &[u64]) -> bool {
@@ -60,4 +62,61 @@ fn changes_of_leader_do_not_fail_a_join_that_advances() {
     assert!(!fails_in_terms(&[(20, 0); 50]));
     assert!(!fails_in_terms(&[(0, 58), (0, 58)]));
     assert!(!fails_in_terms(&[(0, 50), (0, 50), (70, 50), (0, 50)]));
+}
+
+/// Plays terms of so many seconds, in which every question advances and none is answered. Returns how many
+/// have ended before the job fails.
+fn terms_survived(mut script: Script, terms: &[u64]) -> usize {
+    for (ended, seconds) in terms.iter().enumerate() {
+        for steps in 1..=2 * seconds {
+            script.now += Duration::from_millis(500);
+            script.witness_and_confirm();
+            script.answer_all(compacts, Answer::Storage(StorageResponse::Compacted));
+            for worker in 0..2 {
+                let answering = script.questions_of(worker).iter().map(|&it| (it, steps)).collect();
+                let beat = Event::Heartbeat(Heartbeat { answering, ..Heartbeat::default() });
+                script.feed([Input::Event(WorkerId(worker), beat)]);
+            }
+            script.feed([Input::Tick]);
+        }
+        for command in script.commands() {
+            if let Command::Job(JobCommand::Fail(_, failure)) = command {
+                assert!(failure.to_string().contains("leader after leader"), "{failure}");
+                return ended;
+            }
+        }
+        script = script.with_next_leader();
+    }
+    terms.len()
+}
+
+/// One job at each stage whose work ends with its leader.
+fn listings() -> [Script; 4] {
+    let attaching = |folder| {
+        let mut script = Script::with_two_workers();
+        script.feed([submit("t", Work::attach(folder))]);
+        script
+    };
+    let (preparing, (inspecting, _)) =
+        (Script::joining("s3://bucket/out", None), Script::inspecting(None));
+    [attaching("t"), attaching("s3://bucket/t"), preparing, inspecting]
+}
+
+#[test]
+fn a_listing_that_outlasts_every_leader_fails() {
+    for (seconds, survived) in [(200, 9), (20, 9), (5, 25)] {
+        for script in listings() {
+            let terms = terms_survived(script, &[seconds; 40]);
+            assert!(terms <= survived, "it has outlasted {terms} terms of {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_listing_outlasts_eight_leaders_and_any_number_within_two_stall_timeouts() {
+    for terms in [&[200; 9][..], &[[3; 30].as_slice(), &[600]].concat()] {
+        for script in listings() {
+            assert_eq!(terms_survived(script, terms), terms.len());
+        }
+    }
 }
