@@ -53,7 +53,7 @@ def test_each_item_of_select_is_one_column(tmp_path: Path) -> None:
     assert pq.read_table(out).to_pydict() == {"a": [2], "b": [3]}
 
 
-@pytest.mark.parametrize("name", ["a,b", "price (usd)", "a)", '"a"', 'a,5"'])
+@pytest.mark.parametrize("name", ["a,b", "price (usd)", "hours (total)", "a)", '"a"', 'a,5"'])
 def test_each_item_of_partition_by_is_one_column(tmp_path: Path, name: str) -> None:
     left, right, out = tmp_path / "l.parquet", tmp_path / "r.parquet", tmp_path / "out"
     write(left, pa.table({"k": [1], "a": [2], "b": [3], name: [4]}))
@@ -70,6 +70,28 @@ def test_each_item_of_any_collection_is_one_key(tmp_path: Path, on: Any) -> None
         table, table, on=on, into=tmp_path / "out", suffixes=("_l", "_r"), min_rows=rows
     )
     assert summary.rows == 4
+
+
+@pytest.mark.parametrize(
+    "names", [["w (kg), net"], ["it's, ok"], ["[0, 9]"], ["driver's id", "owner's id"]]
+)
+def test_a_name_with_brackets_or_quotes_is_one_column(tmp_path: Path, names: list[str]) -> None:
+    table, out = tmp_path / "t.parquet", tmp_path / "out"
+    rows = {name: [1] for name in names}
+    write(table, pa.table(rows))
+    for on in (names, {name: name for name in names}):
+        lazyjoin.join(table, table, on=on, select=names, into=out, replace=True)
+        assert pq.read_table(out).to_pydict() == rows
+
+
+def test_the_keys_of_a_dict_keep_their_order(tmp_path: Path) -> None:
+    table, out = tmp_path / "t.parquet", tmp_path / "out"
+    write(table, pa.table({"k": [1], "year": [2027], "month": [3]}))
+    names: Any = {"year": 0, "month": 0}.keys()
+    lazyjoin.join(table, table, on="k", how="semi", into=out, select=names)
+    assert pq.read_table(out).column_names == ["year", "month"]
+    lazyjoin.join(table, table, on="k", how="semi", into=tmp_path / "parts", partition_by=names)
+    assert (tmp_path / "parts" / "year=2027" / "month=3").is_dir()
 
 
 def test_a_negative_limit_is_refused(client: Client) -> None:

@@ -185,6 +185,29 @@ def test_the_parts_of_a_seeded_split_have_every_row_once(
             assert len(scans) == len(set(scans)) == SCANS
 
 
+def test_a_seeded_split_has_every_row_once_though_ray_grows_between_its_parts(
+    nodes: Any, work_dir: Path, lake: Path
+) -> None:
+    def scans_of(part: Any) -> list[int]:
+        return [it for batch in part.iter_batches(batch_size=None) for it in batch["scan"].tolist()]
+
+    wait_until(lambda: ray.cluster_resources().get("CPU") == 4)
+    with lazyjoin.ray.start(memory=MEMORY, work_dir=work_dir, shared=[lake]) as cluster:
+        # Ray cuts a task's output only if it wants more blocks than there are segments.
+        write(lake / "one.parquet", pa.table({"scan": range(SCANS)}))
+        cluster.load("one", lake / "one.parquet")
+        dataset: Any = cluster.dataset("one")
+        dataset.context.execution_options.preserve_order = True
+        first, second = dataset.streaming_train_test_split(0.2, seed=1)
+        scans = scans_of(first)
+        added = add_node(nodes)
+        wait_until(lambda: ray.cluster_resources().get("CPU") == 6 and workers_up(cluster) == 3)
+        scans += scans_of(second)
+    nodes.remove_node(added, allow_graceful=False)
+    wait_until(lambda: ray.cluster_resources().get("CPU") == 4)
+    assert len(scans) == len(set(scans)) == SCANS
+
+
 def test_a_dataset_outlives_the_nodes_on_which_it_was_opened(
     nodes: Any, work_dir: Path, lake: Path
 ) -> None:

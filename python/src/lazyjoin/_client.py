@@ -21,7 +21,9 @@ Path = str | os.PathLike[str]
 Duration = str | timedelta
 Keys = str | Sequence[str] | Mapping[str, str]
 
-_TRANSFORM = re.compile(r"(?i) *(identity|year|month|day|hour|bucket|truncate|void)s? *\(.*\) *")
+_TRANSFORM = re.compile(r"(?i) *(identity|year|month|day|hour|bucket|truncate|void)s?\(.*\) *")
+_QUOTED = re.compile("'[^']*'|\"[^\"]*\"")
+_INNERMOST_BRACKETS = re.compile(r"\([^()]*\)")
 
 
 class JobOptions(TypedDict, total=False):
@@ -362,12 +364,22 @@ def _flags(options: Mapping[str, object]) -> list[str]:
 def _one_item(option: str, item: str) -> str:
     """Quotes a column's name if the command would take a part of it for syntax."""
     quoted = '"' + item.replace('"', '""') + '"'
-    is_cut = "," in item and set(item).isdisjoint("([{'\"")
+    outer = _outer_level(item)
+    is_cut = "," in (item if outer is None else outer)
     match option:
         case "select" if is_cut:
             return f"{quoted} AS {quoted}"
-        case "on" if is_cut:
+        # An open quote or bracket would be closed by one in a later key.
+        case "on" if is_cut or (outer is None and "=" not in item):
             return quoted
         case "partition_by" if not _TRANSFORM.fullmatch(item) and set(item) & set(',()" '):
             return quoted
     return item
+
+
+def _outer_level(text: str) -> str | None:
+    """What is outside quotes and brackets, or `None` if those are not balanced."""
+    text, count = _QUOTED.sub("", text), 1
+    while count and set(text).isdisjoint("'\""):
+        text, count = _INNERMOST_BRACKETS.subn("", text)
+    return text if set(text).isdisjoint("()'\"") else None
