@@ -36,3 +36,19 @@ The cost is that `take`, `head` and `LIMIT` with no order run at Spark's speed, 
 PySpark's `tail` was expected to be covered too, and the test showed that it is not: it has no node in the plan, and reads the end of the frame's own result. At planning it cannot be told from `collect()`, so only keeping every join in Spark would reach it.
 
 `test_a_limit_and_an_offset_or_a_tail_have_every_row_once` fails without the fix. One case of an older test demanded that a final `LIMIT 9` be handed over, and now demands the opposite.
+
+## `show()` and PySpark's `tail`
+
+Both were left, and both could disagree with `take`, which runs in Spark: `take(1000)` and the `tail` of the rest overlapped.
+
+| Option for `tail` | Verdict |
+|---|---|
+| The Python package replaces `DataFrame.tail` | It would miss everyone who sets `spark.plugins` by hand. |
+| A node at the top of each plan that overrides `executeTail` | Every query would change its plan for one rare call, and adaptive execution has run the join's shuffles by then. |
+| **The planner looks at its own stack** | Chosen. `tailToPython` plans the frame on the calling thread, so the belief that it cannot be told from `collect()` was wrong. |
+
+`Callers` does that. It can only keep more joins in Spark. If Spark renames the method, the test fails. A frame that has been run or explained is not planned again, and its `tail` is the end of its own `collect()`, each time.
+
+The exemption of `show()` is gone. So `join.groupBy(...).count().show()` runs at Spark's speed unless it has an `orderBy`. A total, and anything sorted, is still handed over.
+
+`test_a_limit_and_pythons_tail_have_every_row_once` and `test_show_prints_the_rows_that_take_gives` fail without the fix. The test that demanded that `show()` be handed over now demands it of a sorted frame and of a total.

@@ -22,3 +22,16 @@ They replace an expected failure which demanded that the join stay in Spark. The
 
 **This fix was undone,** since it caused [B161 and B163](bug-b161-a-sort-for-signed-zeros.md) in queries with no join. The expected failure is back.
 A second try should reach only caches that hold a join which was handed over, and should extend the user's own sort and not add one.
+
+## The second fix
+
+That try was weighed and not built. A checkpoint has lost its lineage, so nothing says whether a join is behind it, and any change to a sort risks B161 again.
+
+The first option was taken instead, since its objection fell: the planner can tell from its stack that it plans a cache or a checkpoint, as it does for [`tail`](bug-b66-random-split-overlaps.md).
+If those rows have a float at any depth, their joins stay in Spark (`Callers`). No plan is changed, and a query with no join is not looked at, so B161 and B163 cannot return.
+
+**Cost.** A cached join with a float runs at Spark's speed. Any other is still handed over.
+
+**What remains.** A float that is computed from a cache that had none, and the checkpoint of a frame that has been planned before. Only keeping every cached join in Spark would reach the first.
+
+**Tests.** Three cases of `test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros` fail without the fix, each in its write. The fourth computes its float later, and is expected to fail.

@@ -12,7 +12,7 @@ import org.apache.spark.sql.{classic, DataFrame, SparkSession}
 import org.apache.spark.sql.catalyst.catalog.CatalogUtils
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.datasources.WriteJobDescription
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.types.{DataType, StructType}
 import org.apache.spark.util.Utils
 
 /** The few things that Spark shows only to its own packages. */
@@ -31,6 +31,10 @@ object SparkInternals {
     classic.Dataset.ofRows(session.asInstanceOf[classic.SparkSession], plan)
 
   def asNullable(schema: StructType): StructType = schema.asNullable
+
+  /** Whether it has such a type at any depth. */
+  def hasType(schema: StructType, isIt: DataType => Boolean): Boolean =
+    schema.existsRecursively(isIt)
 
   /** The `LOCATION` of a `CREATE TABLE`, which may be relative to the warehouse. */
   def tableLocation(session: SparkSession, location: String): java.net.URI =

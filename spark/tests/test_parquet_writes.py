@@ -162,20 +162,42 @@ def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "parquet", "stored")
 
 
-@pytest.mark.xfail(strict=True, reason='the known issue "Cached joins"')
-def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark):
+CACHED_JOINS = pytest.mark.xfail(strict=True, reason='the known issue "Cached joins"')
+
+
+@pytest.mark.parametrize(
+    ("name", "keep", "kept", "written"),
+    [
+        ("cached", "cache", "a.z", "z"),
+        ("checkpointed", "localCheckpoint", "a.z", "z"),
+        ("member", "cache", "struct(a.z)", "z.z"),
+        pytest.param("computed", "cache", "string(a.z)", "double(z)", marks=CACHED_JOINS),
+    ],
+)
+def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(
+    spark, name, keep, kept, written
+):
     zeros = "SELECT 1 AS k, id, double(concat(if(id < 2, '', '-'), 0)) AS z FROM range(0, 4, 1, 1)"
-    spark.sql(f"CREATE TABLE signs USING parquet AS {zeros}")
+    spark.sql(f"CREATE TABLE IF NOT EXISTS signs USING parquet AS {zeros}")
+    query = f"SELECT /*+ MERGE(a) */ b.id, {kept} AS z FROM signs a JOIN signs b USING (k)"
 
     def write(table: str) -> None:
-        joined = spark.sql("SELECT /*+ MERGE(a) */ b.id, a.z FROM signs a JOIN signs b USING (k)")
+        joined = getattr(spark.sql(query), keep)()
         try:
-            joined.cache().write.partitionBy("z").saveAsTable(table)
+            joined.selectExpr("id", f"{written} AS z").write.partitionBy("z").saveAsTable(table)
         finally:
             joined.unpersist()
 
     # If the rows of a join that was handed over happen to be written, the count still fails this.
-    assert check_write(spark, write, "cached") == Joins()
+    assert check_write(spark, write, f"zeros_{name}") == Joins()
+
+
+def test_a_cached_join_with_no_float_is_handed_over(spark):
+    with counting(spark) as joins:
+        joined = spark.sql("SELECT scan, price FROM scans JOIN parcels USING (parcel_id)").cache()
+        joined.count()
+    joined.unpersist()
+    assert joins == Joins(completed=1)
 
 
 @pytest.mark.parametrize(("column", "wrote_files"), [("plain", 1), ("nested", 1), ("short", 0)])

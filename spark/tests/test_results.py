@@ -69,13 +69,30 @@ def test_a_limit_and_an_offset_or_a_tail_have_every_row_once(spark):
     assert joined._jdf.tail(len(rest))[0].getLong(0) == rest[0].id
 
 
-def test_a_join_is_handed_over_if_its_first_rows_are_only_shown_or_counted(spark):
-    joined = spark.sql(f"SELECT * FROM {JOIN}")
+def test_a_limit_and_pythons_tail_have_every_row_once(spark):
+    joined = spark.sql(f"SELECT id FROM {JOIN} WHERE label = 7")
+    count = ROWS // awkward.ROWS
+    with counting(spark) as joins:
+        both = joined.take(1000) + joined.tail(count - 1000)
+    assert (len(set(both)), joins) == (count, Joins())
+
+
+def test_show_prints_the_rows_that_take_gives(spark, capsys):
+    joined = spark.sql(f"SELECT id FROM {JOIN} WHERE label = 7")
     with counting(spark) as joins:
         joined.show()
-        joined.groupBy("label").count().show()
+    shown = [int(it) for it in capsys.readouterr().out.split("|") if it.strip().isdigit()]
+    assert (shown, joins) == ([row.id for row in joined.take(20)], Joins())
+
+
+def test_a_join_is_handed_over_if_what_is_shown_of_it_depends_on_no_position(spark):
+    joined = spark.sql(f"SELECT * FROM {JOIN}")
+    with counting(spark) as joins:
+        joined.selectExpr("max(noise)").show()
+        joined.groupBy("label").count().orderBy("label").show()
+        joined.groupBy("label").count().orderBy("label").tail(3)
         assert not joined.isEmpty()
-    assert joins == Joins(completed=3)
+    assert joins == Joins(completed=4)
 
 
 def test_a_row_has_one_generated_id_throughout_a_query(spark):

@@ -13,6 +13,7 @@ class JoinStrategy(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case ReturnAnswer(query) if isEnabled =>
       RowPositions.keepStable(query)
+      Callers.keepOrder(query)
       Nil
     case Project(columns, join: Join) if isEnabled => handOver(columns, join).toSeq
     case join: Join if isEnabled => handOver(join.output, join).toSeq

@@ -1,6 +1,6 @@
 package io.lazyjoin.spark.planner
 
-import org.apache.spark.sql.catalyst.expressions.{Expression, ToPrettyString}
+import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /**
@@ -14,19 +14,17 @@ object RowPositions {
 
   /** Leaves to Spark each join of the query whose rows are later told apart by their position. */
   def keepStable(query: LogicalPlan): Unit = query.foreach { node =>
-    for (user <- userOfPositions(node) if !((node eq query) && isPreview(query)))
+    for (user <- userOfPositions(node))
       StaysInSpark.allJoinsIn(node, s"$user depends on where it puts each row")
   }
 
-  /** Whether it is the limit that `show` adds, whose choice of rows is only printed. */
-  private def isPreview(query: LogicalPlan): Boolean = query.isInstanceOf[GlobalLimit] &&
-    query.exists(_.expressions.exists(_.exists(_.isInstanceOf[ToPrettyString])))
+  /** Whether the query leaves it to the joins which rows come first and last. */
+  def endsAreOpen(query: LogicalPlan): Boolean = !isSorted(query) && query.output.nonEmpty
 
   private def userOfPositions(node: LogicalPlan): Option[String] = node match {
     case _: Sample => Some("a sample or a split")
     case _: GlobalLimit | _: Offset | _: Tail =>
-      Option.unless(isSorted(node.children.head) || node.output.isEmpty)(
-        "a limit or offset with no order")
+      Option.when(endsAreOpen(node.children.head))("a limit or offset with no order")
     case _ => node.expressions.flatMap(_.find(isSourceOfChance)).headOption.map(_.toString)
   }
 
