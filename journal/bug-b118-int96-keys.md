@@ -14,8 +14,13 @@ Keys, groups, `count(DISTINCT)`, and the partitions and orders of `row_number()`
 The planner does not trace which columns come from an INT96. If any table of the statement has one that is not known to be in microseconds, as Spark's are, it treats every plain `TIMESTAMP` so.
 Such a statement may take one more stage. `join` compares all digits, as before and as its manual says.
 
-An INT96 inside a struct or list that is itself the key still has all its digits. No expression can rebuild a nested value, and the scan's conversions apply to the keys of a join but not to groups, which is the first option above.
+## Inside a struct or a list
 
-## The test
+Such a key kept all its digits at first, since no expression can rebuild a nested value. To refuse it would have refused `SELECT DISTINCT *` of any such table from Hive or Impala, whatever its values.
 
-`an_int96_is_compared_in_microseconds_as_a_key_and_as_a_group` fails on 18353fb6. Its nested case is expected to fail.
+A projection now copies the value leaf by leaf, and cuts each INT96 in its entries (`schema/recoding.rs`), by the same means as [B175](bug-b175-a-full-join-using-a-struct.md). Nested values have no least, so a group yields the cut one, as DuckDB does.
+The planner goes by types here too, and all lists have one type to it. So if one list has such an INT96, every list that is a key is copied. That costs a stage for each side of a join.
+
+## The tests
+
+`an_int96_is_compared_in_microseconds_as_a_key_and_as_a_group` fails on 18353fb6, and `an_int96_is_compared_in_microseconds_inside_a_struct_or_a_list` without the second fix.

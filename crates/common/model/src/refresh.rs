@@ -121,6 +121,10 @@ pub enum Reason {
     LookupChanged,
     #[error("HDFS tells only times and sizes, which proves no file of the result unchanged")]
     ResultUnproved,
+    #[error(
+        "the table was made by another statement or with other lookups, as after a lookup that proved too large"
+    )]
+    OtherPlan,
 }
 
 /// What a refresh did, or is expected to do.

@@ -254,7 +254,10 @@ fn check_basis(base: &Base, inputs: &Inputs) -> Result<(), Reason> {
     if old.release != RELEASE {
         Err(Reason::OtherRelease)
     } else if query(&old.spec) != query(inputs.spec) {
-        Err(Reason::QueryChanged)
+        // The record of a query that cannot be refreshed in part has no keys.
+        let is_other_plan = old.spec.on.is_empty()
+            || old.spec.steps.lookups().count() != inputs.spec.steps.lookups().count();
+        Err(if is_other_plan { Reason::OtherPlan } else { Reason::QueryChanged })
     } else if let Some(side) = Side::BOTH.into_iter().find(|&it| schemas[it] != old.schemas[it]) {
         Err(Reason::SchemaChanged(side))
     } else if inputs.lookup_digests().as_ref() != Some(&old.lookups) {

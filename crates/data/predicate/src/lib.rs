@@ -61,7 +61,7 @@ pub use names::{Columns, Names, Unresolved};
 pub use parse::is_comparison;
 pub use prune::Bounds;
 pub use statistics::Statistics;
-pub use syntax::{AS_CHAR, AS_STORED, Syntax, TRUE_ON_ERROR};
+pub use syntax::{AS_CHAR, AS_STORED, ChoiceSyntax, IN_MICROSECONDS, Syntax, TRUE_ON_ERROR};
 pub use text::padding;
 pub use types::{
     COLLATED, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal, instant, opaque,

@@ -18,7 +18,9 @@ use crate::expr::only;
 use crate::functions::{Part, binding, is_volatile};
 use crate::like::{PATTERN_CHARS_MAX, Pattern};
 use crate::literals::{constant, interval_words, literal, null, quoted, signed_number, text};
-use crate::syntax::{AS_CHAR, AS_STORED, Arithmetic, Comparison, Op, TRUE_ON_ERROR, Term};
+use crate::syntax::{
+    AS_CHAR, AS_STORED, Arithmetic, Comparison, IN_MICROSECONDS, Op, TRUE_ON_ERROR, Term,
+};
 use crate::{PredicateError, Result, excerpt, types};
 
 /// The text is limited because it goes into the Raft log, and to every worker.
@@ -287,7 +289,7 @@ fn call(name: &str, terms: Vec<Term>) -> Option<Term> {
             });
             Op::Case.of([Op::Compare(Comparison::Equal).of(plain), null(), value])
         }
-        (AS_STORED, [_]) => Op::Named(name.into(), |it| Ok(only(it))).of(terms),
+        (AS_STORED | IN_MICROSECONDS, [_]) => Op::Named(name.into(), |it| Ok(only(it))).of(terms),
         (AS_CHAR, [_, _]) => Op::Named(name.into(), crate::bind::as_char).of(terms),
         (TRUE_ON_ERROR, [_]) => Op::TrueOnError.of(terms),
         ("if", [_, _, _]) => Op::Case.of(terms),

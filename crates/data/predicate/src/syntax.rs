@@ -14,6 +14,8 @@ use crate::literals::literal;
 
 /// The planner's name for a function that returns its argument. See [`Syntax::as_choice`].
 pub const AS_STORED: &str = "as_stored";
+/// The planner's function, for use within [`AS_STORED`], that cuts each INT96 of a nested column to microseconds.
+pub const IN_MICROSECONDS: &str = "in_microseconds";
 /// The planner's function that has text compared as a `CHAR` of the length that is its second argument.
 pub const AS_CHAR: &str = "as_char";
 /// The planner's function that is true where its argument is true or fails.
@@ -23,6 +25,14 @@ pub const TRUE_ON_ERROR: &str = "true_on_error";
 /// checked yet.
 #[derive(Clone, Debug)]
 pub struct Syntax(pub(crate) Term);
+
+pub struct ChoiceSyntax<'a> {
+    pub columns: Vec<&'a str>,
+    /// Which of them a row takes.
+    pub position: Syntax,
+    /// Whether it is wanted [`IN_MICROSECONDS`].
+    pub is_cut: bool,
+}
 
 impl Syntax {
     pub fn parse(text: &str) -> Result<Syntax> {
@@ -43,10 +53,12 @@ impl Syntax {
     }
 
     /// Takes apart `as_stored(...)` of a `coalesce` or a `CASE` that yields one of some top-level columns, or
-    /// fails. Returns those columns, and an expression for the position of the one that is chosen.
-    pub fn as_choice(&self) -> Option<(Vec<&str>, Syntax)> {
+    /// fails. [`IN_MICROSECONDS`] counts as a choice with one column.
+    pub fn as_choice(&self) -> Option<ChoiceSyntax<'_>> {
         let Term::Call(Op::Named(name, _), inner) = &self.0 else { return None };
         let (AS_STORED, [Term::Call(op, terms)]) = (&**name, &**inner) else { return None };
+        let is_cut = matches!(op, Op::Named(name, _) if &**name == IN_MICROSECONDS);
+        let op = if is_cut { &Op::Coalesce } else { op };
         let (mut columns, mut branches) = (Vec::new(), Vec::new());
         for (at, term) in terms.iter().enumerate() {
             let is_last = at + 1 == terms.len();
@@ -65,7 +77,7 @@ impl Syntax {
                 _ => return None,
             }
         }
-        Some((columns, Syntax(Op::Case.of(branches))))
+        Some(ChoiceSyntax { columns, position: Syntax(Op::Case.of(branches)), is_cut })
     }
 
     /// The names of the top-level columns that it reads, with repetitions.

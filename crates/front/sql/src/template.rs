@@ -34,7 +34,7 @@ pub enum Kind {
     Unequal([DataType; 2]),
     /// The key of `FULL JOIN ... USING`.
     MergedKey,
-    /// Its operand, which is too large to be copied into the expressions that use it.
+    /// A value that must not be copied into the expressions that use it, as one that is too large.
     Fence,
     /// A group that every `GROUP BY` gets, and that is never computed. Since it is never selected either,
     /// DataFusion finds no unique key, from which it would add groups of its own to a later `GROUP BY`.
@@ -113,7 +113,8 @@ impl Template {
         is_distinct: bool,
         has_filter: bool,
     ) -> Result<Template, PredicateError> {
-        let stored = arguments.iter().map(stored_type);
+        let stored =
+            arguments.iter().map(|it| if it.is_null() { DataType::Null } else { stored_type(it) });
         let (stored, state_columns) =
             lazyjoin_rows::aggregate_types(function, &Vec::from_iter(stored))?;
         let is_integer = stored == decimal(0) && !matches!(arguments[0], DataType::Decimal128(..));

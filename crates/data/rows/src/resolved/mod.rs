@@ -38,7 +38,7 @@ pub use key_text::split_keys;
 pub(crate) use matching::{Limit, Matching};
 pub use stage::{CLASS_COLUMN, with_class_column};
 pub(crate) use stage::{Digests, ResolvedStage, index_columns};
-pub(crate) use steps::{Selected, unusable};
+pub(crate) use steps::{Selected, check_weight, unusable};
 
 /// The most predicate operations that the leader spends on pruning one side's files. It is bounded
 /// because the join waits meanwhile.

@@ -35,7 +35,7 @@ pub fn resolve_after<'s>(
     Ok(resolved)
 }
 
-fn check_weight(total: usize) -> Result<(), AnalysisError> {
+pub fn check_weight(total: usize) -> Result<(), AnalysisError> {
     if total <= WEIGHT_MAX { Ok(()) } else { Err(AnalysisError::TooManyOperations) }
 }
 

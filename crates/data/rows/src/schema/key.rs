@@ -242,7 +242,10 @@ fn int96_of_both(fields: Sides<&Field>, stored_nanos: Sides<i64>) -> Common {
 impl Field {
     /// Whether it may have digits below the microseconds that an expression sees.
     pub fn hides_nanoseconds(&self) -> bool {
-        leaf::is_int96(&self.node) && !has_whole_microseconds(self)
+        self.leaves().iter().zip(self.leaf_hints()).any(|(leaf, hint)| {
+            let flat = || Field { hint: hint.clone(), ..self.clone() };
+            leaf.number == Some(leaf::Number::Int96) && !has_whole_microseconds(&flat())
+        })
     }
 }
 

@@ -52,9 +52,10 @@ pub fn column_types(schema: &Schema) -> Result<Vec<(String, DataType)>, SchemaEr
     Ok(schema::decode(schema)?.iter().map(typed).collect())
 }
 
-/// Whether some column is an INT96 that may have digits below the microseconds that an expression sees.
-pub fn hides_nanoseconds(schema: &Schema) -> bool {
-    schema::decode(schema).is_ok_and(|it| it.iter().any(Field::hides_nanoseconds))
+/// The types of the columns in which an INT96 may have digits below the microseconds that an expression sees.
+pub fn types_that_hide_nanoseconds(schema: &Schema) -> Vec<DataType> {
+    let fields = schema::decode(schema).unwrap_or_default();
+    fields.iter().filter(|it| it.hides_nanoseconds()).map(Operand::type_of).collect()
 }
 
 /// The schema that a `Step::Project` yields.

@@ -28,7 +28,7 @@ use crate::{AnalysisError, ExecContext, JoinError};
 use aggregate::Aggregate;
 pub use aggregate::{aggregate_types, is_aggregate};
 pub(crate) use bridge::{RowCondition, RowExpression, RowScope};
-pub use bridge::{column_types, hides_nanoseconds, project_schema};
+pub use bridge::{column_types, project_schema, types_that_hide_nanoseconds};
 use filter::Filter;
 use firsts::FirstsStep;
 pub(crate) use firsts::resolve_firsts;

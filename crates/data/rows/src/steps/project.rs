@@ -6,7 +6,7 @@ use lazyjoin_model::Named;
 use lazyjoin_predicate::TextNeed;
 
 use super::bridge::{RowExpression, admit};
-use super::choice::Choice;
+use super::choice::{Choice, ChosenColumn};
 use super::repeats::Repeats;
 use super::{
     Next, Operator, ResolvedStep, RowScope, Rows, StepContext, append_array, computed_field,
@@ -14,7 +14,7 @@ use super::{
 use crate::column::Column;
 use crate::output::Selection;
 use crate::oversized::COPIES;
-use crate::resolved::Selected;
+use crate::resolved::{Selected, check_weight};
 use crate::schema::{Field, Leaf};
 use crate::{AnalysisError, ExecContext, JoinError};
 
@@ -43,23 +43,35 @@ struct Projecting<'a> {
 impl Project {
     pub fn resolve(columns: &[Named], input: &[Field]) -> Result<Project, AnalysisError> {
         let row = RowScope::new(input);
-        let ((mut fields, selected), mut sources) = (row.scope.select(columns)?, Vec::new());
-        for ((selected, named), field) in selected.into_iter().zip(columns).zip(&mut fields) {
+        // A choice need not be an expression that can be computed, so a constant keeps its place.
+        let (mut others, mut choices, mut weight) = (columns.to_vec(), Vec::new(), 0);
+        for column in &mut others {
+            let chosen = ChosenColumn::resolve(column, &row)?;
+            if let Some(chosen) = &chosen {
+                column.expression = "0".into();
+                weight += chosen.position.weight() * chosen.leaves.len();
+                check_weight(weight)?;
+            }
+            choices.push(chosen);
+        }
+        let ((mut fields, selected), mut sources) = (row.scope.select(&others)?, Vec::new());
+        for (at, (selected, chosen)) in selected.into_iter().zip(choices).enumerate() {
             let computed = |expression, field: &Field, choice| {
-                let expression = row.expression(&named.expression, expression);
+                let expression = row.expression(&columns[at].expression, expression);
                 Source::Computed(expression.into(), field.leaves().remove(0), choice)
             };
-            sources.push(match selected {
-                Selected::Column(at) => Source::Leaves(row.leaves_of(at..at + 1)),
-                Selected::Computed(_)
-                    if let Some((choice, own, position)) = Choice::resolve(named, &row) =>
-                {
-                    *field = own;
-                    let numbers = computed_field(&named.name, position.data_type())?;
-                    computed(position, &numbers, Some(choice))
+            match (chosen, selected) {
+                (Some(ChosenColumn { field, leaves, position }), _) => {
+                    let numbers = computed_field(field.name(), position.data_type())?;
+                    let source = |it| computed(position.clone(), &numbers, Some(it));
+                    sources.extend(leaves.into_iter().map(source));
+                    fields[at] = field;
                 }
-                Selected::Computed(expression) => computed(*expression, field, None),
-            });
+                (_, Selected::Column(it)) => {
+                    sources.push(Source::Leaves(row.leaves_of(it..it + 1)))
+                }
+                (_, Selected::Computed(it)) => sources.push(computed(*it, &fields[at], None)),
+            }
         }
         Ok(Project { fields, sources, input_leaves: row.leaves_of(0..input.len()).end })
     }

@@ -61,6 +61,11 @@ fn a_lookup_that_proves_too_large_becomes_a_large_join() {
                 let summary = shell.json(&command);
                 assert!(summary["stages"].as_array().unwrap().len() >= planned, "{summary}");
                 assert!(!shell.json(&command)["warnings"].to_string().contains("does not reflect"));
+                if (out, flags) == ("last", "--refresh") {
+                    let plan =
+                        shell.json(&format!("sql `{query}` --into {into} {flags} --dry-run"));
+                    assert!(plan.to_string().contains("lookup that proved too large"), "{plan}");
+                }
             }
             let (copy, seen) = (format!("{out}-copy{at}"), format!("{out}-kept{at}"));
             shell.ok(&format!("sql `FROM 's3://lake/{table}'` --into {copy}"));

@@ -51,6 +51,10 @@ fn char_keys_of_two_lengths_are_compared_at_the_greater() {
         ("WHERE CASE code WHEN 'BG' THEN length(code) = 3 END", "5"),
         ("WHERE code LIKE 'BG '", "5"),
         ("GROUP BY id, code HAVING code IS DISTINCT FROM 'OSL'", "2 3 5 6 7"),
+        ("GROUP BY id HAVING max(code) = 'BG'", "2 5"),
+        ("GROUP BY id HAVING arg_min(code, id) IN (SELECT code FROM b)", "1 2 4 5 6"),
+        ("GROUP BY id HAVING arg_min(code || '', code) = 'BG '", "5"),
+        ("GROUP BY id HAVING count(code) = 0", "7"),
         ("JOIN b USING (code)", "1 2 4 5 6"),
         ("JOIN a ON a.code = u.code WHERE a.code = 'BG'", "2 5"),
         ("JOIN (SELECT code || '' AS code FROM b) USING (code)", "4 5 6"),
@@ -174,9 +178,53 @@ pq.write_table(rows, 'a/0.parquet', use_deprecated_int96_timestamps=True)",
     let columns =
         |query| shell.json(&format!("sql `{query}` --into new --dry-run"))["columns"].clone();
     assert_eq!(columns("SELECT DISTINCT t FROM a JOIN a b USING (t)"), columns("SELECT t FROM a"));
-    lazyjoin_testbed::known_issue("B118", "left: \"2\"", || {
-        check_ids(&shell, &count("(SELECT DISTINCT s FROM a)"), "1")
-    });
+}
+
+#[test]
+fn an_int96_is_compared_in_microseconds_inside_a_struct_or_a_list() {
+    let shell = written(
+        "time, times = pa.timestamp('ns'), [1001, 1002, 2000, -1, -999, None]
+rows = pa.table({
+    'id': range(7),
+    's': pa.array([{'t': it, 'n': 'x'} for it in times] + [None], pa.struct([('n', pa.string()), ('t', time)])),
+    'list': pa.array([[it, None] * 1500 for it in times] + [[]], pa.list_(time)),
+    'other': [[it % 2] for it in range(7)]})
+os.mkdir('a')
+pq.write_table(rows, 'a/0.parquet', use_deprecated_int96_timestamps=True)",
+    );
+    let queries = [
+        "SELECT DISTINCT s FROM a",
+        "SELECT min(id), count(*) FROM a GROUP BY list",
+        "SELECT count(DISTINCT s), count(DISTINCT list), count(DISTINCT other) FROM a",
+        "SELECT a.id, b.id AS partner FROM a JOIN a b USING (s)",
+        "SELECT a.id, b.id AS partner, s.t FROM a FULL JOIN a b USING (s, list) JOIN a c USING (s)",
+        "SELECT id FROM a WHERE list IN (SELECT list FROM a WHERE id = 0)",
+        "SELECT id, (SELECT count(*) FROM a b WHERE a.s = b.s) AS n FROM a",
+        "SELECT s FROM a EXCEPT SELECT s FROM a WHERE id = 3",
+        "SELECT id, row_number() OVER (PARTITION BY s ORDER BY id) AS n FROM a",
+    ];
+    shell.check_queries(&queries.map(|it| (it, "")), &["a"]);
+}
+
+#[test]
+fn a_full_join_merges_nested_keys() {
+    let shell = written(
+        "for name, nullable, values in [('l', False, [0, 1, None, 3]), ('r', True, [3, 4, 0, None, 5])]:
+    inner = pa.struct([('n', pa.int64()), ('list', pa.list_(pa.int64()))])
+    keys = [None if n == 0 else {'s': {'n': n, 'list': n and [n] * 500 * n}} for n in values]
+    keys = pa.array(keys, pa.struct([pa.field('s', inner, nullable)]))
+    write(name, pa.table({'k': keys, name + '_id': range(len(values)), 'n': values, 'list': [[n] for n in values]}))
+write('narrow', pa.table({'list': pa.array([[3]], pa.list_(pa.int8()))}))",
+    );
+    let queries = [
+        "FROM l FULL JOIN r USING (k, n, list)",
+        "SELECT k, l_id FROM l FULL JOIN r USING (k) WHERE k.s.n <> 3",
+        "SELECT l_id, r_id FROM r FULL JOIN l USING (k) WHERE k IS NULL",
+        "SELECT k, count(*) FROM l FULL JOIN r USING (k) FULL JOIN l x USING (k) GROUP BY k",
+        "WITH t AS (SELECT DISTINCT k FROM l) FROM t FULL JOIN r USING (k) LEFT JOIN t x USING (k)",
+    ];
+    shell.check_queries(&queries.map(|it| (it, "")), &["l", "r"]);
+    shell.fails("sql `FROM l FULL JOIN narrow USING (list)` --into new", 2, &["the same types"]);
 }
 
 #[test]
@@ -203,8 +251,11 @@ write('b', pa.table({'id': [2, 3], 'x': pa.array(['p', None]).dictionary_encode(
 #[test]
 fn a_column_of_untyped_nulls_has_a_sum() {
     let shell = written("write('a', pa.table({'id': [1, 2], 'x': pa.nulls(2)}))");
-    let outcome = shell.spawn("sql `SELECT sum(x) AS total FROM a` --into out").wait();
-    lazyjoin_testbed::known_issue("B155", "it is refused", || {
-        assert_ne!(outcome.code, Some(2), "it is refused");
-    });
+    let queries = [
+        "SELECT sum(x), avg(x), stddev(x), bool_or(x), bit_or(x), covar_pop(id, x) FROM a",
+        "SELECT id, sum(DISTINCT x) AS total, max(x) + id AS next FROM a GROUP BY id",
+        "SELECT id, (SELECT sum(x) FROM a b WHERE b.id = a.id) AS total FROM a",
+        "SELECT sum(most), bool_and(NULL) FROM (SELECT max(x) AS most FROM a GROUP BY id)",
+    ];
+    shell.check_queries(&queries.map(|it| (it, "")), &["a"]);
 }

@@ -16,7 +16,7 @@ const FEW_ROWS_BYTES: u64 = 16 << 10;
 
 impl Planner<'_> {
     /// An inner join of all the flows. It starts from the largest, and adds the largest that has a key to it.
-    pub(super) fn join_all(&self, flows: Vec<Flow>, mut conjuncts: Vec<Scalar>) -> Flow {
+    pub(super) fn join_all(&mut self, flows: Vec<Flow>, mut conjuncts: Vec<Scalar>) -> Flow {
         let mut rest = Vec::from_iter(flows.into_iter().enumerate());
         rest.sort_by_key(|(_, flow)| std::cmp::Reverse(flow.size.bytes));
         let (first, mut all) = rest.remove(0);
@@ -39,9 +39,15 @@ impl Planner<'_> {
         all
     }
 
-    pub(super) fn join(&self, flows: Sides<Flow>, mut on: On) -> Flow {
-        for key in on.keys.iter_mut().flat_map(|it| [&mut it.sides.left, &mut it.sides.right]) {
-            *key = key.as_column().and_then(|it| self.sql_value(it)).unwrap_or(key.clone());
+    pub(super) fn join(&mut self, mut flows: Sides<Flow>, mut on: On) -> Flow {
+        for side in Side::BOTH {
+            for key in on.keys.iter_mut().map(|it| &mut it.sides[side]) {
+                *key = match key.as_column() {
+                    // A nested key must be a stored column.
+                    Some(it) if it.is_nested() => (&self.comparable(&mut flows[side], it)).into(),
+                    column => column.and_then(|it| self.sql_value(it)).unwrap_or(key.clone()),
+                };
+            }
         }
         let can_look_up = |side: Side| {
             self.may_look_up

@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use arrow_schema::{DataType, TimeUnit};
+use arrow_schema::DataType;
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{self as logical, Expr, LogicalPlan};
 use lazyjoin_model::{JoinRequest, JoinType, Side, Sides};
-use lazyjoin_predicate::HUGEINT;
+use lazyjoin_predicate::{AS_STORED, HUGEINT, IN_MICROSECONDS};
 
 use super::scalar::ColumnInfo;
 use super::{Column, Firsts, Flow, Nearest, On, Operation, Scalar, Size, SortKey, Start, Value};
@@ -26,8 +26,8 @@ pub(super) struct Planner<'a> {
     pub may_look_up: bool,
     /// Whether a check repeats the join, with its scans but without its later steps.
     pub is_checked: bool,
-    /// Whether a stored `TIMESTAMP` may have more digits than that type has, as an INT96 can.
-    hides_nanoseconds: bool,
+    /// The types in which a stored `TIMESTAMP` may have more digits than SQL sees, as an INT96 can.
+    cut_types: Vec<DataType>,
     names: Unique,
     count: usize,
     /// What the user calls the values that DataFusion names after their expressions.
@@ -46,8 +46,8 @@ pub fn request(
 ) -> Result<JoinRequest> {
     let (results, names, hints) = Default::default();
     let (lookup_bytes_max, is_checked) = (setting.lookup_bytes_max, setting.checks.need_stages());
-    let hides_nanoseconds =
-        resolved.scans.iter().any(|it| lazyjoin_rows::hides_nanoseconds(&it.table.schema));
+    let schemas = resolved.scans.iter().map(|it| &it.table.schema);
+    let cut_types = schemas.flat_map(lazyjoin_rows::types_that_hide_nanoseconds).collect();
     let mut planner = Planner {
         resolved,
         shared,
@@ -55,7 +55,7 @@ pub fn request(
         lookup_bytes_max,
         may_look_up,
         is_checked,
-        hides_nanoseconds,
+        cut_types,
         names,
         count: 0,
         hints,
@@ -217,7 +217,10 @@ impl Planner<'_> {
             if as_call(expr).is_none_or(|it| it.0.kind != Kind::NoGroup) {
                 let mut shown = self.column(&mut flow, expr, &below, name)?;
                 groups.push(self.comparable(&mut flow, &shown));
-                if groups.last() != Some(&shown) {
+                if shown.is_nested() {
+                    // Such values have no least.
+                    shown = groups[groups.len() - 1].clone();
+                } else if groups.last() != Some(&shown) {
                     let any =
                         Template::plain_aggregate("min", std::slice::from_ref(&shown.data_type));
                     values.push(self.value(&any, vec![shown], name));
@@ -307,7 +310,8 @@ impl Planner<'_> {
                 }
             }
         }
-        Ok((self.join_all(flows, self.scalars(conjuncts, &row)?), row))
+        let conjuncts = self.scalars(conjuncts, &row)?;
+        Ok((self.join_all(flows, conjuncts), row))
     }
 
     fn as_of(&mut self, join: &logical::AsOfJoin) -> Result<(Flow, Row)> {
@@ -342,15 +346,16 @@ impl Planner<'_> {
 
     /// Keys, groups and orders go by stored values. Returns the column's value in SQL, if that may be another.
     pub fn sql_value(&self, column: &Column) -> Option<Scalar> {
-        let is_cut = self.hides_nanoseconds
-            && column.data_type == DataType::Timestamp(TimeUnit::Microsecond, None);
-        is_cut.then(|| {
-            Scalar::call(Template::new("coalesce($0)", column.data_type.clone()), [column.into()])
-        })
+        let text = match column.is_nested() {
+            true => &format!("{AS_STORED}({IN_MICROSECONDS}($0))"),
+            false => "coalesce($0)",
+        };
+        let is_cut = self.cut_types.contains(&column.data_type);
+        is_cut.then(|| Scalar::call(Template::new(text, column.data_type.clone()), [column.into()]))
     }
 
     /// A column that stores its [`Planner::sql_value`].
-    fn comparable(&mut self, flow: &mut Flow, column: &Column) -> Column {
+    pub fn comparable(&mut self, flow: &mut Flow, column: &Column) -> Column {
         self.sql_value(column).map_or(column.clone(), |it| self.computed(flow, it, ""))
     }
 

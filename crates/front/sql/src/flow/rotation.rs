@@ -21,7 +21,7 @@ struct Rotation {
 impl Planner<'_> {
     /// Breaks with the join of the flows, or gives them back.
     pub(super) fn rotate(
-        &self,
+        &mut self,
         flows: Sides<Flow>,
         on: On,
     ) -> ControlFlow<Flow, (Sides<Flow>, On)> {

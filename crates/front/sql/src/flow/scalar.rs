@@ -27,6 +27,12 @@ pub enum Scalar {
     Call(Arc<Template>, Vec<Scalar>),
 }
 
+impl ColumnInfo {
+    pub fn is_nested(&self) -> bool {
+        matches!(self.data_type, DataType::Struct(_))
+    }
+}
+
 impl Scalar {
     pub fn call(template: Template, operands: impl IntoIterator<Item = Scalar>) -> Scalar {
         Scalar::Call(template.into(), operands.into_iter().collect())

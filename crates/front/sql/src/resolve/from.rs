@@ -1,5 +1,8 @@
 //! Resolves the tables and joins of a `FROM` clause.
 
+use std::collections::BTreeSet;
+
+use arrow_schema::DataType;
 use lazyjoin_model::{JoinType, Sides};
 use lazyjoin_predicate::{AS_STORED, char_length};
 use sqlparser::ast::{
@@ -182,21 +185,18 @@ impl Resolver<'_> {
         if !how.emits_pairs() {
             columns.truncate(left.columns.len());
         }
-        for key in keys.iter().filter(|_| how.emits_pairs()) {
-            self.merge(&mut columns, key, how)?;
-        }
         let words = if join.global { "ASOF" } else { words };
         let sql = format!("{} {words} JOIN {}{condition}", left.sql, right.sql);
-        Ok(Tables { sql, columns, is_ordered: false })
+        let mut tables = Tables { sql, columns, is_ordered: false };
+        for key in keys.iter().filter(|_| how.emits_pairs()) {
+            self.merge(&mut tables, key, how)?;
+        }
+        Ok(tables)
     }
 
     /// Puts one column in the place of the two of a `USING`.
-    fn merge(
-        &mut self,
-        columns: &mut Vec<Column>,
-        key: &Sides<&Column>,
-        how: JoinType,
-    ) -> Result<()> {
+    fn merge(&mut self, tables: &mut Tables, key: &Sides<&Column>, how: JoinType) -> Result<()> {
+        let Tables { sql, columns, .. } = tables;
         let mut merged = Column::clone(if how == JoinType::Right { key.right } else { key.left });
         let members = |it: &Column| {
             if it.members.is_empty() { vec![it.term.clone()] } else { it.members.clone() }
@@ -208,16 +208,25 @@ impl Resolver<'_> {
             let text =
                 format!("{AS_STORED}(coalesce({}))", joined((0..members.len()).map(hole), ", "));
             let own = members[0].data_type();
-            let mut term =
-                self.typed_call(text, Kind::MergedKey, &members).checked(&merged.name)?;
-            // It still counts what they all count, as of a duration.
-            if members.iter().all(|it| it.data_type() == own)
-                && own.is_nested()
-                && char_length(&own).is_none()
-            {
-                term.typed = Ok(own);
+            if let DataType::Struct(_) = own {
+                // No expression yields a nested value, so it is a column that nothing may copy.
+                let choice = Template { text, data_type: own.clone(), kind: Kind::Fence };
+                let choice = self.call(choice, &members).sql;
+                merged.term = self.column(&merged.name, own, 0)?;
+                let others = columns.iter().flat_map(|it| it.term.operands.keys());
+                let others = joined(BTreeSet::from_iter(others), ", ");
+                *sql = format!("(SELECT {choice} AS {}, {others} FROM {sql})", merged.term.sql);
+            } else {
+                merged.term =
+                    self.typed_call(text, Kind::MergedKey, &members).checked(&merged.name)?;
+                // It still counts what they all count, as of a duration.
+                if members.iter().all(|it| it.data_type() == own)
+                    && own.is_nested()
+                    && char_length(&own).is_none()
+                {
+                    merged.term.typed = Ok(own);
+                }
             }
-            merged.term = term;
         }
         let is_key = |it: &Column| {
             !it.is_merged && [key.left, key.right].iter().any(|key| key.term.sql == it.term.sql)

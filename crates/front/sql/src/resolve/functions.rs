@@ -113,6 +113,16 @@ impl Resolver<'_> {
             terms.push(self.value(&key.expr, scope)?);
         }
         let types = Vec::from_iter(terms.iter().map(Term::data_type));
+        // A column with no type can be picked from, but not computed with.
+        if Template::aggregate(&function, &types, false, false)
+            .is_ok_and(|it| !it.data_type.is_null())
+        {
+            let to = if name.starts_with("bool_") { DataType::Boolean } else { DataType::Int64 };
+            for term in terms.iter_mut().filter(|it| it.data_type().is_null()) {
+                *term = self.call(Template::cast(&to).expect("SQL can name it"), &[term]);
+            }
+        }
+        let types = Vec::from_iter(terms.iter().map(Term::data_type));
         for member in tuple {
             terms.push(self.value(member, scope)?);
         }
@@ -122,7 +132,11 @@ impl Resolver<'_> {
                 Template::aggregate(&function, types, is_distinct, call.filter.is_some());
             let template = template.map_err(|error| explain(error, call))?;
             let term = resolver.call(template, &Vec::from_iter(terms));
-            Ok(Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() })
+            let term = term.allowed_in(&quote(call), false)?.into_operand();
+            // An aggregate that yields text picks one value of its first argument.
+            let picked = terms.first().filter(|_| term.data_type() == DataType::Utf8);
+            let longest_char = picked.and_then(|it| it.longest_char);
+            Ok(Term { has_aggregate: true, longest_char, ..term })
         };
         let ([own_type], true) = (&types[..], name.starts_with("bit_")) else {
             return fold(self, &types, &terms);
