@@ -10,7 +10,7 @@ so a nightly job would be refused for a month and then erase the table. A proper
 **Fix.** In Delta, Spark gives the replaced table a new id. A refresh now records a hash of the id in a second `txn`, and the mark counts only while that matches. For a refresh by an earlier release, the id is read at the version of that refresh, if the log still has it.
 In Iceberg the UUID stays, but the main branch begins anew. The mark does not count if that branch is empty, or goes back to a first snapshot without passing one of ours.
 
-**Limits.** `INSERT OVERWRITE` changes rows and not the table, so the next refresh is full, as documented. An Iceberg table that was replaced and written again, and whose replacing snapshot has expired, looks the same as that.
+**Limits.** `INSERT OVERWRITE` changes rows and not the table, so the next refresh is full, as documented.
 
 **Later.** These checks let [too much](bug-b148-a-join-revives-a-refreshs-mark.md) and [too little](bug-b149-a-refresh-is-refused-after-ordinary-writes.md) through, and now read the table's history.
 

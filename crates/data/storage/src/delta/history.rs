@@ -10,7 +10,7 @@ use delta_kernel::commit_range::{CommitRange, DeltaAction};
 use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::{EngineData, Snapshot};
-use lazyjoin_model::JobId;
+use lazyjoin_model::{JOB_FOLDER_PREFIX, JobId};
 use lazyjoin_protocol::Fault;
 use serde_json::Value;
 
@@ -71,9 +71,15 @@ impl Log {
         Ok(self.transaction_number(LAST_REFRESH)?.map(JobId))
     }
 
-    /// The refresh that made the table. Spark's `REPLACE TABLE` keeps the `txn` actions, but gives the table a new id.
+    /// The refresh that made the table. Spark's `REPLACE TABLE` keeps the `txn` actions, but neither the table's id
+    /// nor any file.
     pub fn last_refresh(&self) -> Result<Option<JobId>> {
         let Some(job) = self.marked_refresh()? else { return Ok(None) };
+        Ok(self.descends_from(job)?.map_or_else(|| self.has_file_of(job), Ok)?.then_some(job))
+    }
+
+    /// Whether the table's id comes from the one that it had at this refresh. `None` if the log no longer tells.
+    fn descends_from(&self, job: JobId) -> Result<Option<bool>> {
         let (mut then, now) = (self.transaction_number(REFRESHED_TABLE)?, id_hash(self.id()));
         if then != Some(now)
             && let Some((_, version)) = self.commit_where(|it| it.job == job)?
@@ -83,13 +89,21 @@ impl Log {
             }
             if let Some(hash) = then.filter(|&it| it != now) {
                 return match self.only_merges_changed_id(version + 1, hash) {
-                    // The log no longer shows what changed it.
                     Err(Fault::Unreadable(_)) => Ok(None),
-                    outcome => Ok(outcome?.then_some(job)),
+                    outcome => outcome.map(Some),
                 };
             }
         }
-        Ok(then.is_none_or(|it| it == now).then_some(job))
+        Ok((then == Some(now)).then_some(true))
+    }
+
+    fn has_file_of(&self, job: JobId) -> Result<bool> {
+        let (folder, mut is_found) = (format!("{JOB_FOLDER_PREFIX}{job}/"), false);
+        self.visit_files(false, |file| {
+            is_found |= file["path"].as_str().is_some_and(|it| it.contains(&folder));
+            Ok(())
+        })?;
+        Ok(is_found)
     }
 
     fn transaction_number(&self, name: &str) -> Result<Option<u64>> {

@@ -23,20 +23,31 @@ def is_refreshed_only_with_replace(*flags):
     shutil.rmtree("t")
 
 
+def delta_replacement():
+    """Spark's entry that replaces a table of one commit."""
+    [metadata], [add] = actions("t", "metaData"), actions("t", "add")
+    lines = [
+        {"metaData": {**metadata, "id": "new"}},
+        {"remove": {"path": add["path"], "dataChange": True}},
+    ]
+    return "\n".join(map(json.dumps, lines))
+
+
+def forget_table_id():
+    """Makes the first commit one of 48ea14f5."""
+    lines = [it for it in open(entry(0)) if "lazyjoin-refreshed-table" not in it]
+    open(entry(0), "w").writelines(lines)
+
+
 def delta_replaced():
     for is_of_earlier_release in [False, True]:
         copy(ids(1), "t", "--format=delta", "--refresh")
-        [metadata], [add] = actions("t", "metaData"), actions("t", "add")
+        replacement = delta_replacement()
         copy(ids(1), "t", "--append")
         if is_of_earlier_release:
-            lines = [it for it in open(entry(0)) if "lazyjoin-refreshed-table" not in it]
-            open(entry(0), "w").writelines(lines)
+            forget_table_id()
             copy(ids(2), "t", "--refresh", "--dry-run")
-        lines = [
-            {"metaData": {**metadata, "id": "new"}},
-            {"remove": {"path": add["path"], "dataChange": True}},
-        ]
-        open(entry(2), "w").write("\n".join(map(json.dumps, lines)))
+        open(entry(2), "w").write(replacement)
         if not is_of_earlier_release:
             DeltaTable("t").create_checkpoint()
             os.remove(entry(0))
@@ -69,11 +80,14 @@ def current_snapshot(table):
     )
 
 
-def refresh_and_rewrite():
-    """Another program's snapshot follows a refresh's, and has inherited no files."""
+def refresh_and_rewrite(files_number=2):
+    """Another program's snapshot follows a refresh's, and has only new files, of this sequence number."""
     copy(ids(1), "t", "--refresh", *ICEBERG)
-    with next_metadata() as table:
-        [first] = table["snapshots"]
+    shutil.rmtree("other", ignore_errors=True)
+    for rows in [ids(7)[:0], ids(7)][-files_number:]:
+        copy(rows, "other", "--append", *ICEBERG)
+    with next_metadata() as table, edited_metadata("other") as other:
+        first = current_snapshot(other)
         summary = {key: value for key, value in first["summary"].items() if "lazyjoin" not in key}
         table["snapshots"].append(
             {**first, "snapshot-id": 7, "sequence-number": 2, "summary": summary}
@@ -108,6 +122,27 @@ def iceberg_replaced_with_no_history():
     is_refreshed_only_with_replace(*ICEBERG)
 
 
+def iceberg_appended_with_no_history():
+    copy(ids(1), "t", "--refresh", *ICEBERG)
+    copy(ids(8), "t", "--append", *ICEBERG), copy(ids(9), "t", "--append", *ICEBERG)
+    expire(), forget_history()
+    copy(ids(2), "t", "--refresh", *ICEBERG)
+    holds("t", 2)
+
+
+def iceberg_compacted_with_no_history():
+    """Spark's expiry leaves the parent's id, and its compaction the sequence number of the files."""
+    for is_child in [True, False]:
+        refresh_and_rewrite(2 if is_child else 1)
+        with edited_metadata("t") as table:
+            refresh = table["snapshots"].pop(0)["snapshot-id"]
+            current_snapshot(table)["parent-snapshot-id"] = refresh if is_child else 6
+        forget_history()
+        copy(ids(2), "t", "--refresh", *ICEBERG)
+        holds("t", 2)
+        shutil.rmtree("t")
+
+
 def overwrite_and_expire():
     refresh_and_rewrite()
     with edited_metadata("t") as table:
@@ -126,7 +161,7 @@ def iceberg_overwritten():
     holds("t", 2)
 
 
-def delta_merged():
+def refresh_and_merge():
     copy(ids(1), "t", "--format=delta", "--refresh")
     first = DeltaTable("t").metadata().id
     merge = DeltaTable("t").merge(
@@ -134,6 +169,39 @@ def delta_merged():
     )
     merge.when_not_matched_insert_all().execute()
     assert DeltaTable("t").metadata().id != first
+
+
+def clean_log():
+    DeltaTable("t").create_checkpoint()
+    for version in range(DeltaTable("t").version()):
+        os.remove(entry(version))
+
+
+def delta_merged_with_no_history():
+    refresh_and_merge()
+    copy(ids(8), "t", "--append")
+    clean_log()
+    copy(ids(2), "t", "--refresh")
+    holds("t", 2)
+
+
+def delta_of_earlier_release_with_no_history():
+    for is_replaced in [True, False]:
+        copy(ids(1), "t", "--format=delta", "--refresh")
+        replacement = delta_replacement()
+        forget_table_id()
+        if is_replaced:
+            open(entry(1), "w").write(replacement)
+        copy(ids(8), "t", "--append")
+        clean_log()
+        if is_replaced:
+            is_refreshed_only_with_replace("--format=delta")
+    copy(ids(2), "t", "--refresh")
+    holds("t", 2)
+
+
+def delta_merged():
+    refresh_and_merge()
     copy(ids(2), "t", "--refresh")
     holds("t", 2)
 

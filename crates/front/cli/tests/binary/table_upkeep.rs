@@ -139,9 +139,23 @@ fn unmarked_files_of_a_table_whose_log_is_out_of_sight_are_refused() {
 
 #[test]
 fn a_replacement_is_noticed_though_the_tables_history_is_gone() {
-    lazyjoin_testbed::known_issue("B148", "exited with 0", || {
-        case("iceberg_replaced_with_no_history")
-    });
+    case("iceberg_replaced_with_no_history");
+}
+
+#[test]
+fn an_earlier_releases_delta_table_is_told_from_its_replacement_though_the_history_is_gone() {
+    case("delta_of_earlier_release_with_no_history");
+}
+
+#[test]
+fn appends_and_a_compaction_are_no_replacement_though_the_tables_history_is_gone() {
+    case("iceberg_appended_with_no_history");
+    case("iceberg_compacted_with_no_history");
+}
+
+#[test]
+fn a_merge_is_no_replacement_though_the_tables_history_is_gone() {
+    case("delta_merged_with_no_history");
 }
 
 #[test]

@@ -21,9 +21,9 @@ use super::manifests::{ManifestsWriter, describe};
 use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
 use super::{
-    Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, Numbered, REPLACES_TABLE, check_defaults,
-    committed_earlier, conflict, decode, encode, receipt_property, refused, rivals, secure,
-    snapshot_id, summary,
+    Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, Numbered, REFRESH_NUMBER, REPLACES_TABLE,
+    check_defaults, committed_earlier, conflict, decode, encode, receipt_property, refused, rivals,
+    secure, snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
@@ -113,7 +113,7 @@ pub(crate) async fn intend(
             ));
         }
         if write.refreshes.is_some() {
-            check_refreshable(write, last_refresh(buckets, &metadata.table).await?)
+            check_refreshable(write, last_refresh(buckets, metadata).await?)
                 .map_err(|why| conflict(write, &metadata.table, why))?;
         }
         check_right_to_commit(&table).await?;
@@ -170,10 +170,16 @@ pub(crate) async fn intend(
     }
     *replaced_refresh = current.filter(|_| write.mode.replaces_all()).and_then(marked_refresh);
     if write.refreshes.is_some() {
-        let properties = json!({ LAST_REFRESH: write.job.to_string() });
+        let mut properties = json!({ LAST_REFRESH: write.job.to_string() });
+        if version > FormatVersion::V1 {
+            properties[REFRESH_NUMBER] = sequence_number.to_string().into();
+        }
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     } else if replaced_refresh.is_some() {
-        updates.push(json!({ "action": "remove-properties", "removals": [LAST_REFRESH] }));
+        // Some catalogs fail on the removal of a property that is not there.
+        let is_set = |name: &&str| current.is_some_and(|it| it.properties().contains_key(*name));
+        let removals = Vec::from_iter([LAST_REFRESH, REFRESH_NUMBER].into_iter().filter(is_set));
+        updates.push(json!({ "action": "remove-properties", "removals": removals }));
     }
     let proposal = Proposal {
         requirements: requirements(current),

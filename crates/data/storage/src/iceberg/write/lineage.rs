@@ -2,7 +2,8 @@
 //!
 //! Spark's `REPLACE TABLE` keeps the properties, and so the refresh's mark, but begins the main branch anew.
 //! An expiry hides that beginning, and pyiceberg's fakes one by erasing a parent's id. So the branch is followed
-//! back through the earlier metadata files.
+//! back through the earlier metadata files. Where those end, only a file of the refresh proves the descent, since
+//! a replacement inherits none.
 
 use std::iter::successors;
 
@@ -10,7 +11,11 @@ use iceberg::spec::{Snapshot, SnapshotRef, TableMetadata};
 use lazyjoin_model::JobId;
 use lazyjoin_protocol::Fault;
 
-use super::{EARLIER_FILES_MAX, LAST_REFRESH, REPLACES_TABLE, snapshot_id, summary};
+use super::named::names_a_file_of;
+use super::{
+    EARLIER_FILES_MAX, LAST_REFRESH, REFRESH_NUMBER, REPLACES_TABLE, snapshot_id, summary,
+};
+use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::load_file;
 use crate::iceberg::url;
 use crate::{Buckets, Result};
@@ -20,11 +25,9 @@ pub(super) fn marked_refresh(table: &TableMetadata) -> Option<JobId> {
     u64::from_str_radix(table.properties().get(LAST_REFRESH)?, 16).ok().map(JobId)
 }
 
-/// The same, unless the main branch is seen to begin without a refresh.
-pub(super) async fn last_refresh(
-    buckets: &Buckets,
-    table: &TableMetadata,
-) -> Result<Option<JobId>> {
+/// The same, if the main branch is proved to descend from a refresh.
+pub(super) async fn last_refresh(buckets: &Buckets, metadata: &Metadata) -> Result<Option<JobId>> {
+    let table = &metadata.table;
     let Some((job, current)) = marked_refresh(table).zip(table.current_snapshot_id()) else {
         return Ok(None);
     };
@@ -51,7 +54,11 @@ pub(super) async fn last_refresh(
         let Some(found) = found else { break };
         oldest = found;
     }
-    Ok((is_refresh(&oldest) || !begins_a_history(&oldest)).then_some(job))
+    let number = table.properties().get(REFRESH_NUMBER).and_then(|it| it.parse().ok());
+    let is_proved = is_refresh(&oldest)
+        || oldest.parent_snapshot_id() == Some(snapshot_id(job))
+        || !begins_a_history(&oldest) && names_a_file_of(buckets, metadata, job, number).await?;
+    Ok(is_proved.then_some(job))
 }
 
 /// Some writers erase the id of a parent that expires, so the snapshot must also have inherited no files.

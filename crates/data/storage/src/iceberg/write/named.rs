@@ -49,6 +49,29 @@ pub(crate) async fn named_files(
     Ok(Some(named))
 }
 
+/// Whether the current snapshot's manifests name a file of the job, if only as removed. With the `sequence_number`
+/// of its commit, a file counts too that a compaction has made of that snapshot's.
+pub(super) async fn names_a_file_of(
+    buckets: &Buckets,
+    metadata: &Metadata,
+    job: JobId,
+    sequence_number: Option<i64>,
+) -> Result<bool> {
+    let manifests =
+        manifest::read_list(buckets, metadata.table.current_snapshot().map(|it| &**it)).await?;
+    let (folder, no_columns) = (format!("/{JOB_FOLDER_PREFIX}{job}/"), ColumnTypes::new());
+    let mut manifests = pin!(manifest::read_in_parts(buckets, metadata, manifests, &no_columns));
+    while let Some((_, entries)) = manifests.try_next().await? {
+        let has_number = |number| entries.iter().any(|it| it.sequence_number() == Some(number));
+        if entries.iter().any(|it| it.file_path().contains(&folder))
+            || sequence_number.is_some_and(has_number)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// A job whose name was generated has no receipt, so only its snapshot shows its commit.
 pub(crate) async fn find_commit(
     buckets: &Buckets,

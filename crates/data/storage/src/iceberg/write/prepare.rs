@@ -77,7 +77,7 @@ pub(crate) async fn prepare(
             standing = Some(Standing {
                 origin: Origin { table: metadata.identity(MAIN_BRANCH), version },
                 last_refresh: match write.refreshes {
-                    Some(_) => last_refresh(buckets, &metadata.table).await?,
+                    Some(_) => last_refresh(buckets, &metadata).await?,
                     None => None,
                 },
                 takes_deletes: metadata.table.format_version() > FormatVersion::V1,

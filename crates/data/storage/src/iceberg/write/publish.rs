@@ -4,13 +4,10 @@
 //! committed" needs proof, because the job would then commit again or delete its files, and the
 //! absence of its snapshot is no proof: snapshots expire.
 
-use std::pin::pin;
-
-use futures::TryStreamExt;
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
-use lazyjoin_model::{Intent, JOB_FOLDER_PREFIX, Output, Url};
+use lazyjoin_model::{Intent, Output, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
@@ -18,11 +15,11 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::hint::update_hint;
+use super::named::names_a_file_of;
 use super::prepare::{check_site, destination};
 use super::rivals::load_final;
 use super::{Base, Numbered, decode, encode, receipt, secure, snapshot_id};
 use crate::formats::is_free;
-use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::{Members, Metadata};
 use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
 use crate::iceberg::{parse, unreadable, url};
@@ -218,16 +215,8 @@ impl Proposal {
             let Some(previous) = load_file(buckets, &url(&location)?).await? else { break };
             earlier = Some(previous);
         }
-        let manifests =
-            manifest::read_list(buckets, metadata.table.current_snapshot().map(|it| &**it)).await?;
-        let (folder, no_columns) =
-            (format!("/{JOB_FOLDER_PREFIX}{}/", write.job), ColumnTypes::new());
-        let mut manifests =
-            pin!(manifest::read_in_parts(buckets, metadata, manifests, &no_columns));
-        while let Some((_, entries)) = manifests.try_next().await? {
-            if entries.iter().any(|it| it.file_path().contains(&folder)) {
-                return Ok(true);
-            }
+        if names_a_file_of(buckets, metadata, write.job, None).await? {
+            return Ok(true);
         }
         Err(unknown("the snapshots and the metadata files that would show it have been removed"))
     }
