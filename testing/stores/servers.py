@@ -36,6 +36,9 @@ class Store:
     rename: Callable[[str, str], object] | None = None
     # How many replicas of blocks the store has written so far, and how many it has synced.
     syncs: Callable[[], list[int]] | None = None
+    stop_data_node: Callable[[], object] | None = None
+    # The report of `hdfs fsck -files -blocks` on a folder.
+    fsck: Callable[[str], str] | None = None
 
 
 def free_port():
@@ -158,13 +161,15 @@ def mini_hdfs(tools, home):
             data_node = json.loads(request("PUT", address(key, "CREATE&overwrite=true&noredirect=true")))["Location"]
             request("PUT", data_node, data)
 
-        def syncs() -> list[int]:
-            print(file=process.stdin, flush=True)
+        def syncs(command: str = "") -> list[int]:
+            print(command, file=process.stdin, flush=True)
             counts = next(line for line in process.stdout if line.startswith("replicas "))
             return [int(count) for count in counts.split()[1:]]
 
         yield Store(
             syncs=syncs,
+            stop_data_node=lambda: syncs("k"),
+            fsck=lambda key: request("GET", f"{web}/fsck?ugi={user}&files=1&blocks=1&openforwrite=1&path=/{key}").decode(),
             rename=lambda key, to: request("PUT", address(key, f"RENAME&destination=/{to}&renameoptions=OVERWRITE")),
             url=url,
             env={"HADOOP_CONF_DIR": str(home)},

@@ -151,6 +151,21 @@ def check_replacements(store, home):
     assert {it.result() for it in joins} <= {0, 2}, {it.result() for it in joins}
 
 
+def check_dead_data_node(store, home, client):
+    """The name node goes on choosing the dead node for ten minutes, so every pipeline of three has it."""
+    for name in ["big", "parcels"]:
+        store.put(f"{name}.parquet", (home / f"{name}.parquet").read_bytes())
+    store.stop_data_node()
+    for folder, env in [("alone", store.env), ("on-cluster", client)]:
+        inputs = f"{store.url}/big.parquet {store.url}/parcels.parquet"
+        lazyjoin(env, f"join {inputs} --on id --how semi --into {store.url}/{folder} --format delta --stall-timeout 60s")
+        found = DeltaTable(store.for_deltalake(folder)[0]).to_pyarrow_table()
+        totals = "count(*), sum(noise)"
+        assert duckdb.from_arrow(found).aggregate(totals).fetchall() == duckdb.read_parquet(f"{home}/big.parquet").aggregate(totals).fetchall()
+        files = re.findall(r"\.(?:parquet|json) \d+ bytes, replicated: replication=(\d+).*\n((?:\d+\. .*\n)+)", report := store.fsck(folder))
+        assert {(wanted, live) for wanted, blocks in files for live in re.findall(r"Live_repl=(\d+)", blocks)} == {("3", "2")}, report
+
+
 def check_pinning(store, home, client):
     key, file = "in/scans/day=1/data_0.parquet", home / "scans/day=1/data_0.parquet"
     into = f"{store.url}/unpublished" if store.for_deltalake else "unpublished"
@@ -176,4 +191,6 @@ for name in sys.argv[3:] or SERVERS:
                 check_pinning(store, home, client)
                 if store.rename:
                     check_replacements(store, home)
+                if store.stop_data_node:
+                    check_dead_data_node(store, home, client)
 print("All passed.")

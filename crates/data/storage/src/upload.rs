@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::bucket::path;
 use crate::fault::fault;
 use crate::steps::step;
+use crate::stores::UploadBytes;
 use crate::stores::persistence::SMALL_WRITE_BYTES;
 use crate::{Bucket, Result, uploading};
 
@@ -199,7 +200,8 @@ impl Bucket {
             let (whole, _guard) = read(size as usize).await?;
             return self.put_once(url, whole).await.inspect(|_| step());
         }
-        let options = PutMultipartOptions::default().with_retry_policy(Arc::new(PartRetries));
+        let mut options = PutMultipartOptions::default().with_retry_policy(Arc::new(PartRetries));
+        options.extensions.insert(UploadBytes(size));
         let begun = self.multipart.put_multipart_opts(&path, options).await.map_err(fault)?;
         let mut open = Unfinished(Some(begun));
         let upload = open.0.as_mut().expect("it was just begun");

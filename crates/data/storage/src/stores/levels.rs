@@ -9,8 +9,9 @@ use hdfs_native::HdfsError;
 use hdfs_native::client::FileStatus;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{Error, ListResult, ObjectMeta, Result};
+use object_store::{ListResult, ObjectMeta, Result};
 
+use super::hdfs;
 use super::shared_folders::SharedFolders;
 
 /// How many entries of a folder in HDFS make a page.
@@ -40,7 +41,7 @@ impl Levels {
             Levels::Objects(_) => Ok(false),
             Levels::Hdfs(client) => match client.get_file_info(&format!("/{folder}")).await {
                 Err(HdfsError::FileNotFound(_)) => Ok(false),
-                status => Ok(status.map_err(hdfs_error)?.isdir),
+                status => Ok(status.map_err(hdfs::failure)?.isdir),
             },
             Levels::Shared(folders) => folders.has_folder(folder).await,
         }
@@ -82,7 +83,7 @@ fn hdfs_pages(
         })
     });
     let pages = children.try_chunks(PAGE_ENTRIES);
-    pages.map(|statuses| hdfs_page(statuses.map_err(|error| hdfs_error(error.1))?)).boxed()
+    pages.map(|statuses| hdfs_page(statuses.map_err(|error| hdfs::failure(error.1))?)).boxed()
 }
 
 fn hdfs_page(statuses: Vec<FileStatus>) -> Result<ListResult> {
@@ -100,8 +101,4 @@ fn hdfs_page(statuses: Vec<FileStatus>) -> Result<ListResult> {
         objects.push(ObjectMeta { location, last_modified, size, e_tag, version: None });
     }
     Ok(ListResult { common_prefixes, objects, extensions: Default::default() })
-}
-
-fn hdfs_error(error: HdfsError) -> Error {
-    Error::Generic { store: "HdfsObjectStore", source: error.into() }
 }

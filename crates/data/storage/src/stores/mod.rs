@@ -58,6 +58,10 @@ pub(crate) struct Environment {
     pub runtime: Option<Handle>,
 }
 
+/// Among the options of an upload in parts, the size of the whole object.
+#[derive(Clone)]
+pub(crate) struct UploadBytes(pub u64);
+
 pub(crate) struct Client {
     pub store: Arc<dyn ObjectStore>,
     /// For uploads in parts. It differs from `store` only where those need other settings.
