@@ -28,7 +28,18 @@ This covers ordinary S3 buckets.
 A signature's expiry bounds the delay by a clock, but a table can be made again in less. A catalog removes the fault, since it checks the table's UUID in the same step.
 `a_write_that_has_landed_in_another_table_is_not_reported_as_committed` in `table_logs.rs` demands exit code 3, and has the expected failure again.
 
-## Object stores with an atomic rename: open
+## Object stores with an atomic rename: fixed
 
 The proof first claimed all object stores. A model that reviewed it found that too broad. Step 5 overlooked the renames of Azure with a hierarchical namespace and of S3's directory buckets, and Google's move of an object.
-Each can require an absent target, so the fix for file systems may carry over. That is from the model's memory of those interfaces. Nobody has run it or tried that fix.
+Each can require an absent target, so these stores now commit as a file system does (`storage/src/next_version.rs`).
+
+`object_store` has none of the three requests, and hides the endpoint that it has chosen. Deriving that again would have repeated its configuration, so the rename is modelled on a request that the library has just made (`stores/renames.rs`).
+
+None of the real services could be tried, and a server that ignored the condition would lose commits. So each commit first tries the rename on two objects of one byte.
+It must be refused for a taken name, succeed for a free one, and remove its source. Otherwise the commit is a conditional write as before, with this fault.
+The last check is needed because a server that does not know S3's `?renameObject` sees an empty conditional write, which passes the other two.
+The trial also covers a writer that may not delete, and a network with no route to Azure's `dfs` endpoint.
+
+**Cost.** About eleven more small requests for each commit in those stores, and one more reading of the table's metadata. Azure with a flat namespace pays four. A writer that may not delete leaves the two objects behind. Ordinary S3 buckets pay nothing.
+
+**Tests.** Those of `cli/tests/binary/atomic_renames.rs`, against an imitation of the three interfaces that checks no signature. The commit landed in each before the fix.

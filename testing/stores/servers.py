@@ -122,6 +122,9 @@ def gcs_imitation(_tools, _home):
 
     def serve(translates):
         def application(environ, respond):
+            if "/moveTo/" in environ["PATH_INFO"]:
+                respond("501 Not Implemented", [])
+                return []
             if translates and environ.get("HTTP_X_GOOG_IF_GENERATION_MATCH") == "0":
                 environ["HTTP_IF_NONE_MATCH"] = "*"
             environ["HTTP_AUTHORIZATION"] = "AWS4-HMAC-SHA256 Credential=any/20270101/us-east-1/s3/aws4_request, SignedHeaders=host, Signature=0"

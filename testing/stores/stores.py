@@ -159,7 +159,7 @@ def check_dead_data_node(store, home, client):
     for folder, env in [("alone", store.env), ("on-cluster", client)]:
         inputs = f"{store.url}/big.parquet {store.url}/parcels.parquet"
         lazyjoin(env, f"join {inputs} --on id --how semi --into {store.url}/{folder} --format delta --stall-timeout 60s")
-        found = DeltaTable(store.for_deltalake(folder)[0]).to_pyarrow_table()
+        found = DeltaTable(store.for_deltalake(folder)[0]).to_pyarrow_dataset().to_table()
         totals = "count(*), sum(noise)"
         assert duckdb.from_arrow(found).aggregate(totals).fetchall() == duckdb.read_parquet(f"{home}/big.parquet").aggregate(totals).fetchall()
         files = re.findall(r"\.(?:parquet|json) \d+ bytes, replicated: replication=(\d+).*\n((?:\d+\. .*\n)+)", report := store.fsck(folder))

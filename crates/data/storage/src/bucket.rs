@@ -21,6 +21,7 @@ use crate::Result;
 use crate::fault::{fault, is_below_a_file, is_denial};
 use crate::steps::{hold_fetched, step};
 use crate::stores::levels::Levels;
+use crate::stores::renames::Renames;
 use crate::stores::{self, Environment};
 use crate::turns::Turns;
 
@@ -41,6 +42,7 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) multipart: Arc<dyn ObjectStore>,
     pub(crate) levels: Levels,
+    pub(crate) renames: Option<Renames>,
     root: Url,
     pub(crate) environment: Arc<Environment>,
 }
@@ -86,10 +88,16 @@ impl Buckets {
         if let Some(bucket) = &*slot {
             return Ok(bucket.clone());
         }
-        let stores::Client { store, multipart, levels } =
+        let stores::Client { store, multipart, levels, renames } =
             stores::connect(&root, &self.environment)?;
-        let bucket =
-            Bucket { store, multipart, levels, root, environment: self.environment.clone() };
+        let bucket = Bucket {
+            store,
+            multipart,
+            levels,
+            renames,
+            root,
+            environment: self.environment.clone(),
+        };
         Ok(slot.insert(bucket).clone())
     }
 }
@@ -161,32 +169,6 @@ impl Bucket {
     /// wrote it.
     pub(crate) async fn create(&self, url: &Url, bytes: Vec<u8>) -> Result<bool> {
         is_created(self.store.put_opts(&path(url)?, bytes.into(), PutMode::Create.into()).await)
-    }
-
-    /// Creates a table's next version as [`Bucket::create`] does. In a file system that never lands in a table
-    /// which was made again in its folder: the file is staged there before `check_table` is asked, so it goes
-    /// with the table that was checked.
-    pub(crate) async fn create_version(
-        &self,
-        url: &Url,
-        bytes: Vec<u8>,
-        check_table: impl Future<Output = Result<()>>,
-    ) -> Result<bool> {
-        if !matches!(url.store(), StoreKind::Hdfs | StoreKind::SharedFolder) {
-            return self.create(url, bytes).await;
-        }
-        let (folder, _) = url.as_str().rsplit_once('/').expect("it is in a folder");
-        let staged = Url::of_object(&format!("{folder}/.tmp{}", uuid::Uuid::new_v4().simple()))?;
-        self.put(&staged, bytes).await?;
-        let outcome = async {
-            check_table.await?;
-            is_created(self.store.rename_if_not_exists(&path(&staged)?, &path(url)?).await)
-        };
-        let outcome = outcome.await;
-        if outcome != Ok(true) {
-            self.delete(vec![path(&staged)?]).await.ok();
-        }
-        outcome
     }
 
     /// The object's present version, for [`Bucket::put_over`], or `None` if it does not exist.
@@ -313,7 +295,7 @@ impl Bucket {
     }
 }
 
-fn is_created<T>(outcome: object_store::Result<T>) -> Result<bool> {
+pub(crate) fn is_created<T>(outcome: object_store::Result<T>) -> Result<bool> {
     match outcome {
         Ok(_) => Ok(true),
         Err(Error::AlreadyExists { .. }) => Ok(false),

@@ -19,6 +19,7 @@ mod found;
 mod iceberg;
 mod markers;
 mod metadata_budget;
+mod next_version;
 mod output;
 mod schema_size;
 mod stamps;

@@ -20,6 +20,7 @@ pub(crate) mod levels;
 mod pace;
 mod pages;
 pub(crate) mod persistence;
+pub(crate) mod renames;
 mod s3;
 mod sending;
 pub(crate) mod shared_folders;
@@ -37,6 +38,7 @@ use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use tokio::runtime::Handle;
 
 use self::levels::Levels;
+use self::renames::Renames;
 use self::shared_folders::SharedFolders;
 use crate::Result;
 
@@ -67,16 +69,17 @@ pub(crate) struct Client {
     /// For uploads in parts. It differs from `store` only where those need other settings.
     pub multipart: Arc<dyn ObjectStore>,
     pub levels: Levels,
+    pub renames: Option<Renames>,
 }
 
 impl Client {
     fn new(store: Arc<dyn ObjectStore>, levels: Levels) -> Client {
-        Client { multipart: store.clone(), store, levels }
+        Client { multipart: store.clone(), store, levels, renames: None }
     }
 
-    fn paged(store: impl ObjectStore + PaginatedListStore) -> Client {
+    fn paged(store: impl ObjectStore + PaginatedListStore, renames: Option<Renames>) -> Client {
         let store = Arc::new(store);
-        Client::new(store.clone(), Levels::Objects(store))
+        Client { renames, ..Client::new(store.clone(), Levels::Objects(store)) }
     }
 }
 
@@ -116,8 +119,14 @@ fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result
         .collect();
     Ok(match url.store() {
         StoreKind::S3 => s3::connect(url.bucket(), variables)?,
-        StoreKind::Gcs => Client::paged(gcs::connect(url.bucket(), &variables)?),
-        StoreKind::Azure => Client::paged(azure::connect(url.bucket(), variables)?),
+        StoreKind::Gcs => {
+            Client::paged(gcs::connect(url.bucket(), &variables)?, Some(Renames::Google))
+        }
+        StoreKind::Azure => {
+            let store = azure::connect(url.bucket(), variables)?;
+            let renames = Renames::Azure(store.credentials().clone());
+            Client::paged(store, Some(renames))
+        }
         StoreKind::Hdfs => {
             // The client reads `HADOOP_CONF_DIR`, `HADOOP_USER_NAME` and the Kerberos cache itself.
             let _context = runtime.as_ref().map(Handle::enter);

@@ -14,6 +14,7 @@ use object_store::{ClientOptions, Result};
 use quick_xml::events::Event;
 
 use super::persistence::Persistent;
+use super::renames::Recorder;
 use super::sending::Sending;
 use crate::fault::refusal;
 use crate::steps::step;
@@ -87,7 +88,7 @@ impl HttpService for Checked {
         // An answer to a POST may say in its body that it has failed.
         let may_hide_failure = request.method() == http::Method::POST;
         let (dialect, response) =
-            ([S3, AZURE].into_iter().find(is_asked), self.0.execute(request).await?);
+            ([S3, AZURE].into_iter().find(is_asked), Recorder::execute(&self.0, request).await?);
         let status = response.status();
         let Some(dialect) = dialect.filter(|_| status.is_success()) else {
             if (status.is_success() && !may_hide_failure) || status == http::StatusCode::NOT_FOUND {

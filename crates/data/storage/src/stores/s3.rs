@@ -3,12 +3,15 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
 
 use super::aws_profile::Profile;
 use super::pages::WholeListings;
+use super::renames::Renames;
 use super::{Client, Variables, client_options, misconfigured, retries, settings};
 use crate::Result;
+
+const DIRECTORY_SUFFIX: &str = "--x-s3";
 
 pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<Client> {
     crate::iceberg::add_s3_settings(bucket, &mut variables);
@@ -33,14 +36,18 @@ pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<Client> 
         let built = builder.with_bucket_name(bucket).build();
         built.map_err(misconfigured("the AWS_* variables, and the CA certificates"))
     };
-    let Some(checksum) = checksum else { return build(builder).map(Client::paged) };
+    let client = |store: AmazonS3| {
+        let renames = Renames::DirectoryBucket(store.credentials().clone());
+        Client::paged(store, bucket.ends_with(DIRECTORY_SUFFIX).then_some(renames))
+    };
+    let Some(checksum) = checksum else { return build(builder).map(client) };
     let store = build(builder.clone().with_config(Key::Checksum, checksum))?;
     if variables.get("AWS_SERVER_SIDE_ENCRYPTION").is_none_or(|it| it != "sse-c") {
-        return Ok(Client::paged(store));
+        return Ok(client(store));
     }
     // To complete an upload with checksums, S3 demands the customer's key, which the library does not send then.
     let multipart = Arc::new(build(builder.with_credentials(store.credentials().clone()))?);
-    Ok(Client { multipart, ..Client::paged(store) })
+    Ok(Client { multipart, ..client(store) })
 }
 
 /// The kind of checksum that each write carries. Without one, SeaweedFS stores a request that is cut after
@@ -54,7 +61,7 @@ fn take_checksum(variables: &mut Variables) -> Option<String> {
 /// Only Amazon has those.
 fn is_directory_bucket(bucket: &str, variables: &Variables) -> bool {
     let endpoints = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"];
-    bucket.ends_with("--x-s3") && !endpoints.iter().any(|it| variables.contains_key(*it))
+    bucket.ends_with(DIRECTORY_SUFFIX) && !endpoints.iter().any(|it| variables.contains_key(*it))
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 
 mod access;
 mod addresses;
+mod atomic_renames;
 mod attach_inputs;
 mod bad_input;
 mod bandwidth;

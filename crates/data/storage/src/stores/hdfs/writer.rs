@@ -5,7 +5,7 @@
 //! block, since a later block might meet the node again. From the third on they have two replicas, since a small
 //! cluster may have no working pipeline of three. The name node is then asked for the missing replicas.
 
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -26,6 +26,9 @@ use crate::fault::transient;
 /// With one of three nodes dead, a third of the pipelines of two work, so all of these fail once in millions.
 const TRIES_MAX: usize = 40;
 const TRIES_WITH_ALL_REPLICAS: usize = 2;
+/// Once those have failed for so many files in a row, the next files skip them for a while.
+const NARROWED_FILES_MAX: usize = 3;
+const NARROWING_LASTS: Duration = Duration::from_secs(60);
 const REPLICAS_MIN: u32 = 2;
 /// The name node's default minimum, and a multiple of the size of checksummed chunks.
 const BLOCK_BYTES_STEP: u64 = 1 << 20;
@@ -37,8 +40,18 @@ const TROUBLE_LASTS: Duration = Duration::from_secs(700);
 pub(super) struct Writer {
     client: Client,
     patience: Patience,
+    trouble: Mutex<Trouble>,
+}
+
+/// It spares tries that would fail. Each of those books a block's room at the name node for up to 20 minutes.
+#[derive(Debug, Default)]
+struct Trouble {
     /// When a pipeline last failed. For a while after that, a file's first try has one block too.
-    failed_at: Mutex<Option<Instant>>,
+    failed_at: Option<Instant>,
+    /// How many files in a row have found no pipeline with all replicas, and when the last did.
+    narrowed: Option<(usize, Instant)>,
+    /// The cluster's number of replicas, once it is known to be above the minimum.
+    replication: Option<u32>,
 }
 
 /// A file of a known size that is written in parts.
@@ -65,7 +78,7 @@ struct HiddenName {
 
 impl Writer {
     pub fn new(client: Client) -> Writer {
-        Writer { client, patience: Patience::new(PATIENCE_MIN), failed_at: Mutex::default() }
+        Writer { client, patience: Patience::new(PATIENCE_MIN), trouble: Mutex::default() }
     }
 
     pub async fn put(&self, to: &Path, body: PutPayload, may_overwrite: bool) -> Result<()> {
@@ -81,19 +94,27 @@ impl Writer {
         let is_whole = part.content_length() as u64 == size;
         let mut rest = Vec::from_iter(part);
         let first_byte = rest.first_mut().map(|it| it.split_to(it.len().min(1)));
-        let (mut tries, replication) = (0, OnceLock::new());
+        let first_try = self.trouble().first_try();
+        let mut tries = first_try;
         loop {
             let attempt = async {
                 let drafts = (tries..TRIES_MAX).map(|number| {
                     tries = number + 1;
+                    if number == TRIES_WITH_ALL_REPLICAS && first_try == 0 {
+                        let narrowed = &mut self.trouble().narrowed;
+                        *narrowed = Some((narrowed.map_or(1, |it| it.0 + 1), Instant::now()));
+                    }
                     let first_byte = first_byte.clone().unwrap_or_default();
-                    self.open(to, size, first_byte, number, &replication)
+                    self.open(to, size, first_byte, number)
                 });
                 let mut draft = self.patience.first_answer(drafts).await?;
                 draft.write(rest.clone()).await?;
                 // After a few bytes the library's `hsync` can wait for ever on a broken pipeline. A part is far
                 // more than a socket takes, so its write has noticed that.
                 if is_whole { draft.file.close().await } else { draft.file.hsync().await }?;
+                if draft.full_replication.is_none() {
+                    self.trouble().narrowed = None;
+                }
                 Ok(draft)
             };
             match attempt.await {
@@ -104,18 +125,10 @@ impl Writer {
     }
 
     /// Makes the try of this `number`. The first byte sets the pipeline up, and waits if a node of it hangs.
-    async fn open(
-        &self,
-        to: &Path,
-        size: u64,
-        first_byte: Bytes,
-        number: usize,
-        replication: &OnceLock<u32>,
-    ) -> Result<Draft> {
-        let failed_at = *self.failed_at.lock().unwrap_or_else(PoisonError::into_inner);
+    async fn open(&self, to: &Path, size: u64, first_byte: Bytes, number: usize) -> Result<Draft> {
+        let Trouble { failed_at, replication, .. } = *self.trouble();
         let has_one_block = number > 0 || failed_at.is_some_and(|it| it.elapsed() < TROUBLE_LASTS);
-        let may_narrow = |it: &u32| number >= TRIES_WITH_ALL_REPLICAS && *it > REPLICAS_MIN;
-        let full_replication = replication.get().copied().filter(may_narrow);
+        let full_replication = replication.filter(|_| number >= TRIES_WITH_ALL_REPLICAS);
         let options = WriteOptions {
             block_size: has_one_block.then(|| size.max(1).next_multiple_of(BLOCK_BYTES_STEP)),
             replication: full_replication.map(|_| REPLICAS_MIN),
@@ -125,9 +138,9 @@ impl Writer {
         let path = format!("/{}", to.parent().unwrap_or_default().join(hidden));
         let name = HiddenName { client: self.client.clone(), path };
         let mut file = self.client.create(&name.path, options).await?;
-        if number > 0 && replication.get().is_none() {
+        if number > 0 && replication.is_none() {
             let status = self.client.get_file_info(&name.path).await?;
-            replication.get_or_init(|| status.replication.unwrap_or(0));
+            self.trouble().replication = status.replication.filter(|&it| it > REPLICAS_MIN);
         }
         file.write_bytes(first_byte).await?;
         Ok(Draft { file, name, full_replication })
@@ -138,9 +151,24 @@ impl Writer {
         let is_of_pipeline =
             matches!(error, HdfsError::IOError(_) | HdfsError::DataTransferError(_));
         if is_of_pipeline {
-            *self.failed_at.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
+            self.trouble().failed_at = Some(Instant::now());
         }
         is_of_pipeline
+    }
+
+    fn trouble(&self) -> MutexGuard<'_, Trouble> {
+        self.trouble.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Trouble {
+    fn first_try(&self) -> usize {
+        match self.narrowed {
+            Some((NARROWED_FILES_MAX.., at)) if at.elapsed() < NARROWING_LASTS => {
+                TRIES_WITH_ALL_REPLICAS
+            }
+            _ => 0,
+        }
     }
 }
 
