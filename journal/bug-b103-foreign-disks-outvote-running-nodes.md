@@ -12,21 +12,22 @@ A mistaken `init` is likelier than foreign disks on several machines, so the rul
 
 **An idea that was not built.** In B103, some witness of the foreign log names the running cluster. But so does one after a mistaken `init`, once an operator has emptied a worker that refused it.
 
-**The fix** asks the opposite (`Evidence::has_taken_over`). The running cluster is meant if a coordinator and a witness of it never stopped, and its own log has the other's witnesses as its witnesses: most of them, and all that still name the other cluster.
+**The fix** asks the opposite (`Evidence::has_taken_over`). The running cluster is meant if a coordinator and a witness of it never stopped, and its own log has the other's witnesses as its workers: most of them, and all that still name the other cluster.
 A worker joins only with an empty disk or one of that cluster. So those machines were the running cluster's, and the foreign disks came to them later. After a mistaken `init`, the workers that kept their disks have refused it, and are not in its log.
 The foreign disks then count as empty ones, as the guarantees say.
 
 **Cost.** To go back to an earlier cluster on the same machines, stop every coordinator of the later one first.
 
-**What is left.** The majority of the disks still decides if no coordinator ran on, or if the running cluster had already let the swapped workers go. A cluster that all calling workers name is still preferred.
+**What is left.** The majority of the disks still decides if no coordinator ran on. A cluster that all calling workers name is still preferred.
 
 - With no coordinator left of it, history 1 has the cluster X on every machine, and then Y's disks on all but one worker. In history 2, that worker was cut off while an operator replaced X with Y on purpose, and Y restarts. The disks and that worker's memory are the same, and Y must go on in the second.
 - If all have restarted, exchange the names: a disk of the earlier cluster on one machine of three must not stop the other two, and only a clock says which cluster is the earlier.
-- If it had let them go, its list of workers would still tell it from a mistaken `init`. A report has only the witnesses, and adding that list was not tried.
 
 **Tests.** The case `foreign_disks_on_two_machines_of_three_do_not_replace_the_cluster_that_ran_on`, and `foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on`, which was expected to fail.
 `a_cluster_that_was_formed_by_mistake_does_not_oust_the_one_whose_disks_return` guards against the first fix's fault.
 
 ## Review
 
-A model that reviewed it, by reading, found that the arguments for the first two remaining cases hold. The third names a fix that was not tried, so it is open, and not impossible.
+A model that reviewed it, by reading, found that the arguments for both remaining cases hold. It called a third case fixable, and it was.
+The rule first looked only at the running cluster's witnesses, and a worker that is down for a change of disks stops being one within seconds. A report now has the log's stable workers too, among which it stays.
+That adds one address for each worker to the status of a coordinator that is in no epoch. `foreign_disks_do_not_outvote_a_cluster_that_has_let_their_workers_go_as_witnesses` tests the rule. It was not shown on real processes.

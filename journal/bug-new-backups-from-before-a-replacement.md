@@ -1,6 +1,6 @@
 # `recover` could not run on backups from before a `replace-coordinator`
 
-This bug has no number. [The outside audit](../docs/audit.md) found it in seed 300103. It is still open, as the known issue "Old lists of coordinators".
+This is K39. [The outside audit](../docs/audit.md) found it in seed 300103.
 
 ## How it showed
 
@@ -11,25 +11,29 @@ A coordinator was replaced and switched off. Every coordinator then lost its dis
 
 A backup holds the list of coordinators of its time. The restored coordinators take up that list, in which the new one has no seat. A recovery needs every coordinator of the list.
 
-## Why it is not fixed
+## The fix
 
-To the two on backups, the absent coordinator looks like one that is only down or cut off. That one may have the current log, with which no recovery is needed, and a recovery forgets running jobs and whatever only that log knows.
-The coordinator that took its seat may likewise be running out of their reach. Only the operator knows that every current disk is gone.
-The workers keep a later list, and the coordinators could be made to take it from them. But that would be a new way to change the quorum's members, outside its log and outside the model check. It was not tried.
+At first only the errors were changed, to advise moving every `--data` aside. To the two on backups, the absent coordinator looks like one that is only down, and only the operator knows that every current disk is gone.
 
-## What has changed
+But `recover` is that operator's word. A coordinator that is asked for a recovery now adopts the workers' list (`recall_members` in `quorum/src/hearsay.rs`) if all of this holds:
 
-Both errors with which `recover` waits for coordinators now give the way out (`coordinator/src/clients.rs`), and so does [the guide](../docs/operating.md#recover-from-the-loss-of-every-coordinator):
-if no coordinator has its current disk, move every `--data` aside, start the present coordinators with the present `--peers`, and run `recover`. That is the ordinary recovery from empty disks, and it deletes no backup.
+- No coordinator that it hears is in an epoch, and every log ends before the position of the worker whose list it is.
+- Some coordinator of its own list is absent, or the logs name others than its `--peers` do.
+- Every coordinator on the workers' list answers, and none has a later membership. If one has, that is adopted.
 
-## The test
+The list's version is the worker's term plus its index. That is above every version logged by then, so the others adopt it as they would any other, and two coordinators that heard different workers settle on the later list.
+The recovery itself still needs every coordinator of that list, by the usual rules.
 
-`backups_from_before_a_replacement_are_recovered_as_the_error_says`, in `cli/tests/binary/recovering.rs`, has the expected failure. It also demands the advice, follows it, and compares every table with what was confirmed.
+## Rejected
 
-## What it cost
+- To take the list as version 0, as [empty coordinators](bug-b80-recover-with-the-usual-peers.md) do. A backup from between two replacements has version 2, which would override it at once.
+- To have workers keep the real version. Those of earlier releases have none, and a leader names a list before it has logged it.
+- To adopt it with no operator. A stored list cannot be taken back, and a worker's may be old.
 
-Two errors are longer. No format or protocol has changed.
+## Cost
 
-## The attempt to break it
+`recover --dry-run` can change the stored list. The new rule is not in the model check.
 
-An independent review only read the change, which lengthens two errors, and found no fault. No existing test was changed.
+## The tests
+
+`backups_from_before_a_replacement_are_recovered`, in `cli/tests/binary/recovering.rs`, and the [interrupted replacements](interrupting-every-procedure.md).

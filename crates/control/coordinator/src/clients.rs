@@ -17,11 +17,6 @@ use crate::{FRAME_BYTES_MAX, Node, admission};
 const IDLE_MAX: Duration = Duration::from_secs(120);
 /// A little more than the largest dry run that the leader accepts.
 const READER_BYTES_MAX: usize = 5 << 18;
-/// A backup has the list of coordinators of its time, and nothing on it shows which have left since.
-const ADVICE_AFTER_REPLACEMENT: &str = "If no coordinator has its current disk, and the backups are \
-    from before a `replace-coordinator`, do not start the one that was replaced: stop every \
-    coordinator, move each one's --data aside, start the present ones with the present list as \
-    --peers, and run `lazyjoin recover` again";
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(), WireError> {
     let (role, caller) = (connection.role(), connection.key().cloned());
@@ -105,6 +100,8 @@ async fn init(node: &Node) -> Reply {
 /// Takes a step of `lazyjoin recover`. Coordinators that have lost their state have no leader, so
 /// each answers for itself until the quorum is formed again.
 async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Reply {
+    let quorum = node.quorum.clone();
+    node.quorum_runtime.run(async move { quorum.recall_members().await }).await;
     match (node.quorum.loss(), step) {
         (Some(loss), RecoveryStep::Status) => Ok(Response::RecoveryStatus(RecoveryStatus {
             cluster: loss.history.cluster,
@@ -123,15 +120,15 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
         }
         (_, step) => match ask_leader(node, Request::Recover(step), caller).await {
             Err(Refusal::NotInitialized | Refusal::NotLeader { leader: None }) => {
-                Err(Refusal::NotReady(format!(
+                Err(Refusal::NotReady(
                     "it has no leader, and a recovery needs every coordinator to be up, and a worker \
-                     that has been in the cluster. {ADVICE_AFTER_REPLACEMENT}"
-                )))
+                     that has been in the cluster".into()
+                ))
             }
             Err(Refusal::NotReady(reason)) if node.quorum.obstacle().is_some() => {
                 Err(Refusal::NotReady(format!(
                     "{reason}. A recovery needs every coordinator to be up, if need be with an \
-                     empty --data. {ADVICE_AFTER_REPLACEMENT}"
+                     empty --data"
                 )))
             }
             reply => reply,

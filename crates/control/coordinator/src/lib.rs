@@ -257,6 +257,11 @@ impl StateMachine for Replica {
         self.0.witnesses().map(|&worker| self.0.roster()[worker].address.clone())
     }
 
+    fn roster(&self) -> BTreeSet<Address> {
+        let roster = self.0.roster();
+        roster.stable().into_iter().map(|worker| roster[worker].address.clone()).collect()
+    }
+
     fn places(&self) -> BTreeMap<Address, Place> {
         self.0.confirmed_places().map(|(address, place)| (address.clone(), place)).collect()
     }

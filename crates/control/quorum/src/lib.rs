@@ -56,6 +56,7 @@
 mod barrier;
 mod clock;
 mod error;
+mod hearsay;
 mod leader;
 mod loan;
 mod members;

@@ -16,8 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Membership, WitnessedPosition};
+use lazyjoin_model::{Address, ClusterId, Membership};
 use lazyjoin_wire::Security;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, watch};
@@ -25,7 +24,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ReplaceError;
-use crate::members::{PeerSet, first_membership};
+use crate::members::PeerSet;
 use crate::message::{Reply, Request};
 use crate::peer::{CallError, Peer};
 use crate::rules::majority;
@@ -43,21 +42,14 @@ pub(crate) struct LocalMembership {
     current: watch::Sender<Arc<PeerSet>>,
     /// Held while a membership is synced, so that an older one never overwrites a newer one.
     adopting: Arc<Mutex<()>>,
-    /// The latest position of any worker that knows of a replacement, and the coordinators that it names.
-    hearsay: parking_lot::Mutex<Option<(WitnessedPosition, Vec<Address>)>>,
+    /// The one with which this process started.
+    pub given: Membership,
 }
 
 impl LocalMembership {
     pub fn new(first: Membership, address: Address, security: Security, folder: PathBuf) -> Self {
-        let current = watch::Sender::new(PeerSet::new(first, &address, &security).into());
-        Self {
-            address,
-            security,
-            folder,
-            current,
-            adopting: Arc::default(),
-            hearsay: Default::default(),
-        }
+        let current = watch::Sender::new(PeerSet::new(first.clone(), &address, &security).into());
+        Self { address, security, folder, current, adopting: Arc::default(), given: first }
     }
 
     pub fn address(&self) -> &Address {
@@ -99,7 +91,7 @@ impl LocalMembership {
         {
             return;
         }
-        let members = PeerSet::new(membership.clone(), &self.address, &self.security);
+        let members = self.peers_in(membership.clone());
         if members.own.is_some() {
             // The write continues even if this future is dropped, so it holds the lock too.
             let (folder, lock) = (self.folder.clone(), lock.clone());
@@ -121,36 +113,22 @@ impl LocalMembership {
         self.current.send_replace(Arc::new(members));
     }
 
-    pub fn hear_of(&self, position: WitnessedPosition, named: &[Address]) {
-        let mut hearsay = self.hearsay.lock();
-        if !named.is_empty() && hearsay.as_ref().is_none_or(|it| it.0 <= position) {
-            *hearsay = Some((position, named.to_vec()));
-        }
-    }
-
-    /// Takes the workers' list of coordinators for `--peers`, if all on it answer and some of the `--peers`
-    /// do not. It is not stored, and has version 0, so every logged membership overrides it.
-    pub async fn update_peers(&self) {
-        let (present, hearsay) = (self.current(), self.hearsay.lock().clone());
-        let named = hearsay.map(|it| it.1).filter(|it| it.len() == present.count());
-        let Some(Ok(named)) = named.map(|it| first_membership(&self.address, it)) else { return };
-        if present.membership.version > 0 || named == present.membership {
-            return;
-        }
-        let do_all_answer = async |members: &PeerSet| {
-            let calls = members.peers().map(|peer| peer.call(&Request::Identity, &[]));
-            join_all(calls).await.iter().all(Result::is_ok)
-        };
-        let named = PeerSet::new(named, &self.address, &self.security);
-        if do_all_answer(&named).await && !do_all_answer(&present).await {
-            let _adopting = self.adopting.lock().await;
-            if self.current().membership.version == 0 {
+    /// Switches to another list of version 0, unless a logged one has been adopted. It is not stored.
+    pub async fn assume(&self, membership: Membership) {
+        let _adopting = self.adopting.lock().await;
+        let present = self.current();
+        if present.membership.version == 0 && present.membership != membership {
+            if membership != self.given {
                 tracing::warn!(
                     "the workers know of a replacement, so their list overrides --peers"
                 );
-                self.current.send_replace(Arc::new(named));
             }
+            self.current.send_replace(Arc::new(self.peers_in(membership)));
         }
+    }
+
+    pub fn peers_in(&self, membership: Membership) -> PeerSet {
+        PeerSet::new(membership, &self.address, &self.security)
     }
 
     /// The membership to log after `membership`, or `None` once `new` votes in place of `old`.

@@ -42,6 +42,8 @@ pub(crate) enum Request {
     /// A Raft call. It is answered only by the node `to`, in the epoch that `bootstrapper` began,
     /// under this version of the membership.
     Raft { to: NodeId, bootstrapper: NodeId, membership: u64, call: Call },
+    /// Asks for the membership with which the peer's process started.
+    Given,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub(crate) enum Reply {
     Voted(VoteResponse<Types>),
     Transferred(TransferLeaderResponse<Types>),
     Installed(SnapshotResponse<Types>),
+    Given(Membership),
 }
 
 /// What a coordinator says of its current node. Peers poll for it on every tick.

@@ -46,6 +46,7 @@ pub(crate) struct PendingNode {
     pub open_work: BTreeSet<u64>,
     /// The witnesses as of the end of the log on disk.
     pub witnesses: WitnessSets<Address>,
+    pub roster: BTreeSet<Address>,
     pub places: BTreeMap<Address, Place>,
     pub voters: Option<BTreeSet<NodeId>>,
     pub loan: Option<Arc<Loan>>,
@@ -160,6 +161,7 @@ impl<M: StateMachine> LoadedStore<M> {
             history: self.stored.as_ref().map(Stored::history),
             open_work: self.machine.open_work(),
             witnesses: self.machine.witnesses(),
+            roster: self.machine.roster(),
             places: self.machine.places(),
             voters: self.stored.as_ref().and_then(Stored::voters),
             loan: self.stored.clone().map(Loan::new),

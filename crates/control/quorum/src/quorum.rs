@@ -56,7 +56,12 @@ pub trait StateMachine:
     /// The workers whose reports count when an epoch is bootstrapped from this state.
     fn witnesses(&self) -> WitnessSets<Address>;
 
-    /// Where each of those workers is confirmed to run. Only a process in that place is believed to
+    /// Every stable worker that has joined and not retired, whether or not it is a witness now.
+    fn roster(&self) -> BTreeSet<Address> {
+        BTreeSet::new()
+    }
+
+    /// Where each of the witnesses is confirmed to run. Only a process in that place is believed to
     /// know all that its address has witnessed.
     fn places(&self) -> BTreeMap<Address, Place> {
         BTreeMap::new()
@@ -388,7 +393,13 @@ impl<M: StateMachine> Quorum<M> {
 
     /// Records the coordinators that were last named to a worker with this position.
     pub fn hear_of_coordinators(&self, position: WitnessedPosition, named: &[Address]) {
-        self.supervisor.membership.hear_of(position, named);
+        self.supervisor.hearsay.hear(position, named);
+    }
+
+    /// Lets coordinators on backups from before a replacement take the present list from the workers.
+    /// Call it only for an operator who wants to [`recover`](Self::recover).
+    pub async fn recall_members(&self) {
+        self.supervisor.recall_members().await;
     }
 
     /// Records that a worker, in a session with this coordinator, has answered what was sent `age` ago.

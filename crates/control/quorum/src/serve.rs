@@ -31,6 +31,7 @@ pub(crate) async fn serve<M: StateMachine>(
                 let address = supervisor.membership.address().clone();
                 Some(Reply::Identity(address, supervisor.cluster_on_disk()))
             }
+            Request::Given => Some(Reply::Given(supervisor.membership.given.clone())),
             Request::Applied => Some(Reply::Applied(supervisor.applied())),
             Request::Claim(address) => {
                 supervisor.note_claim(address);

@@ -29,6 +29,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::hearsay::Hearsay;
 use crate::loan::Loan;
 use crate::members::{MemberIndex, NodeId, PeerSet};
 use crate::membership::LocalMembership;
@@ -69,6 +70,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
     /// See [`Config`](crate::Config).
     pub may_have_standby: bool,
     pub membership: LocalMembership,
+    pub hearsay: Hearsay,
     pub member_state: watch::Sender<MemberState>,
     pub stop: CancellationToken,
     pub roll_calls: RollCalls,
@@ -103,7 +105,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
 
 enum Phase<M: StateMachine> {
     Loading,
-    Pending(PendingNode),
+    Pending(Box<PendingNode>),
     Active(Arc<RaftNode<M>>),
 }
 
@@ -165,6 +167,7 @@ impl<M: StateMachine> Supervisor<M> {
             size,
             may_have_standby,
             membership,
+            hearsay: Hearsay::default(),
             member_state: watch::Sender::new(MemberState::CatchingUp),
             stop: CancellationToken::new(),
             roll_calls: RollCalls::default(),
@@ -265,6 +268,7 @@ impl<M: StateMachine> Supervisor<M> {
                     silent_successor,
                     open_work: pending.open_work.clone(),
                     witnesses: pending.witnesses.clone(),
+                    roster: pending.roster.clone(),
                     places: pending.places.clone(),
                     voters: pending.voters.clone(),
                     earlier_ids: memory.earlier_ids.clone(),
@@ -338,6 +342,11 @@ impl<M: StateMachine> Supervisor<M> {
     fn is_at_home_in(&self, membership: &Membership) -> bool {
         membership.index_of(self.membership.address()).is_some()
             && self.origin.lock().as_ref().is_some_and(|it| it.other_members(membership).is_none())
+    }
+
+    /// Whether this coordinator has no log, or one that these members have kept.
+    pub fn suits_log(&self, membership: &Membership) -> bool {
+        self.cluster_on_disk().is_none() || self.is_at_home_in(membership)
     }
 
     pub fn note_listening(&self, time: Duration) {
@@ -519,9 +528,7 @@ impl<M: StateMachine> Supervisor<M> {
     async fn update_peers(&self) {
         loop {
             sleep(LISTEN_MIN).await;
-            if self.cluster_on_disk().is_none() {
-                self.membership.update_peers().await;
-            }
+            self.choose_peers().await;
         }
     }
 
@@ -678,7 +685,7 @@ impl<M: StateMachine> Supervisor<M> {
         let node_id = NodeId::draw(member);
         let mut pending = store.pending_node(node_id);
         pending.epoch = pending.epoch.and_then(|on_disk| Some(on_disk).max(*self.entered.lock()));
-        *self.phase.lock() = Phase::Pending(pending);
+        *self.phase.lock() = Phase::Pending(pending.into());
         let Some(mode) = self.while_member(member, await_start(self, node_id)).await else {
             return Ok(store.disk);
         };

@@ -53,7 +53,9 @@ pub struct LogReport {
     pub open_work: BTreeSet<u64>,
     /// The witnesses as of the end of this log.
     pub witnesses: WitnessSets<Address>,
-    /// The place that this log has confirmed for each of them, unless it has moved since.
+    /// Its stable workers. One that is down stops being a witness within seconds, but stays among these.
+    pub roster: BTreeSet<Address>,
+    /// The place that this log has confirmed for each witness, unless it has moved since.
     pub places: BTreeMap<Address, Place>,
     /// Whether this process has caught up with a leader, and its disk has not failed since.
     pub has_caught_up: bool,
@@ -232,7 +234,7 @@ impl Evidence {
 
     /// Whether this cluster has run on, on the machines to which other clusters' disks have come. It must
     /// have a coordinator and a witness that never stopped, and have had those clusters' witnesses as its
-    /// own: most of each log's, and all that still name that log's cluster. One that a mistaken `init` has
+    /// workers: most of each log's, and all that still name that log's cluster. One that a mistaken `init` has
     /// formed has not, since those workers refuse it.
     fn has_taken_over(&self, cluster: ClusterId) -> bool {
         let (ours, others): (Vec<_>, Vec<_>) = self.logs().partition(|it| it.1.cluster == cluster);
@@ -245,8 +247,8 @@ impl Evidence {
                 };
                 let is_taken_over = |&(at, log): &(usize, &LogHistory)| {
                     let theirs = self.reports[at].witnesses.members().into_iter();
-                    let (taken, left): (Vec<_>, Vec<_>) =
-                        theirs.partition(|it| own.witnesses.contains(it));
+                    let (taken, left): (Vec<_>, Vec<_>) = theirs
+                        .partition(|it| own.witnesses.contains(it) || own.roster.contains(it));
                     let mut loyal =
                         self.witnessed_positions().filter(|it| it.1.cluster == log.cluster);
                     taken.len() > left.len() && !loyal.any(|(worker, _)| left.contains(&worker))
@@ -486,6 +488,14 @@ mod tests {
     /// The first of three coordinators has run on in cluster 1, with so many of the first workers as its
     /// witnesses. The others have disks of cluster 2. The workers belong to these clusters, or are silent.
     fn chosen_cluster(workers: &[Option<u64>], witnesses_of_first: usize) -> Option<u64> {
+        chosen_with_roster(workers, witnesses_of_first, witnesses_of_first)
+    }
+
+    fn chosen_with_roster(
+        workers: &[Option<u64>],
+        witnesses_of_first: usize,
+        roster_of_first: usize,
+    ) -> Option<u64> {
         let end = LogPosition { term: Epoch(1).bootstrap_term() + 1, index: 1 };
         let addresses = (0..workers.len()).map(|it| Address(format!("w{it}:1")));
         let report = |cluster| WorkerReport {
@@ -499,6 +509,7 @@ mod tests {
             history: Some(LogHistory::new(ClusterId(cluster)).continued_to(end)),
             has_caught_up: cluster == 1,
             witnesses: WitnessSets::of(addresses.clone().take(witnesses)),
+            roster: addresses.clone().take(witnesses.max(roster_of_first)).collect(),
             workers: heard.clone().collect(),
             listened: LISTEN_MAX,
             ..LogReport::default()
@@ -513,6 +524,12 @@ mod tests {
     fn foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on() {
         assert_eq!(chosen_cluster(&[1, 2, 1, 1, 1].map(Some), 5), Some(1));
         assert_eq!(chosen_cluster(&[1, 2, 2].map(Some), 3), Some(1));
+    }
+
+    #[test]
+    fn foreign_disks_do_not_outvote_a_cluster_that_has_let_their_workers_go_as_witnesses() {
+        assert_eq!(chosen_with_roster(&[1, 1, 1, 1, 2].map(Some), 4, 5), Some(1));
+        assert_eq!(chosen_with_roster(&[1, 1, 2, 2, 2].map(Some), 2, 5), Some(1));
     }
 
     /// Its only worker has even taken the address of one of the other's witnesses.

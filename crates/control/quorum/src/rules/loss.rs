@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{Address, ClusterId};
+use lazyjoin_model::{Address, ClusterId, WitnessedPosition};
 
 use super::{
     BootstrapDecision, BootstrapObstacle, Evidence, LISTEN_MAX, LISTEN_MIN, LogHistory,
@@ -71,6 +71,21 @@ pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
     Some(StateLoss { bootstrapper, history, workers, is_certain })
 }
 
+/// Whether a worker with this position knows the coordinators better than these do. All of their logs must
+/// end before it. And either the logs name others, or the worker does while some of these is absent.
+pub fn has_outdated_members(
+    evidence: &Evidence,
+    position: WitnessedPosition,
+    names_others: bool,
+) -> bool {
+    let are_strangers = matches!(evidence.best_log(), Err(BootstrapObstacle::OtherMembers { .. }));
+    let logs = evidence.reports.iter().filter_map(|it| it.history.as_ref());
+    let ends = logs.filter(|log| log.cluster == position.cluster).filter_map(LogHistory::end);
+    (are_strangers || names_others && !evidence.are_all_present())
+        && evidence.reports.iter().all(|it| it.listened >= LISTEN_MIN)
+        && ends.max().is_some_and(|end| end < position.into())
+}
+
 /// A stray worker of another cluster must not decide which one is recovered. Nor must any number of
 /// ephemeral ones, which hold no table, and will have joined a cluster that was formed by mistake.
 fn most_common_cluster(evidence: &Evidence) -> Option<ClusterId> {
@@ -87,8 +102,6 @@ fn most_common_cluster(evidence: &Evidence) -> Option<ClusterId> {
 
 #[cfg(test)]
 mod tests {
-    use lazyjoin_model::WitnessedPosition;
-
     use super::super::{Epoch, LogReport, WorkerReport};
     use super::*;
 

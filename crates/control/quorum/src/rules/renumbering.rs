@@ -4,7 +4,7 @@
 //! cluster has logged. A replaced coordinator, or a backup, may still have one of those. So the present
 //! coordinators are logged again, under a version that is taken from the recovery's epoch.
 
-use lazyjoin_model::{ClusterId, Membership};
+use lazyjoin_model::{ClusterId, Membership, WitnessedPosition};
 
 use super::Epoch;
 
@@ -24,4 +24,11 @@ pub fn renumbered(
         cluster: Some(cluster),
         members,
     })
+}
+
+/// Gives a version to the list of a worker with this position. It is above every version that was logged
+/// up to that position, and a worker with a later position gives a higher one.
+pub fn remembered(list: Membership, position: WitnessedPosition) -> Membership {
+    let version = position.term.saturating_add(position.index);
+    Membership { version, cluster: Some(position.cluster), ..list }
 }

@@ -47,6 +47,24 @@ fn empty_coordinators_are_recovered_with_the_peers_that_they_had_before_a_replac
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
 
+/// The operator goes back to the first three addresses. One coordinator starts before the third is up.
+#[test]
+fn empty_coordinators_that_start_in_turn_agree_on_their_peers() {
+    let (cluster, shell) = cluster(2);
+    let new = replace(&shell, &cluster, OLD);
+    cluster.wipe(OLD).unwrap();
+    shell.load_samples();
+    lose_disks(&cluster, &shell, new);
+
+    start(&cluster, KEPT);
+    let _new = start_beside(&shell, &cluster, OLD, &KEPT.map(|it| cluster.address(it).to_string()));
+    wait_until(|| cluster.log(KEPT[0]).contains("overrides --peers"));
+    cluster.kill(KEPT[1]);
+    start(&cluster, [OLD, KEPT[1]]);
+    shell.ok("recover");
+    assert_eq!(shell.tables(), ["parcels", "scans"]);
+}
+
 /// The recovery goes back to the first three addresses. The backup has the list that came between.
 #[test]
 fn a_list_of_coordinators_from_before_a_recovery_ousts_nobody() {
