@@ -60,7 +60,7 @@ impl Contents {
         Manifest {
             name,
             cluster: None,
-            // Such a table reaches a later release only by a recovery, which raises the epoch.
+            // Such a table reaches a later release only by a migration or a recovery, which raise the epoch.
             order: CommitOrder { epoch: 0, sequence: written_at.0 },
             table: Table::new(JobId(job), Schema(schema), files),
             workers: workers.into_iter().map(|address| address.map(worker)).collect(),

@@ -142,7 +142,10 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     }
     // The command chose the name some time ago, and a cluster that works may have committed to it since.
     let holder = catalog.tables().named(&name).filter(|_| !catalog.needs_recovery());
-    let is_taken = holder.is_some_and(|it| it.table.job != table.job && it.order > order);
+    let is_taken = holder.filter(|it| it.table.job != table.job).is_some_and(|holder| {
+        let made_by = catalog.jobs().ended(holder.table.job).map(|it| &*it.job.request);
+        holder.order.among_versions(made_by) > order.among_versions(request.as_ref())
+    });
     let name = if is_taken { fallback_name(&name, table.job) } else { name };
     let roster = catalog.roster();
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));

@@ -56,7 +56,9 @@ pub fn of_fact(fact: Fact) -> (&'static str, String) {
     let [dropped, spent, revoked, generated] = FACT_FOLDERS;
     let of_name = |(task, number)| format!("{:032x}-{number}", u128::from_le_bytes(task));
     match fact {
-        Fact::Dropped(job) => (dropped, job.to_string()),
+        Fact::Dropped(job) => (dropped, format!("{job}-settled")),
+        Fact::DroppedUnsettled(job) => (dropped, job.to_string()),
+        Fact::AllDrops(epoch) => (dropped, format!("all-{epoch}")),
         Fact::Spent(name) => (spent, of_name(name)),
         Fact::SpentGenerated(name) => (generated, of_name(name)),
         Fact::Revoked { id, role, expires_at } => {
@@ -86,7 +88,9 @@ pub fn stand_ins(folder: &Path) -> io::Result<Vec<(Fact, PathBuf)>> {
 
 fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
     let fact = match Vec::from_iter(name.split('-'))[..] {
-        [job] => Fact::Dropped(JobId(hex(job)?)),
+        [job] => Fact::DroppedUnsettled(JobId(hex(job)?)),
+        [job, "settled"] => Fact::Dropped(JobId(hex(job)?)),
+        ["all", epoch] => Fact::AllDrops(epoch.parse().ok()?),
         [task, number] => {
             let task = u128::from_str_radix(task, 16).ok()?;
             let name = (task.to_le_bytes(), number.parse().ok()?);

@@ -780,7 +780,7 @@ fn the_record_of_a_replacement_outlasts_every_worker_that_witnessed_it() {
 }
 
 #[test]
-fn backups_from_before_a_replacement_are_recovered_as_the_error_says() {
+fn backups_from_before_a_replacement_are_recovered() {
     let (cluster, shell) = cluster_with_tables(3);
     let backup = Backup::take(&cluster);
     let (old, kept) = (Node::Coordinator(2), [0, 1].map(Node::Coordinator));
@@ -803,19 +803,7 @@ fn backups_from_before_a_replacement_are_recovered_as_the_error_says() {
     drop(replacement);
     backup.restore(&cluster, kept);
     start(&cluster, kept);
-    let blank = start_one(2, "blank");
-    let mut outcome = None;
-    wait_until(|| {
-        let outcome = outcome.insert(shell.spawn("recover --stall-timeout 2s").wait());
-        outcome.code == Some(0) || outcome.stderr.contains("move each one's --data aside")
-    });
-    lazyjoin_testbed::known_issue("Old lists of coordinators", "it waits", || {
-        assert!(outcome.unwrap().code == Some(0), "it waits for the replaced coordinator");
-    });
-
-    drop(blank);
-    kept.into_iter().for_each(|node| cluster.kill(node));
-    let _running = [0, 1, 2].map(|at| start_one(at, "empty"));
+    let _blank = start_one(2, "blank");
     assert_eq!(states(&shell.json("recover")), tables.map(|name| (name, "recovered")));
     assert!(exports(&shell, &tables) == before);
 }
@@ -839,6 +827,20 @@ fn the_record_of_a_replacement_outlasts_workers_that_go_back_to_old_disks_in_tur
     assert_is_spent(&shell, monday, "monday");
 }
 
+/// Gives a worker the manifest of an empty table that has a version's name, and a later order.
+fn plant_replacement(cluster: &Cluster, worker: Node, confirmed: &str) {
+    let path = |version: &str| job_folder(cluster, worker, version).join("manifest.json");
+    let bytes = fs::read(path(confirmed)).unwrap();
+    let mut manifest = lazyjoin_manifest::Manifest::decode(&bytes, Default::default()).unwrap();
+    manifest.order.sequence += 100;
+    manifest.table.job.0 ^= 1;
+    manifest.table.files.clear();
+    manifest.request = None;
+    let unconfirmed = manifest.table.job.to_string();
+    fs::create_dir(job_folder(cluster, worker, &unconfirmed)).unwrap();
+    fs::write(path(&unconfirmed), manifest.encode()).unwrap();
+}
+
 /// One worker has the record and the manifest of a replacement of `t` that was never confirmed, as
 /// earlier releases could leave them. The log went on without it. Also returns the confirmed version.
 fn with_unconfirmed_replacement() -> (Cluster, Shell, String) {
@@ -847,16 +849,7 @@ fn with_unconfirmed_replacement() -> (Cluster, Shell, String) {
     let (confirmed, worker) = (version(&shell, "t"), Node::Worker(0));
     wait_until(|| manifest_holders(&cluster, &confirmed).len() == 2);
     cluster.kill(worker);
-    let path = |version: &str| job_folder(&cluster, worker, version).join("manifest.json");
-    let bytes = fs::read(path(&confirmed)).unwrap();
-    let mut manifest = lazyjoin_manifest::Manifest::decode(&bytes, Default::default()).unwrap();
-    manifest.order.sequence += 100;
-    manifest.table.job.0 ^= 1;
-    manifest.table.files.clear();
-    manifest.request = None;
-    let unconfirmed = manifest.table.job.to_string();
-    fs::create_dir(job_folder(&cluster, worker, &unconfirmed)).unwrap();
-    fs::write(path(&unconfirmed), manifest.encode()).unwrap();
+    plant_replacement(&cluster, worker, &confirmed);
     let records = cluster.data_dir(worker).join("dropped");
     fs::create_dir_all(&records).unwrap();
     fs::write(records.join(&confirmed), "").unwrap();
@@ -875,12 +868,40 @@ fn a_replacement_that_was_never_confirmed_takes_no_table_from_a_working_cluster(
 
 #[test]
 fn a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_lost() {
-    lazyjoin_testbed::known_issue("B100", "the confirmed version is gone", || {
-        let (cluster, shell, confirmed) = with_unconfirmed_replacement();
+    let (cluster, shell, confirmed) = with_unconfirmed_replacement();
+    wait_until(|| cluster.data_dir(Node::Worker(1)).join("dropped/all-0").exists());
+    for _ in 0..2 {
         lose_coordinators(&cluster);
         shell.ok("recover");
         assert_eq!(version(&shell, "t"), confirmed, "the confirmed version is gone");
-    });
+    }
+    assert!(exports(&shell, &["t"]) == [contents(&shell.path("parcels"))]);
+}
+
+/// The old version comes back beside its replacement, and so is renamed, while no manifest can be stored.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_name_that_a_recovery_gave_on_full_disks_is_stored_once_they_have_room() {
+    let (cluster, shell) = refusing_manifests(1);
+    let (old, refusal) = (version(&shell, "t"), shell.path("refuse"));
+    fs::remove_file(&refusal).unwrap();
+    wait_until(|| manifest_holders(&cluster, &old).len() == 2);
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.workers().for_each(|worker| plant_replacement(&cluster, worker, &old));
+    cluster.wipe(Node::Coordinator(0)).unwrap();
+    fs::write(&refusal, "").unwrap();
+    start(&cluster, cluster.nodes());
+    shell.ok("recover");
+    let renamed = format!("t.{old}");
+    assert_eq!(shell.tables(), ["t", &renamed]);
+
+    fs::remove_file(&refusal).unwrap();
+    let text = |it| fs::read_to_string(job_folder(&cluster, it, &old).join("manifest.json"));
+    wait_until(|| cluster.workers().any(|it| text(it).unwrap().contains(&renamed)));
+    shell.ok("drop t");
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    assert_eq!(shell.tables(), [renamed]);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::harness::{Running, Shell, copy_folder, entries, wait_until};
+use crate::recovering::version;
 
 const TURN_POLL: Duration = Duration::from_millis(100);
 const SCANS: &str = "read_parquet('scans/*/*/*.parquet') AS scans";
@@ -402,6 +403,55 @@ fn what_0_1_confirmed_survives_a_later_loss_of_every_coordinator() {
         let repeat = format!("{} --job-id {name}", cluster.record.jobs[name].line);
         cluster.shell.fails(&repeat, 2, &["another --job-id"]);
     }
+}
+
+/// One worker keeps the manifest of `dropped-later`, and the others have 48ea14f5's record of that drop.
+#[test]
+fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
+    for has_run in [false, true] {
+        let mut cluster = Stopped::unpack("48ea14f5-stopped");
+        if has_run {
+            let (data, old) = (cluster.shell.path("worker-2"), cluster.shell.path("old"));
+            copy_folder(&data, &old);
+            cluster.start();
+            wait_until(|| cluster.shell.path("worker-0/dropped/all-0").exists());
+            cluster.running.clear();
+            fs::remove_dir_all(&data).unwrap();
+            fs::rename(old, data).unwrap();
+        }
+        fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+        cluster.launch(|_| true);
+        let dropped = cluster.shell.json("recover")["dropped"].to_string();
+        assert!(dropped.contains("dropped-later"), "{dropped}");
+        assert!(!cluster.shell.tables().contains(&"dropped-later".into()));
+    }
+}
+
+/// The coordinator's disk counts as a backup: one worker has two later replacements, and is away at first.
+#[test]
+fn a_replacement_by_0_1_keeps_its_name_against_a_migrated_backup_but_not_against_a_later_commit() {
+    let mut cluster = Stopped::unpack("7819989-stopped");
+    let store = cluster.shell.path("worker-2/store");
+    let model = entries(&store).iter().find_map(|it| fs::read(it.join("manifest.json")).ok());
+    let mut manifest: Value = serde_json::from_slice(&model.unwrap()).unwrap();
+    let [notes, parcels] = [(1, "notes"), (2, "parcels")].map(|(job, name)| {
+        manifest["name"] = name.into();
+        manifest["table"]["job"] = job.into();
+        manifest["table"]["files"] = Value::Array(Vec::new());
+        let version = format!("{job:016x}");
+        fs::create_dir(store.join(&version)).unwrap();
+        fs::write(store.join(&version).join("manifest.json"), manifest.to_string()).unwrap();
+        version
+    });
+    cluster.launch(|node| node != "worker-2");
+    cluster.await_status(|status| status["leader"].is_string());
+    cluster.shell.ok("load parcels parcels --replace");
+    cluster.running.clear();
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    cluster.shell.ok("recover");
+    assert_eq!(version(&cluster.shell, "notes"), notes);
+    assert_ne!(version(&cluster.shell, "parcels"), parcels);
 }
 
 #[test]
