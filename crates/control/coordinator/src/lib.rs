@@ -259,7 +259,7 @@ impl StateMachine for Replica {
 
     fn roster(&self) -> BTreeSet<Address> {
         let roster = self.0.roster();
-        roster.stable().into_iter().map(|worker| roster[worker].address.clone()).collect()
+        roster.stable().map(|worker| roster[worker].address.clone()).collect()
     }
 
     fn places(&self) -> BTreeMap<Address, Place> {
