@@ -101,7 +101,11 @@ fn of_the_input_folder_only_the_files_of_a_committed_table_are_served() {
         (Location::Input(path.into()), stats_of(&cluster.input_dir(worker).join(path)))
     };
     samples::write(&cluster.input_dir(0).join("scans/late.parquet"), [("a", samples::texts(0..9))]);
-    samples::write_tables(&cluster.input_dir(1));
+    // That one differs in a bit, since a worker that has the same bytes becomes a holder.
+    let mut namesake = fs::read(cluster.input_dir(0).join("scans/0.parquet")).unwrap();
+    namesake[1000] ^= 1;
+    fs::create_dir_all(cluster.input_dir(1).join("scans")).unwrap();
+    fs::write(cluster.input_dir(1).join("scans/0.parquet"), namesake).unwrap();
     let (named, stats) = file(0, "scans/0.parquet");
 
     for caller in reader_and_client(&cluster) {
@@ -112,6 +116,7 @@ fn of_the_input_folder_only_the_files_of_a_committed_table_are_served() {
             caller.assert_refused(0, &location, stats);
         }
         caller.assert_refused(1, &named, stats);
+        caller.assert_refused(1, &named, file(1, "scans/0.parquet").1);
         caller.assert_refused(0, &named, FileStats { bytes: stats.bytes + 1, ..stats });
         caller.assert_refused(0, &Location::Input("no/such/file".into()), stats);
         let url = Url::parse("s3://lake/secret.parquet").unwrap();

@@ -98,7 +98,7 @@ fn restarted(
 }
 
 #[test]
-fn a_cluster_starts_again_after_a_worker_was_retired() {
+fn a_cluster_with_a_retired_worker_restarts() {
     let retire =
         |shell: &Shell, nodes: &[String]| _ = shell.ok(&format!("retire {} --force", nodes[3]));
     let (local, mut shell) = restarted(retire, |_| ());
@@ -109,7 +109,7 @@ fn a_cluster_starts_again_after_a_worker_was_retired() {
 }
 
 #[test]
-fn a_cluster_starts_again_after_its_first_client_key_was_revoked() {
+fn a_cluster_whose_first_client_key_was_revoked_restarts() {
     let revoke = |shell: &Shell, _: &[String]| {
         shell.ok("keys issue ada ada --role client");
         shell.ok("keys revoke client");
