@@ -23,12 +23,16 @@ pub(crate) struct PeakMemory {
 impl PeakMemory {
     /// Takes the text of `/proc/PID/status`, and returns the peak so far in bytes.
     pub fn look(&mut self, status: &str) -> u64 {
-        let shared_kib = figure(status, "RssFile:") + figure(status, "RssShmem:");
+        let shared_kib = shared_kib(status);
         // The shared pages fall at an `exec`, or when the kernel reclaims them.
         let private_kib = figure(status, "VmHWM:").saturating_sub(self.shared_kib.min(shared_kib));
         (self.peak_kib, self.shared_kib) = (self.peak_kib.max(private_kib), shared_kib);
         self.peak_kib * 1024
     }
+}
+
+pub(crate) fn shared_kib(status: &str) -> u64 {
+    figure(status, "RssFile:") + figure(status, "RssShmem:")
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use rustix::process::{
 use serde::Serialize;
 
 use crate::error::Doing;
-use crate::peak_memory::{LOOK_INTERVAL, PeakMemory};
+use crate::peak_memory::{LOOK_INTERVAL, PeakMemory, shared_kib};
 use crate::{Error, Result};
 
 /// A running program. It is killed when this is dropped, or when this process dies in any way.
@@ -33,6 +33,10 @@ pub struct Process {
 pub struct Usage {
     /// Of private memory, which leaves out the program's code.
     pub peak_memory_bytes: u64,
+    /// The peak of all resident memory, less the code that has run so far. It is too low by the code that
+    /// first ran after that peak.
+    #[serde(skip)]
+    pub peak_less_code_bytes: u64,
     pub threads: u64,
     pub cpu_seconds: f64,
     /// These two count only what reached the device, so reads from the page cache are left out.
@@ -111,6 +115,8 @@ impl Usage {
         let (status, io) = (read(process, "status"), read(process, "io"));
         Self {
             peak_memory_bytes: peak.look(&status),
+            peak_less_code_bytes: figure(&status, "VmHWM:").saturating_sub(shared_kib(&status))
+                * 1024,
             threads: figure(&status, "Threads:"),
             cpu_seconds: cpu_seconds(process),
             disk_read_bytes: figure(&io, "read_bytes:"),
@@ -150,6 +156,7 @@ impl Usage {
     pub fn and(self, other: Self) -> Self {
         Self {
             peak_memory_bytes: self.peak_memory_bytes.max(other.peak_memory_bytes),
+            peak_less_code_bytes: self.peak_less_code_bytes.max(other.peak_less_code_bytes),
             threads: self.threads.max(other.threads),
             cpu_seconds: self.cpu_seconds + other.cpu_seconds,
             disk_read_bytes: self.disk_read_bytes + other.disk_read_bytes,

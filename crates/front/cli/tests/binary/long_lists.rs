@@ -107,9 +107,10 @@ fn a_keeper_never_holds_a_whole_manifest() {
         let mut jobs = fs::read_dir(cluster.data_dir(keeper).join("store")).into_iter().flatten();
         jobs.any(|job| job.unwrap().path().join("manifest.json").exists())
     });
-    let peak = cluster.usage_since_start(keeper).peak_memory_bytes;
-    // The allocator may keep 28 MiB of freed pages.
-    assert!(peak < 40 << 20, "the keeper took {peak} bytes");
+    // `peak_memory_bytes` may include all the code that a start runs, which is more than this manifest.
+    let usage = cluster.usage_since_start(keeper);
+    let peak = usage.peak_less_code_bytes;
+    assert!((1..28 << 20).contains(&peak), "the keeper took {usage:?}");
     // The recovery has only this keeper's manifest.
     let other = cluster.workers().last().unwrap();
     cluster.kill(other);
