@@ -66,6 +66,17 @@ fn the_last_tasks_are_not_passed_round_when_all_links_slow() {
     );
 }
 
+/// Only a few links at a time are found slow, so it would take minutes to find most of them.
+#[test]
+fn nor_are_those_of_a_larger_cluster() {
+    let slow = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/all-links-slow.toml");
+    let size = "--workers 60 --mbit 100 --gigabytes 1.5 --file-megabytes 4 --seed 1";
+    let setting = Setting::parse(size).unwrap();
+    let projection = project(setting, &Scenario::load(slow).unwrap(), 0.3, setting.limit());
+    let Outcome::Committed(summary) = &projection.outcome else { panic!("{projection}") };
+    assert!(summary.moves < summary.files, "{projection}");
+}
+
 /// How many times as long a join takes if 5% of the links slow at the part `at` of its calm time.
 fn stretch_when_links_slow(arguments: &str, at: f64) -> f64 {
     let time = |scenario, calm| {

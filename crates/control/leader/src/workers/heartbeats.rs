@@ -39,6 +39,9 @@ impl Heartbeats {
                 fleet.forget_rates();
             }
         }
+        if has_joins && !self.had_joins {
+            fleet.begin_job();
+        }
         let interval = if is_busy {
             fleet.heartbeat_interval()
         } else {

@@ -231,6 +231,11 @@ impl Fleet {
         self.idle_at = self.now;
     }
 
+    /// The cluster had no join, and now has one. That is yet to bear out the rates of earlier ones.
+    pub fn begin_job(&mut self) {
+        self.resources.begin_job();
+    }
+
     /// What was slow for one job may not be slow hours later, for the next.
     pub fn forget_rates(&mut self) {
         self.resources.forget_rates();

@@ -10,6 +10,7 @@
 use lazyjoin_model::{Direction, WorkerId};
 
 use super::estimate::{Estimate, Load};
+use super::outdated::Outdated;
 use super::overload::{self, Overloads};
 use super::queue_delay::QueueDelay;
 use super::{BACKLOG_FLOWS, CRAWLING, DECAY, FLOWS_PER_LINK, MARGIN, SLOW, rank};
@@ -28,14 +29,13 @@ pub(super) const UNQUEUED_WEIGHT: f64 = 0.2;
 const UNMEASURED_BYTES_PER_SECOND: f64 = 100e6;
 /// This rank stays with the healthy links even when half of all links are slow.
 const NEAR_BEST: f64 = 0.84;
-/// So few crawling links say nothing of the rest, even if they are most of a small cluster's.
-const CRAWLING_BY_CHANCE_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Links {
     inbound: Ends,
     outbound: Ends,
     overloads: Overloads,
+    outdated: Outdated,
     pub typical: Option<f64>,
 }
 
@@ -171,7 +171,9 @@ impl Links {
                     true => overload::load(end.current, baseline),
                     false => load(end.current, baseline, is_saturated(worker)),
                 };
-                end.close_round(load, baseline);
+                let before = end.estimate;
+                let carried = end.close_round(load, baseline);
+                self.outdated.observe(worker, carried, [before, end.estimate], typical);
                 if are_thin && end.estimate.is_full() {
                     self.overloads.add(worker);
                 }
@@ -180,7 +182,7 @@ impl Links {
         if !are_thin {
             self.overloads = Overloads::default();
         }
-        if self.have_all_slowed(workers, typical) {
+        if self.outdated.close_round(workers, typical) {
             for end in self.inbound.of.values_mut().chain(self.outbound.of.values_mut()) {
                 (end.estimate, end.recent_rate) = (Estimate::default(), end.previous.rate());
             }
@@ -189,17 +191,8 @@ impl Links {
         self.typical = rank(ends.map(|it| it.1.recent_rate).filter(|&rate| rate > 0.0), NEAR_BEST);
     }
 
-    /// Whether most links crawl and none does better. Idle ones would keep their old rates, pass for
-    /// typical, and be given the others' work.
-    fn have_all_slowed(&self, workers: usize, typical: f64) -> bool {
-        let directions = [&self.inbound, &self.outbound];
-        let do_most_crawl = |ends: &&Ends| {
-            let crawling = ends.of.iter().filter(|it| it.1.estimate.speed(typical) < CRAWLING);
-            crawling.count() > (workers / 2).max(CRAWLING_BY_CHANCE_MAX)
-        };
-        let rates = directions.iter().flat_map(|it| it.of.iter()).map(|it| it.1.previous.rate());
-        let best = rates.fold(0.0, f64::max);
-        0.0 < best && best < typical * CRAWLING && directions.iter().any(do_most_crawl)
+    pub fn begin_job(&mut self) {
+        self.outdated = Outdated::default();
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
@@ -291,7 +284,8 @@ impl Ends {
 }
 
 impl End {
-    fn close_round(&mut self, load: Load, baseline: Baseline) {
+    /// Returns the rate that it has carried.
+    fn close_round(&mut self, load: Load, baseline: Baseline) -> f64 {
         let sample = std::mem::take(&mut self.current);
         let previous = std::mem::replace(&mut self.previous, sample);
         let carried = (sample.bytes + previous.bytes) / (sample.seconds + previous.seconds);
@@ -302,6 +296,7 @@ impl End {
         let busy_seconds = sample.waited_seconds.min(sample.seconds);
         let while_busy = if busy_seconds > 0.0 { sample.bytes / busy_seconds } else { 0.0 };
         self.recent_rate = kept.max(while_busy).min(self.estimate.rate);
+        carried
     }
 }
 

@@ -20,6 +20,7 @@
 mod estimate;
 mod links;
 mod local;
+mod outdated;
 mod overload;
 mod queue_delay;
 mod store;
@@ -86,6 +87,10 @@ impl Resources {
         self.disks.forget(worker);
         self.store.forget(worker);
         self.uplinks.set_rack(worker, rack);
+    }
+
+    pub fn begin_job(&mut self) {
+        self.links.begin_job();
     }
 
     pub fn forget_rates(&mut self) {

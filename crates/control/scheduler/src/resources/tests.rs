@@ -134,6 +134,44 @@ fn a_link_that_turns_slow_is_found_within_three_rounds_and_one_bad_round_is_igno
     assert!(is_about_a_tenth(&ends, Inbound), "{ends:?}");
 }
 
+/// Two senders are at work after a fast job, and the odd one's link is full.
+fn slow_ends_in_next_job(odd_speed: f64, other_speed: f64) -> Vec<(WorkerId, Direction, u32)> {
+    let mut shuffle = Shuffle::default().run(8, Odd { delay: Some(NO_DELAY), ..HEALTHY });
+    shuffle.resources.begin_job();
+    for _ in 0..6 {
+        for to in all(WORKERS) {
+            let senders = [(ODD_ONE, odd_speed, 1.0), (WorkerId(0), other_speed, 0.5)];
+            let flows = senders.into_iter().filter(|it| it.0 != to).map(|(from, speed, busy)| {
+                let Flow { bytes, waited_micros, .. } = flow(from, to, HEALTHY);
+                let waited_micros = (f64::from(waited_micros) * busy) as u32;
+                Flow { from, bytes: (bytes as f64 * speed) as u64, waited_micros }
+            });
+            let delay = QueueDelay { outbound: if to == ODD_ONE { 0.1 } else { 0.0 }, ..NO_DELAY };
+            shuffle.resources.observe(to, &heartbeat(), &Vec::from_iter(flows), Some(delay));
+        }
+        shuffle.now += ROUND;
+        shuffle.resources.advance(shuffle.now, ROUND, &all(WORKERS));
+    }
+    shuffle.slow_ends()
+}
+
+#[test]
+fn a_link_is_not_slow_beside_rates_that_only_an_earlier_job_has_shown() {
+    assert_eq!(slow_ends_in_next_job(0.1, 0.1), []);
+    for other_speed in [0.3, 1.0] {
+        let ends = slow_ends_in_next_job(0.1, other_speed);
+        assert!(is_about_a_tenth(&ends, Outbound), "{ends:?}");
+    }
+}
+
+#[test]
+fn a_slow_link_is_still_known_in_the_next_job() {
+    let slow = Odd { inbound_speed: 0.1, ..HEALTHY };
+    let mut shuffle = Shuffle::default().run(8, slow);
+    shuffle.resources.begin_job();
+    assert!(is_about_a_tenth(&shuffle.run(1, slow).slow_ends(), Inbound));
+}
+
 #[test]
 fn a_link_that_recovers_is_trusted_again_though_it_is_given_only_what_it_is_thought_to_carry() {
     let mut shuffle = Shuffle::default().run(8, Odd { inbound_speed: 0.1, ..HEALTHY });
