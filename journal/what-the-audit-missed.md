@@ -39,7 +39,7 @@ B38 shows about once in 500 commands, so a short run can miss it. No node is str
 ## B160: a job id is not bound to `--replace`
 
 Two commands with one id both exited with 0, though only one had `--replace`. And once a join into a Delta or Iceberg table has been told to pass `--replace`, the same id with that flag is told so again. 48ea14f5 does both too.
-`has_arguments_of` leaves the flag out, which no document says. No row is wrong. It is open, and has no test. The audit now takes two such commands for one, so it no longer reports this.
+`has_arguments_of` left the flag out. It [is fixed](bug-b160-an-id-is-not-bound-to-replace.md), and the audit reports it again.
 
 ## Following the guarantees
 

@@ -177,9 +177,7 @@ class Bout:
         code, told = self.ask(command.words, meanwhile=meanwhile)
         facts = {name: told.get(name) for name in ("rows", "error", "error_kind")}
         facts |= {"began": began, "ended": self.record.now(), "code": code}
-        # A job id is not bound to `--replace`: see B160 in journal/what-the-audit-missed.md.
-        typed = " ".join(word for word in command.words if word != "--replace")
-        self.bids.append((command, facts | {"typed": typed}))
+        self.bids.append((command, facts | {"typed": " ".join(command.words)}))
         return code
 
     def await_end(self, job: str) -> None:

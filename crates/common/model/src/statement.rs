@@ -14,6 +14,7 @@ impl JobRequest {
     pub fn has_arguments_of(&self, other: &JobRequest) -> bool {
         (&self.into, self.written_work(), self.copies_across, &self.write, self.refresh)
             == (&other.into, other.written_work(), other.copies_across, &other.write, other.refresh)
+            && self.replace == other.replace
     }
 
     /// The work without the plan of any query.

@@ -109,7 +109,7 @@ fn a_repeat_is_recognized_for_10_000_jobs_however_long_their_requests_are() {
         spec.select = vec![column.into()];
         let tables = Sides::from_fn(|_| "t".into());
         let work = Work::Join(JoinRequest::new(tables, spec, Policy::Lazy));
-        JobRequest { work, ..request("long", "s3://lake/out") }
+        JobRequest { work, replace: true, ..request("long", "s3://lake/out") }
     };
     let mut jobs = Jobs::default();
     jobs.pass(100, 120_000);
@@ -144,6 +144,7 @@ fn the_catalog_does_not_grow_with_the_options_of_loads() {
     let load = |name: &str, digest| JobRequest {
         work: Work::Load { digest: Checksum(digest) },
         write: write.clone(),
+        replace: true,
         ..request(name, "t")
     };
     (0..200).for_each(|number| jobs.fail(load(&format!("j{number}"), 1)));

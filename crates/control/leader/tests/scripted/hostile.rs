@@ -285,9 +285,10 @@ fn a_dry_run_of_an_attach_has_no_file_read() {
     let mut script = Script::with_two_workers();
     attach(&mut script, "t", one_file(schema()));
     script.witness_and_confirm();
-    script.feed([ask(Request::Forecast(request("t", single_copies()).into())), Input::Tick]);
+    let repeat = Box::new(JobRequest { replace: true, ..request("t", single_copies()) });
+    script.feed([ask(Request::Forecast(repeat.clone())), Input::Tick]);
     assert_eq!(script.asked_of(|it| matches!(it, Question::List { .. })), None);
-    script.feed([submit("t", single_copies()), Input::Tick]);
+    script.feed([ask(Request::Submit(repeat)), Input::Tick]);
     assert!(script.asked_of(|it| matches!(it, Question::List { .. })).is_some());
 }
 

@@ -104,8 +104,17 @@ fn a_repeat_with_replace_is_not_told_to_pass_replace() {
     let join = "join s3://lake/scans s3://lake/parcels --on id --into s3://lake/out";
     lake.shell.ok(join);
     lake.shell.fails(&format!("{join} --job-id again"), 2, &["--replace"]);
-    let advice = lake.shell.spawn(&format!("{join} --job-id again --replace")).wait().stderr;
-    lazyjoin_testbed::known_issue("B160", "it is told so", || {
-        assert!(!advice.contains("--replace"), "it is told so");
-    });
+    let refusal = lake.shell.fails(&format!("{join} --job-id again --replace"), 2, &["--job-id"]);
+    assert_eq!(refusal["error_kind"], "job_name_taken");
+    assert!(!refusal["error"].to_string().contains("--replace"), "{refusal}");
+}
+
+#[test]
+fn a_job_id_is_bound_to_replace() {
+    let (_cluster, shell) = crate::harness::cluster(2);
+    shell.ok("load t scans --job-id first");
+    shell.fails("load t scans --job-id first --replace", 2, &["another --job-id"]);
+    shell.ok("load t scans --job-id second --replace");
+    shell.fails("load t scans --job-id second", 2, &["another --job-id"]);
+    shell.ok("load t scans --job-id second --replace");
 }
