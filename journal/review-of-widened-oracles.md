@@ -55,3 +55,16 @@ The failures did point at a real fault, [K29](bug-k29-buffers-of-pulls.md), whic
 | d0701c7e, no empty files | justified | The files do not exist, and a stated count of zero is rightly checked against the footer. The counts are still exact. `statistics.rs` tries a false zero, in Iceberg. |
 | 59434fe5, more time for the demo | justified | The limit guards against a hang, and is no promise of speed. Each step now has the limit of one command, and the output and the clean-up are asserted as before. |
 | aee38f34, another crash hook | justified | The fault must strike during the read, and a deferred `free` did not. The new hook matches an exact length, and no assertion changed. |
+
+## What was tightened
+
+Another model made these changes. None exposed a fault of the engine, in the simulator's sample of every family of seeds or on real processes.
+
+| Check | It now demands |
+|---|---|
+| A hung commit | Some stable worker is up and cannot record it, and fewer than two can. No stable worker, or one whose peers are down, is no excuse. |
+| A cancel that gives up, and a decision that has lost most witnesses | Under two fifths of the witnesses *can witness*. A worker that is cut only from other workers, or has a full disk or hung threads, can. |
+| A repeated stage | Every holder of some file of that result has been in trouble since the stage ended, or has lost its copy. |
+| K58, a lost file | One file is lost, which the refresh has tried to link and so means to keep. The test's hook now records the source of each link that it refuses. |
+| K58, a lost index | One hidden file is lost. |
+| The audit's failures without witnesses | They are no outcome, never follow one, and need trouble on a coordinator or in two racks. No failure is final while every worker is stopped. Four doctored records show it. |

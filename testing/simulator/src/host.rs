@@ -93,6 +93,20 @@ impl Host {
         self.hardware.is_in_cluster && !self.hardware.has_permanent_fault
     }
 
+    /// Whether the leader will come to hear its heartbeats.
+    pub fn stays_up(&self) -> bool {
+        let it = &self.hardware.condition;
+        let is_silent = it.is_down || it.is_powered_off || it.is_paused || it.is_outbound_cut;
+        self.is_healthy() || self.hardware.is_in_cluster && self.process.is_some() && !is_silent
+    }
+
+    /// Whether it will come to record a position of the log. That takes no other worker, and no room.
+    pub fn can_witness(&self) -> bool {
+        let it = &self.hardware.condition;
+        let is_hindered = it.is_inbound_cut || it.is_disk_hung || it.has_disk_errors;
+        self.is_healthy() || self.stays_up() && !is_hindered
+    }
+
     /// Whether it will come to send its files to a worker that asks.
     pub fn sends_files(&self) -> bool {
         self.hardware.is_in_cluster && !self.hardware.may_withhold_files

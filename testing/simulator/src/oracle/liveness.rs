@@ -102,8 +102,8 @@ fn has_slow_repair(world: &World, idle: Duration) -> bool {
     idle + 2 * REST_MIN > SETTLING_MAX && catalog.tables().versions().any(is_due)
 }
 
-/// A commit or an intent is logged, and fewer than two sound, stable workers are left to witness it. Clients are told
-/// so for as long as they ask, and nothing may be deleted.
+/// A commit or an intent is logged, and waits for a second stable worker, which is up and cannot record it.
+/// Clients are told so for as long as they ask, and nothing may be deleted.
 pub(super) fn lacks_witnesses(world: &World) -> bool {
     let (catalog, roster) = (&world.quorum.catalog, world.quorum.catalog.roster());
     let stays = |host: &&Host| {
@@ -112,9 +112,12 @@ pub(super) fn lacks_witnesses(world: &World) -> bool {
     };
     let (jobs, is_bound) =
         (catalog.jobs().all_running(), |it: &Job| catalog.jobs().intent(it.id).is_some());
+    // A commit also needs room for its manifest.
+    let can_record = |host: &&Host| host.can_witness() && !host.hardware.condition.is_disk_full;
+    let up = || world.hosts.iter().filter(stays).filter(|host| host.stays_up());
     (catalog.unwitnessed_commit().is_some() || !jobs.is_empty())
         && jobs.iter().all(is_bound)
-        && world.hosts.iter().filter(|host| host.is_healthy()).filter(stays).count() < 2
+        && up().filter(can_record).count() < up().count().min(2)
 }
 
 /// A decision is logged, and over three fifths of a set of witnesses have gone before they could be let
@@ -124,7 +127,7 @@ fn has_lost_most_witnesses(world: &World) -> bool {
     let is_bound = |job: &Job| jobs.intent(job.id).is_some();
     catalog.unwitnessed_decision().is_some()
         && jobs.all_running().iter().all(is_bound)
-        && shortages::is_short_of_witnesses(world, Host::is_healthy)
+        && shortages::is_short_of_witnesses(world, Host::can_witness)
 }
 
 /// Whether work may rightly go on for longer than the stall timeout without changing a ledger.

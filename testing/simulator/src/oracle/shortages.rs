@@ -80,11 +80,11 @@ pub(super) fn is_short_of_witnesses(world: &World, present: impl Fn(&Host) -> bo
     sets.any(|set| 5 * set.iter().filter(counts).count() < 2 * set.len())
 }
 
-/// Whether the request is a cancel that has stopped its job, and too few sound workers are left to witness that.
+/// Whether the request is a cancel that has stopped its job, and too few workers are left that can witness that.
 pub fn cannot_confirm_cancel(world: &World, request: &Request) -> bool {
     let Request::Cancel(name) = request else { return false };
     matches!(world.quorum.catalog.jobs().named(name), Some((_, Some(Outcome::Failed(_)))))
-        && is_short_of_witnesses(world, Host::is_healthy)
+        && is_short_of_witnesses(world, Host::can_witness)
 }
 
 /// Whether anything is amiss that could keep a worker from witnessing a commit.

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Job, StageCommand};
-use lazyjoin_model::{FileStats, JobId, Sides, Table, Work};
+use lazyjoin_model::{FileStats, JobId, SegmentId, Sides, Table, TableFile, Work};
 use lazyjoin_refresh::Purpose;
 
 use super::history::Timed;
 use super::{Promise, deadline, results};
+use crate::host::host_at;
 use crate::world::World;
 
 /// By the name of their job.
@@ -16,7 +17,11 @@ use crate::world::World;
 pub struct StageInputs {
     tables: BTreeMap<(String, String), Vec<FileStats>>,
     results: BTreeMap<(String, u32), Vec<FileStats>>,
+    /// Each result as it was stored, with the hosts that held each of its files.
+    stored: BTreeMap<(String, u32), Timed<Vec<StoredFile>>>,
 }
+
+type StoredFile = (SegmentId, Vec<usize>);
 
 pub(super) fn record_tables(world: &mut World, job: &Job) {
     let Work::Join(join) = &job.request.work else { return };
@@ -38,20 +43,49 @@ pub(super) fn follow(world: &mut World, command: &StageCommand, ended: Option<&J
             let table = world.quorum.catalog.tables().table(job.id).expect("it has been made");
             if let Some(Purpose::Earlier(at)) = job.stage.map(|of| of.purpose) {
                 let key = (job.request.name.clone(), at);
+                let stored = Timed { value: stored_files(world, table), at: world.env.now };
+                world.env.history.stage_inputs.stored.insert(key.clone(), stored);
                 world.env.history.stage_inputs.results.insert(key, files(table));
             }
             if let Err((promise, detail)) = results::check_stored(world, table, job) {
                 world.env.violate(promise, detail);
             }
         }
-        (&StageCommand::LoseResult { job, new_id, .. }, _) => {
+        (&StageCommand::LoseResult { job, stage, new_id }, _) => {
             let query = world.quorum.catalog.jobs().running(new_id).expect("it goes on");
             let name = Timed { value: query.request.name.clone(), at: world.env.now };
+            if !may_be_lost(world, &(name.value.clone(), stage)) {
+                let detail =
+                    format!("`{}` threw away the sound result of stage {stage}", name.value);
+                world.env.violate(Promise::Ends, detail);
+            }
             world.env.history.former_ids.insert(job, name);
             world.env.count("path: a stage was run again".into())
         }
         _ => {}
     }
+}
+
+fn stored_files(world: &World, table: &Table) -> Vec<StoredFile> {
+    let stored = |file: &TableFile| {
+        let holders =
+            file.holders.iter().map(|&it| host_at(&world.quorum.catalog.roster()[it].address));
+        Some((file.location.segment()?, holders.collect()))
+    };
+    table.files.iter().filter(|file| file.stats.rows > 0).filter_map(stored).collect()
+}
+
+/// Whether every holder of some file of this result has been in trouble since, has left, or has lost its copy.
+fn may_be_lost(world: &World, stage: &(String, u32)) -> bool {
+    let history = &world.env.history;
+    let Timed { value: files, at: ended_at } = &history.stage_inputs.stored[stage];
+    files.iter().any(|(segment, holders)| {
+        holders.iter().all(|holder| {
+            let hardware = &world.hosts[*holder].hardware;
+            history.troubled_at.get(holder).is_some_and(|at| at >= ended_at)
+                || hardware.disk.destroyed.contains_key(segment)
+        })
+    })
 }
 
 fn record_start(world: &mut World, id: JobId) {

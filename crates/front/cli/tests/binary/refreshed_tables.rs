@@ -22,11 +22,12 @@ const REFRESH: &str = "join scans parcels --on id --select scan --select city --
 const QUERY: &str = "SELECT scan, city FROM 'scans/*/*.parquet' JOIN 'parcels.parquet' USING (id)";
 
 /// While the file `errno` exists, every link into a store fails with the error that its length gives, and
-/// leaves the file `refused`.
+/// adds its source to the lines of the file `refused`.
 const FAILING_LINKS: &str = r#"
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -37,7 +38,11 @@ int linkat(int from_folder, const char *from, int to_folder, const char *to, int
     struct stat about;
     int folder = open(getenv("LINKS"), O_RDONLY | O_CLOEXEC);
     int fails = strstr(to, "/store/") && fstatat(folder, "errno", &about, 0) == 0;
-    if (fails) close(openat(folder, "refused", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    if (fails) {
+        int refused = openat(folder, "refused", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+        dprintf(refused, "%s\n", from);
+        close(refused);
+    }
     close(folder);
     if (!fails) return syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
     errno = about.st_size;
@@ -174,11 +179,22 @@ impl Nights {
         stores.filter(|store| store.exists()).flat_map(|store| parquet_files(&store)).collect()
     }
 
-    fn lose(&self, files: &[TableFile]) {
-        self.cluster.workers().for_each(|node| self.cluster.kill(node));
-        let is_copy = |path: &&PathBuf| {
-            files.iter().any(|it| it.location.segment() == Some(segment_at(path)))
+    /// A file of rows that the held refresh has tried to link, and so means to keep.
+    fn kept_file(&self) -> TableFile {
+        let files = self.table("out").files;
+        let find = || {
+            let refused = fs::read_to_string(self.shell.path("refused")).unwrap();
+            let sources = refused.lines().filter(|it| it.ends_with(".parquet"));
+            let mut segments = sources.map(|it| Some(segment_at(it.as_ref())));
+            segments.find_map(|segment| files.iter().find(|it| it.location.segment() == segment))
         };
+        wait_until(|| find().is_some());
+        find().unwrap().clone()
+    }
+
+    fn lose(&self, file: &TableFile) {
+        self.cluster.workers().for_each(|node| self.cluster.kill(node));
+        let is_copy = |path: &&PathBuf| file.location.segment() == Some(segment_at(path));
         self.stored().iter().filter(is_copy).for_each(|path| fs::remove_file(path).unwrap());
         start(&self.cluster, self.cluster.workers());
     }
@@ -283,8 +299,9 @@ fn hidden_files_and_the_record_survive_a_repair_a_recovery_and_a_retirement() {
 #[test]
 fn a_table_that_has_lost_its_index_is_still_read_and_is_then_joined_in_full() {
     let mut nights = Nights::new(2);
-    nights.lose(&nights.table("out").hidden);
-    wait_until(|| nights.table("out").hidden.iter().all(|file| file.holders.is_empty()));
+    // After one night, every hidden file is a part of the index, and the next tally reads all of those.
+    nights.lose(&nights.table("out").hidden[0]);
+    wait_until(|| nights.table("out").hidden[0].holders.is_empty());
     wait_until(|| nights.shell.json("tables")["tables"][0]["files_unavailable"] == 0);
     nights.check("out", QUERY);
     nights.change();
@@ -323,8 +340,7 @@ fn the_files_of_a_holder_that_dies_before_it_links_are_copied_before_the_commit(
 fn a_refresh_that_loses_a_file_before_it_is_linked_joins_in_full() {
     let mut nights = Nights::new(2);
     let refresh = nights.hold_at_adoption();
-    // Any one of them might be in a group that this refresh compacts, and so not be needed.
-    nights.lose(&nights.table("out").files);
+    nights.lose(&nights.kept_file());
     nights.allow_links();
     assert_eq!(refresh.exits(0).json().unwrap()["refresh"], "full");
     nights.wait_until_tidy();
