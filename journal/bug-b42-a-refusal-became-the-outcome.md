@@ -32,3 +32,12 @@ and `a_job_that_failed_a_check_does_not_stay_failed_once_a_mended_input_has_comm
 ## Review
 
 A model that reviewed it, by reading, found that the chaos round for tables in S3 had become weaker. It repeats a job that was cancelled before its table had answered, and would have accepted a commit by that repeat. It now demands that the job ends as cancelled.
+
+## `job` reads the table
+
+The last form was a job that had failed here and then committed elsewhere, which `job` went on showing as failed. `job` now [looks in the table](bug-k12-two-copies-of-a-cluster.md#a-look-before-every-failure) first.
+It shows `committed` if the same command has committed, and `unknown` if one with other arguments or inputs has. A `cancel` before the table's first answer asks it too, and so exits with 0 again if the store answers.
+
+`jobs` and the page read no table, since one list can name a thousand. They show what the last look has found. So does `job` while the store is down: it cannot then tell a table with that commit from one without, and must say `failed` of the second.
+
+**Test.** `job_does_not_show_a_job_as_failed_that_has_since_committed_elsewhere`, in `earlier_runs.rs`, which got `cancelled` without the fix.

@@ -72,3 +72,28 @@ The simulator's clients ask for ever, so 8 of 4,400 seeds then hung in such a ca
 A model that reviewed this found it too loose, and it still is: a worker that is only cut from other workers counts as unsound, though it could witness.
 
 That model also found [B144](bug-b144-an-unclaimed-job-locks-its-table.md) and [B152](bug-b152-an-unclaimed-job-looks-once.md), and that the four tests in which files outlast a restore had come to cover only a job with a client. Each now runs with one and without.
+
+## Only the first command hears of a failure without witnesses
+
+This is the first half of the middle way. `job`, `jobs` and the page show such a job as `unknown`. A repeat exits with 3, and so does every command of a cancelled job. Only the command that started the job gets exit code 1, as promise 3 demands.
+A refusal of bad input still exits with 2, since it is true of that command whatever becomes of the id.
+
+The catalog lists the failures that lack their witnesses, and the `Witnessed` entry that confirms commits clears them. A mark in the leader's memory would not do: after an election with the workers down, last year's failures would turn back into `unknown`.
+When the workers return, the leader asks them by itself. A reply is made before its round of witnessing ends, so the mark is read again as the reply leaves.
+
+**Cost.** One more small log entry before a failure is told, and one more field in the snapshot and in a job's status. While over three fifths of the witnesses are down, a scheduler's retries get exit code 3 in place of 1.
+
+**Tests.** `a_cancelled_join_publishes_nothing` and `a_join_without_workers_fails_once_its_stall_timeout_ends` demanded the fault. They now demand `unknown`, and their old states once the workers are back.
+`a_refresh_can_be_cancelled_and_outlives_its_leader` expects 3 of its cancelled command. The expected failure has become `a_join_that_can_still_commit_for_a_paused_client_is_not_reported_cancelled`, which failed without the fix.
+The simulator's client now gives up a cancel only if too few workers [can witness](review-of-widened-oracles.md#what-was-tightened).
+
+### What no design can fix
+
+The first command exits with 1, and a second with its id commits. The other half of the middle way, that only the submitting process may claim a job, does not prevent that. Take two histories, with every worker down.
+
+1. The coordinators' disks are copied, and they restart on the copies. The workers return, and command B is run.
+2. The same, but between the copy and the restart, command A is run with B's id and arguments. By promise 3 it exits with 1.
+
+A has ended, no worker has seen it, and the copies are from before it. So when B starts, every disk and process is the same in both. In the first, B is a new job with enough, and promise 3 makes it commit. So it commits in the second.
+That half would only move the window to backups from before the submission, and would fail every job whose command is repeated after exit code 3 and a restart. So it was not built.
+What still holds is that nothing commits unless some command with that id waits for it, and that command is told so. `a_join_that_exited_with_1_does_not_commit_for_a_repeat` is the second history, and is expected to fail.

@@ -26,7 +26,25 @@ The same holds for one id on any two clusters. The table still gets one commit f
 ## Review
 
 A model that reviewed it, by reading, found that the proof holds if a job must exit with 1 while its store is down. But that expected failure is another history: the commit is in the table before the cancel, and the store answers.
-A look at the table, with a time limit, before any failure is reported would fix that form. **It is open, and not impossible.** It was not built. The client cannot simply repeat its request, since a cluster that had just been restored would start the job again.
+A look at the table, with a time limit, before any failure is reported would fix that form. The client cannot simply repeat its request, since a cluster that had just been restored would start the job again.
 The leader would have to hold back each failure of a job with a table until a search has ended, and a failure that `job` has shown could still turn into a commit.
 
-`a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_committed_it` is the history of the proof. Both are expected to fail.
+`a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_committed_it` is the history of the proof. It is expected to fail.
+
+## A look before every failure
+
+The leader now holds back the reply, and not the failure. Before the job's own command, `job` or `cancel` is told that a job with a Delta or Iceberg table has failed, a worker looks there for its commit, with the search that repeats use (`leader/objects/looks.rs`).
+If it is there, the job is settled as committed: its command exits with 0, and `cancel` is too late. The work still stops at once, and no new state is stored.
+
+| Option | Verdict |
+|---|---|
+| Keep the job running until the look has ended | A new stored stage for every way to fail, and `job` would still miss a [later commit](bug-b42-a-refusal-became-the-outcome.md). |
+| Exit with 3 if the store does not answer | It breaks promise 3, and no job could be cancelled for good during an outage of its store. |
+| Look before each reply, for at most 10 s | Kept. A waiting command gives it at most a quarter of its stall timeout. |
+
+What is left is the proof above: the store does not answer in that time, or the copy commits after the failure was told. The second is the same as running the id on any other cluster.
+
+**Cost.** Each such reply reads the table's metadata once. With the store down it comes up to 10 s later. A join with no cluster does not look.
+
+**Tests.** `a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed`, which got exit codes 0 and 1 from the cancel and the join without the fix.
+The two tests in which a failed job keeps the files of a copy's commit now take the store down for the cancel, since the job would otherwise not fail. They assert the same.

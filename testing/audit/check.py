@@ -8,8 +8,8 @@ from collections import Counter, defaultdict
 
 from data import HELD, LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
 from deaths import censuses
-from excuses import awaits_its_command, may_be_unasked, seconds_unheld, stopped_unasked
-from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, Event, History, Violation, is_outdated, left_its_id_open
+from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_lack_witnesses, seconds_unheld, stopped_unasked, stopped_unwitnessed
+from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open
 from order import ABSENT, misfits
 from rival_checks import bouts
 
@@ -43,6 +43,8 @@ def outcomes(history, judged):
     for request in history.requests:
         if request.job and left_its_id_open(request) and not may_be_unasked(history.jobs[request.job], request):
             yield Violation("P21", "A job's id is open again, though its table had answered or it has none to ask.", [request])
+        if request.job and UNWITNESSED in request.reply.get("error", "") and not may_lack_witnesses(history, request):
+            yield Violation("P21", "A failure is not final, though it was before or the workers could record it.", [request])
     for job in history.jobs.values():
         judged["jobs"] += 1
         for later in job.sightings:
@@ -53,6 +55,8 @@ def outcomes(history, judged):
                 yield Violation("P21", f"A job was {outcome.state}, and then {later.state}.", [outcome.request, later.request])
             elif later.request.reply.get("state") == "unknown" != later.state and not may_be_unasked(job, later.request):
                 yield Violation("P21", "A job is unknown, though its table had answered or it has none to ask.", [later.request])
+            elif later.request.reply.get("state") == later.state in ("failed", "cancelled") and had_no_witness(history, job, later):
+                yield Violation("P21", f"A job is {later.state}, though no worker can have recorded that.", [later.request])
             elif later.state == "running" and (later.request.last or (later.request.overdue and not awaits_its_command(history, job, later))):
                 yield Violation("P39", "A job never ended.", [job.submissions[0], later.request])
             else:
@@ -254,6 +258,8 @@ def has_a_reason(history, request):
     if request.error_kind == "forestalled" and request.replace and request.table in LAKE_TABLES:
         return lost_to_an_append(history, request, history.failed_since(request), request.end)
     if request.code == 3 and request.command in ("join", "cancel") and (was_given_up(history, request) or stopped_unasked(history, request)):
+        return True
+    if request.code == 3 and request.command in (*SUBMITS, "cancel") and stopped_unwitnessed(history, request):
         return True
     if request.error_kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from history import UNASKED
+from history import UNASKED, UNWITNESSED
 
 OLD, NEW, BOTH = [10, 1], [20, 2], [30, 3]
 Tell = Callable[[Any], Any]
@@ -137,6 +137,15 @@ def excuse_stories(scans: Any, result: Any) -> dict[str, Tell]:
         jumps = dict.fromkeys(nodes, seconds)
         return story.fault(kind="clock jump", jumps=jumps).join("k", result, **stuck)
 
+    def deserted(story: Any) -> Any:
+        """Job `k` runs on, and every worker is paused."""
+        orphan(story, "joined0").fault(*(f"w{n}" for n in range(9)), kind="pause")
+        return shown(story.wait(10), "running")
+
+    def not_final(story: Any) -> Any:
+        story.ask("cancel", {"error": "it cannot be confirmed"}, code=3, job="k")
+        return shown(story, "unknown", error_kind="cancelled", error=UNWITNESSED)
+
     def overdue(story: Any) -> Any:
         return story.wait(200).job("k", "running", overdue=True)
 
@@ -155,6 +164,16 @@ def excuse_stories(scans: Any, result: Any) -> dict[str, Tell]:
         "P41 a node stays away after a leap": lambda s: jump(s, 30, "c0", "c1").settled(
             away=["c0"]
         ),
+        "a cancel without witnesses exits with 3": lambda s: shown(
+            not_final(deserted(s)).wait(40), "cancelled"
+        ),
+        "P21 P37 such a cancel comes among sound workers": lambda s: shown(
+            not_final(orphan(s, "joined0")), "cancelled"
+        ),
+        "P21 a cancel without witnesses exits with 0": lambda s: deserted(s).ask(
+            "cancel", {"state": "cancelled"}, job="k"
+        ),
+        "P21 a failure without witnesses is shown as final": lambda s: shown(deserted(s), "failed"),
         "a job is cancelled before its table answers": lambda s: shown(
             cancel(orphan(s)), "unknown", error_kind="cancelled"
         ).job("k", "cancelled"),

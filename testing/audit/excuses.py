@@ -1,9 +1,9 @@
-"""What `docs/guarantees.md` allows a job that is held, that has not asked its table, or that has outlived a majority of the coordinators."""
+"""What `docs/guarantees.md` allows a job that is held, that has not asked its table, that lacks witnesses, or that has outlived a majority of the coordinators."""
 
 from typing import Any
 
 from data import LAKE_TABLES
-from history import RECOVERY_SECONDS, UNASKED, History
+from history import RECOVERY_SECONDS, UNASKED, UNWITNESSED, History
 
 PRIORITIES = ["low", "normal", "high"]
 HOLDING_SECONDS = 6  # How long an urgent join may hold others after its work.
@@ -54,6 +54,35 @@ def stopped_unasked(history: History, request: Any) -> bool:
             for it in asks
         )
     )
+
+
+def may_lack_witnesses(history: History, request: Any) -> bool:
+    """Whether a job's failure may not be final yet: nobody has been told that it is, and workers in two racks are in trouble or
+    may still be looking for a new leader. A repeated cancel asks the witnesses again."""
+    job, begin = history.jobs[request.job], request.begin - RECOVERY_SECONDS
+    if job.outcome and job.outcome.end < request.begin and request.command != "cancel":
+        return False
+    stalls = [it for it in history.events["stall"] if begin < it.time < request.end + it.seconds]
+    troubles = history.troubles(begin, request.end)
+    return bool(stalls) or any(
+        len(history.places("racks", nodes)) > 1 or nodes & history.coordinators
+        for nodes in troubles
+    )
+
+
+def stopped_unwitnessed(history: History, request: Any) -> bool:
+    """Whether a cancel, or a command that waited for the job, may exit with 3 for lack of witnesses."""
+    words = "cannot be confirmed" if request.command == "cancel" else UNWITNESSED
+    return words in request.reply.get("error", "") and may_lack_witnesses(history, request)
+
+
+def had_no_witness(history: History, job: Any, sighting: Any) -> bool:
+    """Whether every worker was dead or paused from a time when the job still ran until this sighting of it."""
+    running = [it.begin for it in job.sightings if it.state == "running" and it.end < sighting.end]
+    since = max(running, default=0) - RECOVERY_SECONDS
+    faults = [it for it in history.faults if it.begin < since and it.end > sighting.end]
+    stopped = {node for it in faults if it.kind in ("kill", "pause") for node in it.nodes}
+    return stopped >= set(history.settings["racks"])
 
 
 def awaits_its_command(history: History, job: Any, sighting: Any) -> bool:

@@ -12,6 +12,7 @@ from data import LAKE_TABLES, Files, Joined
 SUBMITS, READS = ("load", "attach", "join"), ("export", "cat")
 RECOVERY_SECONDS = 5  # A node counts as troubled for this long after its fault has ended.
 UNASKED = "this run has added nothing"  # In the error of a job that ended before its Delta or Iceberg table had answered.
+UNWITNESSED = "too few workers have recorded"  # In the error of a job whose failure is not yet final.
 LEAP_SECONDS = 4  # A node whose wall clock leaps forward so far counts as restarted.
 UNKNOWN = "unknown rows"  # What a version holds once it has been reported as wrong. It matches anything, so one bug is one violation.
 
@@ -95,10 +96,11 @@ class History:
     @staticmethod
     def state_shown(request):
         """A submission that fails shows nothing, since it may have been refused before there was a job, unless it says that the job committed earlier.
-        A job that was cancelled or refused before its table answered is `unknown`. No other cluster runs the audit's ids, so that counts as its outcome."""
+        A job that was cancelled or refused before its table answered is `unknown`. No other cluster runs the audit's ids, so that counts as its outcome.
+        A failure that lacks its witnesses does not."""
         if request.command in SUBMITS:
             return "committed" if request.code == 0 or is_outdated(request) else None
-        if request.command in ("job", "cancel"):
+        if request.command in ("job", "cancel") and UNWITNESSED not in request.reply.get("error", ""):
             state = request.reply.get("state")
             if state == "unknown" and request.code == 0 and request.error_kind not in (None, "outcome_unknown"):
                 return "cancelled" if request.error_kind == "cancelled" else "failed"

@@ -18,7 +18,7 @@ use crate::{Denial, Earlier, Fallback, Refresh, StageOf, Stages, Writing};
 const RUNNING_MAX: usize = 64;
 /// A job's details are kept until this many later jobs have ended, and beyond that for as long as its
 /// table exists.
-const ENDED_MAX: usize = 10_000;
+pub(crate) const ENDED_MAX: usize = 10_000;
 /// While their requests take more than this, each that ceases to be among the latest [`DETAILED_MAX`]
 /// is [`abridged`].
 const ENDED_BYTES_MAX: usize = 8 << 20;

@@ -19,6 +19,7 @@ mod stages;
 mod tables;
 mod tasks;
 mod unconfirmed;
+mod unwitnessed_failures;
 
 use std::cell::LazyCell;
 use std::collections::HashSet;
@@ -45,6 +46,7 @@ pub use stages::{FinishedStage, Refresh, StageOf, Stages};
 pub use tables::{Tables, Version};
 pub use unconfirmed::Visible;
 use unconfirmed::{Change, Unconfirmed};
+pub use unwitnessed_failures::UnwitnessedFailures;
 
 /// Beyond this many jobs, the oldest orphans are left in object storage. No reader sees them, and
 /// `VACUUM` removes them.
@@ -86,6 +88,8 @@ pub struct Catalog {
     /// That of the latest leader, or 0 if it did not record one.
     #[serde(default)]
     protocol_version: u16,
+    #[serde(default)]
+    unwitnessed_failures: UnwitnessedFailures,
 }
 
 impl Catalog {
@@ -173,6 +177,9 @@ impl Catalog {
     }
 
     fn end(&mut self, job: JobId, outcome: Outcome) {
+        if matches!(outcome, Outcome::Failed(_)) {
+            self.unwitnessed_failures.note(job, self.sequence);
+        }
         self.discard_work(job, &outcome);
         self.jobs.end(job, outcome);
         self.tombstone_unused();
@@ -322,6 +329,10 @@ impl Catalog {
 
     pub fn unwitnessed_decision(&self) -> Option<u64> {
         self.unwitnessed_decision
+    }
+
+    pub fn unwitnessed_failures(&self) -> &UnwitnessedFailures {
+        &self.unwitnessed_failures
     }
 
     pub fn witnesses(&self) -> &WitnessSets<WorkerId> {

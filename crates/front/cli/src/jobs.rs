@@ -6,9 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Error, Files};
 use lazyjoin_model::{
-    AttachOptions, Checksum, Cuts, Failure, JobRequest, JoinRequest, Outcome, Summary, Work,
+    AttachOptions, Checksum, Cuts, FAILURE_UNWITNESSED, Failure, JobRequest, JoinRequest, Outcome,
+    Summary, Work,
 };
-use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Progress};
+use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Phase, Progress};
 use serde_json::json;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -256,11 +257,13 @@ pub async fn cancel(client: &Client, name: &str, is_forced: bool) -> CliResult {
         JobState::Ended(Outcome::Committed(_)) => {
             ("committed", format!("has committed table `{table}`"))
         }
-        JobState::Running(_) => {
+        JobState::Running(progress) => {
             let advice = format!(
                 "`lazyjoin job {name}` shows how it ends, and --force ends it with its outcome unknown"
             );
-            ("running", format!("is publishing `{table}`, which cannot be taken back; {advice}"))
+            let is_looking = progress.phase == Phase::Waiting;
+            let deed = if is_looking { "may have published" } else { "is publishing" };
+            ("running", format!("{deed} `{table}`, which cannot be taken back; {advice}"))
         }
     };
     let error = CliError::failed(format!("too late: job `{name}` {why}"));
@@ -279,6 +282,7 @@ pub fn describe(job: &JobStatus) -> Report {
             let (state, verdict) = match failure.leaves_name_open() || job.is_table_unasked {
                 true if *failure == Failure::Upgraded => ("unknown", "a repeat may still commit"),
                 true => ("unknown", "only the table can tell what an earlier run has published"),
+                false if job.is_unwitnessed => ("unknown", FAILURE_UNWITNESSED),
                 false => (state_after(failure), "nothing was published"),
             };
             let text = format!("{failure}\n{verdict}");

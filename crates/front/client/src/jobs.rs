@@ -6,7 +6,9 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Summary, TABLE_UNASKED};
+use lazyjoin_model::{
+    FAILURE_UNWITNESSED, Failure, JobId, JobRequest, Outcome, Summary, TABLE_UNASKED,
+};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request, Response};
 use lazyjoin_protocol::forecast::Forecast;
 
@@ -86,6 +88,7 @@ impl Client {
         mut job: JobStatus,
         mut on_progress: impl FnMut(&Progress),
     ) -> Result<Summary, Error> {
+        let is_repeat = job.is_repeat;
         loop {
             match job.state {
                 JobState::Ended(Outcome::Committed(summary)) => return Ok(summary),
@@ -98,6 +101,14 @@ impl Client {
                     if job.is_table_unasked && !failure.is_bad_input() =>
                 {
                     return Err(Error::Unproven(format!("{failure}; {TABLE_UNASKED}")));
+                }
+                // A job must fail for the command that started it, even if no worker is left.
+                JobState::Ended(Outcome::Failed(failure))
+                    if job.is_unwitnessed
+                        && (failure == Failure::Cancelled
+                            || is_repeat && !failure.is_bad_input()) =>
+                {
+                    return Err(Error::Unproven(format!("{failure}; {FAILURE_UNWITNESSED}")));
                 }
                 JobState::Ended(Outcome::Failed(failure)) => return Err(failure.into()),
                 JobState::Ended(Outcome::Unknown(reason)) => {

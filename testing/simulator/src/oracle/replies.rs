@@ -66,6 +66,11 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
             };
             is_reread && (*refusal == Refusal::Rereading || world.env.history.has_seen_faults)
         }
+        // A failure is told only after a look at the job's table.
+        (Request::Job { name, .. } | Request::Cancel(name), Err(Refusal::Rereading)) => {
+            let named = world.quorum.catalog.jobs().named(name);
+            named.is_some_and(|(job, _)| job.request.writes_log())
+        }
         // A cancel can overtake its submit, but no other request can.
         (Request::Cancel(_), Err(Refusal::Failed(Failure::NoSuchJob(_)))) => true,
         _ => false,

@@ -19,8 +19,12 @@ pub struct JobStatus {
     pub state: JobState,
     /// Whether it has failed without learning if its table has the commit of an earlier run.
     pub is_table_unasked: bool,
+    /// Whether it has failed, and too few workers have recorded that to keep old disks from undoing it.
+    pub is_unwitnessed: bool,
     /// What an ended job may still have in object storage that no table names.
     pub orphans: Option<OrphanObjects>,
+    /// In the answer to a submission, whether another command had started the job.
+    pub is_repeat: bool,
     /// In the answer to a repeated submission, what has changed since the job committed.
     pub repeat_warning: Option<String>,
     /// The quorum's present members, so that a client that waits can follow their replacement.

@@ -35,8 +35,8 @@ pub enum Refusal {
     /// This copy of the request had no effect. Another that arrives later may have.
     #[error(transparent)]
     Failed(#[from] Failure),
-    /// The request repeats a committed attach, or a join whose outcome is unknown. Ask again, for as
-    /// long as this is the answer.
+    /// The answer waits for the workers to read a table or a folder. Ask again, for as long as this is
+    /// the answer.
     #[error("the workers are still reading the table again")]
     Rereading,
     /// That comparison cannot be finished, or a drop is too old to be judged, for this reason.

@@ -103,6 +103,7 @@ impl Catalog {
             Refuse { job, request, failure } => {
                 self.jobs
                     .refuse(Job::new(job, *request, Redundancy::TwoMachines, None), failure)?;
+                self.unwitnessed_failures.note(job, self.sequence);
                 self.tombstone_unused();
                 self.note_end(job);
             }

@@ -87,6 +87,7 @@ impl Catalog {
             }
             Witnessed(sequence) => {
                 self.unconfirmed.confirm(sequence);
+                self.unwitnessed_failures.confirm(sequence);
                 self.unwitnessed_decision.take_if(|decision| *decision <= sequence);
                 self.unwitnessed_commit.take_if(|commit| *commit <= sequence);
             }

@@ -64,7 +64,7 @@ impl Reporter<'_> {
                     ListedState::Committed { rows: it.rows, bytes: it.bytes }
                 }
                 Some(Outcome::Unknown(_)) => ListedState::Unknown,
-                Some(it) if it.leaves_name_open() || job.is_table_unasked => ListedState::Unknown,
+                Some(it) if self.is_open_failure(job, it) => ListedState::Unknown,
                 Some(Outcome::Failed(Failure::Cancelled)) => ListedState::Cancelled,
                 Some(Outcome::Failed(it)) => ListedState::Failed { error_kind: it.kind().into() },
             };
@@ -77,6 +77,13 @@ impl Reporter<'_> {
             }
         };
         running.chain(ended).take(count.min(LISTED_JOBS_MAX) as usize).map(listed).collect()
+    }
+
+    /// Whether the job has failed, and yet its id has committed or may commit.
+    fn is_open_failure(&self, job: &Job, outcome: &Outcome) -> bool {
+        outcome.leaves_name_open()
+            || job.is_table_unasked
+            || self.cluster.log.is_failure_unwitnessed(job.id)
     }
 
     fn details(&self, job: &Job, outcome: Option<&Outcome>) -> Option<JoinDetails> {
@@ -126,10 +133,8 @@ impl Reporter<'_> {
         let outcome = self.visible(job, outcome);
         let (state, summary) = match (outcome, self.jobs.shown(job.id)) {
             (Some(Outcome::Committed(summary)), _) => (JoinState::Committed, Some(summary)),
+            (Some(it), _) if self.is_open_failure(job, it) => (JoinState::Unknown, None),
             (Some(Outcome::Failed(Failure::Cancelled)), _) => (JoinState::Cancelled, None),
-            (Some(it), _) if it.leaves_name_open() || job.is_table_unasked => {
-                (JoinState::Unknown, None)
-            }
             (Some(Outcome::Failed(_)), _) => (JoinState::Failed, None),
             (Some(Outcome::Unknown(_)), _) => (JoinState::Unknown, None),
             (None, Some(join)) if join.history.recorder.is_stalled() => (JoinState::Stalled, None),

@@ -1,21 +1,42 @@
-//! Long polls: requests that are answered when their job ends, or when their time is up.
+//! Requests about one job that may have to wait: for its end, for a look at its table, or until it can be cancelled.
 
 use std::time::Duration;
 
-use super::status::tell_of_job;
-use crate::cluster::views::Proposer;
-use crate::interface::Ticket;
+use lazyjoin_catalog::Past;
+use lazyjoin_model::{Failure, JobId, WorkerId};
+use lazyjoin_protocol::client::Refusal;
+use lazyjoin_protocol::session::Answer;
+
+use super::status::{tell_of_cancel, tell_of_job};
+use crate::cluster::views::Decider;
+use crate::interface::{Action, Ticket};
 use crate::jobs::Jobs;
+use crate::objects::Looks;
 
 const WAIT_MAX: Duration = Duration::from_secs(10);
+/// A client that waits for a table is told to ask again after this long, since it waits only seconds for a reply.
+const HOLD_TIME: Duration = Duration::from_secs(1);
+/// A look delays the failure of a waiting command by no more than this part of its stall timeout.
+const LOOKS_PER_STALL_TIMEOUT: u32 = 4;
 
 #[derive(Default)]
-pub(crate) struct Polls(Vec<Poll>);
+pub(crate) struct Polls {
+    waiting: Vec<Poll>,
+    looks: Looks,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wish {
+    /// The job's state when it ends, or after this long.
+    State(Duration),
+    Cancel,
+}
 
 struct Poll {
     ticket: Ticket,
     job_name: String,
-    until: Duration,
+    wish: Wish,
+    since: Duration,
 }
 
 impl Polls {
@@ -23,22 +44,64 @@ impl Polls {
         &mut self,
         ticket: Ticket,
         job_name: String,
-        wait: Duration,
+        wish: Wish,
         jobs: &Jobs,
-        cluster: &mut Proposer,
+        cluster: &mut Decider,
     ) {
-        self.0.push(Poll { ticket, job_name, until: cluster.fleet.now() + wait.min(WAIT_MAX) });
+        self.waiting.push(Poll { ticket, job_name, wish, since: cluster.fleet.now() });
         self.review(jobs, cluster);
     }
 
-    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Proposer) {
-        let is_running =
-            |name: &str| matches!(cluster.catalog().jobs().named(name), Some((_, None)));
-        let due = self
-            .0
-            .extract_if(.., |it| it.until <= cluster.fleet.now() || !is_running(&it.job_name));
-        for Poll { ticket, job_name, .. } in Vec::from_iter(due) {
-            tell_of_job(ticket, &job_name, jobs, cluster);
+    pub fn review(&mut self, jobs: &Jobs, cluster: &mut Decider) {
+        self.waiting.retain(|poll| !poll.advance(&mut self.looks, jobs, cluster));
+        self.looks.stop_unwanted(&mut cluster.asker());
+    }
+
+    pub fn looked(
+        &mut self,
+        job: JobId,
+        worker: WorkerId,
+        answer: Answer,
+        jobs: &Jobs,
+        cluster: &mut Decider,
+    ) {
+        self.looks.answer(job, worker, answer, &mut cluster.proposer());
+        self.review(jobs, cluster);
+    }
+}
+
+impl Poll {
+    /// Returns whether it has been answered.
+    fn advance(&self, looks: &mut Looks, jobs: &Jobs, cluster: &mut Decider) -> bool {
+        let (ticket, name, now) = (self.ticket, &self.job_name, cluster.fleet.now());
+        let (named, waited) = (cluster.catalog().jobs().named(name), now - self.since);
+        let may_tell = match (self.wish, named) {
+            (Wish::State(wait), Some((_, None))) if waited < wait.min(WAIT_MAX) => return false,
+            (Wish::State(wait), Some((job, _))) if !wait.is_zero() => {
+                let patience = job.request.stall_timeout / LOOKS_PER_STALL_TIMEOUT;
+                looks.advance(name, patience, &mut cluster.asker())
+            }
+            // After a restart, a job cannot fail until its table has answered. Time counts from the election.
+            (Wish::Cancel, Some((job, None)))
+                if job.past == Past::Unchecked && now < Looks::TIME_MAX =>
+            {
+                false
+            }
+            (wish, named) => {
+                if let (Wish::Cancel, Some((job, None))) = (wish, named) {
+                    cluster.log.fail(job.id, Failure::Cancelled);
+                }
+                looks.advance(name, Looks::TIME_MAX, &mut cluster.asker())
+            }
+        };
+        match (may_tell, self.wish) {
+            (true, Wish::State(_)) => tell_of_job(ticket, name, jobs, &mut cluster.proposer()),
+            (true, Wish::Cancel) => tell_of_cancel(ticket, name, jobs, &mut cluster.proposer()),
+            (false, _) if waited < HOLD_TIME => return false,
+            (false, _) => {
+                cluster.outbox.push(Action::Reply(ticket, Err(Refusal::Rereading).into()))
+            }
         }
+        true
     }
 }

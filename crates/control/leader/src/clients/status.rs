@@ -168,7 +168,9 @@ fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: Observ
         redundancy: job.redundancy,
         state,
         is_table_unasked: job.is_table_unasked,
+        is_unwitnessed: cluster.log.is_failure_unwitnessed(job.id),
         orphans,
+        is_repeat: false,
         repeat_warning: None,
         coordinators: Vec::new(),
     }

@@ -20,13 +20,14 @@
 //! [makes room](super::early_drops) overtakes a commit whose manifest the workers refuse.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use lazyjoin_catalog::{
     Batch, Catalog, Command, Denial, QuorumCommand, TableCommand, Visible, is_recoverable,
 };
 use lazyjoin_model::{Fact, Failure, JobId, WitnessSets, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::Refusal;
+use lazyjoin_protocol::client::{Refusal, Response};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes, leading_within};
 use lazyjoin_scheduler::Fleet;
@@ -43,6 +44,7 @@ const BATCH_COMMANDS_MAX: usize = 10_000;
 /// Commands that take no more than this as messages fit an entry of the log. Its encoding is usually
 /// the smaller one, and 1.4 times as large in the worst case of `journal/stored-formats.md`.
 const UNMEASURED_BYTES_MAX: usize = MESSAGE_BYTES_MAX / 4;
+const FAILURES_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const UNRECORDED: &str =
     "it cannot be confirmed until more of the workers can record it on their disks";
 
@@ -70,8 +72,12 @@ pub(crate) struct Log {
     witnessed: u64,
     /// The same without the rounds that ended because the quorum of witnesses was out of reach.
     witnessed_by_quorum: u64,
+    /// The same with the round under way, if it has that quorum and waits for something else.
+    recorded_by_quorum: u64,
     /// Replies that are refused unless that quorum has the log up to their sequence.
     awaiting_quorum: Vec<(u64, Action)>,
+    /// No round begins before this only for the failures that have been told without witnesses.
+    failures_due_at: Duration,
     /// With the manifests of the new tables that it covers.
     round: Option<(Round, FirstManifests)>,
     early_drops: EarlyDrops,
@@ -166,6 +172,12 @@ impl Log {
 
     pub fn is_witnessed(&self, sequence: u64) -> bool {
         sequence <= self.witnessed
+    }
+
+    /// Whether the job has failed, and fewer workers have recorded that than a commit would need.
+    pub fn is_failure_unwitnessed(&self, job: JobId) -> bool {
+        let failed_at = self.catalog.unwitnessed_failures().sequence_of(job);
+        failed_at.is_some_and(|it| it > self.recorded_by_quorum)
     }
 
     /// The sequence up to which enough workers have witnessed the log.
@@ -286,6 +298,13 @@ impl Log {
         for action in self.confirming.take().expect("a confirmation is in flight") {
             match action {
                 Action::Order(worker, order) => outbox.order(worker, order),
+                Action::Reply(ticket, mut reply) => {
+                    // The witnesses have usually answered since the reply was made.
+                    if let Ok(Response::Job(job)) = &mut *reply {
+                        job.is_unwitnessed &= self.is_failure_unwitnessed(job.id);
+                    }
+                    outbox.push(Action::Reply(ticket, reply))
+                }
                 action => outbox.push(action),
             }
         }
@@ -316,7 +335,10 @@ impl Log {
         // A manifest that the last leader left unstored needs its holders to have found this one.
         let is_early = self.witnessed == 0 && awaited > 0 && !self.manifests.is_empty();
         let lacks_quorum = |it: &(u64, _)| self.witnessed_by_quorum < it.0 && it.0 <= self.logged;
-        let is_wanted = self.awaiting_quorum.iter().any(lacks_quorum);
+        let is_wanted = self.awaiting_quorum.iter().any(lacks_quorum)
+            || self.catalog.unwitnessed_failures().any_until(self.witnessed)
+                && self.failures_due_at <= fleet.now()
+                && self.absent_witnesses(fleet).is_none();
         let is_due = !is_early && (is_wanted || self.witnessed < self.to_witness.min(self.logged));
         if self.round.is_none() && is_due {
             self.begin_round(fleet, outbox);
@@ -453,6 +475,9 @@ impl Log {
         let Some((round, manifests)) = &mut self.round else { return };
         let (roster, decision) = (self.catalog.roster(), self.catalog.unwitnessed_decision());
         let context = Context { fleet, catalog: &self.catalog, awaited };
+        if round.witnesses.shortfall(context) == 0 {
+            self.recorded_by_quorum = round.witnesses.sequence;
+        }
         if !round.witnesses.are_enough(context) {
             return round.witnesses.retry(fleet.now(), outbox);
         }
@@ -479,6 +504,7 @@ impl Log {
                 self.changes.stage = Stage::Witnessed;
             }
         } else {
+            self.failures_due_at = fleet.now() + FAILURES_RETRY_PAUSE;
             for (_, reply) in self.awaiting_quorum.extract_if(.., |it| it.0 <= sequence) {
                 refuse(
                     reply,
@@ -496,12 +522,14 @@ impl Log {
         // The round may have covered earlier decisions than the newest.
         let covers_none =
             self.catalog.confirmed().is_some_and(|it| it.hides_only_after(self.witnessed));
-        if let Some(newest) = decision.filter(|&newest| newest <= self.witnessed || !covers_none) {
-            if newest <= self.witnessed && awaited == 0 {
-                self.changes.ask_for(Review::AfterDecision);
-            }
-            // This is logged before any client hears of the commit. A later leader can then serve
-            // the table with however few workers are left.
+        if decision.is_some_and(|newest| newest <= self.witnessed) && awaited == 0 {
+            self.changes.ask_for(Review::AfterDecision);
+        }
+        if decision.is_some_and(|newest| newest <= self.witnessed || !covers_none)
+            || self.catalog.unwitnessed_failures().any_until(self.witnessed_by_quorum)
+        {
+            // This is logged before any client hears of the commit or the failure. A later leader can
+            // then tell of it with however few workers are left.
             self.must_apply(QuorumCommand::Witnessed(self.witnessed));
             for held in self.held.iter_mut().filter(|held| held.witnessed_min > previous) {
                 held.logged_min = self.catalog.sequence();

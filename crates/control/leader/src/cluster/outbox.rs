@@ -63,6 +63,8 @@ pub(crate) enum Topic {
     Probe(JobId),
     /// To delete the objects that an ended job has left in object storage.
     DeleteOrphans(JobId),
+    /// Whether the table of a job that has failed here has its commit from elsewhere.
+    Look(JobId),
 }
 
 /// What a running job has asked about.

@@ -14,7 +14,7 @@ pub use self::input::Input;
 use self::shared::Cluster;
 use crate::clients::keys::Keys;
 use crate::clients::overview::Reporter;
-use crate::clients::polls::Polls;
+use crate::clients::polls::{Polls, Wish};
 use crate::clients::{dropping, status};
 use crate::cluster::announcements::members;
 use crate::cluster::outbox::{Subject, Topic};
@@ -226,7 +226,7 @@ impl Leader {
             self.review_departures();
         }
         self.submissions.review(&mut self.jobs, &mut self.cluster.decider());
-        self.polls.review(&self.jobs, &mut self.cluster.proposer());
+        self.polls.review(&self.jobs, &mut self.cluster.decider());
         self.keys.warn_of_expiry(self.cluster.observer());
         self.cluster.log.review_witnesses();
         self.cluster.log.flush();
@@ -253,7 +253,7 @@ impl Leader {
             ended
                 .into_iter()
                 .for_each(|job| self.maintenance.job_ended(job, self.cluster.observer()));
-            self.polls.review(&self.jobs, &mut self.cluster.proposer());
+            self.polls.review(&self.jobs, &mut self.cluster.decider());
         }
     }
 
@@ -408,6 +408,9 @@ impl Leader {
             Topic::DeleteOrphans(job) => {
                 self.cleanup.answer(worker, job, answer, &mut cluster.proposer())
             }
+            Topic::Look(job) => {
+                self.polls.looked(job, worker, answer, jobs, &mut cluster.decider())
+            }
             Topic::Retirement(leaver) => {
                 self.departures.verified(leaver, worker, &answer, cluster.fleet);
                 if let Answer::MissingCopies(missing) = answer {
@@ -436,6 +439,10 @@ impl Leader {
                     self.lost(worker, missing.iter().copied());
                 }
                 self.jobs.answer(worker, (job, subject), answer, &mut self.cluster.director());
+                // A cancel that has waited for this comes before the job's next step.
+                if subject == Subject::Recheck {
+                    self.polls.review(&self.jobs, &mut self.cluster.decider());
+                }
             }
         }
     }
@@ -523,31 +530,40 @@ impl Leader {
                 return submissions.submit(ticket, *job, Mode::Forecast, jobs, cluster);
             }
             Request::Job { name, wait } => {
-                return polls.add(ticket, name, wait, jobs, &mut cluster.proposer());
+                return polls.add(ticket, name, Wish::State(wait), jobs, &mut cluster.decider());
             }
             Request::Uploading { name, wait } => {
                 if let Some(load) = jobs.load_named(&name, cluster.catalog()) {
                     load.hear_uploader(role, cluster.fleet.now());
                 }
-                return polls.add(ticket, name, wait, jobs, &mut cluster.proposer());
+                return polls.add(ticket, name, Wish::State(wait), jobs, &mut cluster.decider());
             }
             Request::Loaded { name, schema, files } => {
                 if let Some(load) = jobs.load_named(&name, cluster.catalog()) {
                     load.uploaded(schema, files, cluster);
                 }
-                return polls.add(ticket, name, LOADED_WAIT, jobs, &mut cluster.proposer());
+                return polls.add(
+                    ticket,
+                    name,
+                    Wish::State(LOADED_WAIT),
+                    jobs,
+                    &mut cluster.decider(),
+                );
             }
             Request::Listed { name, listed } => {
                 if let Some(listing) = jobs.listing_named(&name, cluster.catalog()) {
                     listing.hear_client(*listed, &mut cluster.decider());
                 }
-                return polls.add(ticket, name, LOADED_WAIT, jobs, &mut cluster.proposer());
+                return polls.add(
+                    ticket,
+                    name,
+                    Wish::State(LOADED_WAIT),
+                    jobs,
+                    &mut cluster.decider(),
+                );
             }
             Request::Cancel(name) => {
-                if let Some((job, None)) = cluster.catalog().jobs().named(&name) {
-                    cluster.log.fail(job.id, Failure::Cancelled);
-                }
-                return status::tell_of_cancel(ticket, &name, jobs, &mut cluster.proposer());
+                return polls.add(ticket, name, Wish::Cancel, jobs, &mut cluster.decider());
             }
             Request::CancelOwn(own) => {
                 let named = cluster.catalog().jobs().named(&own.name);
@@ -562,7 +578,7 @@ impl Leader {
                     cluster.log.abandon(job, reason);
                     cluster.log.fail(job, Failure::Cancelled);
                 }
-                return status::tell_of_cancel(ticket, &name, jobs, &mut cluster.proposer());
+                return polls.add(ticket, name, Wish::Cancel, jobs, &mut cluster.decider());
             }
             Request::Scrub => Ok(Response::Scrubbing(maintenance.scrub(cluster.outbox))),
             Request::Retire(address, losses) => {

@@ -70,17 +70,13 @@ impl Searches {
 
     pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
         let Some(search) = self.0.get_mut(id) else { return };
-        let ForgottenWrite { job, job_name, table, .. } = &search.write;
+        let table = &search.write.table;
         let Some(response) =
             search.request.receive(worker, answer, table, cluster.observer()).transpose()
         else {
             return;
         };
-        let known = cluster.catalog().jobs().named(job_name).filter(|it| it.0.id == *job);
-        if let Some(command) = known.and_then(|(job, outcome)| correction(job, outcome?, &response))
-        {
-            cluster.log.must_apply(command);
-        }
+        correct(&search.write, &response, cluster);
         search.answer.get_or_insert(response.map(|it| it != StorageResponse::NoCommit));
     }
 
@@ -145,6 +141,18 @@ impl Search {
     }
 }
 
+/// Tells the catalog what the table has answered, unless another job has taken the name since.
+pub(super) fn correct(
+    write: &ForgottenWrite,
+    answer: &Result<StorageResponse, Failure>,
+    cluster: &mut Proposer,
+) {
+    let known = cluster.catalog().jobs().named(&write.job_name).filter(|it| it.0.id == write.job);
+    if let Some(command) = known.and_then(|(job, outcome)| correction(job, outcome?, answer)) {
+        cluster.log.must_apply(command);
+    }
+}
+
 /// What the catalog must learn from the table's answer about an ended job.
 fn correction(
     job: &Job,
@@ -166,14 +174,7 @@ fn correction(
 /// repeat, and only wants to learn how that job ended.
 fn sought_by(request: &JobRequest, catalog: &Catalog) -> Option<ForgottenWrite> {
     let (job, outcome) = catalog.jobs().named(&request.name)?;
-    let run = || {
-        // A job that was refused has no inputs, so any commit of its name had others.
-        let inputs = job.input_digests.unwrap_or_default();
-        let other_inputs = job.other_digests.clone();
-        let (arguments, statement_order) =
-            (hash_of_arguments(request), job.request.statement_order());
-        Some(StandIn::Run { arguments, inputs, other_inputs, statement_order })
-    };
+    let run = || Some(other_run(job, request));
     let (reported_version, stand_in) = match outcome? {
         Outcome::Unknown(_) => (None, run()),
         _ if request.token.is_some() && request.token == job.request.token => return None,
@@ -191,4 +192,13 @@ fn sought_by(request: &JobRequest, catalog: &Catalog) -> Option<ForgottenWrite> 
     let has_trace = job.request.writes_log() || reported_version.is_some();
     let write = ForgottenWrite { reported_version, stand_in, ..write };
     (has_trace && job.is_repeated_by(request)).then_some(write)
+}
+
+/// Any run of the job's name with the request's arguments and the job's inputs.
+pub(super) fn other_run(job: &Job, request: &JobRequest) -> StandIn {
+    // A job that was refused has no inputs, so any commit of its name had others.
+    let inputs = job.input_digests.unwrap_or_default();
+    let other_inputs = job.other_digests.clone();
+    let (arguments, statement_order) = (hash_of_arguments(request), job.request.statement_order());
+    StandIn::Run { arguments, inputs, other_inputs, statement_order }
 }

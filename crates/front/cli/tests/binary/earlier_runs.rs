@@ -123,6 +123,21 @@ fn a_repeat_of_a_failed_job_finds_the_commit_of_a_run_elsewhere() {
 }
 
 #[test]
+fn job_does_not_show_a_job_as_failed_that_has_since_committed_elsewhere() {
+    let (lake, _cluster) = Lake::on_cluster();
+    for (job, flags, state) in [("same", "", "committed"), ("other", "--how left", "unknown")] {
+        let own = format!("--append --job-id {job}");
+        let join = lake.join_up_to(Gate::Inspections, &own);
+        lake.shell.ok(&format!("cancel {job}"));
+        lake.release(ServerMode::Normal);
+        join.exits(1);
+        assert_eq!(lake.shell.json(&format!("job {job}"))["state"], "cancelled");
+        elsewhere(&lake).ok(&format!("{JOIN} {own} {flags}"));
+        assert_eq!(lake.shell.json(&format!("job {job}"))["state"], state);
+    }
+}
+
+#[test]
 fn a_job_that_failed_a_check_does_not_stay_failed_once_a_mended_input_has_committed_elsewhere() {
     let (lake, _cluster) = Lake::on_cluster();
     let Lake { s3, shell } = &lake;

@@ -2,7 +2,7 @@
 
 use lazyjoin_testbed::{Cluster, Node};
 
-use crate::harness::{JOIN, Running, Shell, cluster, cluster_with_tables, spec};
+use crate::harness::{JOIN, Running, Shell, cluster, cluster_with_tables, spec, wait_until};
 
 /// Job `j`, which cannot end while the workers stay paused.
 fn stalled_join(flags: &str) -> (Cluster, Shell, Running) {
@@ -12,16 +12,27 @@ fn stalled_join(flags: &str) -> (Cluster, Shell, Running) {
     (cluster, shell, join)
 }
 
+/// Job `j` has ended while the workers were paused. This resumes them.
+fn check_unknown_until_witnessed(cluster: &Cluster, shell: &Shell, state: &str) {
+    let repeat = format!("{JOIN} --job-id j --stall-timeout 10m");
+    assert_eq!(shell.json("job j")["state"], "unknown");
+    assert_eq!(shell.json("jobs")["jobs"][0]["state"], "unknown");
+    shell.fails(&repeat, 3, &["too few workers have recorded"]);
+    cluster.workers().for_each(|worker| cluster.resume(worker));
+    wait_until(|| shell.json("job j")["state"] != "unknown");
+    assert_eq!(shell.json("job j")["state"], state);
+    assert_eq!(shell.fails(&repeat, 1, &[])["state"], state);
+    cluster.wait_until_up().unwrap();
+}
+
 #[test]
 fn a_cancelled_join_publishes_nothing() {
     let (cluster, shell, join) = stalled_join("--stall-timeout 10m");
     assert_eq!(shell.json("job j")["state"], "running");
     assert_eq!(shell.json("status")["jobs"][0]["job"], "j");
     shell.fails("cancel j", 3, &["cannot be confirmed"]);
-    assert_eq!(join.exits(1).json().unwrap()["state"], "cancelled");
-    cluster.workers().for_each(|worker| cluster.resume(worker));
-    assert_eq!(shell.json("job j")["state"], "cancelled");
-    cluster.wait_until_up().unwrap();
+    assert_eq!(join.exits(3).json().unwrap()["state"], "unknown");
+    check_unknown_until_witnessed(&cluster, &shell, "cancelled");
     assert_eq!(shell.json("cancel j")["state"], "cancelled");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
@@ -38,9 +49,9 @@ fn ctrl_c_detaches_and_the_job_carries_on() {
 
 #[test]
 fn a_join_without_workers_fails_once_its_stall_timeout_ends() {
-    let (_cluster, shell, join) = stalled_join("--stall-timeout 10");
+    let (cluster, shell, join) = stalled_join("--stall-timeout 10");
     assert!(join.exits(1).stderr.contains("--stall-timeout"));
-    assert_eq!(shell.json("job j")["state"], "failed");
+    check_unknown_until_witnessed(&cluster, &shell, "failed");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
 

@@ -297,7 +297,7 @@ fn a_refresh_can_be_cancelled_and_outlives_its_leader() {
     let second = shell.spawn_job(&command, "second");
     assert_eq!(shell.json("status")["jobs"].as_array().unwrap().len(), 2, "no stage is listed");
     shell.fails("cancel first", 3, &["cannot be confirmed"]);
-    cancelled.exits(1);
+    cancelled.exits(3);
     cluster.restart(cluster.leader().unwrap()).unwrap();
     cluster.workers().for_each(|worker| cluster.resume(worker));
     assert_eq!(second.exits(0).json().unwrap()["refresh"], "incremental");

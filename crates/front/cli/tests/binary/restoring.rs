@@ -143,6 +143,19 @@ fn a_table_in_s3_keeps_a_commit_that_the_cluster_has_forgotten() {
     lake.check_delta("out", 0, "inner");
 }
 
+#[test]
+fn a_cancel_just_after_a_restart_is_not_too_late() {
+    let (lake, cluster) = Lake::on_cluster();
+    let join = lake.join_up_to(Gate::Inspections, "--job-id night --stall-timeout 10m");
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    let cancel = lake.shell.spawn("cancel night --json");
+    start(&cluster);
+    // It gives up if the restart takes long.
+    assert_ne!(cancel.wait().json().unwrap()["error_kind"], "too_late");
+    wait_until(|| lake.shell.spawn("cancel night").wait().code == Some(0));
+    join.exits(1);
+}
+
 /// Makes the table as a cluster would that has the job from a backup, with every file of the job.
 const COMMIT_AS_A_COPY: &str = "files = [it[4:] for it in keys('out/') if it.endswith('.parquet')]
 job = files[0].split('/')[0].removeprefix('lazyjoin-')
@@ -185,9 +198,11 @@ fn check_that_a_failure_keeps_the_files_of_a_copy(format: &str, commit: &str) {
     let join = lake.join_up_to(Gate::Inspections, &flags);
     let committed = data_keys(&lake);
     python(&lake, commit);
+    // A store that answered would show the commit, and the job would not fail.
+    lake.s3.set_mode(ServerMode::Down).unwrap();
     lake.shell.ok("cancel night");
-    lake.release(ServerMode::Normal);
     join.exits(1);
+    lake.release(ServerMode::Normal);
     // The lists under `_staging` are the last to be deleted.
     wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
     let left = data_keys(&lake);
@@ -216,25 +231,26 @@ fn a_restored_copy_of_a_cluster_does_not_commit_a_job_that_the_original_has_repo
 
 /// The copy has committed for a client of its own.
 #[test]
-fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_reported_committed_to_a_repeat() {
-    cancel_after_a_copy_has_committed(ServerMode::Normal);
+fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed() {
+    cancel_after_a_copy_has_committed(ServerMode::Normal, |codes| assert_eq!(codes, [1, 0]));
 }
 
 #[test]
 fn a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_committed_it() {
-    cancel_after_a_copy_has_committed(ServerMode::Down);
+    cancel_after_a_copy_has_committed(ServerMode::Down, |[_, code]| {
+        lazyjoin_testbed::known_issue("K12", "it fails", || assert_ne!(code, 1, "it fails"))
+    });
 }
 
-fn cancel_after_a_copy_has_committed(store: ServerMode) {
+/// `check` gets the exit codes of the cancel and of the join.
+fn cancel_after_a_copy_has_committed(store: ServerMode, check: impl FnOnce([i32; 2])) {
     let (lake, _cluster) = Lake::on_cluster();
     let flags = "--job-id night --stall-timeout 10m";
     let join = lake.join_up_to(Gate::Inspections, flags);
     python(&lake, COMMIT_AS_A_COPY);
-    lake.shell.spawn("cancel night").wait();
-    lake.release(store);
-    let code = join.wait().code;
-    lake.s3.set_mode(ServerMode::Normal).unwrap();
-    lazyjoin_testbed::known_issue("K12", "it fails", || assert_ne!(code, Some(1), "it fails"));
+    lake.s3.set_mode(store).unwrap();
+    check([lake.shell.spawn("cancel night"), join].map(|it| it.wait().code.unwrap()));
+    lake.release(ServerMode::Normal);
     for line in [&format!("{JOIN} {flags}"), "job night"] {
         let report = lake.shell.json(line);
         assert_eq!((&report["state"], &report["delta_version"]), (&json!("committed"), &json!(0)));

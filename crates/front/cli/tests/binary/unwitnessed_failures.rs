@@ -33,11 +33,12 @@ fn restart_with_one_disk(cluster: &Cluster, shell: &Shell) {
     start(cluster, cluster.workers().chain([EMPTIED, KEPT]));
 }
 
-/// Waits for a job to end, without claiming it.
+/// Waits for a job to have an outcome, without claiming it.
 fn final_state(shell: &Shell, job: &str) -> Value {
     wait_until(|| {
-        let outcome = shell.spawn(&format!("job {job} --json")).wait();
-        outcome.code == Some(0) && outcome.json().unwrap()["state"] != "running"
+        let told = shell.spawn(&format!("job {job} --json")).wait();
+        let is_open = |it: Value| it["state"] == "running" || it["state"] == "unknown";
+        told.code == Some(0) && !is_open(told.json().unwrap())
     });
     shell.json(&format!("job {job}"))["state"].take()
 }
@@ -70,20 +71,31 @@ fn a_join_that_exited_with_1_does_not_commit_from_disks_that_were_copied_while_i
 }
 
 #[test]
-fn a_cancelled_join_does_not_commit_for_a_client_that_has_missed_the_cancel() {
+fn a_join_that_can_still_commit_for_a_paused_client_is_not_reported_cancelled() {
     let (cluster, shell, join) = begin_join("10m");
     join.signal(libc::SIGSTOP);
-    // The answer to its last poll must not tell it of the cancel.
-    std::thread::sleep(std::time::Duration::from_secs(1));
     forget_failure(&cluster, &shell, || {
         wait_until(|| {
             assert_ne!(shell.spawn("cancel j").wait().code, Some(0), "no witness has the cancel");
             let told = shell.spawn("job j --json").wait().json();
-            told.is_some_and(|it| it["state"] == "cancelled")
+            let told = told.filter(|it| it["error_kind"] == "cancelled");
+            told.inspect(|it| assert_eq!(it["state"], "unknown")).is_some()
         })
     });
     join.signal(libc::SIGCONT);
-    let code = join.wait().code;
+    // The answer to its last poll may have told it of the cancel.
+    assert!(matches!(join.wait().code, Some(0 | 3)));
+}
+
+/// No disk or process that is left can tell this repeat from a first run.
+#[test]
+fn a_join_that_exited_with_1_does_not_commit_for_a_repeat() {
+    let (cluster, shell, _other) = begin_join("10m");
+    let line = "join scans parcels --on id --into late --job-id late --stall-timeout";
+    forget_failure(&cluster, &shell, || {
+        shell.fails(&format!("{line} 20s"), 1, &["no progress"]);
+    });
+    let code = shell.spawn(&format!("{line} 10m")).wait().code;
     known_issue("B98", "it commits", || assert_ne!(code, Some(0), "it commits"));
 }
 
