@@ -25,6 +25,9 @@ use crate::fault::transient;
 
 /// With one of three nodes dead, a third of the pipelines of two work, so all of these fail once in millions.
 const TRIES_MAX: usize = 40;
+/// Later ones pause, since the name node may shun a busy node that works, until its next heartbeat.
+const QUICK_TRIES: usize = 7;
+const PAUSE: Duration = Duration::from_millis(500);
 const TRIES_WITH_ALL_REPLICAS: usize = 2;
 /// Once those have failed for so many files in a row, the next files skip them for a while.
 const NARROWED_FILES_MAX: usize = 3;
@@ -118,7 +121,11 @@ impl Writer {
                 Ok(draft)
             };
             match attempt.await {
-                Err(error) if self.note(&error) && tries < TRIES_MAX => {}
+                Err(error) if self.note(&error) && tries < TRIES_MAX => {
+                    if tries >= QUICK_TRIES {
+                        tokio::time::sleep(PAUSE).await;
+                    }
+                }
                 outcome => return outcome,
             }
         }
