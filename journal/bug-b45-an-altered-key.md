@@ -26,7 +26,7 @@ All others get the hidden column. The release's number in the record is raised, 
 The `mishaps` histories of `testbed trial refresh` have a `CHAR` key too.
 
 **The empty partition value.** With this fix alone, both cases of the finder's script held, and so did a test of the empty key that failed on 48ea14f5. [Another fix](bug-w25-empty-partition-value.md) then made every join refuse such a value, which takes away the trigger of the second case.
-A table with such a key is therefore mended only once its command selects `nullif(k, '')`.
+A table with such a key is therefore mended only once its command selects `nullif(k, '')`, or the key is gone. [Until then a refresh is refused, as a full join is](bug-w25-empty-partition-value.md#a-table-that-48ea14f5-refreshed-with-such-a-key).
 
 ## What the fix broke
 

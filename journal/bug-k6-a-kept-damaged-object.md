@@ -10,6 +10,7 @@
 Asking for the ETag before each use of a copy would cure too little: the rows that were joined from the damaged bytes are in the result, and only the file's identity can remove them.
 
 **The fix takes away the trigger of the finder's script,** which ends with no verdict. It needs the damaged night to be incremental and to overlook the damage. But that damage is a rewritten object, as in [K8](bug-k8-a-rewritten-data-file.md), so the night now joins it in full, as `--replace` would. Its control holds.
+A copy of the script adds a second damaged night, which is incremental, and finds the damaged bytes on a worker's disk before the repair. 48ea14f5 then commits `vAlue-00077` on both later nights. With the fix they are full and incremental, and both are right.
 
 **The cost** is that of K8.
 

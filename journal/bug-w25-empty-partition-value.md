@@ -13,3 +13,19 @@ The check is made on the finished files. A rule for each row would fail sooner, 
 **Cost.** A join that relied on the null now fails, after its work is done.
 
 **Test.** `partition_values_of_every_type_read_back_and_match_another_writers` in `cli/tests/binary/writing.rs`, which expected the warning before.
+
+## A table that 48ea14f5 refreshed with such a key
+
+It may [lack a row](bug-b45-an-altered-key.md), and its next refresh is refused, so the same command does not mend it. We kept that. `--replace` is refused too, and a refresh that stored the null would again change a value that no full join does.
+Letting both store it in such tables would keep this bug there for good.
+
+We had 48ea14f5 leave such a table, and ran two more nights, each as a refresh and as `--replace` into a copy.
+
+| The command | 48ea14f5 | Now |
+|---|---|---|
+| unchanged | both exit with 0, with 809 and 810 rows | both exit with 2, and change nothing |
+| with the `nullif` that the error names | DuckDB's rows | DuckDB's rows |
+| unchanged, once the input has no empty key | DuckDB's rows | DuckDB's rows |
+
+The tests are `an_empty_partition_key_is_refused_as_in_a_full_join_and_either_remedy_mends_its_table`, which starts from a table that 48ea14f5 really left a row short,
+and `a_row_that_loses_its_partners_stays_though_its_empty_key_is_stored_as_null`, in `cli/tests/binary/refresh_keys.rs`.

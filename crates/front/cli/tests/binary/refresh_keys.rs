@@ -79,21 +79,65 @@ fn a_row_that_loses_its_partners_stays_though_its_key_is_widened() {
     expire_a_day("DATE '2027-01-01' + n::INT", "'timestamp_ntz'", "[]");
 }
 
-/// `fixtures/refreshed/make.py` says how the table came to lack two rows.
-#[test]
-fn the_next_refresh_mends_a_table_that_an_earlier_release_left_wrong() {
+/// `fixtures/refreshed/make.py` says how the table came to lack rows.
+fn left_wrong(fixture: &str) -> Lake {
     let lake = Lake::alone();
     let Lake { s3, shell } = &lake;
     ["scans", "parcels"].iter().for_each(|it| fs::remove_dir_all(shell.path(it)).unwrap());
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/refreshed/48ea14f5.tar.xz");
-    let tar = Command::new("tar").args(["-xf", archive, "-C"]).arg(shell.path("")).status();
+    let archive =
+        format!("{}/tests/fixtures/refreshed/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["-xf", &archive, "-C"]).arg(shell.path("")).status();
     assert!(tar.unwrap().success());
     s3.put(&shell.path("out"), "out").unwrap();
-    let read = shell.json("join s3://lake/out parcels --on w --how semi --into read");
-    assert_eq!(read["rows"], 800);
+    lake
+}
+
+const READ: &str = "join s3://lake/out parcels --on w --how semi --into read";
+
+#[test]
+fn the_next_refresh_mends_a_table_that_an_earlier_release_left_wrong() {
+    let lake = left_wrong("48ea14f5");
+    let shell = &lake.shell;
+    assert_eq!(shell.json(READ)["rows"], 800);
 
     let reason = shell.json(REFRESH)["refresh_reason"].to_string();
     assert!(reason.contains("another release"), "{reason}");
     lake.check_first_day_expired();
     assert_eq!(shell.json(REFRESH)["refresh"], "unchanged");
+}
+
+#[test]
+fn an_empty_partition_key_is_refused_as_in_a_full_join_and_either_remedy_mends_its_table() {
+    for changes_input in [true, false] {
+        let lake = left_wrong("48ea14f5-partitioned");
+        let Lake { s3, shell } = &lake;
+        for line in [REFRESH, REFRESH, &REFRESH.replace("--refresh", "--replace")] {
+            shell.fails(line, 2, &["partition column `k` has empty strings", "nullif"]);
+        }
+        assert_eq!(shell.json(READ)["rows"], 801);
+        assert!(!s3.keys("out").unwrap().iter().any(|it| it.ends_with("03.json")));
+
+        let mut line = REFRESH.to_owned();
+        if changes_input {
+            fs::rename(shell.path("parcels/0.parquet"), shell.path("old.parquet")).unwrap();
+            shell.sql(
+                "COPY (SELECT nullif(k, '') AS k, w FROM 'old.parquet') TO 'parcels/0.parquet'",
+            );
+        } else {
+            line += " --select `nullif(k, '') AS k, v, w`";
+        }
+        assert_eq!(shell.json(&line)["refresh"], "full");
+        lake.check_first_day_expired();
+        assert_eq!(shell.json(&line)["refresh"], "unchanged");
+    }
+}
+
+#[test]
+fn a_row_that_loses_its_partners_stays_though_its_empty_key_is_stored_as_null() {
+    let lake = Lake::with_days("repeat('p', n)");
+    let line = format!("{REFRESH} --partition-by k --select `nullif(k, '') AS k, v, w`");
+    lake.shell.ok(&line);
+    fs::remove_file(lake.shell.path("scans/0.parquet")).unwrap();
+    assert_eq!(lake.shell.json(&line)["refresh"], "incremental");
+    lake.check_first_day_expired();
 }
