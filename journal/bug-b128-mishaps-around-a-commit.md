@@ -16,5 +16,22 @@ The test is `a_folder_gets_its_first_hint_before_its_second_commit`. A folder th
 **A 409 for the first write of the probe** was thought to make the store look as if it ignored conditions. We wrote a fix, but its test passed without it: `object_store` sends that write again.
 The fix is gone, and `a_conflict_on_the_first_write_of_a_probe_does_not_condemn_the_store` stays.
 
-**A refresh that cannot read the record it replaces deletes every hidden file,** even a running refresh's. By reading, that loses nothing. The files are deleted only after its commit, which fails any incremental refresh that is running.
-A full one has only its index and record there, and without those the next refresh is full, as [after a removal of orphans](bug-b124-a-refresh-after-sparks-replace.md#sparks-removal-of-orphans-loses-nothing).
+**A refresh that cannot read the record it replaces deletes every hidden file,** even a running refresh's. That loses nothing, since the files are deleted only after its commit.
+We held a refresh at its commit, damaged the table's record, and let another commit. The held one's record was deleted, and it exited with 1, whether it was full or incremental. The table and its next refresh were right.
+
+## What the models that tested tables had left untried
+
+The first five were run once for this entry, and showed no bug.
+
+| Lead | Result |
+|---|---|
+| Injected 409s and 412s | 24 appends to Delta and Iceberg met 71, of which 43 followed a write that was stored. All exited with 0, and each row is there once. |
+| Kept objects on a full disk | Four refreshes kept nothing, and were right. |
+| More odd keys | 14 names were read rightly, and one with a tab was refused by name. |
+| Streaming reads | Spark's `readStream` got each row of three appends once, in both formats. |
+| A checkpoint in parts, a cleaned log and column mapping | Three appends followed Spark's checkpoint in two parts. Spark and a join read all rows. |
+| Azure, Google's store and HDFS | `./test-stores` passes. HDFS had [B132](bug-b132-a-replaced-hdfs-file.md) and [B140](bug-b140-a-dead-data-node.md). |
+| `--layout`, and plain folders as results | `writing.rs` and `standalone.rs` cover them. The first had [B92](bug-b92-a-repeat-lists-deleted-files.md). |
+| Equality deletes, identity columns, pyiceberg and catalogs | The trials in `testbed/trials/lake/` cover them. |
+
+Their other leads have entries of their own: [Spark's replacement and its removal of orphans](bug-b124-a-refresh-after-sparks-replace.md), [a check of a `CHAR`](bug-b33-rules-unlike-spark.md#two-more-forms), and [partitions with no zone](bug-k14-rules-in-utc.md).

@@ -20,3 +20,17 @@ Such a chunk now has no statistics at all, and DuckDB 1.4.0 finds its rows. A lo
 **Review.** A model that reviewed it found the bug not wholly fixed: the missed partition of NaN stays a known issue.
 
 **Tests.** `an_iceberg_manifest_states_nothing_by_which_spark_would_skip_a_nan` and `a_footer_states_no_counts_for_strings_that_have_no_bounds` in `cli/tests/binary/table_upkeep.rs`.
+
+## No writer can fix the partition of NaN
+
+Spark 4.1.4 with Iceberg 1.12 read a table with the partitions 1.0 and NaN. Each filter should find one row.
+
+| The manifest's writer | `p > 3` | `p > 'Infinity'` | `isnan(p)` |
+|---|---|---|---|
+| Spark, in a table of its own | 0 | 0 | 1 |
+| a join | 1 | 0 | 1 |
+| Spark's `rewrite_manifests`, in the join's table | 0 | 0 | 1 |
+
+Spark's rewrite computes the ranges from the files' partition values alone, and the only true value there is NaN. So nothing that a join writes survives it.
+Before the rewrite, only a bound of NaN or no ranges at all would pass `p > 'Infinity'`. The format forbids the first, and the second broke Spark's `manifests` table when we tried it.
+`spark_finds_a_partition_of_nan_above_infinity` in `table_upkeep.rs` applies Spark's rule to our manifest, and is expected to fail.

@@ -288,6 +288,15 @@ def iceberg_nans():
     check(iceberg_table("t").scan(row_filter="only is nan").to_arrow(), rows, "replaced")
 
 
+def iceberg_nan_above_infinity():
+    """For `p > x`, Spark skips a manifest whose upper bound is no greater than `x`."""
+    copy(pa.table({"id": [1], "p": [float("nan")]}), "t", "--format=iceberg", "--partition-by=p")
+    table = iceberg_table("t")
+    [manifest] = table.current_snapshot().manifests(table.io)
+    bounds = [memoryview(it.upper_bound).cast("d")[0] for it in manifest.partitions or []]
+    assert not any(it <= float("inf") for it in bounds), "Spark skips it"
+
+
 def erased_before_an_expiry():
     append = ["t", "--format=iceberg", "--append", "--sole-writer"]
     copy(ids(1), *append)

@@ -164,3 +164,8 @@ fn an_overwrite_is_no_replacement_though_the_tables_history_is_gone() {
         case("iceberg_overwritten_with_no_history")
     });
 }
+
+#[test]
+fn spark_finds_a_partition_of_nan_above_infinity() {
+    lazyjoin_testbed::known_issue("K17", "Spark skips it", || case("iceberg_nan_above_infinity"));
+}

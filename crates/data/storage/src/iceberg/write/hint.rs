@@ -122,5 +122,15 @@ mod tests {
         assert_eq!(stage(&buckets, &folder, 2).await, Ok(None));
         assert_eq!(version_hint(&buckets, &folder).await, Ok(Some(3)));
         assert_eq!(fs::read_dir(real.join("metadata")).unwrap().count(), 4);
+
+        // Another program deletes no staged file.
+        commit(4);
+        let late = stage(&buckets, &folder, 4).await.unwrap().unwrap();
+        commit(5);
+        buckets.of(&folder).unwrap().put(&hint, b"5".into()).await.unwrap();
+        buckets.of(&folder).unwrap().rename(&late, &hint).await.unwrap();
+        let version = version_hint(&buckets, &folder).await.unwrap().unwrap();
+        let check = || assert_eq!(version, 5, "the hint is {version}");
+        lazyjoin_testbed::known_issue("K49", "the hint is 4", check);
     }
 }
