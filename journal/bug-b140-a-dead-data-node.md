@@ -25,7 +25,7 @@ That booked about 200 on each live node in one run, and up to 680 in another, wh
 
 | Hadoop 3.5.0 with its defaults, on a busy machine | Before | After |
 |---|---|---|
-| write, one of three dead | not ended after 160 s | 3 to 6 s in five runs, every block with two replicas |
+| write, one of three dead | not ended after 160 s | 3 to 6 s in five runs without the pauses, and 18 s in one with them. Every block had two replicas. |
 | write, one of five dead | not run | 2 s |
 | write, one of three paused | not run | 12 s |
 | read, one of three paused | 182 and 482 s | 8 s |
