@@ -39,6 +39,6 @@ It costs one more empty file for each earlier drop, within the same limit of 20,
 It is also believed after 10,000 drops, of which no worker is handed more, and for a version that an earlier recovery had restored.
 
 **Tests.** `no_worker_gets_a_manifest_or_a_record_of_an_entry_that_the_log_may_lose`, among the leader's scripted tests. The two `a_replacement_that_was_never_confirmed_...` in `recovering.rs` plant what an earlier release could leave.
-`a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run` guards the true records.
+`a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run` guards the true records. `a_false_record_of_48ea14f5_takes_no_table_if_the_catalog_is_lost_before_the_upgrade` is expected to fail.
 
 **A mistake on the way.** A round is abandoned if one of its tables goes before it has a manifest. The first version then abandoned every following round too, which hung about 1 in 130 seeds of the simulator.

@@ -13,3 +13,8 @@ on 48ea14f5, and would fail. The table's digest would change too, and the receip
 The manual now says so, and how to get the plain name.
 
 The test is `a_load_of_0_1_from_escaped_folders_knows_its_repeat_and_keeps_its_column`, on folders that 0.1 wrote.
+
+## A second look
+
+The finder's script now differs only in `select "ship day"` from the old table. Release 0.1 gave that table no such column either, so it opens with exactly the columns and values that were confirmed.
+To rename the column would be the upgrade's fault, and to keep it is none. Both names for one column were considered too: 0.1 could load a table that has a file's column `ship day` beside the folder's `ship%20day`.

@@ -45,6 +45,8 @@ pub enum Milestone {
     /// commit.
     HoldersAsked,
     CommitProposed,
+    /// The log has so many entries.
+    Logged(u64),
 }
 
 /// A point in time, given as a delay after a milestone.

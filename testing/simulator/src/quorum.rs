@@ -171,6 +171,7 @@ fn replicate(world: &mut World, at: usize) {
 /// Commits a batch, and has the oracle check each of its commands.
 fn commit(world: &mut World, batch: Batch) {
     world.quorum.index += 1;
+    world.env.reach(Milestone::Logged(world.quorum.index));
     if batch.start != world.quorum.catalog.sequence() {
         world.env.violate(Promise::Final, "the leader has parted from the log".into());
     }

@@ -3,7 +3,7 @@
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS,
     PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS,
-    TURNOVER_SEEDS, run, sweep,
+    TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -37,6 +37,27 @@ fn scans_and_joins_may_outlast_the_stall_timeout_but_may_not_hang() {
 fn every_promise_holds_while_workers_drain_and_retire() {
     let paths = ["was dismissed", "Some(Refused)", "Some(Accepted)"];
     keeps_every_promise(DEPARTURE_SEEDS.start, 600, &paths);
+}
+
+#[test]
+fn every_promise_holds_when_all_nodes_restart_after_any_step_of_a_procedure() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    // These have short logs, since the time grows with the square of the length.
+    let departures = [2, 3, 12, 13, 14, 18, 20, 22].map(|it| DEPARTURE_SEEDS.start + it);
+    let seeds = [&departures[..], &[TABLE_SEEDS.start, QUERY_SEEDS.start]].concat();
+    let paths = in_parallel(&seeds, threads, |&seed| {
+        let mut paths = std::collections::BTreeSet::new();
+        for (index, report) in run_interrupted(seed) {
+            assert_eq!(report.violation, None, "seed {seed}, stopped after entry {index}");
+            paths.extend(report.counts.into_keys());
+        }
+        paths
+    });
+    for path in
+        ["Some(Refused)", "Some(Accepted)", "Join committed", "Load committed", "Attach committed"]
+    {
+        assert!(paths.iter().flatten().any(|it| it.ends_with(path)), "no seed reached `{path}`");
+    }
 }
 
 #[test]

@@ -427,6 +427,24 @@ fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
     }
 }
 
+#[test]
+fn a_false_record_of_48ea14f5_takes_no_table_if_the_catalog_is_lost_before_the_upgrade() {
+    let mut cluster = Stopped::unpack("48ea14f5-stopped");
+    let is_of_parcels = |folder: &PathBuf| {
+        let bytes = fs::read(folder.join("manifest.json")).unwrap_or_default();
+        let manifest = lazyjoin_manifest::Manifest::decode(&bytes, Default::default());
+        manifest.is_ok_and(|it| it.name.as_deref() == Some("parcels"))
+    };
+    let folder = entries(&cluster.shell.path("worker-0/store")).into_iter().find(is_of_parcels);
+    let record = cluster.shell.path("worker-0/dropped").join(folder.unwrap().file_name().unwrap());
+    fs::write(record, "").unwrap();
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    cluster.shell.ok("recover");
+    let is_there = cluster.shell.tables().contains(&"parcels".into());
+    lazyjoin_testbed::known_issue("B100", "it is gone", || assert!(is_there, "it is gone"));
+}
+
 /// The coordinator's disk counts as a backup: one worker has two later replacements, and is away at first.
 #[test]
 fn a_replacement_by_0_1_keeps_its_name_against_a_migrated_backup_but_not_against_a_later_commit() {

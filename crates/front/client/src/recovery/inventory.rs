@@ -234,7 +234,7 @@ fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileSta
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use lazyjoin_model::{ClusterId, CommitOrder, Location, Schema, Table, TableFile};
     use lazyjoin_protocol::recovery::RecoveryStep;
 
@@ -247,7 +247,7 @@ mod tests {
         SegmentId { job: JOB, serial }
     }
 
-    fn manifest(sequence: u64, serials: &[u64]) -> Manifest {
+    pub fn manifest(sequence: u64, serials: &[u64]) -> Manifest {
         let file = |&serial| TableFile {
             location: Location::Store(segment(serial)),
             stats: FileStats::default(),
@@ -295,6 +295,20 @@ mod tests {
             unknown_tables: 0,
             may_mend: false,
         }
+    }
+
+    #[test]
+    fn an_unsettled_record_is_disproved_only_by_a_disk_with_all_drops_of_its_epoch() {
+        let is_restored = |others: &[Fact]| {
+            let mut inventory = inventory([&manifest(5, &[]); 2], &[]);
+            let facts = [&[Fact::DroppedUnsettled(JOB)], others].concat();
+            let (workers, segments, manifests) = Default::default();
+            inventory.add(Address("c:1".into()), Ok(Store { workers, segments, facts, manifests }));
+            !plan(&lost_catalog(), &inventory).1.tables.is_empty()
+        };
+        assert!(is_restored(&[Fact::AllDrops(0)]));
+        assert!(!is_restored(&[Fact::AllDrops(7)]));
+        assert!(!is_restored(&[Fact::AllDrops(0), Fact::Dropped(JOB)]));
     }
 
     /// To restore one would overwrite copies of the other, which may be the only one that can be whole.

@@ -9,6 +9,8 @@
 //! between runs, so an interrupted recovery is simply run again.
 
 mod inspector;
+#[cfg(test)]
+mod interruptions;
 mod inventory;
 mod plan;
 
