@@ -30,4 +30,4 @@ The foreign disks then count as empty ones, as the guarantees say.
 
 A model that reviewed it, by reading, found that the arguments for both remaining cases hold. It called a third case fixable, and it was.
 The rule first looked only at the running cluster's witnesses, and a worker that is down for a change of disks stops being one within seconds. A report now has the log's stable workers too, among which it stays.
-That adds one address for each worker to the status of a coordinator that is in no epoch. `foreign_disks_do_not_outvote_a_cluster_that_has_let_their_workers_go_as_witnesses` tests the rule. It was not shown on real processes.
+That adds one address for each worker to the status of a coordinator that is in no epoch. `foreign_disks_do_not_outvote_a_cluster_that_has_let_their_workers_go_as_witnesses` tests the rule. On real processes, with three of five workers stopped 6 s apart, the earlier cluster was served before the fix, and the running one after it, in one run each.
