@@ -45,6 +45,21 @@ pub enum StorageRequest {
     WriteDeletes(Box<VectorsTask>),
     /// Asks the stores in which version they have these files.
     Stamp(Vec<Url>),
+    /// Leaves a record of this refresh beside its table, so that no cluster runs its name again.
+    RecordUnchanged(Box<UnchangedRefresh>),
+}
+
+/// A refresh that has found its table right as it is, and so makes no commit that could have its receipt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnchangedRefresh {
+    pub write: Arc<TableWrite>,
+    /// The [`Output::folder`].
+    pub folder: Url,
+    pub table: TableIdentity,
+    /// The refresh that wrote the rows.
+    pub author: JobId,
+    /// The version that was right.
+    pub commit: Commit,
 }
 
 /// An ended job that may have committed: it was running when the quorum was formed again, or its
@@ -133,6 +148,7 @@ pub enum StorageResponse {
     Gathered(Vec<Vec<TableFile>>),
     /// Those of the files that could be [stamped](Object::stamped).
     Stamped(Vec<Object>),
+    Recorded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

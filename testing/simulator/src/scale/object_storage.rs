@@ -69,6 +69,7 @@ impl ObjectStorage {
             StorageRequest::Gather(..) | StorageRequest::WriteDeletes(_) => {
                 unreachable!("no refresh is projected")
             }
+            StorageRequest::RecordUnchanged(_) => StorageResponse::Recorded,
             StorageRequest::FindCommit(_) => StorageResponse::NoCommit,
             StorageRequest::Publish(..) => StorageResponse::Published(0),
             StorageRequest::DeleteOrphans(..) | StorageRequest::DeleteUnnamed(_) => {

@@ -24,9 +24,9 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
         Some(Runner::Staging) if job.stages.finished.iter().all(|it| !it.purpose.makes_rows()) => {
             Progress { phase: Phase::Scanning, ..Progress::default() }
         }
-        Some(Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_)) => {
-            Progress { phase: Phase::Committing, fraction: 1.0, ..Progress::default() }
-        }
+        Some(
+            Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_) | Runner::Recording(_),
+        ) => Progress { phase: Phase::Committing, fraction: 1.0, ..Progress::default() },
         Some(Runner::Finishing(it)) => it.progress(cluster.fleet.now()),
         Some(Runner::Publishing(it)) => it.progress(cluster),
         Some(Runner::Rechecking(it)) => it.progress(cluster),

@@ -84,6 +84,8 @@ pub(crate) enum Subject {
     Preflight,
     /// Whether the destination has the commit of a job from an earlier epoch.
     Recheck,
+    /// To record a refresh that leaves its destination unchanged.
+    Record,
     /// This task of the compaction.
     Compaction { task: u32, merges: bool },
     /// The job's files and its destination, after it has lost so many races to other writers.

@@ -60,7 +60,7 @@ use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Decider, Director, Observer};
 use crate::join::Join;
 use crate::objects::{
-    Finishing, Indexes, Listing, Preflight, Publishing, Rechecking, seal_refresh,
+    Finishing, Indexes, Listing, Preflight, Publishing, Rechecking, Recording, seal_refresh,
 };
 use crate::progress::history::note_end;
 use crate::progress::stall_timer::StallTimer;
@@ -386,6 +386,10 @@ impl Jobs {
                 Runner::Adoption(
                     Adoption::new(job, schema, change.record, *summary, securing, cluster).into(),
                 )
+            }
+            Step::Unchanged(summary) if cluster.catalog().jobs().writing(job).is_some() => {
+                Recording::begin(job, summary, timer, cluster.log)
+                    .map_or(Runner::Staging, Runner::Recording)
             }
             Step::Unchanged(summary) => {
                 Runner::Unchanged(Unchanged::new(job, summary, securing).into())

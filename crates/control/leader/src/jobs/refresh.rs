@@ -18,7 +18,7 @@ pub(super) enum Step {
     /// These stages have just been submitted. Advance again when any stage has ended.
     Wait(Vec<JobId>),
     Commit(Box<Change>, Box<Summary>),
-    /// The table is on the cluster and has the right rows, so only its copies are left to check.
+    /// The table has the right rows.
     Unchanged(Box<Summary>),
 }
 
@@ -55,14 +55,7 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
                 return Step::Wait(started);
             }
             Ok((Next::Unchanged, refreshed)) => {
-                let summary = summary(job, refreshed, cluster.observer());
-                if job.request.destination().is_none() {
-                    return Step::Unchanged(summary);
-                }
-                let confirmations = Some(Default::default());
-                cluster
-                    .log
-                    .conclude(id, StageCommand::LeaveUnchanged { job: id, summary, confirmations });
+                return Step::Unchanged(summary(job, refreshed, cluster.observer()));
             }
             Ok((Next::Commit(change), refreshed)) => {
                 return Step::Commit(change, summary(job, refreshed, cluster.observer()));

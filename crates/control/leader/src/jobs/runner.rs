@@ -17,7 +17,9 @@ use super::unclaimed::Unclaimed;
 use crate::cluster::outbox::Subject;
 use crate::cluster::views::{Director, Observer};
 use crate::join::Join;
-use crate::objects::{Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking};
+use crate::objects::{
+    Finishing, Listing, Preflight, PublishTurns, Publishing, Rechecking, Recording,
+};
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
 
@@ -59,6 +61,8 @@ pub(crate) enum Runner {
     Finishing(Box<Finishing>),
     /// A join into object storage whose result is being added to the Delta log.
     Publishing(Publishing),
+    /// A refresh in object storage that has nothing to join.
+    Recording(Recording),
 }
 
 /// The runners that count on no worker's disk: they wait, or their files are in object storage.
@@ -73,6 +77,7 @@ macro_rules! without_holders {
             | Runner::Rechecking(_)
             | Runner::Finishing(_)
             | Runner::Publishing(_)
+            | Runner::Recording(_)
     };
 }
 
@@ -117,6 +122,9 @@ impl Runner {
             }
             (Runner::Publishing(it), _) => {
                 it.answer(worker, subject, answer, &mut cluster.proposer())
+            }
+            (Runner::Recording(it), Subject::Record) => {
+                it.answer(worker, answer, &mut cluster.proposer())
             }
             // Another worker was quicker, and the job has moved on.
             (_, Subject::Preflight | Subject::Recheck) => {}
@@ -226,6 +234,7 @@ impl Runner {
             Runner::Rechecking(it) => Some(&mut it.timer),
             Runner::Finishing(it) => Some(&mut it.timer),
             Runner::Publishing(it) => Some(&mut it.timer),
+            Runner::Recording(it) => Some(&mut it.timer),
         }
     }
 
@@ -267,6 +276,7 @@ impl Runner {
             Runner::Finishing(finishing) => {
                 finishing.review(&mut contention.turns, &mut cluster.decider())
             }
+            Runner::Recording(recording) => recording.review(&mut cluster.decider()),
             Runner::Publishing(publishing) => publishing.review(&mut cluster.decider()),
         }
     }

@@ -19,6 +19,7 @@ mod refresh;
 mod renames;
 mod rivals;
 mod slice;
+mod unchanged;
 mod unnamed;
 mod vectors;
 
@@ -80,6 +81,13 @@ impl Buckets {
                 Found::Ready(found) => found,
                 Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),
             };
+        // A repeat that finds the same version goes on, and says `unchanged` again.
+        if let Some(commit) = self.unchanged_earlier(write, &output.folder).await?
+            && standing.as_ref().is_none_or(|it| it.origin.version != commit.version)
+        {
+            let change = format!("`{}`, which it left unchanged, has been written to", write.table);
+            return Err(Failure::JobOutdated { job: write.job_name.clone(), change }.into());
+        }
         if standing.as_ref().is_some_and(|it| check_refreshable(write, it.last_refresh).is_err()) {
             return Err(Failure::TableExists(write.table.to_string()).into());
         }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use chrono::TimeDelta;
 use futures::TryStreamExt;
-use futures::future::try_join;
+use futures::future::{ready, try_join};
 use lazyjoin_model::{
     Deletes, FileStats, JobId, Layout, Location, Origin, Output, OutputFormat, Reason, Record,
     ResultFile, StoreKind, Table, TableFile, Url,
@@ -214,7 +214,8 @@ impl Buckets {
 impl<'a> HiddenFiles<'a> {
     pub async fn list(bucket: &'a Bucket, output_folder: &Url) -> Result<HiddenFiles<'a>> {
         let folder = output_folder.hidden_folder();
-        let entries = bucket.entries(&folder)?;
+        let is_receipt = |name: &str| name.starts_with(super::unchanged::FOLDER);
+        let entries = bucket.entries(&folder)?.try_filter(|it| ready(!is_receipt(&it.relative)));
         let stored = entries.map_ok(|it| (folder.join(&it.relative), it.meta));
         Ok(HiddenFiles { bucket, stored: stored.try_collect().await?, folder })
     }

@@ -95,6 +95,11 @@ pub async fn run_storage_request(
             let commit = node.objects.buckets.find_commit(&write).await?;
             commit.map_or(StorageResponse::NoCommit, StorageResponse::Committed)
         }
+        StorageRequest::RecordUnchanged(refresh) => {
+            bucket(node, &refresh.folder).await?;
+            node.objects.buckets.record_unchanged(&refresh).await?;
+            StorageResponse::Recorded
+        }
         StorageRequest::DeleteUnnamed(write) => {
             let node = node.clone();
             clean_up(watch, async move {

@@ -190,6 +190,36 @@ fn a_repeat_that_the_store_denies_is_not_recorded_as_the_failure_of_a_forgotten_
 }
 
 #[test]
+fn the_id_of_an_unchanged_refresh_does_not_run_again_elsewhere() {
+    let shell = Shell::new();
+    for format in FORMATS {
+        let table = shell.path(format);
+        let into = format!("file://{} --format {format} --sole-writer", table.display());
+        let line =
+            |job| format!("join scans parcels --on id --into {into} --refresh --job-id {job}");
+        shell.ok(&line("full"));
+        for _ in 0..2 {
+            assert_eq!(shell.json(&line("idle"))["refresh"], "unchanged");
+        }
+        shell.fails(&line("idle --right-where id<9"), 2, &["another --job-id"]);
+        shell.ok(&line("few --right-where id<9"));
+        shell.fails(&line("idle"), 2, &["committed earlier"]);
+        assert_eq!(shell.json(&line("last --right-where id<9"))["refresh"], "unchanged");
+    }
+}
+
+#[test]
+fn a_cluster_records_an_unchanged_refresh_in_s3() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let line = |job| format!("{JOIN} --refresh --job-id {job}");
+    lake.shell.ok(&line("full"));
+    assert_eq!(lake.shell.json(&line("idle"))["refresh"], "unchanged");
+    elsewhere(&lake).fails(&format!("{JOIN} --append --job-id idle"), 2, &["another --job-id"]);
+    assert_eq!(elsewhere(&lake).json(&line("idle"))["refresh"], "unchanged");
+    assert_eq!(lake.history("out"), ["full"]);
+}
+
+#[test]
 fn a_repeat_of_an_unchanged_refresh_is_refused_once_its_table_is_restored_or_gone() {
     let shell = Shell::new();
     let lake = shell.path("lake");
