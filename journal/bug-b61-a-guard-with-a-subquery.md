@@ -46,3 +46,24 @@ Reading the evaluator showed one more case. A guard that was null guarded nothin
 A check counts rows without partners, so it needs each table's filters on all rows. The manual states these.
 
 The first four tests of `query_guards.rs` fail on 18353fb6. The fifth shows that no error is swallowed.
+
+## A key that another table guards
+
+`a JOIN b ON id = k AND s::INT = n` still failed on a row of `a` that no `id` matched. So did a cast in the second join of a chain, if the sizes put that join first. DuckDB can fail on both too.
+
+| Option | Verdict |
+|---|---|
+| A key that fails is null | A bad row that does have a partner would be dropped in silence. |
+| Always test such a key as a condition, which sets failing rows aside ([K36](bug-k36-a-row-with-no-partner.md)) | Every `ON a.day = b.day AND ref::BIGINT = id` would be spread by day alone, with no bad row in it. |
+| A second join of only the failing rows | Every such statement would scan and shuffle its other table twice. |
+| **Do that only in the plan to which a job [falls back](bug-k34-a-lookup-too-large.md)** | Chosen. The first plan is unchanged. |
+
+In that plan, keys that cannot fail are joined first. One that can, and that has another beside it, becomes `x >= y AND x <= y`, which the join answers by a search. The leader falls back when a key fails on a row.
+The first version went by the written order, and missed `ON id = k WHERE s::INT = k`, since DataFusion puts a filter before the `ON` that it joins. It could also leave a join with no key.
+
+**The cost.** Such a request is twice as long. A key that fails for good may be tried twice, and a job that falls back for a lookup is spread by fewer keys. A null-safe key is then tested pair by pair.
+The leader knows a key's failure by its words, since a kind of its own would change the `error_kind` that programs see.
+
+**What remains.** The outer row guards no filter of a subquery, since a grouped subquery is computed for all keys at once. Nor does a condition guard a join's only key, or anything a subquery's computed column, a key of `ASOF`, or what a check depends on.
+
+`another_table_guards_a_key` fails without this fix. `the_outer_row_guards_a_filter_of_a_subquery` is expected to fail.

@@ -9,7 +9,7 @@ A model that [reviewed SQL](queries-review.md) found it. The planner guesses a l
 | The lookup spills | Every task would read the whole table from disk. |
 | **The request carries a second plan, with no lookups** | Chosen, from [the work that was set aside](work-set-aside.md). The leader analyzes both at the submission. |
 
-When a lookup is too large, one command discards the job's work as a failure would, and gives it a new id and the other plan (`FallBack`). Clients follow a job by its name, so they see only a delay.
+When a lookup is too large, or [a key fails on a row](bug-b61-a-guard-with-a-subquery.md), one command discards the job's work as a failure would, and gives it a new id and the other plan (`FallBack`). Clients follow a job by its name, so they see only a delay.
 
 The first version kept that plan in `Query`, which is hashed whole for receipts and for abridged requests, so no stored job would have matched its repeat. It is now a field of `JoinRequest`, which both take apart.
 It also refused a job of an earlier epoch. Such a job's old id now gets a doubtful tombstone, as when it loses a stage's result.

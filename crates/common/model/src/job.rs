@@ -203,7 +203,8 @@ pub struct JoinRequest {
     pub policy: Policy,
     #[serde(default)]
     pub query: Box<Query>,
-    /// All stages of a plan that has no lookups. A query starts over with it if a lookup's table proves too large.
+    /// All stages of a slower plan, which has no lookups and in which other tables guard a key. A query starts over
+    /// with it if a lookup's table proves too large, or a key fails on a row.
     #[serde(default)]
     pub other_plan: Vec<crate::QueryStage>,
 }

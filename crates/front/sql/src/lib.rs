@@ -75,13 +75,15 @@ pub fn compile(sql: &str, setting: &Setting) -> Result<JoinRequest> {
     on_large_stack(|| {
         let resolved = resolve::resolve(&*parse::parse(sql)?, setting)?;
         let (plan, shared) = logical::plan(&resolved, setting.checks.counted_sides())?;
-        let mut request = flow::request(&plan, &shared, &resolved, setting, true)?;
-        if stages(&request).iter().any(|it| !it.lookups.is_empty()) {
+        let mut request = flow::request(&plan, &shared, &resolved, setting, false)?;
+        let first = stages(&request);
+        let may_fail =
+            first.iter().any(|it| !it.lookups.is_empty()) || !resolved.fallible.is_empty();
+        if may_fail && !setting.checks.need_stages() {
             // The first plan may well do, even if this one is beyond some limit.
-            let other = flow::request(&plan, &shared, &resolved, setting, false).ok();
+            let other = flow::request(&plan, &shared, &resolved, setting, true).ok();
             let other = other.as_ref().map(stages).filter(|it| it.len() <= Query::STAGES_MAX);
-            request.other_plan =
-                other.filter(|_| !setting.checks.need_stages()).unwrap_or_default();
+            request.other_plan = other.filter(|it| *it != first).unwrap_or_default();
         }
         request.query.sql = sql.to_owned();
         Ok(request)

@@ -19,17 +19,17 @@ impl Log {
         self.when_witnessed_by_quorum(reply_action(ticket, reply));
     }
 
-    /// Fails the job, unless it has ended already or may have published in object storage. A query whose
-    /// lookup is too large starts over without lookups instead.
+    /// Fails the job, unless it has ended already or may have published in object storage. A query starts
+    /// over instead, if its other plan may avoid the failure.
     pub fn fail(&mut self, job: JobId, failure: Failure) {
         let failure = self.allowing_for_earlier_runs(job, failure);
         let failure = failure.abridged();
         let jobs = self.catalog().jobs();
         if let Some(running) = jobs.running(job).filter(|_| !jobs.is_irrevocable(job)) {
-            if matches!(failure, Failure::LookupTooLarge { .. }) && running.fallback.is_some() {
+            if running.fallback.is_some() && other_plan_may_avoid(&failure) {
                 // It is as random as the old one, and a job falls back only once.
                 let new_id = JobId(!job.0);
-                tracing::warn!(%job, %new_id, %failure, "a query starts over without lookups");
+                tracing::warn!(%job, %new_id, %failure, "a query starts over with its other plan");
                 return self.must_apply(JobCommand::FallBack { job, new_id });
             }
             tracing::warn!(%job, name = running.request.name, %failure, "a job has failed");
@@ -84,4 +84,16 @@ pub(super) fn reply_action(ticket: Ticket, reply: Reply) -> Action {
         refusal => refusal,
     });
     Action::Reply(ticket, Box::new(reply))
+}
+
+/// The failure of a key has the kind of the place that computed it, on which programs rely. So only its words
+/// tell it from others there. To mistake another for it costs a second try, and no more.
+fn other_plan_may_avoid(failure: &Failure) -> bool {
+    match failure {
+        Failure::LookupTooLarge { .. } => true,
+        Failure::UnfitValue { reason, .. } | Failure::BadJoin(reason) => {
+            reason.contains("the key `") && reason.contains("` fails on a row")
+        }
+        _ => false,
+    }
 }

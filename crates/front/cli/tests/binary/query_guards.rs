@@ -99,6 +99,9 @@ fn a_row_that_passes_its_guards_still_fails_the_job() {
         "FROM a JOIN b ON id = k AND s::INT > 3",
         "FROM a JOIN b ON id = k AND s::INT > k",
         "FROM b SEMI JOIN a ON id = k AND s::INT > k",
+        "FROM a JOIN b ON id = k AND s::INT = k",
+        "FROM b ANTI JOIN a ON id = k AND s::INT = k",
+        "FROM a JOIN c ON s::INT = k",
         "FROM a FULL JOIN a x ON a.id = x.id AND a.s::INT <= x.s::INT",
         "WITH t AS (SELECT DISTINCT s FROM a) FROM t WHERE s::INT > 3 UNION ALL FROM t WHERE s::INT > 4",
         "SELECT greatest(s::INT, nullif(j, 0)) FROM a",
@@ -109,8 +112,23 @@ fn a_row_that_passes_its_guards_still_fails_the_job() {
 
 #[test]
 fn another_table_guards_a_key() {
+    check(&[
+        "SELECT id FROM a JOIN b ON is_sound AND id = k AND s::INT = k",
+        "FROM a JOIN c ON id = k WHERE s::INT = k",
+        "FROM a LEFT JOIN b ON is_sound AND id = k AND s::INT = k AND j < k",
+        "FROM a FULL JOIN c ON id = k AND k + n = s::INT",
+        "FROM c SEMI JOIN a ON id = k AND s::INT IS NOT DISTINCT FROM k",
+        "FROM a WHERE s::INT IN (SELECT k FROM c WHERE k = id)",
+        "FROM c, a, b WHERE id = b.k AND is_sound AND s::INT = c.k",
+        "FROM a FULL JOIN b ON id = b.k JOIN c ON coalesce(b.k, id) = c.k \
+         AND coalesce(s::INT, 0) = c.k",
+    ]);
+}
+
+#[test]
+fn the_outer_row_guards_a_filter_of_a_subquery() {
     let shell = tables();
-    let query = "SELECT id FROM a JOIN b ON is_sound AND id = k AND s::INT = k";
+    let query = "FROM c WHERE EXISTS (FROM a WHERE id = k AND s::INT > 3)";
     lazyjoin_testbed::known_issue("B61", "'none'", || {
         shell.ok(&format!("sql `{query}` --into out"));
     });

@@ -16,15 +16,27 @@ const FEW_ROWS_BYTES: u64 = 16 << 10;
 
 impl Planner<'_> {
     /// An inner join of all the flows. It starts from the largest, and adds the largest that has a key to it.
+    /// Keys that [need guards](Planner::needs_guards) come after all others.
     pub(super) fn join_all(&mut self, flows: Vec<Flow>, mut conjuncts: Vec<Scalar>) -> Flow {
         let mut rest = Vec::from_iter(flows.into_iter().enumerate());
         rest.sort_by_key(|(_, flow)| std::cmp::Reverse(flow.size.bytes));
+        // A flow that has only such keys cannot be the first.
+        rest.sort_by_key(|(_, flow)| {
+            let is_key = |it: &&Scalar| {
+                matches!(it, Scalar::Call(it, sides)
+                    if it.equality().is_some() && sides.iter().any(|it| flow.has(it)))
+            };
+            conjuncts.iter().filter(is_key).map(|it| self.needs_guards(it)).min() == Some(true)
+        });
         let (first, mut all) = rest.remove(0);
         while !rest.is_empty() {
-            let has_key = |(_, right): &(_, Flow)| {
-                conjuncts.iter().any(|it| Key::of(it, Sides { left: &all, right }).is_some())
-            };
-            let (position, next) = rest.remove(rest.iter().position(has_key).unwrap_or(0));
+            let keyed = [false, true].into_iter().find_map(|needs_guards| {
+                let keys = conjuncts.iter().filter(|it| self.needs_guards(it) == needs_guards);
+                rest.iter().position(|(_, right)| {
+                    keys.clone().any(|it| Key::of(it, Sides { left: &all, right }).is_some())
+                })
+            });
+            let (position, next) = rest.remove(keyed.unwrap_or(0));
             let columns = &all.columns | &next.columns;
             let ready = conjuncts.extract_if(.., |it| it.columns().is_subset(&columns)).collect();
             // Checks such as --validate go by the user's left and right.
@@ -49,8 +61,11 @@ impl Planner<'_> {
                 };
             }
         }
+        if on.nearest.is_none() {
+            self.guard_keys(&mut on, &flows);
+        }
         let can_look_up = |side: Side| {
-            self.may_look_up
+            !self.is_cautious
                 && on.nearest.is_none()
                 && !on.keys.iter().any(Key::is_nested)
                 && !on.how.emits_alone(side)
@@ -104,6 +119,33 @@ impl Planner<'_> {
     pub(super) fn can_fail(&self, on: &On) -> bool {
         let keys = on.keys.iter().flat_map(|it| [&it.sides.left, &it.sides.right]);
         keys.chain(&on.conditions).any(|it| it.can_fail(self.resolved))
+    }
+
+    /// Whether, as a key, it must see only the rows that the other keys leave.
+    fn needs_guards(&self, key: &Scalar) -> bool {
+        self.is_cautious && key.can_fail(self.resolved)
+    }
+
+    /// Makes conditions of the keys that need guards, as long as one key stays. A condition fails only on a
+    /// row that has a partner.
+    fn guard_keys(&self, on: &mut On, flows: &Sides<Flow>) {
+        let needs_guards =
+            |key: &Key| Side::BOTH.iter().any(|&it| self.needs_guards(&key.sides[it]));
+        let kept = usize::from(on.keys.iter().all(needs_guards)).min(on.keys.len());
+        let tests = on.keys.extract_if(kept.., |it| needs_guards(it)).map(|key| {
+            let text = if key.is_null_safe {
+                "$0 IS NOT DISTINCT FROM $1"
+            } else {
+                "$0 >= $1 AND $0 <= $1"
+            };
+            Scalar::call(Template::test(text), [key.sides.left, key.sides.right])
+        });
+        // Only the first two inequalities are answered by a search, and a key has guarded every condition.
+        let may_precede = |it: &&Scalar| {
+            (flows.left.has(it) || flows.right.has(it)) && !it.can_fail(self.resolved)
+        };
+        let at = on.conditions.iter().take_while(may_precede).count();
+        on.conditions.splice(at..at, tests);
     }
 
     /// Divides the conjuncts into keys and conditions.

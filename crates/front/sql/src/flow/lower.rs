@@ -22,8 +22,8 @@ pub(super) struct Planner<'a> {
     /// The flow and the row of each shared relation that has been read so far, by its position.
     results: HashMap<usize, (Rc<Flow>, Row)>,
     pub lookup_bytes_max: u64,
-    /// Without this there are no lookups, not even in a few rows.
-    pub may_look_up: bool,
+    /// Whether this is the [other plan](JoinRequest::other_plan). It has no lookups, not even in a few rows.
+    pub is_cautious: bool,
     /// Whether a check repeats the join, with its scans but without its later steps.
     pub is_checked: bool,
     /// The types in which a stored `TIMESTAMP` may have more digits than SQL sees, as an INT96 can.
@@ -42,7 +42,7 @@ pub fn request(
     shared: &Shared,
     resolved: &Resolved,
     setting: &Setting,
-    may_look_up: bool,
+    is_cautious: bool,
 ) -> Result<JoinRequest> {
     let (results, names, hints) = Default::default();
     let (lookup_bytes_max, is_checked) = (setting.lookup_bytes_max, setting.checks.need_stages());
@@ -53,7 +53,7 @@ pub fn request(
         shared,
         results,
         lookup_bytes_max,
-        may_look_up,
+        is_cautious,
         is_checked,
         cut_types,
         names,

@@ -51,7 +51,14 @@ impl RowKey {
         match (self, &operands.leaves[..]) {
             (RowKey::Computed(expression), _) => {
                 let computed = key.computed.as_ref().expect("it was made for this key");
-                expression.evaluate(&operands, context, |it| computed.store(&it, &mut out))?
+                let of_key = |error| match error {
+                    JoinError::Unfit(why) if why.starts_with('`') => {
+                        JoinError::Unfit(format!("the key {why}"))
+                    }
+                    error => error,
+                };
+                let store = |it| computed.store(&it, &mut out);
+                expression.evaluate(&operands, context, store).map_err(of_key)?
             }
             (_, &[Some(stored)]) => {
                 let unfit = |why| JoinError::Unfit(format!("column `{}` {why}", key.source.name()));
