@@ -12,23 +12,23 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 2226632262),
-        ("Response", digest::<Response>(), 922682704),
+        ("Request", digest::<Request>(), 1848852249),
+        ("Response", digest::<Response>(), 2198248121),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 4287884058),
-        ("Event", digest::<Event>(), 4112147276),
+        ("Order", digest::<Order>(), 1287224268),
+        ("Event", digest::<Event>(), 3626504885),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 1207827728),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2834296396),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 371830986),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 831185850),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3181301148),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
     assert!(
-        PROTOCOL_VERSION == 15 && changed.is_empty(),
+        PROTOCOL_VERSION == 16 && changed.is_empty(),
         "raise the version unless no release has spoken it, and then pin these anew: {changed:?}"
     );
 }
