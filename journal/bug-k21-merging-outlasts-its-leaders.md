@@ -65,4 +65,8 @@ So it takes at least nine lost leaders, and two stall timeouts. Only earlier ter
 
 **Tests.** `a_listing_that_outlasts_every_leader_fails` failed before. `a_listing_outlasts_eight_leaders_and_any_number_within_two_stall_timeouts` guards the other side.
 
+**The same mistake in the client.** The repeat of a committed attach is no job. Its client waits for as long as any leader says that it is reading the table again, which each new leader says anew.
+The client now counts those leaders (`client/src/rereadings.rs`). After nine of them and two stall timeouts, a further one's reading is no progress, and the command exits with 3.
+A broken connection alone is not counted, since the same leader goes on reading. `a_rereading_may_take_any_time_but_not_under_leader_after_leader` failed before.
+
 **Not covered.** The wait for a client or a table after a restart of the quorum is not carried over.

@@ -22,6 +22,7 @@ use lazyjoin_wire::{Connection, Purpose, Security, WireError};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::Error;
+use crate::rereadings::Rereadings;
 use crate::silence::{LastMove, Watch};
 use crate::transfer::error_at;
 
@@ -342,6 +343,7 @@ struct Search {
     unconfirmed_since: Option<Instant>,
     /// The last thing that a leader said it waits for. It tells more than a later election does.
     obstacle: Option<String>,
+    rereadings: Rereadings,
     /// The first error that suggests wrong keys or a wrong release, and when it came.
     misconfiguration: Option<(Instant, WireError)>,
     /// This client's key is revoked or expired. The search only waits for attempts under way.
@@ -360,6 +362,7 @@ impl Search {
             keys_accepted: false,
             unconfirmed_since: None,
             obstacle: None,
+            rereadings: Rereadings::default(),
             misconfiguration: None,
             key_rejection: None,
         }
@@ -392,7 +395,11 @@ impl Search {
             self.unconfirmed_since.get_or_insert_with(Instant::now);
             self.obstacle = Some(format!("{address}: {refusal}"));
         }
-        if matches!(refusal, Refusal::Rereading) {
+        if self.rereadings.is_progress(
+            (address, refusal),
+            self.started.elapsed(),
+            self.timeouts.total,
+        ) {
             self.moved_at = Instant::now();
         }
         match refusal {
@@ -462,6 +469,25 @@ mod tests {
             let error = search.give_up(false).to_string();
             assert_eq!(error.matches("start worker b").count(), 1, "{error}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rereading_may_take_any_time_but_not_under_leader_after_leader() {
+        let outlasts = async |leaders: u32, seconds: u32| {
+            let timeouts = Timeouts::of(Duration::from_secs(60));
+            let (mut search, leader) = (Search::new(timeouts), Address("a:1".into()));
+            for second in 0..leaders * seconds {
+                if second % seconds == 0 {
+                    search.refused(&leader, &Refusal::NotLeader { leader: None });
+                }
+                search.refused(&leader, &Refusal::Rereading);
+                search.refused(&Address("b:1".into()), &Refusal::NotLeader { leader: None });
+                tokio::time::advance(Duration::from_secs(1)).await;
+            }
+            Instant::now() < search.deadline(false)
+        };
+        assert!(outlasts(9, 1000).await && outlasts(40, 3).await);
+        assert!(!outlasts(10, 1000).await && !outlasts(70, 3).await);
     }
 
     /// The paused clock runs on to the next timer by itself, and `advance` imitates SIGSTOP.

@@ -29,6 +29,7 @@ mod parts;
 mod placement;
 mod read;
 mod recovery;
+mod rereadings;
 mod silence;
 mod staging;
 mod transfer;
