@@ -11,9 +11,18 @@ To log every read before it is ordered would cost every job a round of the quoru
 
 **Tests.** `a_file_kills_no_second_worker_though_the_leader_is_lost_with_the_first` was an expected failure. `leader/tests/scripted/suspects.rs` also shows that a change of leader alone costs nothing.
 
+## Scans
+
+The same rule was not applied to scans. Whenever a machine with the leader and a worker is lost, each running join would read the rest of its input twice.
+But the catalog says which splits the lost worker can have had: those of its own files, for which the ledger has no totals. Only these are now tried in a child.
+
+**Cost.** With two copies on N workers, 2/N of the unscanned input is read twice, and all of it after a restart of every node. That was not timed.
+
+**Tests.** `so_is_a_scan` was an expected failure. `but_not_that_of_a_file_which_the_lost_worker_lacks` guards the cost.
+
 ## What is still open
 
-Scans are not covered, and `so_is_a_scan` is expected to fail. The same rule would work, and was not applied: whenever a machine with the leader and a worker is lost, each running join would read and download the rest of its input twice.
-The bug costs one more death of a worker, and the job still fails with the file's name. A cheaper rule needs to know which splits the lost worker had.
+Any worker may have had an object in a store, so there the rule would still download the rest of the input twice. It was not applied. The bug costs one more death of a worker, and the job still fails with the file's name.
+`the_scan_of_an_object_is_tried_in_a_child_if_a_worker_was_lost_with_the_leader` is expected to fail. A table that has been replaced or dropped during the join is not covered either.
 
 A log that turns fatal during a join is still not tried in a child before it has killed a worker. Nothing was tried for that.

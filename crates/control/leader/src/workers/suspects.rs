@@ -10,7 +10,8 @@
 //! cleared once some worker has read all of it.
 //!
 //! A leader that is lost with the worker logs nothing. So unless every worker reaches the next leader
-//! as the same process, that one treats all that it asks for the jobs it took over as suspect.
+//! as the same process, that one treats all that it asks for the jobs it took over as suspect. Of their scans,
+//! that goes only for the splits that a missing worker holds, and that nobody has read to their end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,7 +68,7 @@ impl ReadsInFlight {
         for action in actions {
             if let Action::Order(worker, order) = &action
                 && self.note(*worker, order).is_some_and(|it| {
-                    catalog.is_suspect(it) || self.may_have_killed(*worker, order, outbox)
+                    catalog.is_suspect(it) || self.may_have_killed(*worker, order, outbox, catalog)
                 })
             {
                 guarded.push(Action::Order(*worker, Order::IsolateNext));
@@ -77,10 +78,25 @@ impl ReadsInFlight {
         guarded
     }
 
-    fn may_have_killed(&self, worker: WorkerId, order: &Order, outbox: &Outbox) -> bool {
-        let Order::Ask(number, _) = order else { return false };
-        !self.unseen.is_empty()
-            && matches!(outbox.topic(worker, *number), Some(Topic::Job(job, _)) if self.inherited.contains(job))
+    fn may_have_killed(
+        &self,
+        worker: WorkerId,
+        order: &Order,
+        outbox: &Outbox,
+        catalog: &Catalog,
+    ) -> bool {
+        match order {
+            _ if self.unseen.is_empty() => false,
+            Order::Ask(number, _) => {
+                matches!(outbox.topic(worker, *number), Some(Topic::Job(job, _)) if self.inherited.contains(job))
+            }
+            Order::Job(job, JobOrder::Scan(scan)) if self.inherited.contains(job) => {
+                let files = catalog.tables().files_at(&scan.location);
+                catalog.jobs().join(*job).is_some_and(|it| it.ledger.totals(scan.split).is_none())
+                    && files.flat_map(|(_, it)| &it.holders).any(|it| self.unseen.contains_key(it))
+            }
+            _ => false,
+        }
     }
 
     /// Returns what the order has the worker read, if anything.
