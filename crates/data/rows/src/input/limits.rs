@@ -62,16 +62,31 @@ pub fn check_held(what: &str, bytes: usize) -> Result<()> {
 #[inline]
 pub fn check_row(bytes: usize) -> Result<()> {
     if bytes > row_bytes_max() {
-        return Err(too_large("a row", row_bytes_max()));
+        return Err(row_too_large(bytes));
     }
     oversized::load(bytes);
     Ok(())
+}
+
+/// The reading stops at `bytes`, so the whole row may need more.
+#[cold]
+fn row_too_large(bytes: usize) -> FileError {
+    let bytes_max = row_bytes_max();
+    match oversized::memory_for_row(bytes).map(|it| it.div_ceil(1 << 20)) {
+        None => refusal("a row", bytes_max, ""),
+        Some(_) if bytes_max > oversized::input_row_bytes_max() => too_large("a row", bytes_max),
+        Some(mib) => refusal("a row", bytes_max, &format!(", and at least --memory {mib}MiB")),
+    }
 }
 
 /// The error for `what`, such as "a row", when it needs more than `bytes_max` of memory.
 pub fn too_large(what: &str, bytes_max: usize) -> FileError {
     let can_rise = row_bytes_max() < ROW_BYTES_MAX;
     let advice = if can_rise { ", which a larger --memory would raise" } else { "" };
+    refusal(what, bytes_max, advice)
+}
+
+fn refusal(what: &str, bytes_max: usize, advice: &str) -> FileError {
     let limit = bytes_max >> 20;
     FileError::TooLarge(format!("{what} needs more memory than the limit of {limit} MiB{advice}"))
 }

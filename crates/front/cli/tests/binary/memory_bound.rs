@@ -204,6 +204,18 @@ fn a_row_of_32_mib_is_refused() {
 }
 
 #[test]
+fn its_refusal_names_the_least_memory_that_could_do() {
+    assert_refused(vec![blobs([9 * MIB])], plain(), "at least --memory 6");
+}
+
+#[test]
+fn so_does_that_of_too_many_columns() {
+    lazyjoin_testbed::known_issue("Amounts of memory", "so many columns", || {
+        assert_refused(vec![numbers(0..100); 10_000], plain(), "at least --memory");
+    });
+}
+
+#[test]
 fn a_table_of_ten_thousand_columns_is_refused() {
     assert_refused(vec![numbers(0..100); 10_000], plain(), "so many columns");
 }

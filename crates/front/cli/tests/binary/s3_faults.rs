@@ -90,6 +90,19 @@ fn throttled_requests_are_retried_until_the_stall_timeout() {
 }
 
 #[test]
+fn a_store_that_refuses_every_ranged_read_is_not_called_silent() {
+    let (lake, _cluster) = Lake::on_cluster();
+    lake.s3.set_gate(Some(Gate::Read)).unwrap();
+    let mut attach = lake.shell.spawn("attach t s3://lake/scans --stall-timeout 20s");
+    attach.until(|_| lake.s3.counts().unwrap().is_holding);
+    lake.release(ServerMode::Overloaded);
+    let stderr = attach.exits(1).stderr;
+    lazyjoin_testbed::known_issue("K48", "no answer from the store", || {
+        assert!(stderr.contains("SlowDown"), "{stderr}")
+    });
+}
+
+#[test]
 fn a_server_that_dies_fails_the_join_and_is_named() {
     let (lake, _cluster) = Lake::on_cluster();
     lake.shell.ok("attach scans s3://lake/scans");
