@@ -163,10 +163,11 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+    use futures::FutureExt;
     use futures::future::{join, join_all, join3, pending, select, select_all};
     use lazyjoin_model::{FileLists, Intent, JobId, Layout, Output, OutputFormat, WriteMode};
     use lazyjoin_protocol::Fault;
-    use lazyjoin_protocol::objects::{Publication, TableWrite};
+    use lazyjoin_protocol::objects::{ForgottenWrite, Publication, TableWrite};
     use tokio::time::timeout;
 
     use super::*;
@@ -373,6 +374,35 @@ mod tests {
             let mut steps = Box::pin(steps);
             drop(futures::poll!(&mut steps));
             assert_eq!(buckets.turns.askers().len(), others.len() + waiting);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_do_the_searches_for_a_lost_commit_and_for_its_files() {
+        let root = tempfile::tempdir().unwrap();
+        let (buckets, others) = (Buckets::new(&[root.path().into()]), ["a", "b"].map(table));
+        let _turns = join_all(others.iter().map(|it| buckets.turns.take_one_of(2, it))).await;
+        let table = Url::local(root.path()).unwrap();
+        for format in [OutputFormat::Delta, OutputFormat::Iceberg] {
+            let write = ForgottenWrite {
+                job: JobId(1),
+                job_name: "j".into(),
+                table: table.clone(),
+                format,
+                folder: table.clone(),
+                reported_version: None,
+                stand_in: None,
+            };
+            let searches = [
+                buckets.find_commit(&write).map(drop).boxed(),
+                buckets.delete_unnamed(&write).map(drop).boxed(),
+            ];
+            for mut search in searches {
+                while buckets.turns.askers().len() == others.len() {
+                    assert!(futures::poll!(&mut search).is_pending(), "it took no turn");
+                    tokio::task::yield_now().await;
+                }
+            }
         }
     }
 

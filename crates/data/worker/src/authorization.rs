@@ -9,6 +9,7 @@
 //! without a *lease*, which each session begins and each answer to a question about it renews.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -33,13 +34,15 @@ const ANSWER_WAIT: Duration = Duration::from_secs(20);
 const LEASE: Duration = Duration::from_secs(60);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
-type Files = HashSet<(Location, FileStats)>;
+/// Stands for a file, whose name may take kilobytes. Its keys are secret, so no reader can aim at another file's.
+type Fingerprint = [u64; 2];
 
 pub struct Authorizer {
     /// Weak, because the dispatcher ends a session by dropping its own sender.
     session: watch::Sender<Option<mpsc::WeakSender<Event>>>,
     /// The files that may be read of each version of a table, oldest first.
-    allowed: Mutex<VecDeque<(JobId, Files)>>,
+    allowed: Mutex<VecDeque<(JobId, HashSet<Fingerprint>)>>,
+    hashers: [RandomState; 2],
     question_slots: Semaphore,
     leased_until: watch::Sender<Instant>,
     /// The unanswered questions, by number.
@@ -51,6 +54,7 @@ impl Default for Authorizer {
         Authorizer {
             session: watch::Sender::new(None),
             allowed: Mutex::default(),
+            hashers: Default::default(),
             question_slots: Semaphore::new(QUESTIONS_MAX),
             leased_until: watch::Sender::new(Instant::now()),
             awaited: Mutex::default(),
@@ -106,7 +110,12 @@ impl Authorizer {
     }
 
     fn is_allowed(&self, file: &(Location, FileStats)) -> bool {
-        lock(&self.allowed).iter().rev().any(|(_, files)| files.contains(file))
+        let file = self.fingerprint(file);
+        lock(&self.allowed).iter().rev().any(|(_, files)| files.contains(&file))
+    }
+
+    fn fingerprint(&self, file: &(Location, FileStats)) -> Fingerprint {
+        self.hashers.each_ref().map(|it| it.hash_one(file))
     }
 
     /// Asks the leader, and asks again in each new session. Returns `None` if none begins in time.
@@ -144,7 +153,7 @@ impl Authorizer {
 
     pub fn allow_reads(&self, version: JobId, files: Vec<(Location, FileStats)>) {
         let mut allowed = lock(&self.allowed);
-        allowed.push_back((version, files.into_iter().collect()));
+        allowed.push_back((version, files.iter().map(|it| self.fingerprint(it)).collect()));
         let mut count: usize = allowed.iter().map(|(_, files)| files.len()).sum();
         while let Some((_, oldest)) = allowed.pop_front_if(|_| count > ALLOWED_FILES_MAX) {
             count -= oldest.len();
@@ -159,5 +168,27 @@ impl Authorizer {
         if let Some(asker) = lock(&self.awaited).remove(&number) {
             asker.send(is_allowed).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_files_of_all_orders_for_a_version_are_allowed_and_revoked_together() {
+        let authorizer = Authorizer::default();
+        let file = |name: &str, bytes| {
+            (Location::Input(name.into()), FileStats { bytes, ..FileStats::default() })
+        };
+        let allowed = || {
+            [file("a", 1), file("b", 1), file("a", 2), file("c", 1)]
+                .map(|it| authorizer.is_allowed(&it))
+        };
+        authorizer.allow_reads(JobId(1), vec![file("a", 1)]);
+        authorizer.allow_reads(JobId(1), vec![file("b", 1)]);
+        assert_eq!(allowed(), [true, true, false, false]);
+        authorizer.revoke_reads(JobId(1));
+        assert_eq!(allowed(), [false; 4]);
     }
 }

@@ -11,12 +11,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{JobId, TableFile, Work, WorkerId};
+use lazyjoin_model::{JobId, Location, TableFile, Work, WorkerId};
 use lazyjoin_protocol::session::{ALLOWED_FILES_MAX, Access, Order};
 
 use crate::cluster::log::Log;
 use crate::cluster::views::{Decider, Proposer};
 use crate::interface::Action;
+
+/// A worker holds the names of one order in memory, outside `--memory`.
+const ORDER_NAME_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Authorization {
@@ -90,7 +93,14 @@ impl Authorization {
             }
         }
         for (worker, files) in lists.into_iter().filter(|(_, files)| !files.is_empty()) {
-            cluster.log.when_safe(Action::Order(worker, Order::AllowReads { version, files }));
+            let longest = files.iter().map(|(location, _)| match location {
+                Location::Input(path) => path.len(),
+                _ => 0,
+            });
+            let files_max = ORDER_NAME_BYTES_MAX / longest.fold(1, usize::max);
+            for files in files.chunks(files_max.max(1)).map(<[_]>::to_vec) {
+                cluster.log.when_safe(Action::Order(worker, Order::AllowReads { version, files }));
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod hostile;
 mod lapses;
 mod merging;
 mod objects;
+mod permissions;
 mod records;
 mod script;
 mod stalls;

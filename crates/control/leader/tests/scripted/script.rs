@@ -46,6 +46,8 @@ pub struct Script {
     pub task_bytes_max: u64,
     /// The pages of earlier records that workers were sent.
     pub pages: Vec<RecordsPage>,
+    /// How many files each order allowed a worker to serve.
+    pub allowed: Vec<usize>,
     /// Whether the leader waits for [`Input::Confirmed`].
     is_confirming: bool,
 }
@@ -111,6 +113,7 @@ impl Script {
             deleted,
             pages: Vec::new(),
             isolated: 0,
+            allowed: Vec::new(),
             opened: BTreeMap::new(),
             closed: BTreeSet::new(),
             cancelled: BTreeSet::new(),
@@ -178,6 +181,7 @@ impl Script {
                 Action::Order(worker, Order::Close(_)) => _ = self.closed.insert(worker),
                 Action::Order(_, Order::CancelQuestion(it)) => _ = self.cancelled.insert(it),
                 Action::Order(_, Order::IsolateNext) => self.isolated += 1,
+                Action::Order(_, Order::AllowReads { files, .. }) => self.allowed.push(files.len()),
                 Action::Confirm => self.is_confirming = true,
                 _ => {}
             }

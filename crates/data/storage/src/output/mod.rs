@@ -77,7 +77,7 @@ impl Buckets {
             }
         };
         let (output, standing): (Output, Option<Standing>) =
-            match self.in_turn(write, &write.table, finding).await? {
+            match self.in_turn(&write.format, &write.table, finding).await? {
                 Found::Ready(found) => found,
                 Found::CommittedEarlier(commit) => return Ok(StorageResponse::Committed(commit)),
             };
@@ -116,7 +116,12 @@ impl Buckets {
     /// Checks that the job's files are all there and can be committed, and returns the next intent.
     pub async fn inspect(&self, publication: &Publication) -> Result<StorageResponse> {
         let write = &publication.write;
-        self.in_turn(write, &write.table.folder_of(write.job), self.inspect_now(publication)).await
+        self.in_turn(
+            &write.format,
+            &write.table.folder_of(write.job),
+            self.inspect_now(publication),
+        )
+        .await
     }
 
     async fn inspect_now(&self, publication: &Publication) -> Result<StorageResponse> {
@@ -159,7 +164,7 @@ impl Buckets {
     ) -> Result<StorageResponse> {
         let write = &publication.write;
         self.in_turn(
-            write,
+            &write.format,
             &write.table.folder_of(write.job),
             self.publish_now(publication, intent),
         )
@@ -196,11 +201,11 @@ impl Buckets {
     /// one that hangs says little of the table's other requests.
     async fn in_turn<T>(
         &self,
-        write: &TableWrite,
+        format: &OutputFormat,
         name: &Url,
         work: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        match write.format {
+        match format {
             OutputFormat::Files(_) => work.await,
             _ => self.turns.run(name, work).await,
         }

@@ -16,6 +16,20 @@ use crate::{Buckets, Result, delta, iceberg};
 impl Buckets {
     /// The commit of this very job or its stand-in, and not of another of its name, if its table shows one.
     pub async fn find_commit(&self, write: &ForgottenWrite) -> Result<Option<Commit>> {
+        self.search_in_turn(write, "commit", self.find_commit_now(write)).await
+    }
+
+    /// Each step has a `name` of its own, so that one that has given way waits in line when all are repeated.
+    pub(super) async fn search_in_turn<T>(
+        &self,
+        write: &ForgottenWrite,
+        name: &str,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.in_turn(&write.format, &write.table.folder_of(write.job).join(name), work).await
+    }
+
+    async fn find_commit_now(&self, write: &ForgottenWrite) -> Result<Option<Commit>> {
         match write.format {
             OutputFormat::Delta => delta::find_commit(&self.of(&write.table)?, write).await,
             OutputFormat::Iceberg => iceberg::find_commit(self, write).await,

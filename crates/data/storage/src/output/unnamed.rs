@@ -39,7 +39,9 @@ impl Buckets {
     pub async fn delete_unnamed(&self, write: &ForgottenWrite) -> Result<()> {
         let mut write = write.clone();
         if write.format == OutputFormat::Iceberg && write.folder == write.table {
-            let Some(folder) = iceberg::data_folder_of(self, &write).await? else { return Ok(()) };
+            let search =
+                self.search_in_turn(&write, "folder", iceberg::data_folder_of(self, &write));
+            let Some(folder) = search.await? else { return Ok(()) };
             write.folder = folder;
         }
         let folder = JobFolder::new(self.of(&write.folder)?, &write.folder, write.job);
@@ -54,7 +56,8 @@ impl Buckets {
         let (write, folder, has_commit, has_answer) =
             (&write, &folder, &mut is_final, &mut is_answered);
         let choose = |is_claimed: bool| async move {
-            let kept = match self.named_files(write, folder).await {
+            let search = self.search_in_turn(write, "files", self.named_files(write, folder));
+            let kept = match search.await {
                 Err(Fault::Unreadable(_) | Fault::FailsJob(_)) => None,
                 kept => kept?.filter(|it| it.is_final || !is_claimed),
             };
