@@ -173,3 +173,16 @@ fn no_join_makes_room_for_one_whose_input_has_no_holder_that_is_up() {
     assert_ne!(script.last_job(), attach);
     assert!(script.closed.is_empty());
 }
+
+#[test]
+fn a_displaced_join_goes_on_while_the_urgent_one_is_stuck() {
+    let (mut script, [first, ..]) = joining(4 * MIB);
+    script.opened.clear();
+    let urgent = join_at(Priority::High, &mut script, "urgent", "wide");
+    assert_eq!(opened(&script), BTreeSet::from([urgent]));
+    script.read_slowly(2, 45);
+    let has_gone_on = opened(&script).contains(&first);
+    script.read_slowly(2, 20);
+    assert!(opened(&script).contains(&first), "it waits for more than one stall timeout");
+    lazyjoin_testbed::known_issue("B162", "it waits", || assert!(has_gone_on, "it waits"));
+}

@@ -157,6 +157,23 @@ fn after_python(code: &str) -> (Cluster, Shell, String) {
     (cluster, shell, format!("file://{}", folder.display()))
 }
 
+/// Many columns stand in for many files, since the list has the statistics of each.
+#[test]
+fn a_result_with_a_long_list_of_files_is_committed_within_memory() {
+    let (cluster, shell, url) = after_python(
+        "
+import os, pyarrow as pa, pyarrow.parquet as pq
+keys = list(range(1500))
+texts = {f'c{it}': [f'{key:032}' for key in keys] for it in range(300)}
+for name, columns in [('l', texts), ('r', {})]:
+    os.mkdir(name)
+    pq.write_table(pa.table({'k': keys, **columns}), f'{name}/0.parquet')
+",
+    );
+    shell.ok(&format!("join {url}/l {url}/r --on k --into {url}/out --partition-by k"));
+    lazyjoin_testbed::known_issue("W26", "took", || assert_within_memory(&cluster));
+}
+
 /// File `n` claims `n` rows. The commits that follow remove files of the checkpoint and of each
 /// other, bring some back, and are long enough to be replayed in several slices.
 #[test]
