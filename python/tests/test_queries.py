@@ -73,7 +73,8 @@ def test_each_item_of_any_collection_is_one_key(tmp_path: Path, on: Any) -> None
 
 
 @pytest.mark.parametrize(
-    "names", [["w (kg), net"], ["it's, ok"], ["[0, 9]"], ["driver's id", "owner's id"]]
+    "names",
+    [["w (kg), net"], ["it's, ok"], ["[0, 9]"], ["a's", "b's"], ["w (kg, net)"], ['5", wide']],
 )
 def test_a_name_with_brackets_or_quotes_is_one_column(tmp_path: Path, names: list[str]) -> None:
     table, out = tmp_path / "t.parquet", tmp_path / "out"

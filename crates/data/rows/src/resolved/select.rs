@@ -30,7 +30,10 @@ pub fn items(names: &Names, pieces: &[String]) -> Result<Vec<Item>, AnalysisErro
                         nesting.is_outside()
                     };
                     let count = rest.iter().position(is_last).unwrap_or(0) + 1;
-                    (computed(names, rest[..count].join(",").trim(), missing)?, count)
+                    match rest[..count].join(",").trim() {
+                        name if count > 1 && names.has(name) => (column(names, name)?, count),
+                        item => (computed(names, item, missing)?, count),
+                    }
                 }
                 item => (item?, 1),
             };
@@ -43,12 +46,16 @@ pub fn items(names: &Names, pieces: &[String]) -> Result<Vec<Item>, AnalysisErro
 /// If some column's own name has an `AS` in it, that reading wins.
 fn column(names: &Names, item: &str) -> Result<Item, AnalysisError> {
     let (column, alias) = match split_alias(item) {
-        _ if names.has(item) => (item, None),
+        _ if names.has(item) => (item.to_owned(), None),
         Some((column, alias)) => (unquoted(column), Some(unquoted(alias))),
         None => (unquoted(item), None),
     };
-    let at = find(names, column)?;
-    Ok(Item { name: alias.unwrap_or(&names.all()[at]).into(), columns: vec![at], expression: None })
+    let at = find(names, &column)?;
+    Ok(Item {
+        name: alias.unwrap_or_else(|| names.all()[at].clone()),
+        columns: vec![at],
+        expression: None,
+    })
 }
 
 /// `missing` is the error for an item that is more likely to be a misspelt name.
@@ -57,7 +64,7 @@ fn computed(names: &Names, item: &str, missing: AnalysisError) -> Result<Item, A
         |it: &[u8]| it.trim_ascii().eq_ignore_ascii_case(b"as") && it[1..3].trim_ascii().len() == 2;
     let (text, name) = match outer_level(item).windows(4).rposition(is_as) {
         Some(at) => (item[..at].trim(), unquoted(item[at + 4..].trim())),
-        None => (item, ""),
+        None => (item, String::new()),
     };
     let syntax = match Syntax::parse(text) {
         Err(PredicateError::Syntax(_)) if !text.contains('(') || name.is_empty() => {
@@ -67,12 +74,10 @@ fn computed(names: &Names, item: &str, missing: AnalysisError) -> Result<Item, A
         parsed => parsed.map_err(unusable(text))?,
     };
     let columns = syntax.columns().into_iter().map(|it| find(names, it)).collect();
-    match (columns, name) {
+    match (columns, &*name) {
         (Err(_), "") => Err(missing),
         (Ok(_), "") => Err(AnalysisError::Unnamed { text: excerpt(text) }),
-        (columns, _) => {
-            Ok(Item { name: name.into(), columns: columns?, expression: Some(text.into()) })
-        }
+        (columns, _) => Ok(Item { name, columns: columns?, expression: Some(text.into()) }),
     }
 }
 
@@ -100,6 +105,7 @@ fn split_alias(item: &str) -> Option<(&str, &str)> {
     found.filter(|(_, alias)| !unquoted(alias).is_empty())
 }
 
-fn unquoted(name: &str) -> &str {
-    name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(name)
+fn unquoted(name: &str) -> String {
+    let inner = name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+    inner.map_or_else(|| name.to_owned(), |it| it.replace("\"\"", "\""))
 }

@@ -255,6 +255,7 @@ fn a_column_of_untyped_nulls_has_a_sum() {
         "SELECT sum(x), avg(x), stddev(x), bool_or(x), bit_or(x), covar_pop(id, x) FROM a",
         "SELECT id, sum(DISTINCT x) AS total, max(x) + id AS next FROM a GROUP BY id",
         "SELECT id, (SELECT sum(x) FROM a b WHERE b.id = a.id) AS total FROM a",
+        "SELECT coalesce(max(x), 0), min(x) + 1 AS next FROM a HAVING max(x) > 1 OR count(*) = 2",
         "SELECT sum(most), bool_and(NULL) FROM (SELECT max(x) AS most FROM a GROUP BY id)",
     ];
     shell.check_queries(&queries.map(|it| (it, "")), &["a"]);
