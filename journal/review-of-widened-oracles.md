@@ -68,3 +68,7 @@ Another model made these changes. None exposed a fault of the engine, in the sim
 | K58, a lost file | One file is lost, which the refresh has tried to link and so means to keep. The test's hook now records the source of each link that it refuses. |
 | K58, a lost index | One hidden file is lost. |
 | The audit's failures without witnesses | They are no outcome, never follow one, and need trouble on a coordinator or in two racks. No failure is final while every worker is stopped. Four doctored records show it. |
+
+The chaos run follows the same rule. It judges a failure without witnesses like a final one, and lets its `cancel` exit with 3, only while two workers or the quorum are out.
+
+K59 is as it was. Its seven tests need one leader to last for some seconds, and the system is right when none does. To give them one coordinator or longer limits would change their workloads.

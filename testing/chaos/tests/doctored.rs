@@ -179,6 +179,10 @@ fn outcomes_never_change() {
     expect([cancel("first")], &[FinalOutcome]);
     expect([cancel("other"), stopped.clone()], &[]);
     expect([stopped], &[FinalOutcome]);
+
+    let not_final = json!({ "error": "the job was cancelled; too few workers have recorded that" });
+    let stopped = call((6, 8), Request::PublishingJob(join("other", "u", SECOND)), 3, not_final);
+    expect([cancel("other"), Entry::Call(stopped)], &[Completes]);
 }
 
 #[test]

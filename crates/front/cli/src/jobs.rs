@@ -286,7 +286,11 @@ pub fn describe(job: &JobStatus) -> Report {
                 false => (state_after(failure), "nothing was published"),
             };
             let text = format!("{failure}\n{verdict}");
-            let json = json!({ "error": failure.to_string(), "error_kind": failure.kind() });
+            let error = match job.is_unwitnessed {
+                true => format!("{failure}; {FAILURE_UNWITNESSED}"),
+                false => failure.to_string(),
+            };
+            let json = json!({ "error": error, "error_kind": failure.kind() });
             (state, Report { text, json })
         }
         JobState::Ended(Outcome::Unknown(reason)) => {

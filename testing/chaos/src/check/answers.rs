@@ -41,6 +41,11 @@ pub fn job_state(call: &Call) -> Option<JobState> {
     }
 }
 
+/// Whether this answer tells of a failure that is not final, since too few workers have recorded it.
+pub fn is_unwitnessed(answer: &serde_json::Value) -> bool {
+    answer["error"].as_str().is_some_and(|it| it.contains("too few workers have recorded"))
+}
+
 pub fn rows(call: &Call) -> Option<u64> {
     call.answer["rows"].as_u64()
 }

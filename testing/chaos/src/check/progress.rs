@@ -67,6 +67,10 @@ fn submission(
     let make = job.make;
     let life = Span { start_ms: job.submitted_ms(), ..call.span };
     let End::Exit(code @ 0..=3) = call.end else { return None };
+    // While witnesses may be lacking, such a failure is judged like one that is final.
+    let is_unwitnessed =
+        answers::is_unwitnessed(&call.answer) && may_lack_witnesses(survival, call);
+    let code = if code == 3 && is_unwitnessed { 1 } else { code };
     let mut fatal = record.faults.iter().filter_map(|fault| fault.fatal);
     if code == 0 {
         let impossible = make.is_join()
@@ -81,7 +85,10 @@ fn submission(
             .then(|| Promise::FailsExplicitly.broken_by(call, "named no file and no machine"));
     }
 
-    let cancelled = answers::job_state(call) == Some(JobState::Cancelled);
+    let cancelled = answers::job_state(call) == Some(JobState::Cancelled)
+        || is_unwitnessed
+            && answers::error(call).contains("the job was cancelled")
+            && job.was_asked_to_cancel(call.span.end_ms);
     let blames = |table: &str| answers::error(call).contains(&format!("`{table}`"));
     let name_taken = !make.replace
         && blames(&make.table)
@@ -121,6 +128,15 @@ fn submission(
     }
 }
 
+/// Whether two workers, or the quorum, were out during the call or just before it.
+fn may_lack_witnesses(survival: &Survival, call: &Call) -> bool {
+    survival.lacking_ms(&[], true, with_election(call.span)) > 0
+}
+
+fn with_election(span: Span) -> Span {
+    Span { start_ms: span.start_ms.saturating_sub(ELECTION_MS), ..span }
+}
+
 /// Whether the error names a file or a machine.
 fn names_something(error: &str) -> bool {
     let mut words = error.split(|letter: char| !letter.is_ascii_digit() && letter != '.');
@@ -142,11 +158,14 @@ fn reading(record: &Record, survival: &Survival, call: &Call) -> Option<Violatio
             (!changed && !lacking)
                 .then(|| Promise::Readable.broken_by(call, "a copy of every file survived"))
         }
-        _ => {
-            let span =
-                Span { start_ms: call.span.start_ms.saturating_sub(ELECTION_MS), ..call.span };
-            (survival.without_quorum_ms(span) == 0)
-                .then(|| Promise::Answers.broken_by(call, "a quorum survived"))
+        Request::Cancel { .. }
+            if call.end == End::Exit(3)
+                && answers::error(call).contains("cannot be confirmed")
+                && may_lack_witnesses(survival, call) =>
+        {
+            None
         }
+        _ => (survival.without_quorum_ms(with_election(call.span)) == 0)
+            .then(|| Promise::Answers.broken_by(call, "a quorum survived")),
     }
 }

@@ -15,7 +15,9 @@ fn stalled_join(flags: &str) -> (Cluster, Shell, Running) {
 /// Job `j` has ended while the workers were paused. This resumes them.
 fn check_unknown_until_witnessed(cluster: &Cluster, shell: &Shell, state: &str) {
     let repeat = format!("{JOIN} --job-id j --stall-timeout 10m");
-    assert_eq!(shell.json("job j")["state"], "unknown");
+    let job = shell.json("job j");
+    assert_eq!(job["state"], "unknown");
+    assert!(job["error"].to_string().contains("too few workers have recorded"), "{job}");
     assert_eq!(shell.json("jobs")["jobs"][0]["state"], "unknown");
     shell.fails(&repeat, 3, &["too few workers have recorded"]);
     cluster.workers().for_each(|worker| cluster.resume(worker));
