@@ -30,3 +30,5 @@ The tables have at most 3,000 rows, and there is no cluster. The binary was repl
 Each join is now sized, with a limit on memory, and no statement has timed out since. The run from 800000 ended after 3,400 with an internal error of DuckDB's.
 
 One build, of commit c64bac66, then ran 21,000 fresh statements: 3,000 from each of the seeds 6100000, 6200000 and so on to 6700000. None differed. Seven processes took 14 minutes.
+
+After the fixes of B61's keys, B118, B155, B174 and B175, 3,000 statements from the seed 8200000 agreed with DuckDB. So did 2,000 from 8100000 in a build that always took the plan to which a job falls back, which random statements otherwise hardly reach.

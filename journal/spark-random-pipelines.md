@@ -25,3 +25,5 @@ Delta and Iceberg have no release for 4.3. The run on 4.1 was stopped for lack o
 
 Pipelines stayed in Spark for a split, for `caseSensitive`, and for a filter that is made to overflow. One more reason was not known: a Delta table that a write to Iceberg reads has no prepared list of files, so the plugin takes it for part of a Delta command.
 That costs only speed. `EXPLAIN` and the manual now name the case.
+
+After the second fix of [K38](bug-k38-a-cached-join-with-both-zeros.md), the seeds 100 to 111 on 4.1.4 and 200 to 211 on 4.3.0 showed no difference. Of those, 7 and 8 were joined by lazyjoin, and 7 on each had a kill.
