@@ -20,9 +20,12 @@ But the catalog says which splits the lost worker can have had: those of its own
 
 **Tests.** `so_is_a_scan` was an expected failure. `but_not_that_of_a_file_which_the_lost_worker_lacks` guards the cost.
 
+## A log that turns fatal during a join
+
+Only a job's first read of a table could become a suspect. So a log that another program made fatal during the join could kill each worker that inspected the table for the commit. That was found by reading.
+The inspection can now become a suspect too, which costs a second read of the log after a worker is lost at that step. `a_table_is_inspected_in_a_child_once_a_worker_was_lost_at_that` failed before. The moment between the inspection and the write is not covered.
+
 ## What is still open
 
 Any worker may have had an object in a store, so there the rule would still download the rest of the input twice. It was not applied. The bug costs one more death of a worker, and the job still fails with the file's name.
 `the_scan_of_an_object_is_tried_in_a_child_if_a_worker_was_lost_with_the_leader` is expected to fail. A table that has been replaced or dropped during the join is not covered either.
-
-A log that turns fatal during a join is still not tried in a child before it has killed a worker. Nothing was tried for that.

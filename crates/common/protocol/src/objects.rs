@@ -101,12 +101,15 @@ impl ForgottenWrite {
 }
 
 impl StorageRequest {
-    /// The table whose metadata this is the first request of its job to read.
+    /// The table whose metadata this is the first request of its job to read, or the first after its join.
     pub fn table_opened(&self) -> Option<&Url> {
         match self {
             StorageRequest::List { folder, .. } => Some(folder),
             StorageRequest::Prepare(write) => Some(&write.table),
             StorageRequest::FindCommit(write) => Some(&write.table),
+            StorageRequest::Inspect(it) if !matches!(it.write.format, OutputFormat::Files(_)) => {
+                Some(&it.write.table)
+            }
             _ => None,
         }
     }

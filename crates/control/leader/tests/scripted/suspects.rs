@@ -1,6 +1,7 @@
 //! What a new leader distrusts if a worker may have died with the last one.
 
-use lazyjoin_model::{AttachOptions, Incarnation, Object, Url, Work};
+use lazyjoin_leader::Input;
+use lazyjoin_model::{AttachOptions, Incarnation, Object, Url, Work, WorkerId};
 use lazyjoin_protocol::objects::{ListedObject, StorageResponse};
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, JobOrder, Question};
 
@@ -64,6 +65,18 @@ fn the_scan_of_an_object_is_tried_in_a_child_if_a_worker_was_lost_with_the_leade
         begin_join(script);
     });
     lazyjoin_testbed::known_issue("Fatal files", "trusted", || assert!(isolated > 0, "trusted"));
+}
+
+/// Another program may have written to the table since the job first read it.
+#[test]
+fn a_table_is_inspected_in_a_child_once_a_worker_was_lost_at_that() {
+    let (mut script, inspector) = Script::inspecting(None);
+    assert_eq!(script.isolated, 0);
+    script.feed([Input::SessionEnded(WorkerId(inspector))]);
+    script.connect_as(inspector, Incarnation(2), Default::default());
+    script.witness_and_confirm();
+    script.read_slowly(2, 1);
+    assert_eq!(script.isolated, 1);
 }
 
 fn begin_join(script: &mut Script) {
