@@ -25,6 +25,8 @@ The foreign disks then count as empty ones, as the guarantees say.
 
 **Tests.** The case `foreign_disks_on_two_machines_of_three_do_not_replace_the_cluster_that_ran_on`, and `foreign_disks_do_not_outvote_a_coordinator_and_a_worker_that_have_run_on`, which was expected to fail.
 `a_cluster_that_was_formed_by_mistake_does_not_oust_the_one_whose_disks_return` guards against the first fix's fault.
+The quorum model's `foreign_disks.rs` tries both histories with three coordinators and up to four workers, each in every condition. It finds the bug if only disks count, or if the roster does not, and it finds the first fix's fault.
+The older search had passed that fix because its foreign cluster had no running node.
 
 ## Review
 

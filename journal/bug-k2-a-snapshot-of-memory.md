@@ -20,6 +20,8 @@ Taking every pause for a snapshot was considered, for hosts that advance both cl
 Clocks that leap more often than a bootstrap takes, 2 to 7 s, leave the cluster without a leader until they stop.
 
 **Tests.** The cases `a_worker_whose_clock_has_leapt_vouches_like_one_that_has_restarted` and `coordinators_whose_clocks_have_leapt_need_the_workers_as_after_a_restart` move the clocks of real processes. No machine was really resumed.
+The quorum model resumes any workers and coordinators with a step of 4 s, and asks the real `Clocks` whether they notice. It finds a loss if either kind ignores the step.
+That a process then drops its trust in its memory is code with I/O, which only those two cases run.
 
 ## What is left, and why
 

@@ -25,7 +25,20 @@ So the bootstrapper collects promises twice, the second time for the next number
 A restart there takes three more entries in the log. A bootstrap takes one more hello from each worker. The log has a new command.
 
 **Tests.** The case `a_witness_that_lost_its_promise_does_not_revive_a_replaced_coordinator` is broken with the roll call alone. The model's `a_witness_may_lose_its_promise_if_it_then_counts_as_moved` finds the loss if the worker counts in full.
-The model has no order of promises, so the second round rests on the argument, and on `a_standby_does_not_go_on_with_promises_that_it_has_heard_only_once`.
+`a_standby_does_not_go_on_with_promises_that_it_has_heard_only_once` shows that a real coordinator asks twice.
+
+**The second round turned out to be a second defence.** The model's `witnesses/rounds.rs` tries every order of promises, one lost promise, changes of the set and a commit, with the real `Round`.
+It was expected to find the race above with one round, and did not. To confirm A's move, B must witness a position that the standby's log lacks. So B objects when it promises, which the argument had overlooked.
+
+| Three workers | Both go on |
+|---|---|
+| the rule as it is | no, in 136,256 states |
+| one round | no, in 105,107 states |
+| a move is confirmed without leaving a position | no, in 16,577 states |
+| both of those | yes |
+| no `DoubtWitness` | yes |
+
+The round stays, since it costs only one hello, and the search covers only small clusters with one lost disk.
 
 ## The three that are left
 

@@ -18,7 +18,7 @@ use crate::message::{NodeState, Status};
 use crate::raft::{EpochInfo, LogId, RaftMembership, Snapshot, SnapshotMeta};
 use crate::rules::{
     BARE_MAJORITY_WAIT, BootstrapDecision, BootstrapObstacle, Epoch, Evidence, LISTEN_MIN,
-    LogHistory, Touch, choose_bootstrapper, detect_loss, doubtful_work, majority, may_lend,
+    LogHistory, Round, Touch, choose_bootstrapper, detect_loss, doubtful_work, majority, may_lend,
     missing_promises, more_than_majority, number_epoch,
 };
 use crate::store::{Disk, Stored, replay};
@@ -243,8 +243,7 @@ pub(crate) async fn await_start<M: StateMachine>(
     let (mut logged, began) = (None, Instant::now());
     let (mut ticked_at, mut borrower) = (began, Borrower::default());
     let mut together = ((Vec::new(), false), began);
-    let mut wanted: Option<(Promise, Instant)> = None;
-    let mut is_second_round = false;
+    let mut wanted: Option<(Round, Instant)> = None;
     loop {
         let since_last = std::mem::replace(&mut ticked_at, Instant::now()).elapsed();
         supervisor.note_listening(since_last.min(LISTENING_PER_TICK_MAX));
@@ -289,7 +288,7 @@ pub(crate) async fn await_start<M: StateMachine>(
         let at = if let Bootstrapper { at, .. } = decision { Some(at) } else { None };
         let missing = |promise| missing_promises(&evidence, at?, promise);
         let needs_promises = is_ready && missing(None).is_some();
-        wanted.take_if(|(promise, _)| !needs_promises || evidence.outbids(*promise));
+        wanted.take_if(|(round, _)| !needs_promises || evidence.outbids(round.promise));
         // A promise ends the epoch before, so none is asked for on the strength of old statuses.
         if needs_promises
             && evidence.wanted_promise().is_none()
@@ -298,17 +297,15 @@ pub(crate) async fn await_start<M: StateMachine>(
         {
             let Epoch(epoch) = next_epoch(&statuses, &evidence, None);
             let promise = Promise { cluster: log.cluster, epoch, token: rand::random() };
-            (wanted, is_second_round) = (Some((promise, Instant::now())), false);
+            wanted = Some((Round::first(promise), Instant::now()));
         }
         // An early promise may have been lost with its disk before the last one was given.
-        if let Some((first, _)) =
-            wanted.filter(|it| !is_second_round && missing(Some(it.0)).is_none())
-        {
-            let second = Promise { epoch: first.epoch + 1, ..first };
-            (wanted, is_second_round) = (Some((second, Instant::now())), true);
+        if let Some(second) = wanted.and_then(|(round, _)| round.next(&evidence, at?)) {
+            wanted = Some((second, Instant::now()));
         }
-        let promise = wanted.map(|it| it.0);
-        supervisor.ask_for_promise(wanted, promise.or(evidence.wanted_promise()));
+        let awaited = wanted.map(|(round, since)| (round.promise, since));
+        let promise = awaited.map(|it| it.0);
+        supervisor.ask_for_promise(awaited, promise.or(evidence.wanted_promise()));
         is_ready &= missing(promise).is_none();
         if evidence.reports.iter().any(|it| it.wanted.is_some_and(|it| it.1 > LISTEN_MIN))
             && let Some(silent) = missing(evidence.wanted_promise())

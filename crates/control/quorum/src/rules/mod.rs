@@ -24,7 +24,7 @@ pub use history::{Epoch, LogHistory, LogPosition};
 pub use loss::{StateLoss, detect_loss, has_outdated_members};
 pub use numbering::number_epoch;
 pub use open_work::doubtful_work;
-pub use promises::missing_promises;
+pub use promises::{Round, missing_promises};
 pub use renumbering::{remembered, renumbered};
 pub use roll_call::{leave_no_rival, missing_witnesses};
 pub(crate) use touch::{BACKLOG_TIME, BARE_MAJORITY_WAIT, Heard, Touch, more_than_majority};

@@ -13,6 +13,26 @@ use lazyjoin_model::{Address, Promise};
 
 use super::{Evidence, WorkerReport, is_vouched_for};
 
+/// One of the two rounds in which a bootstrapper collects promises.
+#[derive(Clone, Copy, Debug)]
+pub struct Round {
+    pub promise: Promise,
+    is_last: bool,
+}
+
+impl Round {
+    pub fn first(promise: Promise) -> Round {
+        Round { promise, is_last: false }
+    }
+
+    /// The second round, if this is the first and [lacks no promise](missing_promises).
+    pub fn next(self, evidence: &Evidence, at: usize) -> Option<Round> {
+        let is_due = !self.is_last && missing_promises(evidence, at, Some(self.promise)).is_none();
+        let promise = Promise { epoch: self.promise.epoch + 1, ..self.promise };
+        is_due.then_some(Round { promise, is_last: true })
+    }
+}
+
 /// The witnesses that have yet to give `promise`, unless an epoch may be bootstrapped without them from
 /// the log of the report with the index `at`, which [`choose_bootstrapper`](super::choose_bootstrapper) has chosen.
 pub fn missing_promises(

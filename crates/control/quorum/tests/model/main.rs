@@ -5,6 +5,7 @@
 //! runs the larger searches, and prints each one's size and each flaw's shortest trace.
 
 mod failures;
+mod foreign_disks;
 mod oracle;
 mod witnesses;
 mod world;

@@ -5,7 +5,8 @@
 //! [`past`] finds every history in which a commit is confirmed while workers come, go and miss
 //! positions, and the set of witnesses changes. [`outage`] then tries to bootstrap from each log that
 //! is too old for that commit, with every node in every condition: silent, still running, restarted,
-//! or back on an old, an empty or a foreign disk. A worker's address may also pass to a standby and
+//! resumed from a snapshot of its memory, or back on an old, an empty or a foreign disk.
+//! A worker's address may also pass to a standby and
 //! back, while the process that had it sleeps. And any number may stop, and be given up by an operator.
 
 mod outage;
@@ -13,6 +14,7 @@ mod past;
 mod ran_on;
 mod release_0_1;
 mod roll_call;
+mod rounds;
 
 use outage::Loss;
 
@@ -28,6 +30,8 @@ struct Bounds {
     moves: usize,
     /// How many workers may stop and be given up, so that the witnesses change without them.
     stops: usize,
+    /// Whether nodes may be resumed from snapshots of their memory.
+    has_snapshots: bool,
     flaw: Option<Flaw>,
 }
 
@@ -58,6 +62,9 @@ enum Flaw {
     ForgetMovesAtEveryChange,
     /// A process that has run on vouches from memory, wherever it runs.
     VouchFromAnyPlace,
+    /// A process takes its memory for proof although its clock has leapt.
+    WorkerIgnoresALeap,
+    CoordinatorIgnoresALeap,
     IgnoreRunningCoordinators,
     /// A seat counts as vacant although a log has filled it.
     IgnoreTheSuccessor,
@@ -78,6 +85,7 @@ const SMALL: Bounds = Bounds {
     changes: 2,
     moves: 0,
     stops: 0,
+    has_snapshots: false,
     flaw: None,
 };
 /// The fewest workers of which a bootstrap need not hear all, if they have restarted.
@@ -127,6 +135,16 @@ fn every_part_of_the_rule_for_moves_is_needed() {
     use Flaw::*;
     for flaw in [ConfirmAsIfNoneHadMoved, ForgetMovesAtEveryChange, VouchFromAnyPlace] {
         assert!(search(Bounds { flaw: Some(flaw), ..MOVING }).is_some(), "{flaw:?}");
+    }
+}
+
+#[test]
+fn nothing_confirmed_is_lost_if_nodes_that_are_resumed_from_snapshots_heed_their_clocks() {
+    let bounds = Bounds { changes: 1, has_snapshots: true, ..SMALL };
+    assert!(search(Bounds { changes: 0, ..bounds }).is_none());
+    assert!(search(Bounds { coordinators: 1, ..bounds }).is_none());
+    for flaw in [Flaw::WorkerIgnoresALeap, Flaw::CoordinatorIgnoresALeap] {
+        assert!(search(Bounds { flaw: Some(flaw), changes: 0, ..bounds }).is_some(), "{flaw:?}");
     }
 }
 

@@ -1,8 +1,9 @@
 //! Puts every node in every condition, and asks the real rule whether an old log may be used.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime};
 
-use lazyjoin_model::{Address, ClusterId, Place, WitnessSets};
+use lazyjoin_model::{Address, Clocks, ClusterId, Place, WitnessSets};
 use lazyjoin_quorum::rules::{
     BootstrapDecision, Epoch, Evidence, LISTEN_MAX, LogHistory, LogPosition, LogReport,
     WorkerReport, choose_bootstrapper, majority,
@@ -31,6 +32,8 @@ enum Condition {
     Sleeper,
     /// The same in another place.
     SleeperElsewhere,
+    /// A process whose memory and disk have gone back to before the commit. It counts as an old disk too.
+    Resumed,
     EmptyDisk,
     /// The disk of a younger cluster on the same addresses, with witnesses of its own.
     ForeignDisk,
@@ -39,7 +42,16 @@ use Condition::*;
 
 impl Condition {
     fn is_old(self) -> bool {
-        matches!(self, OldDisk | Sleeper | SleeperElsewhere)
+        matches!(self, OldDisk | Sleeper | SleeperElsewhere | Resumed)
+    }
+
+    /// Whether it was resumed, and cannot tell. Its wall clock has made the least step that the guarantees assume.
+    fn is_resumed_unawares(self, ignores_leaps: bool) -> bool {
+        self == Resumed && {
+            let saved = Clocks { monotonic: Instant::now(), wall: SystemTime::UNIX_EPOCH };
+            let resumed = Clocks { wall: saved.wall + Duration::from_secs(4), ..saved };
+            ignores_leaps || !resumed.have_leapt_since(saved)
+        }
     }
 }
 
@@ -59,13 +71,16 @@ pub struct Loss {
 pub fn find_loss(bounds: &Bounds, exposure: &Exposure) -> Option<Loss> {
     // A majority has the commit. More copies would only give the rule more to go by.
     let has_commit = (0..bounds.coordinators).map(|at| at < majority(bounds.coordinators));
-    let all = [Silent, Running, StillInItsEpoch, Restarted, OldDisk, EmptyDisk, ForeignDisk];
+    let mut all =
+        vec![Silent, Running, StillInItsEpoch, Restarted, OldDisk, EmptyDisk, ForeignDisk];
+    all.extend(bounds.has_snapshots.then_some(Resumed));
     let seated = bounds.coordinators - usize::from(bounds.seat == Seat::Vacated);
     let mut quorums = assignments(has_commit.take(seated).map(|it| (it, ())), &all);
     quorums.retain(|it| bounds.seat != Seat::Refilled || it.iter().any(|node| node.1 == Silent));
     let roles = exposure.workers.iter().map(|it| (it.knows_better, it));
     let mut conditions = vec![Silent, Running, Restarted, OldDisk, EmptyDisk, ForeignDisk];
     conditions.extend([Sleeper, SleeperElsewhere].into_iter().filter(|_| bounds.moves > 0));
+    conditions.extend(bounds.has_snapshots.then_some(Resumed));
     let mut fleets = assignments(roles, &conditions);
     fleets.retain(|fleet| {
         fleet.iter().zip(&exposure.workers).all(|(node, it)| {
@@ -177,7 +192,8 @@ fn loses_the_commit(
             _ => sets.map(name),
         },
         places: settled.clone().map(|at| (name(&at), Place(0))).collect(),
-        has_caught_up: node.1 == Running,
+        has_caught_up: node.1 == Running
+            || node.1.is_resumed_unawares(bounds.flaw == Some(Flaw::CoordinatorIgnoresALeap)),
         workers: heard.clone().collect(),
         listened: LISTEN_MAX,
         ..LogReport::default()
@@ -218,6 +234,7 @@ fn worker_report(bounds: &Bounds, (is_ahead, condition): Node) -> Option<WorkerR
         position: state.map(|(cluster, position)| position.in_cluster(cluster)),
         promise: None,
         is_from_memory: matches!(condition, Running | Sleeper | SleeperElsewhere)
+            || condition.is_resumed_unawares(bounds.flaw == Some(Flaw::WorkerIgnoresALeap))
             || bounds.flaw == Some(Flaw::DiskVouchesLikeMemory),
         place: Place(u32::from(
             condition == SleeperElsewhere && bounds.flaw != Some(Flaw::VouchFromAnyPlace),
