@@ -108,6 +108,7 @@ pub fn step(world: &mut World) {
             env.reach(Milestone::JoinSubmitted);
         }
         let ticket = env.history.record_request(request.clone(), env.now);
+        env.reach(Milestone::RefreshSubmitted(env.history.refreshes.len()));
         if !matches!(request, Request::Job { .. } | Request::Retirement(_)) {
             trace!(env, "term {} <- client {ticket:?} {request:?}", term.number);
         }

@@ -28,6 +28,13 @@ pub struct Content {
     pub origin: Option<Origin>,
 }
 
+impl Content {
+    /// Whether these are its statistics, but for the rows that a refresh has struck.
+    pub fn has(&self, stats: FileStats) -> bool {
+        stats.rows <= self.stats.rows && self.stats == FileStats { rows: self.stats.rows, ..stats }
+    }
+}
+
 /// How much of the hot key a file has. There is one hot key, which all tables share.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Skew {
@@ -75,6 +82,8 @@ impl Origin {
 pub struct FilePart {
     pub file: Rc<Content>,
     pub part: Part,
+    /// The share of its bytes that the scan kept, if a stage of a refresh wanted only some. None has the hot key.
+    pub kept: Option<f64>,
 }
 
 /// The statistics of a file with this many bytes of rows. The checksum's lowest bits give the
@@ -103,7 +112,7 @@ pub fn schema() -> Schema {
 
 impl FilePart {
     pub fn bytes(&self) -> f64 {
-        self.file.stats.bytes as f64 / f64::from(self.part.count)
+        self.file.stats.bytes as f64 / f64::from(self.part.count) * self.kept.unwrap_or(1.0)
     }
 
     pub fn bytes_in(&self, partitions: Span, descriptor: &JobDescriptor) -> f64 {
@@ -116,7 +125,7 @@ impl FilePart {
     }
 
     pub fn hot_weight_in(&self, partitions: Span, descriptor: &JobDescriptor) -> f64 {
-        let weight = self.file.skew.weight / f64::from(self.part.count);
+        let weight = self.skew().weight / f64::from(self.part.count);
         if partitions.contains(hot_partition(descriptor)) { weight } else { 0.0 }
     }
 
@@ -159,13 +168,17 @@ impl FilePart {
         }
     }
 
+    fn skew(&self) -> Skew {
+        if self.kept.is_some() { Skew::default() } else { self.file.skew }
+    }
+
     fn rows(&self) -> u64 {
         self.file.stats.rows / u64::from(self.part.count)
     }
 
     /// The fraction of the part's bytes that lie in the partitions before `end`.
     fn share_before(&self, end: u32, descriptor: &JobDescriptor) -> f64 {
-        let hot = self.file.skew.share;
+        let hot = self.skew().share;
         let even = (1.0 - hot) * f64::from(end) / f64::from(descriptor.extent.partitions);
         if hot > 0.0 && hot_partition(descriptor) < end { even + hot } else { even }
     }

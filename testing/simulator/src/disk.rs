@@ -49,7 +49,7 @@ impl Disk {
 
     /// Whether the disk has this very file, undamaged.
     pub fn has_sound(&self, location: &Location, stats: FileStats) -> bool {
-        self.file(location).is_some_and(|file| file.content.stats == stats && !file.is_damaged)
+        self.file(location).is_some_and(|file| file.content.has(stats) && !file.is_damaged)
     }
 
     pub fn destroy(&mut self, segment: SegmentId, now: Duration) {

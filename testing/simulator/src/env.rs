@@ -45,6 +45,10 @@ pub enum Milestone {
     /// commit.
     HoldersAsked,
     CommitProposed,
+    /// Clients have submitted so many refreshes.
+    RefreshSubmitted(usize),
+    /// After that, a worker links the files that a refresh is about to commit.
+    LinksAsked(usize),
     /// The log has so many entries.
     Logged(u64),
 }

@@ -99,9 +99,15 @@ impl Term {
 
     fn handle(&mut self, input: Input, env: &mut Environment) {
         let before = self.leader.catalog().sequence();
+        let running = self.leader.catalog().jobs().all_running().iter();
+        let refreshes = running.filter(|job| job.refresh.is_some());
+        let refreshes = Vec::from_iter(refreshes.map(|job| job.request.name.clone()));
         self.leader.handle_and_analyze(env.now - self.started_at, input);
         let is_connected = |worker| self.sessions.contains_key(&worker);
         oracle::check_new_holders(self.leader.catalog(), before, is_connected, env);
+        for refresh in &refreshes {
+            oracle::check_unchanged_holders(self.leader.catalog(), refresh, is_connected, env);
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS,
-    PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS,
-    TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
+    PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, REFRESH_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep,
+    TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -114,6 +114,13 @@ fn every_promise_holds_while_ephemeral_workers_come_and_go() {
 fn every_promise_holds_for_each_stage_of_a_query() {
     let paths = ["a stage was run again", "failed: Cancelled", "Join committed"];
     keeps_every_promise(QUERY_SEEDS.start, 200, &paths);
+}
+
+#[test]
+fn every_kind_of_refresh_succeeds_only_with_two_sound_copies_while_workers_die() {
+    let kinds = ["was full", "was incremental", "was unchanged"];
+    let stages = ["ended: Tally", "ended: Strike", "ended: Keys", "ended: LoneJoin"];
+    keeps_every_promise(REFRESH_SEEDS.start, 400, &[&kinds[..], &stages].concat());
 }
 
 /// Most of the table has one key, and lies with two of four workers whose links are slow.

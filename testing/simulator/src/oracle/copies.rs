@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
-    FailureDomain, JobRequest, Redundancy, SegmentId, Site, Tenure, Work, WorkerId,
+    FailureDomain, JobRequest, Outcome, Redundancy, SegmentId, Site, Table, Tenure, Work, WorkerId,
 };
 
 use super::Promise;
@@ -48,8 +48,8 @@ pub(super) fn check_rule(world: &mut World, request: &JobRequest, rule: Redundan
     }
 }
 
-/// Called as a leader decides, with its catalog's sequence from before. A load, an attach, a join or a
-/// stage that has just succeeded must name no holder whose connection that leader has seen end.
+/// Called as a leader decides, with its catalog's sequence from before. A load, an attach, a join, a refresh
+/// or a stage that has just succeeded must name no holder whose connection that leader has seen end.
 pub fn check_new_holders(
     catalog: &Catalog,
     before: u64,
@@ -63,6 +63,29 @@ pub fn check_new_holders(
     for file in new.flat_map(|version| version.table.all_files()) {
         if let Some(holder) = file.holders.iter().find(|&&holder| !is_connected(holder)) {
             env.violate(Promise::Durable, format!("{} counts on the lost {holder}", file.location));
+        }
+    }
+}
+
+/// The same for a refresh that was running before. If it has just found its table unchanged, the holders that
+/// are still connected must be enough.
+pub fn check_unchanged_holders(
+    catalog: &Catalog,
+    refresh: &str,
+    is_connected: impl Fn(WorkerId) -> bool,
+    env: &mut Environment,
+) {
+    let Some((job, Some(Outcome::Committed(summary)))) = catalog.jobs().named(refresh) else {
+        return;
+    };
+    let table = summary.unchanged_version().and_then(|it| catalog.tables().table(it));
+    for file in table.into_iter().flat_map(Table::all_files) {
+        let holders = file.holders.iter().filter(|&&holder| is_connected(holder));
+        if !survives(job.redundancy, holders.map(|&it| &catalog.roster()[it].site)) {
+            env.violate(
+                Promise::Durable,
+                format!("{} is left with too few holders", file.location),
+            );
         }
     }
 }

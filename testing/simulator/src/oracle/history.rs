@@ -19,6 +19,7 @@ use super::deadline;
 use crate::data::{Content, RowSetId};
 
 /// A value, and the virtual time at which it was recorded.
+#[derive(Clone)]
 pub struct Timed<T> {
     pub value: T,
     pub at: Duration,
@@ -82,8 +83,10 @@ pub struct History {
     /// The copies that a leader has asked to have read after it committed their job. Only those
     /// become `verified`, since what was read for the commit justifies no later trim.
     pub to_verify: BTreeSet<(SegmentId, usize)>,
-    /// The copies that were read in full, for whatever reason.
-    pub read: BTreeSet<(SegmentId, usize)>,
+    /// When each copy was last read in full and found sound, for whatever reason.
+    pub read_at: BTreeMap<(SegmentId, usize), Duration>,
+    /// By name: when a client first submitted each refresh.
+    pub refreshes: BTreeMap<String, Duration>,
     /// The copies, as segment and host, whose trim is logged and which may therefore be deleted.
     pub(super) trimmed: BTreeSet<(SegmentId, usize)>,
     /// Jobs whose client died.
@@ -136,6 +139,11 @@ impl History {
 
     pub fn record_written(&mut self, id: SegmentId, content: Rc<Content>, now: Duration) {
         self.written.entry(id).or_default().push(Timed { value: content, at: now });
+    }
+
+    pub fn record_linked(&mut self, from: SegmentId, to: SegmentId) {
+        let written = self.written[&from].clone();
+        self.written.entry(to).or_insert(written);
     }
 
     pub fn stats_of(&self, id: SegmentId) -> FileStats {
@@ -267,6 +275,11 @@ impl History {
     }
 
     pub fn record_request(&mut self, request: Request, now: Duration) -> Ticket {
+        if let Request::Submit(job) = &request
+            && job.is_refresh()
+        {
+            self.refreshes.entry(job.name.clone()).or_insert(now);
+        }
         self.requests.push(Timed { value: request, at: now });
         Ticket(self.requests.len() as u64 - 1)
     }

@@ -97,7 +97,7 @@ fn has_slow_repair(world: &World, idle: Duration) -> bool {
             && !survives(redundancy, sites.into_iter())
     };
     let is_due = |it: &Version| {
-        it.redundancy.is_some_and(|rule| it.table.files.iter().any(|file| is_slow(rule, file)))
+        it.redundancy.is_some_and(|rule| it.table.all_files().any(|file| is_slow(rule, file)))
     };
     idle + 2 * REST_MIN > SETTLING_MAX && catalog.tables().versions().any(is_due)
 }
@@ -151,7 +151,7 @@ fn has_whole_hot_key(world: &World, job: &Job) -> bool {
 }
 
 fn is_joining(job: &Job) -> bool {
-    job.join.is_some() && !job.awaits_earlier()
+    job.join.is_some() && !job.awaits_earlier() && job.refresh.is_none()
 }
 
 /// Counts a join as active while it waits behind other jobs.
@@ -190,7 +190,7 @@ fn record_giving_way(world: &mut World) {
 fn stuck_join(world: &World) -> Option<Violation> {
     let (history, jobs) = (&world.env.history, world.quorum.catalog.jobs().all_running());
     let awaits_stage = |job: &Job| {
-        job.awaits_earlier() && jobs.iter().any(|it| it.stage.is_some_and(|of| of.parent == job.id))
+        !is_joining(job) && jobs.iter().any(|it| it.stage.is_some_and(|of| of.parent == job.id))
     };
     let stuck = jobs.iter().filter(|job| job.join.is_some() && !awaits_stage(job)).find(|job| {
         let job_active_at = history.job_active_at.get(&job.id).copied().unwrap_or_default();
@@ -205,7 +205,7 @@ fn stuck_join(world: &World) -> Option<Violation> {
 fn pending_cleanup(world: &World) -> Option<Violation> {
     let tables = world.quorum.catalog.tables();
     let acted_at = world.env.history.leader_acted_at.max(world.env.history.disturbed_at);
-    let mut files = tables.versions().flat_map(|it| it.table.files.iter().map(move |f| (it, f)));
+    let mut files = tables.versions().flat_map(|it| it.table.all_files().map(move |f| (it, f)));
     let is_leader_busy = has_no_lingering_fault(world) && world.env.now < acted_at + REST_MIN;
     (files.find_map(|(version, file)| wrong_copies(world, version, file)))
         .or_else(|| {

@@ -23,7 +23,7 @@ use lazyjoin_catalog::{
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{DataLoss, JobId, Outcome, ResourceUse, SegmentId, Work, WorkerId};
 
-pub use self::copies::{check_new_holders, check_trimming};
+pub use self::copies::{check_new_holders, check_trimming, check_unchanged_holders};
 use self::history::Timed;
 pub use self::history::{ComputeUnit, History};
 use crate::env::{Environment, Milestone, trace, variant};
@@ -67,6 +67,7 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     let ending = match command {
         Command::Job(JobCommand::Fail(job, _))
         | Command::Stage(StageCommand::EndStage { job, .. })
+        | Command::Stage(StageCommand::LeaveUnchanged { job, .. })
         | Command::Object(ObjectCommand::Settle { job, .. }) => Some(job),
         _ => command.publishes(),
     };
@@ -171,6 +172,9 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     match catalog.jobs().named(&job.request.name).and_then(|(_, outcome)| outcome).cloned() {
         Some(Outcome::Committed(summary)) => {
             env.count(format!("ending: {work} committed"));
+            if let Some(refreshed) = &summary.refresh {
+                env.count(format!("ending: a refresh was {}", refreshed.kind));
+            }
             count_causes(&summary.resources, env);
             results::check_table(world, &job, &summary);
         }

@@ -112,9 +112,13 @@ fn is_true_of_job(world: &World, status: &JobStatus, sent_at: Duration) -> bool 
                 logged == Some(told)
                     && ended.is_some_and(|end| is_witnessed(world, told, end.value))
                     // From now on no read may leave its table out.
-                    && (!matches!(told, Outcome::Committed(_))
-                        || job.request.destination().is_some()
-                        || was_current(world, &job.request.into, Some(job.id), Duration::ZERO))
+                    && match told {
+                        Outcome::Committed(summary) if job.request.destination().is_none() => {
+                            let version = summary.unchanged_version().unwrap_or(job.id);
+                            was_current(world, &job.request.into, Some(version), Duration::ZERO)
+                        }
+                        _ => true,
+                    }
             }
         }
 }

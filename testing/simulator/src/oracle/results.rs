@@ -1,10 +1,12 @@
-//! Checks that a table that has just been published is right, and is safely stored.
+//! Checks that a table that has just been published, or found unchanged, is right, and is safely stored.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::Job;
-use lazyjoin_model::{FileStats, JobId, Redundancy, Side, Sides, Summary, Table, TableFile, Work};
+use lazyjoin_model::{
+    FileStats, JobId, Location, Redundancy, Side, Sides, Summary, Table, TableFile, Work, WorkerId,
+};
 
 use super::Promise;
 use super::copies::survives;
@@ -14,12 +16,14 @@ use crate::world::World;
 
 pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
     let version = world.quorum.catalog.tables().named(&job.request.into);
-    let verdict = match version.map(|it| &it.table).filter(|table| table.job == job.id) {
+    let made_by = summary.unchanged_version().unwrap_or(job.id);
+    let verdict = match version.map(|it| &it.table).filter(|table| table.job == made_by) {
         None if job.request.destination().is_some() => check_written(world, job),
         None => Err((Promise::Final, "a committed table is not there".into())),
         Some(table) => match &job.request.work {
             Work::Attach { folder, options } => {
                 check_attached(world, table, folder, options.min_copies, summary)
+                    .and_then(|()| check_input_holders(world, table))
             }
             Work::Load { .. } | Work::Join(_) => check_stored(world, table, job),
         },
@@ -77,6 +81,26 @@ fn check_attached(
     Ok(())
 }
 
+/// Each attached file must have a holder, and each holder must have had it. A fault may since have taken it.
+fn check_input_holders(world: &World, table: &Table) -> Verdict {
+    for TableFile { location, stats, holders, .. } in &table.files {
+        let had = |&holder: &WorkerId| {
+            let host = host_at(&world.quorum.catalog.roster()[holder].address);
+            let mut lost = world.env.history.lost_inputs_of.get(&host).into_iter().flatten();
+            world.hosts[host]
+                .hardware
+                .disk
+                .file(location)
+                .is_some_and(|it| it.content.stats == *stats)
+                || lost.any(|path| matches!(location, Location::Input(own) if own == path))
+        };
+        if holders.is_empty() || !holders.iter().all(had) {
+            return Err((Promise::Durable, format!("{location} is not where it was attached")));
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn check_stored(world: &World, table: &Table, job: &Job) -> Verdict {
     let history = &world.env.history;
     let written = |file: &TableFile| match file
@@ -85,15 +109,18 @@ pub(super) fn check_stored(world: &World, table: &Table, job: &Job) -> Verdict {
         .and_then(|id| history.written.get(&id))
         .map(Vec::as_slice)
     {
-        Some([once]) if once.value.stats == file.stats => Ok(once),
+        Some([once]) if once.value.stats == as_written(file) => Ok(once),
         _ => Err((Promise::Exact, format!("{} was not written once", file.location))),
     };
-    let written: Vec<_> = table.files.iter().map(written).collect::<Result<_, _>>()?;
+    let written: Vec<_> = table.all_files().map(written).collect::<Result<_, _>>()?;
     let finished_at = written.iter().map(|it| it.at).max().unwrap_or_default();
-    for file in &table.files {
+    for file in table.all_files() {
         check_copies(world, file, job, finished_at)?;
     }
-    let Some(inputs) = history.inputs.get(&job.id) else { return Ok(()) };
+    // A refresh's cells were checked as each of its stages ended.
+    let Some(inputs) = history.inputs.get(&job.id).filter(|_| job.refresh.is_none()) else {
+        return Ok(());
+    };
     let origins = Vec::from_iter(written.iter().flat_map(|it| &it.value.origin));
     let is_whole = matches!(&job.request.work, Work::Join(it) if it.spec.steps.keeps_keys_whole);
     let partitions: u32 = origins.iter().map(|it| it.partitions.len()).sum();
@@ -119,17 +146,22 @@ fn check_written(world: &World, job: &Job) -> Verdict {
 }
 
 /// A copy can vanish just after it is confirmed. But it must have been there, and synced, when
-/// the last file was finished or later. For a join, its holder must also have read it again.
+/// the last file was finished or later. Its holder must also have read it again. For a refresh, which may
+/// keep old files, both must be true of a time after its submission.
 fn check_copies(world: &World, file: &TableFile, job: &Job, finished_at: Duration) -> Verdict {
     let (roster, id) = (world.quorum.catalog.roster(), file.location.segment().expect("stored"));
+    let history = &world.env.history;
+    let since = history.refreshes.get(&job.request.name).copied().unwrap_or_default();
     let members = BTreeSet::from_iter(&file.holders).into_iter().map(|&it| &roster[it]);
     let true_holders = members.filter(|member| {
         let host = host_at(&member.address);
         let disk = &world.hosts[host].hardware.disk;
-        let was_there =
-            disk.store.get(&id).is_some_and(|it| it.is_synced && it.content.stats == file.stats)
-                || disk.destroyed.get(&id).is_some_and(|&at| at >= finished_at);
-        was_there && (job.join.is_none() || world.env.history.read.contains(&(id, host)))
+        let was_there = disk
+            .store
+            .get(&id)
+            .is_some_and(|it| it.is_synced && it.content.stats == as_written(file))
+            || disk.destroyed.get(&id).is_some_and(|&at| at >= finished_at.max(since));
+        was_there && history.read_at.get(&(id, host)).is_some_and(|&at| at >= since)
     });
     let is_durable = (job.redundancy != Redundancy::OneCopy || world.quorum.keeps_one_copy)
         && survives(job.redundancy, true_holders.map(|member| &member.site));
@@ -137,6 +169,10 @@ fn check_copies(world: &World, file: &TableFile, job: &Job, finished_at: Duratio
         true => Ok(()),
         false => Err((Promise::Durable, format!("{id} was committed with too few copies"))),
     }
+}
+
+fn as_written(file: &TableFile) -> FileStats {
+    FileStats { rows: file.stats.rows + file.deleted_rows(), ..file.stats }
 }
 
 type Verdict = Result<(), (Promise, String)>;

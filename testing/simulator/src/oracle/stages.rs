@@ -1,5 +1,6 @@
 //! Follows a query through its stages. Each must read exactly the user's tables as they were at the
-//! submission, or what the stages of that name have last made.
+//! submission, or what the stages of that name have last made. Of a refresh's stages, only the full join
+//! must. Each other must read what its plan names.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,7 @@ use lazyjoin_refresh::Purpose;
 
 use super::history::Timed;
 use super::{Promise, deadline, results};
+use crate::env::variant;
 use crate::host::host_at;
 use crate::world::World;
 
@@ -41,6 +43,9 @@ pub(super) fn follow(world: &mut World, command: &StageCommand, ended: Option<&J
         }
         (StageCommand::EndStage { .. }, Some(job)) => {
             let table = world.quorum.catalog.tables().table(job.id).expect("it has been made");
+            if let Some(of) = job.stage {
+                world.env.count(format!("path: a stage ended: {}", variant(&of.purpose)));
+            }
             if let Some(Purpose::Earlier(at)) = job.stage.map(|of| of.purpose) {
                 let key = (job.request.name.clone(), at);
                 let stored = Timed { value: stored_files(world, table), at: world.env.now };
@@ -102,13 +107,25 @@ fn record_start(world: &mut World, id: JobId) {
         }
         Ok::<_, &String>(if own.spec.steps.reads(side) { all } else { Vec::new() })
     });
-    match inputs {
+    match planned_inputs(world, &job).map_or(inputs, Ok) {
         Ok(inputs) => _ = world.env.history.inputs.insert(id, inputs),
         Err(name) => {
             world.env.violate(Promise::Exact, format!("`{name}` is read before it is made"))
         }
     }
     deadline::record_submitted(world, &job);
+}
+
+/// The files that a stage of a refresh was planned to read, unless it must read both tables whole.
+fn planned_inputs(world: &World, job: &Job) -> Option<Sides<Vec<FileStats>>> {
+    let (catalog, of, plan) = (&world.quorum.catalog, job.stage?, &job.join.as_ref()?.plan);
+    let course = catalog.jobs().running(of.parent)?.refresh.as_ref()?.course.as_ref()?;
+    (of.purpose != Purpose::Join || course.full.is_none()).then(|| {
+        Sides::from_fn(|side| {
+            let table = catalog.tables().table(plan.inputs[side]).expect("inputs are kept");
+            plan.splits[side].iter().map(|split| table.files[split.file as usize].stats).collect()
+        })
+    })
 }
 
 fn files(table: &Table) -> Vec<FileStats> {

@@ -15,6 +15,7 @@ use lazyjoin_worker::pulling::Pulling;
 use rand::Rng;
 
 use super::activities::{Activity, ActivityKind};
+use super::stages;
 use super::transfers::Payload;
 use crate::data::{self, BYTES_PER_ROW, Content, FilePart, Origin, Skew};
 use crate::disk::File;
@@ -137,7 +138,8 @@ impl Job {
         hardware: &Hardware,
         env: &mut Environment,
     ) -> Result<Scanned, Fault> {
-        let file_part = FilePart { file, part: scan.part };
+        let kept = self.descriptor.stage.as_ref().and_then(|it| stages::kept_share(it, scan));
+        let file_part = FilePart { file, part: scan.part, kept };
         let shrinkage = if scan.keys_only { HOT_ROWS_OVER_KEYS } else { 1 };
         let bytes = file_part.run_bytes_in(self.pass, &self.descriptor) / shrinkage;
         if held_bytes + bytes > hardware.spec.capacity.run_bytes_max {
@@ -148,6 +150,8 @@ impl Job {
         }
         let mut scanned = file_part.scanned(scan.split, self.pass, &self.descriptor);
         scanned.keys_only = scan.keys_only;
+        scanned.totals.stage =
+            self.descriptor.stage.as_ref().map(|it| stages::totals(it, scan, &file_part.file));
         if std::mem::take(corrupts_next) {
             scanned.totals.shipped += corrupt_checksum(self.descriptor.job, env);
         }
@@ -186,6 +190,12 @@ impl Job {
         Ok(())
     }
 
+    /// In a stage of a refresh, the task's sifted slice takes the room that the leader expected. There are no keys to sift by.
+    pub fn sifted_bytes(&self, task: SegmentId) -> Option<u64> {
+        let slice = self.tasks.get(&task)?.task.slice?;
+        (slice.is_sifted && self.descriptor.stage.is_some()).then_some(slice.bytes)
+    }
+
     /// The twin of `segment`, if this worker has written that and it came out the same.
     pub fn identical_twin(&self, segment: SegmentId, stats: FileStats) -> Option<SegmentId> {
         let is_identical = |open: &&OpenTask| {
@@ -211,9 +221,10 @@ impl Job {
             read[side].iter().map(|file_part| of(file_part, cover.partitions, descriptor)).sum()
         };
         let bytes = sum(Side::Left, FilePart::bytes_in) + sum(Side::Right, FilePart::bytes_in);
+        let bytes = bytes * stages::result_share(descriptor);
         let hot_rows =
             sum(Side::Left, FilePart::hot_weight_in) * sum(Side::Right, FilePart::hot_weight_in);
-        let hot_rows = if descriptor.spec.how.emits_pairs() { hot_rows as u64 } else { 0 };
+        let hot_rows = if stages::emits_pairs(descriptor) { hot_rows as u64 } else { 0 };
         let rows = result_bytes(bytes, 0) / BYTES_PER_ROW + hot_rows;
         if rows > open.task.result_rows_max {
             return Err(Fault::TooLarge { rows });
@@ -257,7 +268,7 @@ impl Job {
             input_checksums,
             matched_rows: Sides::default(),
             block_bytes,
-            classes: Default::default(),
+            classes: stages::classes(descriptor.stage.as_ref().map_or(0, |_| stats.rows)),
         })
     }
 }

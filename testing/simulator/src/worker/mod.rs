@@ -12,6 +12,7 @@
 mod activities;
 mod job;
 mod questions;
+mod stages;
 mod store;
 pub mod traffic;
 mod transfers;
@@ -702,10 +703,9 @@ impl Process {
         };
         match file {
             Ok(content) => {
-                hardware
-                    .disk
-                    .store
-                    .insert(segment, File { content, is_synced: false, is_damaged: false });
+                // A real worker syncs its draft before that replaces a link which a refresh has made meanwhile.
+                let is_synced = hardware.disk.store.get(&segment).is_some_and(|it| it.is_synced);
+                hardware.disk.store.insert(segment, File { content, is_synced, is_damaged: false });
                 self.activities.push(Activity::on_disk(ActivityKind::SyncCopy(segment), env));
             }
             Err(fault) => self.emit(Event::Copied(segment, Err(fault)), env),
@@ -719,11 +719,14 @@ impl Process {
         hardware: &Hardware,
     ) -> Result<(), Fault> {
         let job = self.jobs.get_mut(&id.job).expect("a job outlives its pulls");
-        let open = match self.transfers.pulling.is_slice(id) {
+        let is_slice = self.transfers.pulling.is_slice(id);
+        let member = is_slice.then(|| self.transfers.pulling.members_of(id).next()).flatten();
+        let bytes_max = member.and_then(|it| job.sifted_bytes(it)).unwrap_or(u64::MAX);
+        let open = match is_slice {
             true => job.slices.entry(id).or_default(),
             false => &mut job.tasks.get_mut(&id).expect("a task outlives its pulls").pulled,
         };
-        open.block_bytes += payload.bytes as u64;
+        open.block_bytes = (open.block_bytes + payload.bytes as u64).min(bytes_max);
         for side in Side::BOTH {
             open.read[side].append(&mut payload.file_parts[side]);
         }

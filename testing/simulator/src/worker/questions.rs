@@ -6,7 +6,7 @@ use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question, Sto
 
 use super::store::Store;
 use crate::data;
-use crate::env::Environment;
+use crate::env::{Environment, Milestone};
 use crate::host::{Condition, Hardware, host_at};
 
 pub fn answer(
@@ -61,13 +61,19 @@ pub fn answer(
                 let is_sound = store.confirm(id, stats, hardware, env);
                 let (history, copy) =
                     (&mut env.history, is_sound.then_some((id, hardware.spec.number)));
-                history.read.extend(copy);
+                history.read_at.extend(copy.map(|it| (it, env.now)));
                 history.verified.extend(copy.filter(|it| history.to_verify.contains(it)));
                 !is_sound
             });
             Ok(Answer::MissingCopies(segments.into_iter().map(|(id, _)| id).collect()))
         }
-        Question::Adopt(_) => unreachable!("no join is a refresh"),
+        Question::Adopt(mut links) => {
+            env.reach(Milestone::LinksAsked(env.history.refreshes.len()));
+            hardware.try_write(env).map(|()| {
+                links.retain(|&link| !store.adopt(link, hardware, env));
+                Answer::MissingCopies(links.into_iter().map(|link| link.to).collect())
+            })
+        }
         Question::VerifyInputs(files) => {
             let is_sound = |(path, stats)| hardware.disk.has_sound(&Location::Input(path), stats);
             Ok(Answer::InputsVerified(files.into_iter().map(is_sound).collect()))

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use lazyjoin_model::{FileStats, JobId, Location, SegmentId};
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::Link;
 
 use crate::data::Content;
 use crate::env::Environment;
@@ -53,9 +54,25 @@ impl Store {
         if let Some(id) = location.segment().filter(|id| !self.deleted_jobs.contains(&id.job)) {
             hardware.disk.destroy(id, env.now);
             self.confirmed.remove(&id);
+            // Another name with these contents may be a link to the same file.
+            let is_alike =
+                |other: &_| hardware.disk.store.get(other).is_some_and(|it| it.content.has(stats));
+            self.confirmed.retain(|other| fault == Fault::Missing || !is_alike(other));
             self.lost.push(id);
         }
         Err(fault)
+    }
+
+    /// Gives a file a second name, and returns whether it has that now.
+    pub fn adopt(&mut self, link: Link, hardware: &mut Hardware, env: &mut Environment) -> bool {
+        let Link { from, to, stats } = link;
+        if !self.deleted_jobs.contains(&to.job) && self.confirm(from, stats, hardware, env) {
+            let file = hardware.disk.store[&from].clone();
+            hardware.disk.store.insert(to, file);
+            self.confirmed.insert(to);
+            env.history.record_linked(from, to);
+        }
+        self.confirm(to, stats, hardware, env)
     }
 
     /// Returns whether the worker can confirm that it has this segment, and syncs it if so. As in a

@@ -25,6 +25,9 @@ pub(crate) struct Outbox {
     /// A number for each session that no other has had in this term.
     session_numbers: BTreeMap<WorkerId, u64>,
     sessions_begun: u64,
+    /// The workers that a job has told to abandon a copy of this committed version's files. It may land all
+    /// the same, so maintenance sweeps there.
+    pub abandoned_copies: Vec<(JobId, WorkerId)>,
 }
 
 /// Why a question was asked, which decides the part of the leader that gets the answer.

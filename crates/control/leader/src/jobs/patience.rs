@@ -49,16 +49,18 @@ impl<'a> Patience<'a> {
     }
 
     pub fn is_worth_waiting_for(self, file: &TableFile) -> bool {
-        self.is_readable(file) || file.holders.iter().any(|&holder| self.waits_for(holder))
+        is_object(file)
+            || file.holders.iter().any(|&it| self.fleet.is_live(it) || self.waits_for(it))
     }
 
     /// Whether a job that has waited in vain for its whole stall timeout should make the file again.
+    /// A holder that serves no other worker is then as good as none.
     pub fn is_worth_remaking(self, file: &TableFile) -> bool {
-        !self.is_worth_waiting_for(file) || (self.can_store && !self.is_readable(file))
+        let is_served = is_object(file) || file.holders.iter().any(|&it| self.fleet.delivers(it));
+        !self.is_worth_waiting_for(file) || (self.can_store && !is_served)
     }
+}
 
-    fn is_readable(self, file: &TableFile) -> bool {
-        matches!(file.location, Location::Object(_))
-            || file.holders.iter().any(|&holder| self.fleet.is_live(holder))
-    }
+fn is_object(file: &TableFile) -> bool {
+    matches!(file.location, Location::Object(_))
 }

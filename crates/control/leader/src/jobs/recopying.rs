@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{Policy, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::Heartbeat;
+use lazyjoin_protocol::session::{Heartbeat, Order};
 use lazyjoin_scheduler::{Copies, Shares, Step};
 
 use crate::cluster::views::Director;
@@ -22,7 +22,7 @@ impl Recopying {
     pub fn review(&mut self, mut steps: Vec<Step>, cluster: &mut Director) {
         let (roster, shares) = (cluster.catalog().roster(), Shares::new(Policy::Lazy));
         self.copies.review(cluster.fleet, roster, &shares, &mut steps);
-        steps.into_iter().for_each(|step| cluster.carry_out(step));
+        carry_out(steps, cluster);
     }
 
     /// Returns whether the heartbeat shows progress. A copy may take longer than the stall timeout,
@@ -47,7 +47,19 @@ impl Recopying {
     ) -> bool {
         let (mut steps, is_copied) = (Vec::new(), result.is_ok());
         self.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
-        steps.into_iter().for_each(|step| cluster.carry_out(step));
+        carry_out(steps, cluster);
         is_copied
+    }
+}
+
+/// A job's own files are swept after its commit. Those of an unchanged table are not.
+fn carry_out(steps: Vec<Step>, cluster: &mut Director) {
+    for step in steps {
+        if let Step::Order(worker, Order::AbandonCopy(segment)) = step
+            && cluster.catalog().tables().version(segment.job).is_some()
+        {
+            cluster.outbox.abandoned_copies.push((segment.job, worker));
+        }
+        cluster.carry_out(step);
     }
 }

@@ -207,6 +207,9 @@ impl Maintenance {
     pub fn review(&mut self, cluster: &mut Director) {
         let now = cluster.fleet.now();
         let is_listing = |topic: &Topic| matches!(topic, Topic::Inventory(_));
+        for (job, worker) in cluster.outbox.abandoned_copies.drain(..) {
+            self.sweep_soon(job, worker, now);
+        }
         for ((job, worker), _) in self.sweeps.extract_if(.., |_, at| *at <= now) {
             cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
         }

@@ -116,9 +116,11 @@ impl CommitVerification {
             && self.readings.get(&holder).is_some_and(|&readings| readings <= READINGS_MAX)
     }
 
-    /// The holder's copy is gone. One that takes its place has yet to be read.
+    /// The holder's copy is gone. One that takes its place has yet to be read, even if the open question
+    /// named it: the answer that calls a copy missing is taken only after this.
     pub fn lost(&mut self, holder: WorkerId, segment: SegmentId) {
         self.read.entry(holder).or_default().0.remove(&segment);
+        self.asked.entry(holder).and_modify(|(asked, _)| asked.retain(|&it| it != segment));
     }
 
     /// The holder has answered. Returns whether that was about all of its copies.
@@ -149,6 +151,19 @@ mod tests {
             assert_eq!(verification.next_batch(holder, now), expected);
         }
         assert!(!verification.answered(holder, now));
+    }
+
+    #[test]
+    fn a_copy_that_its_reading_found_missing_is_read_once_it_is_made_again() {
+        let stats = FileStats { bytes: REREAD_BYTES_MAX, ..FileStats::default() };
+        let copies = [0, 1].map(|serial| (SegmentId { job: JobId(1), serial }, stats));
+        let (mut verification, holder, now) =
+            (CommitVerification::default(), WorkerId(0), Duration::ZERO);
+        verification.question(holder, copies.to_vec(), now);
+        verification.lost(holder, copies[1].0);
+        verification.answered(holder, now);
+        let question = verification.question(holder, copies.to_vec(), now);
+        assert_eq!(question, Question::Verify(copies[1..].to_vec()));
     }
 
     #[test]
