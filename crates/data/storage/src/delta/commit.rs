@@ -90,7 +90,8 @@ pub(super) fn build(
     if existing.as_ref().is_none_or(|it| it.metadata != *metadata) {
         append(json!({ "metaData": metadata }));
     }
-    let fingerprint = Run::of(write, earlier.map(|it| it.identity(&write.table))).fingerprint();
+    let identities = earlier.map(|it| it.identities(&write.table)).unwrap_or_default();
+    let fingerprint = Run::of(write, &identities).fingerprint();
     let receipt = Receipt { job: write.job, fingerprint, commit };
     let prefix = receipt_prefix(&write.job_name);
     let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{matches}")];

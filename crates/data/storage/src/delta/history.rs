@@ -136,7 +136,7 @@ impl Log {
     }
 
     /// The table's id at a version, if the log still has that.
-    fn id_at(&self, version: u64) -> Result<Option<String>> {
+    pub fn id_at(&self, version: u64) -> Result<Option<String>> {
         let then = Snapshot::builder_for(self.snapshot.table_root()).at_version(version);
         match guarded(|| then.build(&*self.engine)) {
             Err(Fault::Unreadable(_)) => Ok(None),

@@ -25,6 +25,7 @@ use percent_encoding::percent_decode_str;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::identity::identity;
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
 use super::zone::{self, ZONE_PROPERTY, with_zone};
@@ -79,7 +80,7 @@ async fn list(
     let open = async |version| {
         let log = opened::open(bucket, &table, version).await?;
         let table = table.clone();
-        blocking(move || Ok((Origin { table: log.identity(&table), version }, log))).await
+        blocking(move || Ok((Origin { table: identity(&table), version }, log))).await
     };
     let (mut origin, mut log) = open(version).await?;
     if let Some(pinned) = pinned.filter(|it| is_latest && it.table == origin.table && *it != origin)

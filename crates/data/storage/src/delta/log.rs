@@ -17,12 +17,11 @@ use delta_kernel::scan::{ScanMetadata, StatsOptions};
 use delta_kernel::{Engine, FilteredEngineData, KernelError, SnapshotRef};
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use delta_kernel_default_engine::executor::TaskExecutor;
-use lazyjoin_model::{StoreKind, TableIdentity, Url};
+use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::list_bytes_max;
 use object_store::ObjectStore;
 use object_store::prefix::PrefixStore;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::bounded::{self, BoundedEngine, Slice};
 use super::executor::Executor;
@@ -31,7 +30,6 @@ use super::outline::Outlines;
 use super::properties::respelt;
 use super::verified::VerifiedStore;
 use crate::fault::{fault, fault_in_text};
-use crate::formats::without_links;
 use crate::{Bucket, Result};
 
 /// Each file of the log that the kernel reads ahead holds a connection and its buffers.
@@ -63,12 +61,12 @@ pub(super) struct Add<'a> {
 /// The store and the URL at which the kernel is told that a table is.
 ///
 /// The kernel decodes the paths that it has listed once too often, and would look for the log
-/// of `a%41` in `aA`. So a folder with `%` in its path is shown to it as the top of a store.
+/// of `a%41` in `aA`, and of `a\b` in `a/b`. So such a folder is shown to it as the top of a store.
 fn root(store: impl ObjectStore, table: &Url) -> Result<(Arc<dyn ObjectStore>, url::Url)> {
     let mut url = url::Url::parse(&format!("{}/", table.root())).map_err(unreadable)?;
     let names = table.key().split('/').filter(|name| !name.is_empty());
     url.path_segments_mut().expect("it has a host").clear().extend(names).push("");
-    if !url.path().contains("%25") {
+    if !["%25", "%5C"].iter().any(|it| url.path().contains(it)) {
         return Ok((Arc::new(store), url));
     }
     let prefix = object_store::path::Path::from_url_path(url.path()).map_err(unreadable)?;
@@ -125,15 +123,6 @@ impl Log {
 
     pub fn id(&self) -> &str {
         self.snapshot.table_configuration().metadata().id()
-    }
-
-    /// The table's id alone would not do, since a copy of its folder has the same. `table` is its URL,
-    /// of which the parts that have several spellings are left out.
-    pub fn identity(&self, table: &Url) -> TableIdentity {
-        let (id, real) = (self.id(), without_links(table));
-        let bucket = real.bucket().split('@').next().filter(|_| real.store() != StoreKind::Hdfs);
-        let text = format!("{id} {:?} {} {}", real.store(), bucket.unwrap_or_default(), real.key());
-        TableIdentity(xxh3_64(text.as_bytes()))
     }
 
     /// The size of the commits since the checkpoint.

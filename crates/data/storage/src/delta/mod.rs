@@ -15,6 +15,7 @@ mod features;
 mod founding;
 mod guards;
 mod history;
+mod identity;
 mod input;
 mod listing;
 mod log;

@@ -24,6 +24,7 @@ use super::authors::{Author, author};
 use super::commit::{self, OldJob};
 use super::definition::Target;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
+use super::identity::identity;
 use super::listing::Newest;
 use super::log::{self, Log};
 use super::opened::{Opened, open};
@@ -33,7 +34,7 @@ use super::rivals::{
 };
 use super::{blocking, checkpoint, symlinks, version_url};
 use crate::output::{
-    Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
+    Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for, origins,
     read_version, refuse_rival,
 };
 use crate::{Bucket, Result};
@@ -44,11 +45,21 @@ const OLD_JOBS_MAX: usize = 1000;
 /// What a job knew of its table when it began. It is kept in the job's `Output`.
 #[derive(Serialize, Deserialize)]
 struct Base {
-    /// `None` if there was no table.
+    /// Its [incarnation](Log::incarnation), or `None` if there was no table.
     table: Option<TableIdentity>,
     /// The first version that the job has not seen.
     first: u64,
     is_input: bool,
+}
+
+impl Base {
+    fn of(write: &TableWrite, log: Option<&Log>) -> Result<Base> {
+        let Some(log) = log else { return Ok(Base { table: None, first: 0, is_input: false }) };
+        let latest = log.snapshot.version();
+        let read = read_version(write, &log.identities_in(&write.table, origins(write))?, latest);
+        let table = Some(log.incarnation(&write.table));
+        Ok(Base { table, first: read.unwrap_or(latest) + 1, is_input: read.is_some() })
+    }
 }
 
 /// A job's `Output` has its [`Base`], and then the jobs of release 0.1 that its commit is to record.
@@ -81,18 +92,15 @@ pub(crate) async fn prepare(
         )?;
         let standing = log.filter(|_| write.refreshes.is_some()).map(|log| {
             Result::Ok(Standing {
-                origin: Origin {
-                    table: log.identity(&write.table),
-                    version: log.snapshot.version(),
-                },
+                origin: Origin { table: identity(&write.table), version: log.snapshot.version() },
                 last_refresh: log.last_refresh()?,
                 takes_deletes: target.definition.takes_vectors(),
             })
         });
         let heavy = log.filter(|it| it.is_heavy_with(0)).map(|it| it.outlines.clone());
-        Ok((target, log.map(|it| it.identity(&write.table)), standing.transpose()?, heavy))
+        Ok((target, Base::of(write, log)?, standing.transpose()?, heavy))
     });
-    let (Target { layout, warning, .. }, identity, standing, heavy) = target.await?;
+    let (Target { layout, warning, .. }, base, standing, heavy) = target.await?;
     if let Some(job) = standing.as_ref().and_then(|it| it.last_refresh) {
         secure_last_refresh(&opened, job).await?;
     }
@@ -102,8 +110,6 @@ pub(crate) async fn prepare(
         // The job's later requests then replay nothing, on whichever worker they are made.
         checkpoint::write(bucket, table, version, heavy).await;
     }
-    let read = identity.zip(latest).and_then(|(table, latest)| read_version(write, table, latest));
-    let base = Base { table: identity, first: next(read.or(latest)), is_input: read.is_some() };
     let base = postcard::to_stdvec(&(base, old_jobs)).expect("it is plain data");
     let warnings = losses.into_iter().chain(warning).chain(unchecked).collect();
     Ok(Found::Ready((Output::new(table.clone(), layout, base, warnings), standing)))
@@ -208,7 +214,7 @@ fn check_intended_table(intent: &Intent, log: Option<&Log>) -> Result<()> {
     }
 }
 
-/// Fails unless the table is still the one for which the job has worked. `then` is its identity at the start.
+/// Fails unless the table is still the one for which the job has worked. `then` is its incarnation at the start.
 fn check_same_table(
     write: &TableWrite,
     log: Option<&Log>,
@@ -225,7 +231,7 @@ fn check_same_table(
         let reason = "the table no longer has the definition for which the files were written";
         return Err(conflict(write, version, reason));
     };
-    let is_another = then.is_some() && then != log.map(|it| it.identity(&write.table));
+    let is_another = then.is_some() && then != log.map(|it| it.incarnation(&write.table));
     match is_another && write.mode != WriteMode::Append {
         true => Err(conflict(write, version, "it is another table of the same name")),
         false => Ok(target),
@@ -379,12 +385,17 @@ pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     let Some(latest) = final_version(bucket, &write.table).await? else { return Ok(None) };
     let (log, own) = (open(bucket, &write.table, latest).await?, write.clone());
     if let Some(StandIn::Unchanged { table, author, rows }) = write.stand_in {
-        let is_same = table.is_none_or(|it| it == log.identity(&write.table));
+        let Some(version) = write.reported_version.filter(|&it| it <= latest) else {
+            return Ok(None);
+        };
         let is_author =
             move |it: &Receipt| author.map_or(it.commit.rows == rows, |job| it.job == job);
-        let has_rows = is_same && blocking(move || log.commit_where(is_author)).await?.is_some();
-        let version = write.reported_version.filter(|&it| has_rows && it <= latest);
-        return Ok(version.map(|version| Commit { version, ..Commit::default() }));
+        let has_rows = blocking(move || {
+            let known =
+                log.identities_in(&own.table, table.map(|table| Origin { table, version }))?;
+            Ok(table.is_none_or(|it| known.contains(&it)) && log.commit_where(is_author)?.is_some())
+        });
+        return Ok(has_rows.await?.then_some(Commit { version, ..Commit::default() }));
     }
     let found = blocking(move || {
         let receipt = log.receipt_of_any_try(&own.job_name, own.task())?;
@@ -459,7 +470,7 @@ async fn earlier_run(opened: &Opened<'_>) -> Result<Option<Commit>> {
     let commit = opened.read(|write, log| {
         let Some(log) = log else { return Ok(None) };
         let receipt = log.receipt_of_any_try(&write.job_name, write.task.as_deref())?;
-        receipt.map(|it| it.repeated_by(write, log.identity(&write.table))).transpose()
+        receipt.map(|it| it.repeated_by(write, &log.identities(&write.table))).transpose()
     });
     let commit = commit.await?;
     if let Some(commit) = commit.filter(|_| !write.is_dry_run) {

@@ -24,11 +24,11 @@ pub(crate) struct Run<'a> {
 }
 
 impl Run<'_> {
-    /// `table` is the job's destination, if that exists.
-    pub fn of(write: &TableWrite, table: Option<TableIdentity>) -> Run<'_> {
+    /// `table` has the identities of the job's destination, and is empty if that does not exist.
+    pub fn of<'a>(write: &'a TableWrite, table: &[TableIdentity]) -> Run<'a> {
         let all = [&write.inputs.left, &write.inputs.right].into_iter().chain(&write.other_inputs);
         let reads = all.map(|&(digest, origin)| {
-            Some(digest).filter(|_| origin.is_none_or(|it| Some(it.table) != table))
+            Some(digest).filter(|_| origin.is_none_or(|it| !table.contains(&it.table)))
         });
         let (arguments, statement_order) = (write.arguments, &write.statement_order);
         Run { arguments, reads: reads.collect(), statement_order }

@@ -40,7 +40,7 @@ pub(crate) use self::fingerprint::Run;
 pub use self::flags::declare_that_jobs_have_no_copy;
 pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
-pub(crate) use self::receipt::{Matches, Receipt, read_version};
+pub(crate) use self::receipt::{Matches, Receipt, origins, read_version};
 pub(crate) use self::refresh::Standing;
 pub(crate) use self::rivals::{CommitRecords, refuse_rival};
 pub use self::slice::{PlannedFile, SourcePiece};

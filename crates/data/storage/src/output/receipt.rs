@@ -87,8 +87,8 @@ impl Receipt {
     }
 
     /// The commit of an earlier job of the same name. It fails if that job had other arguments or inputs.
-    pub fn repeated_by(self, write: &TableWrite, table: TableIdentity) -> Result<Commit> {
-        match Run::of(write, Some(table)).repeats(self.fingerprint) {
+    pub fn repeated_by(self, write: &TableWrite, table: &[TableIdentity]) -> Result<Commit> {
+        match Run::of(write, table).repeats(self.fingerprint) {
             true => Ok(self.commit),
             false => Err(Failure::JobNameTaken(write.job_name.clone()).into()),
         }
@@ -127,9 +127,17 @@ impl fmt::Display for Matches {
 
 /// The version of its destination that a job reads, if it does. Should its sides be two versions,
 /// and one of them the `current`, then it has seen every commit.
-pub(crate) fn read_version(write: &TableWrite, table: TableIdentity, current: u64) -> Option<u64> {
-    let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
-    let origins = sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin);
-    let versions = origins.filter(|it| it.table == table).map(|Origin { version, .. }| version);
+pub(crate) fn read_version(
+    write: &TableWrite,
+    table: &[TableIdentity],
+    current: u64,
+) -> Option<u64> {
+    let versions = origins(write).filter(|it| table.contains(&it.table)).map(|it| it.version);
     versions.min_by_key(|&version| (version != current, version))
+}
+
+/// The versions of Delta and Iceberg tables that a job reads.
+pub(crate) fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
+    let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
+    sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin)
 }

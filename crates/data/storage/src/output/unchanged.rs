@@ -16,7 +16,7 @@ const BYTES_MAX: usize = 1 << 20;
 impl Buckets {
     pub async fn record_unchanged(&self, refresh: &UnchangedRefresh) -> Result<()> {
         let UnchangedRefresh { write, folder, table, author, commit } = refresh;
-        let fingerprint = Run::of(write, Some(*table)).fingerprint();
+        let fingerprint = Run::of(write, &[*table]).fingerprint();
         let receipt = Receipt { job: *author, fingerprint, commit: *commit };
         let text = format!("{:x}/{receipt}", table.0).into_bytes();
         let (bucket, url) = (self.of(folder)?, url_of(write, folder));
@@ -50,7 +50,7 @@ impl Buckets {
             reported_version: Some(version),
             stand_in: Some(StandIn::Unchanged { table: Some(table), author, rows }),
         };
-        self.find_commit(&sought).await?.map(|_| receipt.repeated_by(write, table)).transpose()
+        self.find_commit(&sought).await?.map(|_| receipt.repeated_by(write, &[table])).transpose()
     }
 }
 

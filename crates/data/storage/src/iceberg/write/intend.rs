@@ -68,8 +68,11 @@ pub(crate) async fn intend(
     }
     let receipt = Receipt {
         job: write.job,
-        fingerprint: Run::of(write, metadata.as_ref().map(|it| it.identity(MAIN_BRANCH)))
-            .fingerprint(),
+        fingerprint: Run::of(
+            write,
+            metadata.as_ref().map(|it| it.identity(MAIN_BRANCH)).as_slice(),
+        )
+        .fingerprint(),
         commit: edit.totals(snapshot_id(write.job) as u64),
     };
     let matches = Matches(*matches);

@@ -114,7 +114,7 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
     if let Some(receipt) =
         receipt_of_any_try(&write.job_name, write.task.as_deref(), &metadata.table)
     {
-        return receipt.repeated_by(write, identity).map(Some);
+        return receipt.repeated_by(write, &[identity]).map(Some);
     }
     let Some(snapshot) =
         metadata.table.snapshots().find(|it| summary(it, JOB_NAME) == Some(&write.job_name))
@@ -123,7 +123,7 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
     };
     let fingerprint =
         summary(snapshot, FINGERPRINT).and_then(|it| u64::from_str_radix(it, 16).ok());
-    if !fingerprint.is_some_and(|it| Run::of(write, Some(identity)).repeats(it)) {
+    if !fingerprint.is_some_and(|it| Run::of(write, &[identity]).repeats(it)) {
         return Err(Failure::JobNameTaken(write.job_name.clone()).into());
     }
     Ok(Some(commit_in(snapshot)))

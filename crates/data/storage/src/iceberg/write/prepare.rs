@@ -275,7 +275,7 @@ fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
         _ => {}
     }
     let current = table.current_snapshot_id().unwrap_or(0) as u64;
-    let read = read_version(write, metadata.identity(MAIN_BRANCH), current);
+    let read = read_version(write, &[metadata.identity(MAIN_BRANCH)], current);
     let existing = Existing {
         snapshot_id: Some(read.unwrap_or(current) as i64).filter(|&id| id != 0),
         is_input: read.is_some(),
