@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
-    Checks, Failure, JobId, JobRequest, JoinSpec, Outcome, Plan, Side, Table, Work,
+    Checks, Failure, JobId, JobRequest, JoinSpec, Outcome, Plan, Side, Sides, Table, Work,
 };
 use lazyjoin_refresh::Purpose;
 
-use crate::{Catalog, Denial, Earlier, Fallback, Job, Join, StageOf};
+use crate::{Catalog, Denial, Earlier, Fallback, Job, Join, StageOf, intents};
 
 impl Job {
     /// The request by which one of its stages runs. That of an earlier stage has only its own join.
@@ -38,6 +38,15 @@ impl Catalog {
         let schema = |&id| &self.tables.table(id).expect("lookups are kept").schema;
         let schemas = Vec::from_iter(join.plan.lookups.iter().map(schema));
         request.spec.with_lookup_schemas(&schemas).expect("it has been analyzed")
+    }
+
+    /// The two sides of a running job's last join. After a fallback its `plan` names others, until that join
+    /// is planned.
+    pub fn sides(job: &Job, plan: &Plan) -> Sides<JobId> {
+        match (&job.earlier, &job.request.work) {
+            (Some(earlier), Work::Join(join)) => join.tables.map(|name| earlier.tables[name]),
+            _ => plan.inputs,
+        }
     }
 
     /// The tables of a running join's [other inputs](lazyjoin_model::JoinRequest::other_inputs).
@@ -96,11 +105,14 @@ impl Catalog {
     pub(super) fn fall_back(&mut self, id: JobId, new_id: JobId) -> Result<(), Denial> {
         let fallback = self.jobs.revocable(id)?.fallback.take();
         let Fallback { tables, views, result } = *fallback.ok_or(Denial::WrongStage)?;
+        let output = self.jobs.writing(id).map(|it| it.output.clone());
         self.start_over(id, new_id);
         let job = self.jobs.parent_mut(new_id);
         let (Work::Join(first), Some(own)) = (&job.request.work, &mut job.join) else {
             unreachable!("a query is a join")
         };
+        // The output says since when other writers' changes count. A refresh's hidden column depends on its plan.
+        let output = output.filter(|_| !job.request.refresh || own.plan.result == result);
         // As at a submission, this plan only gives the result's columns.
         Arc::make_mut(&mut own.plan).result = result;
         let join = first.fallback().expect("it has been analyzed");
@@ -110,7 +122,7 @@ impl Catalog {
         job.other_digests = join.other_inputs().map(digest).collect();
         job.earlier = Some(Earlier::new(&join, tables).into());
         Arc::make_mut(&mut job.request).work = Work::Join(join);
-        Ok(())
+        output.map_or(Ok(()), |output| intents::prepare(job, output))
     }
 
     /// Lets go of all that the job has stored under its id, as a failure would, and gives it another.

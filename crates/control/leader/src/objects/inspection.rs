@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Plan, Sides, Table, Work, WorkerId};
+use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Schema, Sides, Table, Work, WorkerId};
 use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
@@ -78,20 +78,22 @@ pub(super) fn running_write(id: JobId, catalog: &Catalog) -> Arc<TableWrite> {
     let job = catalog.jobs().running(id).expect("the job is running");
     let (join, digests) = job.join.as_ref().zip(job.input_digests).expect("the job is a join");
     let others = catalog.other_inputs(job, &join.plan);
-    table_write(id, &job.request, &join.plan, digests, &others, catalog)
+    let sides = Catalog::sides(job, &join.plan);
+    let inputs = Sides::from_fn(|side| (digests[side], sides[side]));
+    table_write(id, &job.request, &join.plan.result, inputs, &others, catalog)
 }
 
 pub(super) fn table_write(
     job: JobId,
     request: &JobRequest,
-    plan: &Plan,
-    digests: Sides<Checksum>,
+    result: &Schema,
+    inputs: Sides<(Checksum, JobId)>,
     other_inputs: &[&Table],
     catalog: &Catalog,
 ) -> Arc<TableWrite> {
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
     let origin = |input| catalog.tables().version(input)?.table.origin;
-    let inputs = Sides::from_fn(|side| (digests[side], origin(plan.inputs[side])));
+    let inputs = inputs.map(|&(digest, input)| (digest, origin(input)));
     Arc::new(TableWrite {
         job,
         job_name: request.name.clone(),
@@ -101,7 +103,7 @@ pub(super) fn table_write(
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
         statement_order: request.statement_order(),
-        result: plan.result.clone(),
+        result: result.clone(),
         table: request.destination().expect("the job has a destination"),
         format: request.write.format.clone(),
         mode,

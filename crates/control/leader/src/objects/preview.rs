@@ -37,14 +37,14 @@ impl Preview {
     ) -> Preview {
         let tables = cluster.catalog().tables();
         // An earlier stage's result has no files yet.
-        let digests =
-            plan.inputs.map(|&it| tables.table(it).map(Table::digest).unwrap_or_default());
+        let inputs =
+            plan.inputs.map(|&it| (tables.table(it).map(Table::digest).unwrap_or_default(), it));
         // The made-up id names the test object with which the worker tries its right to write.
         let write = table_write(
             JobId(cluster.random.random()),
             request,
-            &plan,
-            digests,
+            &plan.result,
+            inputs,
             other_inputs,
             cluster.catalog(),
         );

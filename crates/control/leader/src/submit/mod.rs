@@ -412,7 +412,9 @@ fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Source
         let tables = inputs.chain(views.iter().map(|(name, view)| (name.clone(), view.job)));
         (tables.collect(), views.values().cloned().collect())
     };
-    let fallback = planned.resolved.fallback.as_ref().map(|(views, result)| {
+    // A plan without the lookups has several stages, and so cannot keep or repeat cuts.
+    let fallback = planned.resolved.fallback.as_ref().filter(|_| request.cuts == Cuts::Forgotten);
+    let fallback = fallback.map(|(views, result)| {
         let (tables, views) = with_inputs(views);
         Fallback { tables, views, result: result.clone() }.into()
     });
