@@ -99,6 +99,16 @@ class Server:
             self.refused += 1
             respond("404 Not Found", [("Content-Type", "text/plain")])
             return [body]
+        if self.mode == "secondunrouted" and request["PATH_INFO"].endswith("/v2.metadata.json"):
+            self.refused += 1
+            respond("404 Not Found", [("Content-Type", "text/plain")])
+            return [b"no route"]
+        if self.mode == "terse" and request["REQUEST_METHOD"] == "GET" and ".gz" in request["PATH_INFO"]:
+            respond("404 Not Found", [])
+            return []
+        if self.mode == "appendonly" and b'"overwrite"' in request.get("catalog.body", b""):
+            self.refused += 1
+            return refuse(respond, "400 Bad Request", "AppendOnly")
         if self.mode == "cutting" and request["REQUEST_METHOD"] == "PUT" and request["PATH_INFO"] not in self.cut:
             return self.cut_write(request, respond)
         step = step_of(request)

@@ -58,6 +58,12 @@ pub enum ServerMode {
     Unrouted,
     /// The same with an `error` object of the gateway's own.
     UnroutedInJson,
+    /// A gateway answers every request for an Iceberg folder's second metadata file with a plain 404.
+    SecondUnrouted,
+    /// It has no compressed metadata files, and says so with no error code.
+    Terse,
+    /// The catalog refuses every commit that overwrites rows, with status 400.
+    AppendOnly,
     /// It denies every deletion.
     Undeletable,
     /// It refuses every write, even an empty one, as a bucket over its quota does.

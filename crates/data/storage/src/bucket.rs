@@ -137,14 +137,13 @@ impl Bucket {
     /// Reads a whole object, or returns `None` if it does not exist. Fails if it is larger than
     /// `bytes_max`.
     pub(crate) async fn get(&self, url: &Url, bytes_max: usize) -> Result<Option<Bytes>> {
-        match self.store.get(&path(url)?).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            Ok(found) if found.meta.size > bytes_max as u64 => Err(Fault::Unreadable(format!(
+        match self.get_if_present(&path(url)?).await? {
+            None => Ok(None),
+            Some(found) if found.meta.size > bytes_max as u64 => Err(Fault::Unreadable(format!(
                 "`{url}` is larger than the {} MiB that may be held in memory",
                 bytes_max >> 20
             ))),
-            outcome => {
-                let found = outcome.map_err(fault)?;
+            Some(found) => {
                 hold_fetched(found.meta.size)?;
                 let bytes = Some(found.meta.size);
                 let pieces = found.into_stream().inspect_ok(|_| step());
@@ -154,10 +153,7 @@ impl Bucket {
     }
 
     pub(crate) async fn exists(&self, url: &Url) -> Result<bool> {
-        match self.store.head(&path(url)?).await {
-            Err(Error::NotFound { .. }) => Ok(false),
-            outcome => outcome.inspect(|_| step()).map(|_| true).map_err(fault),
-        }
+        Ok(self.head_if_present(&path(url)?).await?.inspect(|_| step()).is_some())
     }
 
     pub(crate) async fn put(&self, url: &Url, bytes: Vec<u8>) -> Result<()> {
@@ -173,11 +169,8 @@ impl Bucket {
 
     /// The object's present version, for [`Bucket::put_over`], or `None` if it does not exist.
     pub(crate) async fn version(&self, url: &Url) -> Result<Option<UpdateVersion>> {
-        match self.store.head(&path(url)?).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            Ok(ObjectMeta { e_tag, version, .. }) => Ok(Some(UpdateVersion { e_tag, version })),
-            Err(error) => Err(fault(error)),
-        }
+        let found = self.head_if_present(&path(url)?).await?;
+        Ok(found.map(|ObjectMeta { e_tag, version, .. }| UpdateVersion { e_tag, version }))
     }
 
     /// Writes an object only if it is still as it was `seen`. Returns false if it is not, or if the store

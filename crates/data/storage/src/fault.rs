@@ -90,6 +90,11 @@ pub(crate) fn is_below_a_file(error: &Error) -> bool {
     error.to_string().contains("(is not a directory)")
 }
 
+/// Whether an answer over HTTP lacks the code that a store's own errors have. One to a HEAD always does.
+pub(crate) fn is_unexplained(error: &Error) -> bool {
+    error.to_string().split_once(STATUS_LABEL).is_some_and(|(_, answer)| !answer.contains("<Code>"))
+}
+
 /// Whether the credentials are good, but do not allow this request.
 pub(crate) fn is_denial(fault: &Fault) -> bool {
     let signs = ["AccessDenied", "403", "AuthorizationPermissionMismatch", "Permission denied"];

@@ -121,7 +121,7 @@ impl Runner {
                 it.answer(worker, subject, answer, &mut contention.turns, cluster)
             }
             (Runner::Publishing(it), _) => {
-                it.answer(worker, subject, answer, &mut cluster.proposer())
+                it.answer(worker, subject, answer, &mut contention.turns, &mut cluster.proposer())
             }
             (Runner::Recording(it), Subject::Record) => {
                 it.answer(worker, answer, &mut cluster.proposer())

@@ -258,6 +258,7 @@ impl Finishing {
     pub fn note_steps_of(&mut self, other: JobId, turns: &PublishTurns, cluster: Observer) {
         let (table, jobs) = (&self.table, cluster.catalog().jobs());
         let is_bound = jobs.intent(other).is_some()
+            && !turns.has_stepped_aside(other)
             && jobs.running(other).and_then(|it| it.request.destination()).as_ref() == Some(table);
         if self.compacting.is_done() && (is_bound || turns.holder(table) == Some(other)) {
             self.timer.advance(cluster.fleet.now());

@@ -85,11 +85,15 @@ impl Publishing {
         worker: WorkerId,
         subject: Subject,
         answer: Answer,
+        turns: &mut PublishTurns,
         cluster: &mut Proposer,
     ) {
         let (job, lost_races) = (self.publication.write.job, self.lost_races);
         if subject != Subject::Publication(lost_races) || !self.is_current(cluster.catalog()) {
             return;
+        }
+        if matches!(answer, Answer::Failed { fault: Fault::StorageRefused(_), .. }) {
+            turns.step_aside(job);
         }
         let is_undecided = matches!(
             answer,

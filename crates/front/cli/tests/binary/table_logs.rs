@@ -538,6 +538,44 @@ fn a_gateways_404_is_not_taken_for_a_missing_table() {
 }
 
 #[test]
+fn a_gateways_404_is_not_taken_for_a_missing_file_of_a_folder() {
+    let lake = with_ids(Lake::alone());
+    let line = copy_ids("s3://lake/out", "--format iceberg --append");
+    lake.shell.ok(&line);
+    lake.shell.ok(&line);
+    python(&lake, "s3.put_object(Bucket='lake', Key='out/metadata/version-hint.text', Body='1')");
+    lake.s3.set_mode(ServerMode::SecondUnrouted).unwrap();
+    let mut join = lake.shell.spawn("join s3://lake/out ids --on id --into read");
+    join.until(|_| lake.s3.counts().unwrap().refused > 4);
+    lake.release(ServerMode::Normal);
+    join.exits(0);
+    lake.shell.check_sql("read", "FROM 'ids/0.parquet' UNION ALL FROM 'ids/0.parquet'");
+}
+
+#[test]
+fn a_store_whose_own_404_has_no_body_takes_an_iceberg_folder() {
+    let lake = with_ids(Lake::alone());
+    lake.s3.set_mode(ServerMode::Terse).unwrap();
+    for _ in 0..2 {
+        lake.shell.ok(&copy_ids("s3://lake/out", "--format iceberg --append"));
+    }
+}
+
+#[test]
+fn a_job_whose_commit_is_always_refused_keeps_no_other_out() {
+    let Lake { s3, shell } = with_ids(lake_with_catalog());
+    let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(2) }).unwrap();
+    let lake = Lake { s3, shell: shell.on(&cluster) };
+    lake.shell.ok(&copy_ids(CATALOG_TABLE, "--append"));
+    lake.s3.set_mode(ServerMode::AppendOnly).unwrap();
+    let mut refused = lake.shell.spawn(&copy_ids(CATALOG_TABLE, "--replace --stall-timeout 10m"));
+    refused.until(|_| lake.s3.counts().unwrap().refused > 0);
+    lake.shell.ok(&copy_ids(CATALOG_TABLE, "--append"));
+    refused.exits(1);
+    python(&lake, "expect(iceberg().scan().to_arrow(), [1, 1, 2, 2])");
+}
+
+#[test]
 fn a_folder_gets_its_first_hint_before_its_second_commit() {
     let lake = with_ids(Lake::alone());
     let line = copy_ids("s3://lake/out", "--format iceberg --append");
