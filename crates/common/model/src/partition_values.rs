@@ -1,11 +1,16 @@
 //! The columns that a file has from its hive-style folders, such as `day=2027-01-01/`.
 
+use std::borrow::Cow;
 use std::fmt;
 
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 
 /// No folder of a table has such a name, since it would be hidden.
 const FIELD_PREFIX: &str = ".field-";
+
+/// A column's name that has one of these is kept with its escapes.
+const RESERVED: [char; 3] = ['%', '/', '='];
 
 /// A file's value for each partition column, kept as `name=value/` folders. Values are spelled as
 /// in the path, and the table's schema says what type they have.
@@ -30,13 +35,26 @@ impl PartitionValues {
     ) -> Result<PartitionValues, &'a str> {
         let folder = |(name, value): (&'a str, Option<&str>)| {
             let escaped = value.map_or(PartitionValues::NULL.into(), |value| {
-                let value = value.replace('%', "%25").replace('/', "%2F").replace('=', "%3D");
+                let value = escaped(value);
                 if value == PartitionValues::NULL { value.replace('_', "%5F") } else { value }
             });
-            let is_valid = !name.is_empty() && !name.contains(['/', '=']);
-            is_valid.then(|| format!("{name}={escaped}/")).ok_or(name)
+            let folder = format!("{}={escaped}/", PartitionValues::folder_name(name));
+            (!name.is_empty()).then_some(folder).ok_or(name)
         };
         values.into_iter().map(folder).collect::<Result<_, _>>().map(PartitionValues)
+    }
+
+    /// How a folder spells a column's name. A `%` that no reader would take for an escape is left alone.
+    pub fn folder_name(column: &str) -> Cow<'_, str> {
+        let is_plain =
+            !column.contains(['/', '=']) && percent_decode_str(column).eq(column.bytes());
+        if is_plain { column.into() } else { escaped(column).into() }
+    }
+
+    /// The column that a name from [`PartitionValues::iter`] stands for.
+    pub fn column_name(name: &str) -> Cow<'_, str> {
+        let decoded = percent_decode_str(name).decode_utf8().ok();
+        decoded.filter(|it| it.contains(RESERVED)).unwrap_or(name.into())
     }
 
     /// Adds the value of the field with this id, in Parquet's plain encoding, where `None` is null. Unlike a
@@ -63,12 +81,22 @@ impl PartitionValues {
 
     /// If a column occurs twice, the innermost folder wins.
     pub fn get(&self, column: &str) -> Option<&str> {
-        self.iter().filter(|&(name, _)| name == column).last().map(|(_, value)| value)
+        self.of_columns(|it| it == column).last().map(|(_, value)| value)
+    }
+
+    /// The folders of the columns that are `wanted`. In the schema of a table that release 48ea14f5 has
+    /// read, a column's name may still have its escapes.
+    pub fn of_columns(&self, wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = (&str, &str)> {
+        self.iter().filter(move |(name, _)| wanted(name) || wanted(&Self::column_name(name)))
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+fn escaped(text: &str) -> String {
+    text.replace('%', "%25").replace('/', "%2F").replace('=', "%3D")
 }
 
 fn pairs(folders: &str) -> impl Iterator<Item = (&str, &str)> {

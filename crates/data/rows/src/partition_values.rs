@@ -48,7 +48,9 @@ pub fn add_partition_columns(
     let mut first_with = HashMap::new();
     for (file, own) in partition_values.iter().enumerate() {
         for (name, _) in own.iter() {
-            first_with.entry(name.to_ascii_lowercase()).or_insert(file);
+            first_with
+                .entry(PartitionValues::column_name(name).to_ascii_lowercase())
+                .or_insert(file);
         }
     }
     // A column that only some files store would be null in the others, whatever their folders say.
@@ -59,7 +61,8 @@ pub fn add_partition_columns(
         }
     }
     let stored: HashSet<_> = fields.iter().map(|it| it.name().to_ascii_lowercase()).collect();
-    let is_stored = |name: &str| stored.contains(&name.to_ascii_lowercase());
+    let is_stored =
+        |name: &str| stored.contains(&PartitionValues::column_name(name).to_ascii_lowercase());
     for (index, own) in partition_values.iter_mut().enumerate() {
         *own = own.iter().filter(|(name, _)| !is_stored(name)).collect();
         // DuckDB would take the outer folder's value, and other readers the inner one's.
@@ -68,9 +71,12 @@ pub fn add_partition_columns(
         }
     }
 
-    let names: BTreeSet<_> =
-        partition_values.iter().flat_map(PartitionValues::iter).map(|(name, _)| name).collect();
-    for name in names {
+    let names: BTreeSet<_> = partition_values
+        .iter()
+        .flat_map(PartitionValues::iter)
+        .map(|(name, _)| PartitionValues::column_name(name))
+        .collect();
+    for name in names.iter().map(|it| &**it) {
         let first = |has| partition_values.iter().position(|own| own.get(name).is_some() == has);
         if let (Some(with), Some(without)) = (first(true), first(false)) {
             return Err(([with, without], SchemaError::Missing { column: name.to_owned() }));

@@ -1,11 +1,11 @@
 //! The commands about the cluster and its tables: `init`, `status`, `tables`, `describe`, `drop` and
 //! `export`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, exact_version};
-use lazyjoin_model::{Redundancy, Site, WorkerState};
+use lazyjoin_model::{PartitionValues, Redundancy, Site, WorkerState};
 use lazyjoin_protocol::client::{CoordinatorStatus, TableStatus, WorkerStatus};
 use serde_json::{Value, json};
 
@@ -79,9 +79,10 @@ pub async fn describe(client: &Client, name: &str) -> CliResult {
     let (described, _) = client.table(name).await?;
     let columns = lazyjoin_rows::columns(&described.schema).map_err(CliError::failed)?;
     let values = described.files.iter().flat_map(|file| file.partition_values.iter());
-    let partitioned: BTreeSet<_> = values.map(|(column, _)| column).collect();
+    let partitioned = PartitionValues::from_iter(BTreeMap::from_iter(values));
     let names = columns.iter().map(|(column, _)| column.as_str());
-    let partition_columns = Vec::from_iter(names.filter(|column| partitioned.contains(column)));
+    let partition_columns =
+        Vec::from_iter(names.filter(|column| partitioned.get(column).is_some()));
     let (rows, bytes, files) = (described.rows(), described.bytes(), described.files.len() as u64);
 
     let mut text = format!(

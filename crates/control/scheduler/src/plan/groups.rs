@@ -48,7 +48,7 @@ impl Draft<'_> {
         let side = self.big_side();
         let values =
             self.tables[side].files.iter().map(|TableFile { partition_values, .. }| {
-                Vec::from_iter(partition_values.iter().filter(|(name, _)| is_source(name)))
+                Vec::from_iter(partition_values.of_columns(is_source))
             });
         let group_of_file = Groups::number(values);
         let read =

@@ -222,8 +222,12 @@ impl ResolvedLayout {
     /// The `name=value/` folders of a partition.
     pub fn folders(&self, partition: &[Option<Scalar>]) -> String {
         let escape = |text: &str| utf8_percent_encode(text, ESCAPED).to_string();
+        let escape_only = |text: &str, needs_it: fn(char) -> bool| {
+            let spell = |it: char| if needs_it(it) { escape(&it.to_string()) } else { it.into() };
+            String::from_iter(text.chars().map(spell))
+        };
         let folder = |(column, value): (&PartitionColumn, &Option<Scalar>)| {
-            let name = column.name.replace('/', "%2F").replace('=', "%3D");
+            let name = escape_only(&PartitionValues::folder_name(&column.name), char::is_control);
             let value = match value.as_ref().and_then(scalar_text) {
                 None => PartitionValues::NULL.to_owned(),
                 Some(text) if text == PartitionValues::NULL => text.replace('_', "%5F"),
@@ -231,13 +235,7 @@ impl ResolvedLayout {
                 Some(text) if text.is_empty() && self.0.stores_partition_columns => "_".into(),
                 Some(text) if name.len() + escape(&text).len() < NAME_BYTES_MAX => escape(&text),
                 // An escape takes three times the room, and no reader needs one for a letter outside ASCII.
-                Some(text) => String::from_iter(text.chars().map(|it| {
-                    if it.is_ascii() || it.is_control() {
-                        escape(&it.to_string())
-                    } else {
-                        it.into()
-                    }
-                })),
+                Some(text) => escape_only(&text, |it| it.is_ascii() || it.is_control()),
             };
             format!("{name}={value}/")
         };

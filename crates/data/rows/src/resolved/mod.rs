@@ -323,9 +323,8 @@ impl ResolvedJoin {
         let (mut verdicts, mut weight) = (BTreeMap::new(), 0);
         move |partition_values| {
             let Some(condition) = self.condition(side) else { return false };
-            let is_read = |name| condition.operands.iter().any(|it| it.field.name() == name);
-            let read: PartitionValues =
-                partition_values.iter().filter(|&(name, _)| is_read(name)).collect();
+            let is_read = |name: &str| condition.operands.iter().any(|it| it.field.name() == name);
+            let read: PartitionValues = partition_values.of_columns(is_read).collect();
             *verdicts.entry(read).or_insert_with(|| {
                 weight += condition.predicate.weight();
                 weight <= RULING_OUT_WEIGHT_MAX

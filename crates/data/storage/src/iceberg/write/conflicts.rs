@@ -71,12 +71,12 @@ impl<'a> Replaced<'a> {
         match files {
             [] => Replaced::Nothing,
             _ if spec.is_unpartitioned() => Replaced::Everything,
-            _ => Replaced::Partitions {
-                spec,
-                values: files.iter().map(|it| it.partition().clone()).collect(),
-                rounded_values: files.iter().map(|it| rounded(it.partition())).collect(),
-                sources,
-            },
+            _ => {
+                let values = files.iter().flat_map(|it| spellings(it.partition(), spec));
+                let values = HashSet::from_iter(values);
+                let rounded_values = values.iter().map(rounded).collect();
+                Replaced::Partitions { spec, values, rounded_values, sources }
+            }
         }
     }
 
@@ -309,6 +309,24 @@ fn may_be_rounded(file: &DataFile, spec: &PartitionSpec) -> bool {
             && !(is_data && file.lower_bounds().contains_key(&field.source_id))
     };
     file.record_count() > 0 && spec.fields().iter().zip(file.partition().iter()).any(may_be)
+}
+
+/// The values under which files of this partition may be listed. Truncating the least `int`s wraps around,
+/// and their files keep that value when the column is widened to `long`. It is no multiple of the width, so
+/// no other partition has it.
+fn spellings(partition: &Struct, spec: &PartitionSpec) -> Vec<Struct> {
+    let mut all = vec![partition.fields().to_vec()];
+    for (at, (field, value)) in spec.fields().iter().zip(partition.iter()).enumerate() {
+        if let Transform::Truncate(width) = field.transform
+            && let Some(&Literal::Primitive(PrimitiveLiteral::Long(value))) = value
+            && (i64::from(i32::MIN) - i64::from(width) + 1..i32::MIN.into()).contains(&value)
+        {
+            let mut wrapped = all.clone();
+            wrapped.iter_mut().for_each(|it| it[at] = Some(Literal::long(value as i32)));
+            all.extend(wrapped);
+        }
+    }
+    all.into_iter().map(Struct::from_iter).collect()
 }
 
 fn rounded(partition: &Struct) -> Struct {

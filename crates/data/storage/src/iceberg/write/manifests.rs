@@ -239,12 +239,25 @@ pub(super) fn describe(
         let value = |(value, field): (&Option<_>, &Arc<iceberg::spec::NestedField>)| {
             let kind =
                 field.field_type.as_primitive_type().expect("a partition value is primitive");
-            value.as_ref().map(|it| {
-                Literal::from(values::of_scalar(it, kind).expect("it has the layout's type"))
-            })
+            // Wrapping around, as Spark does, would hide the rows from a reader's filter.
+            let overflow = || {
+                let why = format!(
+                    "a value of the partition `{}` does not fit its type, {kind}",
+                    field.name
+                );
+                lazyjoin_model::Failure::BadJoin(why).into()
+            };
+            value
+                .as_ref()
+                .map(|it| values::of_scalar(it, kind).map(Literal::from).ok_or_else(overflow))
+                .transpose()
         };
-        let partition =
-            Struct::from_iter(file.partition.iter().zip(partition_type.fields()).map(value));
+        let partition = file
+            .partition
+            .iter()
+            .zip(partition_type.fields())
+            .map(value)
+            .collect::<Result<Struct>>()?;
         let known = || leaves.iter().zip(&file.columns).filter(|(_, it)| it.covers(file.rows));
         // Readers take counts and bounds to be about rows, which those inside a list or a map are not.
         let columns = || known().filter(|(leaf, _)| !leaf.is_repeated);
