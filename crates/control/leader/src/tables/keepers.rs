@@ -229,7 +229,7 @@ impl Keepers {
 /// The tables of which a worker may list the manifest of another commit or name. One that lacks files is left out,
 /// since that other manifest may be the whole one, and must not be overwritten.
 fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
-    let is_whole = |it: &Version| it.is_stored() && !it.lacks_files();
+    let is_whole = |it: &Version| !it.lacks_files();
     let named = catalog.tables().all_named().map(|(name, it)| (name, it.table.job));
     let renamed =
         named.filter(|&(name, job)| name.contains('.') && name.ends_with(&fallback_name("", job)));

@@ -882,9 +882,23 @@ fn a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_los
 #[test]
 #[cfg(target_os = "linux")]
 fn the_name_that_a_recovery_gave_on_full_disks_is_stored_once_they_have_room() {
+    check_renaming_on_full_disks("load t parcels --replace");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_name_that_a_recovery_gave_an_attached_table_on_full_disks_is_stored_too() {
+    check_renaming_on_full_disks("attach t parcels --replace --min-copies 1");
+}
+
+#[cfg(target_os = "linux")]
+fn check_renaming_on_full_disks(making: &str) {
     let (cluster, shell) = refusing_manifests(1);
-    let (old, refusal) = (version(&shell, "t"), shell.path("refuse"));
+    let refusal = shell.path("refuse");
     fs::remove_file(&refusal).unwrap();
+    crate::samples::write_tables(&cluster.input_dir(0));
+    shell.ok(making);
+    let old = version(&shell, "t");
     wait_until(|| manifest_holders(&cluster, &old).len() == 2);
     cluster.nodes().for_each(|node| cluster.kill(node));
     cluster.workers().for_each(|worker| plant_replacement(&cluster, worker, &old));
