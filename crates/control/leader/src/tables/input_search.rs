@@ -133,13 +133,17 @@ impl InputSearch {
     }
 }
 
-/// The deepest folder that has all of these sorted files, if they lie under `--input`.
+/// The deepest folder that has all of these sorted files, if they lie under `--input`. A lone file
+/// stands for itself, since the user may have named one that the listing of its folder leaves out.
 fn common_folder(files: &[TableFile]) -> Option<&str> {
     let [Location::Input(first), Location::Input(last)] =
         [files.first()?, files.last()?].map(|it| &it.location)
     else {
         return None;
     };
+    if files.len() == 1 {
+        return Some(first);
+    }
     let mut slashes = first.rmatch_indices('/').map(|(at, _)| at);
     Some(slashes.find(|&at| last.starts_with(&first[..=at])).map_or(".", |at| &first[..at]))
 }

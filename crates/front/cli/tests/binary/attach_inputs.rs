@@ -430,3 +430,25 @@ fn a_scrub_finds_later_copies_of_attached_files_but_none_with_other_bytes() {
     shell.ok("scrub");
     wait_until(|| files_that_are("unavailable", &shell) == 1);
 }
+
+#[test]
+fn a_later_copy_of_a_file_is_found_though_a_listing_would_leave_its_name_out() {
+    let (cluster, shell) = cluster(2);
+    let paths = ["a/_0.parquet", "b/0.parquet.bak", "c/_d/.0.parquet", "d/[0]*.parquet"];
+    let place = |worker| {
+        for path in paths.map(|it| cluster.input_dir(worker).join(it)) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::copy(shell.path("parcels/1.parquet"), path).unwrap();
+        }
+    };
+    place(0);
+    for path in [paths[0], paths[1], paths[2], "d"] {
+        shell.ok(&format!("attach {} {path} --min-copies 1", &path[..1]));
+    }
+    place(1);
+    shell.ok("scrub");
+    for table in ["a", "b", "c", "d"] {
+        let holders = || shell.json(&format!("segments {table}"))["segments"][0]["holders"].take();
+        wait_until(|| holders().as_array().unwrap().len() == 2);
+    }
+}
