@@ -51,8 +51,6 @@ const OUTSIDER_FRAME_BYTES_MAX: usize = PIECE_BYTES_MAX + (1 << 10);
 const OUTSIDER_REQUEST_BYTES_MAX: usize = 24 << 10;
 /// A peer that moves no byte for so long in the middle of a request is hung up on.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
-/// While it computes checksums, the worker sends an empty piece after this many reads.
-const READS_PER_KEEPALIVE: usize = 16;
 const KEEPALIVE_GAP: Duration = Duration::from_millis(500);
 
 /// Serves until it is dropped.
@@ -370,7 +368,8 @@ impl DataConnection {
         }
     }
 
-    /// Checksums that are not cached are computed a few reads at a time, so that a large file holds no thread for long.
+    /// Checksums that are not cached are computed one read at a time, so that a large file holds no thread for long.
+    /// An empty piece tells the receiver of each read.
     async fn sums(
         &mut self,
         location: &Location,
@@ -386,9 +385,7 @@ impl DataConnection {
             let step = streams(&self.node, &location).run(move |cancelled| {
                 let open = || CheckedReader::open(node.clone(), location, stats);
                 let mut reader = reader.map_or_else(open, Ok)?;
-                for _ in 0..READS_PER_KEEPALIVE {
-                    reader.read(READ_BYTES)?;
-                }
+                reader.read(READ_BYTES)?;
                 let sums = reader.is_at_end().then(|| reader.verify(cancelled)).transpose()?;
                 Ok::<_, Fault>((sums.map(|sums| node.sums.insert(sums)), Some(reader)))
             });

@@ -5,12 +5,15 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use lazyjoin_model::{Address, Effort};
+use lazyjoin_protocol::data::Piece;
 use lazyjoin_wire::{Connection, Meter, Unacknowledged, WireError};
 use tokio::time::{Instant, timeout};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Requests, refusals and short answers stay below this, and so are never progress.
 const CHATTER_BYTES_MAX: u64 = 32 << 10;
+/// About how much of a file a worker has read for its checksums when it sends an empty piece.
+const CHECKED_BYTES_PER_PIECE: u64 = 256 << 10;
 
 /// When the bytes of one file or one message last moved, over all attempts to transfer it.
 #[derive(Default)]
@@ -44,6 +47,7 @@ pub(crate) struct Watch<'a> {
     meter: Meter,
     unacknowledged: Unacknowledged,
     moved_bytes: u64,
+    checked_bytes: u64,
 }
 
 impl<'a> Watch<'a> {
@@ -55,7 +59,16 @@ impl<'a> Watch<'a> {
     ) -> Watch<'a> {
         let (meter, unacknowledged) = (Meter::default(), connection.unacknowledged());
         connection.attach_meter(meter.clone());
-        Watch { node, limit, is_impatient: false, last_move, meter, unacknowledged, moved_bytes: 0 }
+        Watch {
+            node,
+            limit,
+            is_impatient: false,
+            last_move,
+            meter,
+            unacknowledged,
+            moved_bytes: 0,
+            checked_bytes: 0,
+        }
     }
 
     pub fn impatient(self, is_impatient: bool) -> Watch<'a> {
@@ -84,10 +97,20 @@ impl<'a> Watch<'a> {
         Err(WireError::TimedOut { address: self.node.clone(), limit: self.limit })
     }
 
+    /// Receives the next piece of a file. The worker's reading for its checksums is progress too.
+    pub async fn piece(&mut self, connection: &mut Connection) -> Result<Piece, WireError> {
+        let piece = self.run(connection.recv()).await?;
+        if matches!(&piece, Piece::Bytes(bytes) if bytes.is_empty()) {
+            self.checked_bytes += CHECKED_BYTES_PER_PIECE;
+            self.has_moved();
+        }
+        Ok(piece)
+    }
+
     fn has_moved(&mut self) -> bool {
         let sent = self.meter.bytes_written().saturating_sub(self.unacknowledged.bytes() as u64);
         let before = self.moved_bytes;
-        self.moved_bytes = before.max(self.meter.bytes_read() + sent);
+        self.moved_bytes = before.max(self.meter.bytes_read() + sent + self.checked_bytes);
         self.last_move.note(before, self.moved_bytes);
         self.moved_bytes > before
     }

@@ -118,7 +118,7 @@ impl Transfer<'_> {
         let mut checksummer = Checksummer::new();
         let mut moved = self.progress.open();
         loop {
-            match watch.run(connection.recv()).await? {
+            match watch.piece(&mut connection).await? {
                 Piece::Bytes(bytes) if moved.bytes + bytes.len() as u64 <= file.stats.bytes => {
                     checksummer.update(&bytes);
                     out.write_all(&bytes).await.map_err(local)?;

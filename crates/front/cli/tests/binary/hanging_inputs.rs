@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::attach_inputs::place_scans;
 use crate::harness::{Running, Shell, assert_within_memory, copy_folder, spec, wait_until};
+use crate::recovering::start;
 use crate::s3::Lake;
 use crate::samples;
 
@@ -307,4 +308,23 @@ fn large_iceberg_tables_that_hang_neither_fill_a_worker_nor_hold_up_another() {
     });
     shell.ok(&attach("sound"));
     assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_read_outlasts_a_fault_late_in_a_long_check_of_an_attached_file() {
+    let shell = Shell::empty();
+    let env = shell.preload(include_str!("slow_input.c"), "SLOW");
+    let cluster = Cluster::start(ClusterSpec { env, ..spec(2) }).unwrap();
+    let (shell, file) = (shell.on(&cluster), cluster.input_dir(0).join("t.parquet"));
+    let rows = "SELECT md5(range::TEXT) FROM range(400000)";
+    shell.sql(&format!("COPY ({rows}) TO '{}'", file.display()));
+    shell.ok("attach t t.parquet --min-copies 1");
+    for line in ["export t out", "head t"] {
+        // The worker forgets the file's checksums.
+        cluster.kill(Node::Worker(0));
+        start(&cluster, [Node::Worker(0)]);
+        fs::write(shell.path("slow"), "").unwrap();
+        shell.ok(&format!("{line} --stall-timeout 10s"));
+        assert!(!shell.path("slow").exists(), "no read has failed");
+    }
 }

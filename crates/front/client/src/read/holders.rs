@@ -239,7 +239,7 @@ impl Link {
         watch.run(self.connection.send(request)).await?;
         let mut answer = BytesMut::with_capacity(bytes_max as usize);
         loop {
-            match watch.run(self.connection.recv()).await? {
+            match watch.piece(&mut self.connection).await? {
                 Piece::Bytes(bytes) if (answer.len() + bytes.len()) as u64 <= bytes_max => {
                     answer.extend_from_slice(&bytes);
                 }
