@@ -253,7 +253,9 @@ impl<M: StateMachine> Supervisor<M> {
     pub fn status(&self, members: &PeerSet) -> Option<Status> {
         let (node_id, state) = match &*self.phase.lock() {
             Phase::Loading => return None,
-            Phase::Active(node) => (node.node_id, node.status(members, self.searching_workers())),
+            Phase::Active(node) => {
+                (node.node_id, node.status(members, self.searching_workers(node)))
+            }
             Phase::Pending(pending) => {
                 let silent_successor = self.silent_successor(&members.membership);
                 let memory = self.memory.lock();
@@ -486,9 +488,15 @@ impl<M: StateMachine> Supervisor<M> {
         self.memory.lock().followers.get(worker).is_some_and(|it| it.1 > since)
     }
 
-    fn searching_workers(&self) -> usize {
-        let now = clock::now();
-        self.memory.lock().called_at.values().filter(|&&at| now - at < SEARCH_CALL_AGE_MAX).count()
+    /// Those of another cluster do not count, since they would follow no leader of this one.
+    fn searching_workers(&self, node: &RaftNode<M>) -> usize {
+        let (now, memory) = (clock::now(), self.memory.lock());
+        let is_ours = |worker: &Address| {
+            let position = memory.witnessed.get(worker).and_then(|it| it.position);
+            position.is_none_or(|it| it.cluster == node.epoch_info.base.cluster)
+        };
+        let recent = memory.called_at.iter().filter(|&(_, &at)| now - at < SEARCH_CALL_AGE_MAX);
+        recent.filter(|(worker, _)| is_ours(worker)).count()
     }
 
     pub fn set_state(&self, state: MemberState) {

@@ -325,3 +325,21 @@ fn tables_are_read_while_too_few_workers_are_left_to_confirm_a_commit() {
     wait_until(|| rows() != first["rows"]);
     assert_eq!(shell.json("job second")["rows"], rows());
 }
+
+#[test]
+fn workers_of_another_cluster_cause_no_handover() {
+    let (cluster, shell) = cluster_from(ClusterSpec { coordinators: 3, ..spec(2) });
+    shell.ok("load t parcels");
+    cluster.workers().for_each(|worker| cluster.kill(worker));
+    crate::recovering::lose_coordinators(&cluster);
+    shell.ok("init");
+    let handovers = || -> usize {
+        cluster.coordinators().map(|it| cluster.log(it).matches("handing over to").count()).sum()
+    };
+    let before = handovers();
+    start(&cluster, cluster.workers());
+    wait_until(|| cluster.workers().all(|it| cluster.log(it).contains("belongs to another")));
+    // Three times as long as a leader waits for workers that seek it.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    assert_eq!(handovers(), before);
+}
