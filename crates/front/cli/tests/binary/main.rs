@@ -69,6 +69,7 @@ mod null_safe_keys;
 mod outcomes;
 mod page;
 mod partition_names;
+mod pauses;
 mod predicate_limits;
 mod predicate_values;
 mod predicates;

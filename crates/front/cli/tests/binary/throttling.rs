@@ -67,6 +67,20 @@ fn a_join_is_right_though_many_requests_fail() {
     assert!(counts.sum(&UPLOADS, |it| it.failed) > 0);
 }
 
+#[test]
+fn an_append_opens_its_table_while_other_reads_use_up_the_rate() {
+    let mut lake = Lake::alone();
+    let line = format!("{} --append", crate::s3::JOIN);
+    let rows = lake.shell.json(crate::s3::JOIN)["rows"].take();
+    let proxy = lake.s3.proxy(StoreLimits { reads_per_second: 4.0, ..StoreLimits::NONE }).unwrap();
+    lake.shell.env.push(proxy.env());
+    let rival = lake.shell.spawn(&crate::s3::JOIN.replace("lake/out", "lake/rival"));
+    assert_eq!(lake.shell.json(&line)["rows"], rows);
+    rival.exits(0);
+    lake.check_delta("rival", 0, "inner");
+    println!("{} throttled", proxy.counts().sum(&[Kind::Get, Kind::List], |it| it.throttled));
+}
+
 fn completed(counts: &StoreCounts) -> u64 {
     counts.sum(&[Kind::Complete], |it| it.requests - it.throttled)
 }
