@@ -157,10 +157,24 @@ def start_pod(site, objects, spec, pod, host, role=None, **variables):
         elif mount["name"] == "secret":
             (folder / "secret").write_bytes(base64.b64decode(objects["Secret", "lazyjoin"]["data"]["secret"]))
     command = [*container.get("command", ["lazyjoin"]), *container.get("args", [])]
-    return site.start(host, role, [re.sub(r"\$\((\w+)\)", lambda name: environment[name[1]], it) for it in command], environment)
+    return site.start(host, role, [expand(it, environment) for it in command], environment)
+
+
+def expand(word: str, environment: dict[str, str]) -> str:
+    """What a kubelet makes of one word of a container's command."""
+    return re.sub(r"\$\$|\$\((\w+)\)", lambda found: environment[found[1]] if found[1] else "$", word)
+
+
+def check_job_arguments() -> None:
+    words = ["sql", "SELECT $$a$$, '$(POD)', '$$(POD)', '$.b', '$'"]
+    job = render({"mode": "job", "job": {"args": words}})["Job", "lazyjoin"]
+    (container,) = job["spec"]["template"]["spec"]["containers"]
+    received = [expand(it, {"POD": "lazyjoin-0"}) for it in container["args"]]
+    assert received == words, received
 
 
 def kubernetes(site):
+    check_job_arguments()
     render({"racks": {"label": "example.com/rack", "readFromNode": True}, "workers": {"storage": {"className": "ssd"}}})
     objects = render({})
 

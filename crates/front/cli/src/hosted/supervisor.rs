@@ -3,11 +3,12 @@
 //!
 //! A node that crashes is started again with the same address and data, as systemd would do, so no
 //! host needs such logic. A node that ends before it was ever ready is not, since the cause is then
-//! most likely its flags.
+//! most likely its flags, unless it says that it was retired.
 
 use std::io::{self, BufRead};
 use std::net::ToSocketAddrs;
 use std::os::unix::process::ExitStatusExt;
+use std::pin::pin;
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -35,8 +36,18 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// How long a leaving worker waits for an answer before it checks that the coordinator's port is
 /// still open, and how long that check may take.
 const LEADER_WAIT: Duration = Duration::from_secs(3);
+/// A host repeats a command whose coordinator was lost, and only the command can tell what became of it.
+const COMMAND_UNHEARD: &str =
+    "the command gave no outcome, and any run of it may have committed, so repeat it unchanged";
 
 pub fn supervise_coordinator(args: &HostedCoordinatorArgs) -> CliResult {
+    run_coordinator(args).map_err(|error| match args.command.is_empty() {
+        true => error,
+        false => error.leaving_unknown(COMMAND_UNHEARD),
+    })
+}
+
+fn run_coordinator(args: &HostedCoordinatorArgs) -> CliResult {
     let supervisor = Supervisor::prepare(&args.node, true)?;
     let address = args.node.advertise(supervisor.launch.port);
     // The machine may not be able to reach itself at the address that others use.
@@ -52,7 +63,8 @@ pub fn supervise_coordinator(args: &HostedCoordinatorArgs) -> CliResult {
             timeout(args.start_timeout, ready).await.unwrap_or(Err(CliError::failed(late)))
         };
         let Some(()) = node.start_up(ready, &signal).await? else {
-            return if args.command.is_empty() { Ok(None) } else { Err(CliError::interrupted()) };
+            let interrupted = CliError::failed("interrupted");
+            return if args.command.is_empty() { Ok(None) } else { Err(interrupted) };
         };
         let launch = &node.supervisor.launch;
         let Some((program, arguments)) = args.command.split_first() else {
@@ -205,12 +217,20 @@ impl Node<'_> {
         ready: impl Future<Output = CliResult<()>>,
         signal: &CancellationToken,
     ) -> CliResult<Option<()>> {
-        tokio::select! {
-            ready = signal.run_until_cancelled(ready) => ready.transpose(),
-            status = self.child.wait() => {
-                let code = status.ok().and_then(|status| status.code());
-                let exit = if code == Some(Exit::BadInput as i32) { Exit::BadInput } else { Exit::Failed };
-                Err(CliError::new(exit, "the node did not start, for the reason above"))
+        let mut ready = pin!(signal.run_until_cancelled(ready));
+        loop {
+            let code = tokio::select! {
+                ready = &mut ready => return ready.transpose(),
+                status = self.child.wait() => status.ok().and_then(|status| status.code()),
+            };
+            let failure =
+                |exit| CliError::new(exit, "the node did not start, for the reason above");
+            match code {
+                // A worker that is retired after a session ends with 0, and says why at its next start.
+                Some(0) => self.restart_after(PAUSE_MIN).await?,
+                Some(RETIRED_CODE) => self.start_afresh().await?,
+                Some(code) if code == Exit::BadInput as i32 => return Err(failure(Exit::BadInput)),
+                _ => return Err(failure(Exit::Failed)),
             }
         }
     }
@@ -232,13 +252,17 @@ impl Node<'_> {
             if let Err(error) = self.restart_until_retired().await {
                 return error;
             }
-            // A worker whose coordinator has been replaced can return only as a new one.
-            tracing::warn!("starting the node afresh, since it was retired");
-            fs::remove_dir_all(self.supervisor.launch.data()).ok();
-            if let Err(error) = self.restart_after(PAUSE_MAX).await {
+            if let Err(error) = self.start_afresh().await {
                 return error;
             }
         }
+    }
+
+    /// A worker whose coordinator has been replaced can return only as a new one.
+    async fn start_afresh(&mut self) -> CliResult<()> {
+        tracing::warn!("starting the node afresh, since it was retired");
+        fs::remove_dir_all(self.supervisor.launch.data()).ok();
+        self.restart_after(PAUSE_MAX).await
     }
 
     async fn restart_after(&mut self, pause: Duration) -> CliResult<()> {

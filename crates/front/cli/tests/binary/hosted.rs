@@ -328,3 +328,57 @@ fn a_command_that_the_end_of_stdin_cuts_short_is_no_success() {
     let output = command.stdin(File::open(shell.path("secret")).unwrap()).output().unwrap();
     assert_eq!(output.status.code(), Some(3), "{output:?}");
 }
+
+#[test]
+fn a_command_that_never_began_may_have_committed_in_an_earlier_run() {
+    let shell = Shell::empty();
+    fs::write(shell.path("secret"), SECRET).unwrap();
+    let line = "hosted coordinator --host 127.0.0.1 --work-dir . --secret-file secret \
+                --min-workers 1 --start-timeout 1s";
+    shell.spawn(line).exits(1);
+    shell.spawn(&format!("{line} -- `{BINARY}` {} --append --job-id night", s3::JOIN)).exits(3);
+}
+
+#[test]
+fn a_worker_outlasts_a_coordinator_that_is_replaced_before_the_worker_was_seen_up() {
+    let shell = Shell::empty();
+    let address = unused_address();
+    fs::write(shell.path("secret"), SECRET).unwrap();
+    let node = format!("--host {} --secret-file secret --work-dir .", address.ip());
+    let mut worker = shell.spawn(&format!("hosted {WORKER} {node} --coordinators {address}"));
+    worker.until(|_| entries(&shell.path(".")).iter().any(|it| it.join("data").exists()));
+    // Only the supervisor stops, so its node enrols unseen.
+    worker.signal(libc::SIGSTOP);
+    let line = format!("hosted coordinator {node} --port {} --min-workers 1", address.port());
+    let mut first = shell.spawn(&line);
+    first.until(|it| it.stdout().contains("address"));
+    first.signal(libc::SIGTERM);
+    first.exits(0);
+
+    worker.signal(libc::SIGCONT);
+    let _second = shell.spawn(&line);
+    worker.until(|it| it.stdout().contains("address"));
+}
+
+/// Stands in for both `helm` and `kubectl`, where `join a b` has succeeded and is still installed.
+const ENDED_JOB: &str = r#"
+helm() {
+    [ "$1" != get ] || echo '{"mode": "job", "job": {"args": ["join", "a", "b"]}}'
+    [ "$1" != uninstall ] || touch uninstalled
+}
+command() { echo '{"items": [], "status": {"conditions": [{"type": "Complete"}]}}'; }
+. "$0"
+"#;
+
+#[test]
+fn the_script_of_the_chart_attaches_only_to_a_job_with_its_own_command() {
+    let shell = Shell::empty();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/helm/run-job");
+    for (right, code) in [("other", 2), ("b", 0)] {
+        let mut bash = std::process::Command::new("bash");
+        bash.args(["-c", ENDED_JOB, script, "night", "--", "join", "a", right]);
+        let output = bash.current_dir(shell.path(".")).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+        assert_eq!(shell.path("uninstalled").exists(), code == 0);
+    }
+}

@@ -78,7 +78,8 @@ spec:
               lazyjoin hosted worker $node --host="$POD_IP" --coordinators={{ $driver }}:7400 "$@" &
               wait $!
             - sh
-          args: {{ toJson (toStrings .Values.job.args) }}
+          # Kubernetes expands variables in arguments, and turns two dollar signs into one.
+          args: {{ toJson (toStrings .Values.job.args) | replace "$" "$$" }}
           envFrom: {{ toJson $workers.envFrom }}
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
