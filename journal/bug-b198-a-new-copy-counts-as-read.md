@@ -11,5 +11,6 @@ The job succeeded, though that copy had not been read back. It took a holder of 
 So the unread copy is bad only if it is damaged in its turn. It was not run on real processes.
 
 **Fix.** A loss also strikes the file from the open question. It costs the reading of that file.
+That alone passed 800 seeds, but hung 4 of 5,000: the holder's next batch named the lost file again, for ever. So a loss also ends the run of batches, and the job asks anew with the holder's present list.
 
 **Tests.** `a_copy_that_its_reading_found_missing_is_read_once_it_is_made_again`, and the seeds from 80,000,000.

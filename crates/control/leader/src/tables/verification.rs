@@ -121,6 +121,8 @@ impl CommitVerification {
     pub fn lost(&mut self, holder: WorkerId, segment: SegmentId) {
         self.read.entry(holder).or_default().0.remove(&segment);
         self.asked.entry(holder).and_modify(|(asked, _)| asked.retain(|&it| it != segment));
+        // The next batches would ask for it for ever, so they wait for a question with the holder's new list.
+        self.copies.remove(&holder);
     }
 
     /// The holder has answered. Returns whether that was about all of its copies.
@@ -162,6 +164,7 @@ mod tests {
         verification.question(holder, copies.to_vec(), now);
         verification.lost(holder, copies[1].0);
         verification.answered(holder, now);
+        assert_eq!(verification.next_batch(holder, now), None);
         let question = verification.question(holder, copies.to_vec(), now);
         assert_eq!(question, Question::Verify(copies[1..].to_vec()));
     }
