@@ -6,7 +6,7 @@
 
 **Cause.** At its timeout, a job makes again what it cannot read. It took a file for readable if a holder was live, which only means that the leader hears it.
 
-**Fix.** At that point, a holder that serves nobody counts as none. A join already treats its own segments so. The cost is a full join, after one stall timeout.
+**Fix.** At that point, a holder that serves nobody counts as none. A join already treats its own segments so. Seed 80,003,152 showed the same mistake in an adoption. The cost is a full join, after one stall timeout.
 Joining in full after every such timeout was not built, since full disks would then fail a refresh only after a second one.
 
 **Test.** The seeds from 80,000,000.

@@ -32,3 +32,6 @@ Of the first 400 seeds, 33 failed. Besides [B198](bug-b198-a-new-copy-counts-as-
 
 The last leaves a lead. When such a slice did not fit in scratch, the leader gave out tasks of the same size until the stall timeout.
 Real data would need keys that defeat the filter, and scratch smaller than the slice. That was not tried.
+
+A sweep of 5,000 seeds also found [B203](bug-b203-no-room-for-a-link.md), which is open. In seed 80,000,984, refreshes that share scarce scratch behind a slow link fail as stuck. Its cause was not looked for.
+Only one of those seeds joined files again to compact or mend the result.

@@ -250,6 +250,11 @@ fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
 }
 
 #[test]
+fn a_refresh_commits_though_both_holders_of_a_file_have_no_room_for_a_link() {
+    is_known_to_fail("B203", "has no two confirmed copies", 80_001_080);
+}
+
+#[test]
 fn a_join_behind_scarce_uplinks_has_a_segment_accepted_soon() {
     is_known_to_fail("A8", "hangs", 812_013_517);
 }

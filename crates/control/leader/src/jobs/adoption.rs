@@ -174,8 +174,8 @@ impl Adoption {
     }
 
     fn has_lost_file(&self, job: &Job, cluster: Observer) -> bool {
-        let is_live = |&holder: &WorkerId| cluster.fleet.is_live(holder);
-        let is_unheld = |link: &&Link| !self.securing.holders(link.to).iter().any(is_live);
+        let delivers = |&holder: &WorkerId| cluster.fleet.delivers(holder);
+        let is_unheld = |link: &&Link| !self.securing.holders(link.to).iter().any(delivers);
         let has_expired = self.securing.timer.has_expired(cluster.fleet.now());
         (self.links.values().filter(is_unheld))
             .map(|link| source(link.from, cluster.catalog().tables()))
