@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lazyjoin_client::{Client, Error, Files};
+use lazyjoin_client::{Client, Error, Files, Timeouts, first_request_timeouts};
 use lazyjoin_model::{
     AttachOptions, Checksum, Cuts, FAILURE_UNWITNESSED, Failure, JobRequest, JoinRequest, Outcome,
     Summary, Work,
@@ -60,7 +60,8 @@ pub fn join(
     let client =
         cluster.client(args.job.stall_timeout.filter(|_| !args.dry_run))?.with_marks(marks);
     let request = &JobRequest { deadline: args.deadline, priority: args.priority, ..request };
-    let query = is_query.then(|| Compilation::new(&client, request, marks, lookup_bytes));
+    let timeouts = if args.dry_run { Timeouts::DEFAULT } else { first_request_timeouts(request) };
+    let query = is_query.then(|| Compilation::new(&client, request, timeouts, marks, lookup_bytes));
     let mut submission = Submission { client: &client, request, lists, query };
     process::run(1, async |signal| {
         let outcome = if args.dry_run {

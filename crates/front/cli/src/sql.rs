@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use lazyjoin_client::{Client, Error};
+use lazyjoin_client::{Client, Error, Timeouts};
 use lazyjoin_model::{
     AttachOptions, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, Marks, Origin, Work,
 };
@@ -31,6 +31,8 @@ pub enum Source {
 pub struct Compilation<'a> {
     client: &'a Client,
     job: &'a JobRequest,
+    /// For the lookups that the plan needs. Dropping a temporary table is not worth as long a wait.
+    timeouts: Timeouts,
     marks: Marks,
     lookup_bytes_max: Option<u64>,
     inputs: Vec<Input>,
@@ -81,11 +83,21 @@ impl<'a> Compilation<'a> {
     pub fn new(
         client: &'a Client,
         job: &'a JobRequest,
+        timeouts: Timeouts,
         marks: Marks,
         lookup_bytes_max: Option<u64>,
     ) -> Self {
         let (inputs, temporary_tables, warnings) = Default::default();
-        Compilation { client, job, marks, lookup_bytes_max, inputs, temporary_tables, warnings }
+        Compilation {
+            client,
+            job,
+            timeouts,
+            marks,
+            lookup_bytes_max,
+            inputs,
+            temporary_tables,
+            warnings,
+        }
     }
 
     /// Returns the job's request with its plan. `locate` is told a location, and whether that is only the
@@ -100,7 +112,9 @@ impl<'a> Compilation<'a> {
             // The check is derived from the join of two tables.
             _ if written.query.checks.need_stages() => 0,
             Some(bytes) => bytes,
-            None => self.client.status().await.map_err(&explain)?.lookup_bytes_max,
+            None => {
+                self.client.status_within(self.timeouts).await.map_err(&explain)?.lookup_bytes_max
+            }
         };
         self.forget_withdrawn().await.map_err(&explain)?;
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
@@ -150,7 +164,7 @@ impl<'a> Compilation<'a> {
     /// Forgets those of an earlier plan's tables whose versions are gone.
     async fn forget_withdrawn(&mut self) -> Result<(), Error> {
         for input in std::mem::take(&mut self.inputs) {
-            match self.client.table(&input.table.name).await {
+            match self.client.table_within(&input.table.name, self.timeouts).await {
                 Ok((table, _)) if table.job == input.version => self.inputs.push(input),
                 Ok(_) | Err(Error::Failed(Failure::NoSuchTable(_))) => {}
                 Err(error) => return Err(error),
@@ -201,7 +215,10 @@ impl<'a> Compilation<'a> {
                 let filter = filter.filter(|_| pruned_by.as_deref() == Some(NO_FILES));
                 let is_same =
                     |it: &&Input| it.origin.zip(*origin).is_some_and(|(a, b)| a.table == b.table);
-                let version_of = self.inputs.iter().find(is_same).map(|it| it.table.name.clone());
+                // A table of the cluster has the version of its attach, however long ago that was.
+                let mut listed =
+                    self.inputs.iter().filter(|it| matches!(it.source, Source::Folder(_)));
+                let version_of = listed.find(is_same).map(|it| it.table.name.clone());
                 let names = names.clone();
                 self.inputs[at] =
                     Input { names, ..self.read(source.clone(), filter, version_of).await? };
@@ -244,14 +261,15 @@ impl<'a> Compilation<'a> {
                 self.warnings.extend(summary.warnings);
             }
         }
-        let (found, _) =
-            self.client.table(&name).await.map_err(|error| match (error, &source) {
+        let (found, _) = self.client.table_within(&name, self.timeouts).await.map_err(|error| {
+            match (error, &source) {
                 // This process has stood still for so long that the leader has dropped its table.
                 (Error::Failed(Failure::NoSuchTable(_)), Source::Folder(it) | Source::List(it)) => {
                     Failure::InputWithdrawn(it.clone()).into()
                 }
                 (error, _) => error,
-            })?;
+            }
+        })?;
         let (version, origin) = (found.job, found.origin);
         let table = Table { name, bytes: found.lookup_bytes(), schema: found.schema };
         Ok(Input { source, names: Vec::new(), table, version, origin, pruned_by })
@@ -259,7 +277,7 @@ impl<'a> Compilation<'a> {
 
     /// SQL ignores the case of a table's name, and the cluster does not.
     async fn spelling_of(&self, name: &str) -> Result<String, Error> {
-        let names = self.client.tables().await?.into_iter().map(|it| it.name);
+        let names = self.client.tables_within(self.timeouts).await?.into_iter().map(|it| it.name);
         Ok(match &Vec::from_iter(names.filter(|it| it.eq_ignore_ascii_case(name)))[..] {
             [only] => only.clone(),
             _ => name.to_owned(),

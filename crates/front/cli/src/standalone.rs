@@ -12,7 +12,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
-use lazyjoin_client::{Client, Error, Part, Staging};
+use lazyjoin_client::{Client, Error, Part, Staging, Timeouts};
 use lazyjoin_coordinator::Coordinator;
 use lazyjoin_model::{
     AttachOptions, Checksum, Failure, JobRequest, JoinRequest, Location, Marks, PartitionValues,
@@ -353,7 +353,13 @@ impl Standalone {
             self.inputs.borrow_mut().push(input);
             Ok(source)
         };
-        let mut query = Compilation::new(client, &self.request, self.marks, self.lookup_bytes);
+        let mut query = Compilation::new(
+            client,
+            &self.request,
+            Timeouts::DEFAULT,
+            self.marks,
+            self.lookup_bytes,
+        );
         let plan = query.plan(locate, |error| in_user_terms(error, &self.inputs.borrow())).await?;
         ProgressDisplay::new().warn(&query.warnings);
         self.shown.replace(query.in_user_terms(&plan));

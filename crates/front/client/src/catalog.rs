@@ -30,7 +30,7 @@ impl Client {
         self.status_within(Timeouts::DEFAULT).await
     }
 
-    pub(crate) async fn status_within(&self, timeouts: Timeouts) -> Result<Status, Error> {
+    pub async fn status_within(&self, timeouts: Timeouts) -> Result<Status, Error> {
         let response = self.ask(Request::Status, timeouts).await?;
         expect_response!(response, Response::Status(status) => status)
     }
@@ -48,7 +48,11 @@ impl Client {
     }
 
     pub async fn tables(&self) -> Result<Vec<TableStatus>, Error> {
-        let response = self.ask(Request::Tables, Timeouts::DEFAULT).await?;
+        self.tables_within(Timeouts::DEFAULT).await
+    }
+
+    pub async fn tables_within(&self, timeouts: Timeouts) -> Result<Vec<TableStatus>, Error> {
+        let response = self.ask(Request::Tables, timeouts).await?;
         expect_response!(response, Response::Tables(tables) => tables)
     }
 
@@ -89,7 +93,7 @@ impl Client {
         }
     }
 
-    async fn table_within(
+    pub async fn table_within(
         &self,
         name: &str,
         timeouts: Timeouts,

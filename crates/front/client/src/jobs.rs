@@ -191,7 +191,7 @@ fn is_final(failure: &Failure) -> bool {
 
 /// Timeouts for a command's first request. If no coordinator answers at all, the address is
 /// probably wrong, so the client gives up before the job's stall timeout.
-pub(crate) fn first_request_timeouts(request: &JobRequest) -> Timeouts {
+pub fn first_request_timeouts(request: &JobRequest) -> Timeouts {
     Timeouts::with_total(job_timeouts(request).total)
 }
 

@@ -72,7 +72,7 @@ pub struct Client {
 
 /// How long to look for a leader.
 #[derive(Clone, Copy)]
-pub(crate) struct Timeouts {
+pub struct Timeouts {
     /// The timeout while no coordinator of a formed quorum has been reached.
     pub before_contact: Duration,
     /// The timeout once one has been reached, or once the request may have taken effect.

@@ -37,7 +37,8 @@ mod upload;
 
 pub use error::Error;
 pub use export::Exported;
-pub use leader::Client;
+pub use jobs::first_request_timeouts;
+pub use leader::{Client, Timeouts};
 pub use load::Files;
 pub use object_inputs::temporary_table;
 pub use parts::Part;

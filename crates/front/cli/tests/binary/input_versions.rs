@@ -1,6 +1,7 @@
 //! A job reads the versions of its inputs that its own command has listed and planned for.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use lazyjoin_testbed::s3::Gate;
 use serde_json::json;
@@ -135,4 +136,40 @@ fn a_job_id_is_bound_to_the_names_of_its_lists() {
     write_list(&lake, "monday", 6);
     assert!(lake.shell.ok(&line("monday")).stderr.contains("that `list:monday` was given since"));
     assert_eq!(lake.shell.tables(), ["out"]);
+}
+
+#[test]
+fn a_url_is_not_read_at_the_version_of_a_name_that_was_attached_earlier() {
+    let (Lake { s3: _s3, shell }, _cluster) = Lake::on_cluster();
+    shell.sql("COPY (SELECT range AS k FROM range(15)) TO 'keys.parquet'");
+    shell.ok("load keys keys.parquet");
+    shell.ok("sql `FROM keys WHERE k < 10` --into s3://lake/t");
+    shell.ok("attach earlier s3://lake/t");
+    shell.ok("sql `FROM keys WHERE k >= 10` --into s3://lake/t --append");
+    for (left, right) in [("earlier", "'s3://lake/t'"), ("'s3://lake/t'", "earlier")] {
+        for (how, rows) in [("FULL", 15), ("INNER", 10)] {
+            let sql = format!("FROM {left} x {how} JOIN {right} y USING (k)");
+            let summary = shell.json(&format!("sql `{sql}` --into out --replace"));
+            assert_eq!(summary["rows"], rows, "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_statement_waits_its_stall_timeout_to_look_up_a_table() {
+    /// Longer than a request without a stall timeout waits for a leader.
+    const OUTAGE: Duration = Duration::from_secs(18);
+    let (lake, cluster) = Lake::on_cluster();
+    put(&lake, "keys", "SELECT range AS k FROM range(10)");
+    let line = "sql `FROM 's3://lake/keys'` --into out --stall-timeout 10m";
+    let mut command = held_at_a_read(&lake, line);
+    command.signal(libc::SIGSTOP);
+    lake.s3.set_gate(None).unwrap();
+    wait_until(|| is_idle(&lake.shell));
+    cluster.coordinators().for_each(|it| cluster.kill(it));
+    command.signal(libc::SIGCONT);
+    let began = Instant::now();
+    command.until(|_| began.elapsed() > OUTAGE);
+    cluster.coordinators().for_each(|it| cluster.start_node(it).unwrap());
+    assert_eq!(command.exits(0).json().unwrap()["rows"], 10);
 }
