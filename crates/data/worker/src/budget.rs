@@ -1,4 +1,4 @@
-//! How a worker's memory and scratch are divided. The shares are fixed at the start, and nothing ever
+//! How a worker's memory and scratch are divided. No share ever shrinks, and nothing ever
 //! waits for memory that another share holds, so no mix of jobs and peers can deadlock:
 //!
 //! | Share         | Bounded by                  | When it is used up                  |
@@ -128,9 +128,15 @@ impl Budget {
             wanted_splits_max: WANTED_SPLITS_MIN + needs_bytes / WANTED_SPLIT_BYTES,
             list_bytes_max: LIST_BYTES_MIN + memory_bytes / LIST_DIVISOR,
             outsiders_max: (memory_bytes / MEMORY_BYTES_PER_OUTSIDER).max(OUTSIDERS_MIN),
-            runs: Space { memory_bytes: rest / 3 * 2, scratch_bytes: scratch_bytes / 4 * 3 },
-            blocks: Space { memory_bytes: rest / 3, scratch_bytes: scratch_bytes / 4 },
+            runs: Space { memory_bytes: rest / 3 * 2, scratch_bytes: 0 },
+            blocks: Space { memory_bytes: rest / 3, scratch_bytes: 0 },
         }
+        .with_scratch(scratch_bytes)
+    }
+
+    pub fn with_scratch(mut self, bytes: u64) -> Budget {
+        (self.runs.scratch_bytes, self.blocks.scratch_bytes) = (bytes / 4 * 3, bytes / 4);
+        self
     }
 
     /// What the allocator may keep of the buffers that threads have freed last.

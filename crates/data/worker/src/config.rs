@@ -24,7 +24,7 @@ pub struct Config {
     pub shared: Vec<PathBuf>,
     /// The process's private memory stays within this plus 64 MiB.
     pub memory_bytes: u64,
-    /// By default, three quarters of the space that is free under `data`.
+    /// By default, three quarters of the most space that has been free under `data`.
     pub scratch_bytes: Option<u64>,
     /// The most scans and joins at once. Fewer run if memory is short.
     pub threads: usize,

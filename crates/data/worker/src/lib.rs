@@ -23,6 +23,7 @@ mod compute;
 mod config;
 mod coordinators;
 mod data_lock;
+mod default_scratch;
 mod deleter;
 mod disk;
 mod dispatch;

@@ -35,6 +35,7 @@ use crate::witness::Witness;
 const COMPUTE_NICENESS: i32 = 10;
 
 pub struct Node {
+    /// As at the start. [`Node::current_budget`] has the scratch that there is now.
     pub budget: Budget,
     /// For scans, joins and whatever else reads a whole file. Each thread has one workspace.
     pub compute: Pool,
@@ -134,5 +135,12 @@ impl Node {
             disk,
             notices,
         })
+    }
+
+    pub fn current_budget(&self) -> Budget {
+        let mut budget = self.budget;
+        budget.runs.scratch_bytes = self.runs.scratch_quota().bytes_max();
+        budget.blocks.scratch_bytes = self.spools.scratch_quota().bytes_max();
+        budget
     }
 }

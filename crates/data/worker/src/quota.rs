@@ -10,10 +10,10 @@ use lazyjoin_model::KIB;
 /// What a transfer may hold when the quota is used up, so that it is slowed but never stopped.
 const BUFFER_BYTES_MIN: u64 = 16 * KIB;
 
-/// Clones share their count.
+/// Clones share their count and their limit.
 #[derive(Clone, Debug)]
 pub struct Quota {
-    bytes_max: u64,
+    bytes_max: Arc<AtomicU64>,
     used: Arc<AtomicU64>,
 }
 
@@ -25,11 +25,16 @@ pub struct Reservation {
 
 impl Quota {
     pub fn new(bytes_max: u64) -> Quota {
-        Quota { bytes_max, used: Arc::default() }
+        Quota { bytes_max: Arc::new(bytes_max.into()), used: Arc::default() }
     }
 
     pub fn bytes_max(&self) -> u64 {
-        self.bytes_max
+        self.bytes_max.load(Relaxed)
+    }
+
+    /// Does nothing if the limit is higher already.
+    pub fn raise_to(&self, bytes_max: u64) {
+        self.bytes_max.fetch_max(bytes_max, Relaxed);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -37,16 +42,16 @@ impl Quota {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.bytes_max.saturating_sub(self.used_bytes())
+        self.bytes_max().saturating_sub(self.used_bytes())
     }
 
     /// Only [`Quota::charge`] can bring this about.
     pub fn is_exceeded(&self) -> bool {
-        self.used_bytes() > self.bytes_max
+        self.used_bytes() > self.bytes_max()
     }
 
     pub fn reserve(&self, bytes: u64) -> Option<Reservation> {
-        let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.bytes_max);
+        let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.bytes_max());
         self.used.fetch_update(Relaxed, Relaxed, fits).ok()?;
         Some(Reservation { bytes, used: self.used.clone() })
     }

@@ -28,7 +28,7 @@ const WRITE_BYTES: usize = 256 << 10;
 pub struct Scratch {
     /// The start of the file's name.
     name: &'static str,
-    quota: Quota,
+    pub quota: Quota,
     file: Mutex<Weak<ScratchFile>>,
     disk: Arc<Disk>,
 }

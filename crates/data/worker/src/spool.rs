@@ -134,6 +134,10 @@ impl Spools {
         }
     }
 
+    pub fn scratch_quota(&self) -> &Quota {
+        &self.scratch.quota
+    }
+
     /// An empty spool, whose spills count in `counters`.
     pub fn open(self: &Arc<Self>, counters: Counters) -> Arc<Spool> {
         let state = Mutex::new(State {

@@ -20,7 +20,7 @@ use crate::dispatch::Dispatcher;
 use crate::node::{Node, Notice};
 use crate::session::Sessions;
 use crate::transfer::Connections;
-use crate::{Config, MEMORY_BYTES_MIN, ScrubConfig, WorkerError, serve, store};
+use crate::{Config, MEMORY_BYTES_MIN, ScrubConfig, WorkerError, default_scratch, serve, store};
 
 /// How long a stopping worker waits for its scratch to be cleared. The next start does the rest.
 const CLEANUP_TIME_MAX: Duration = Duration::from_secs(1);
@@ -37,6 +37,7 @@ pub struct Worker {
     security: Security,
     listener: Listener,
     scrub: ScrubConfig,
+    has_default_scratch: bool,
     notices: mpsc::UnboundedReceiver<Notice>,
     _data_lock: Held,
 }
@@ -56,8 +57,8 @@ impl Worker {
         let runtime = tokio::runtime::Handle::current();
         let opening = disk.file_ops.clone().run(move || {
             let (lock, free_bytes) = take_data_folder(&disk)?;
-            // By default, a quarter of the free space is left for results and their copies.
-            let scratch_bytes = settings.scratch_bytes.unwrap_or(free_bytes / 4 * 3);
+            let scratch_bytes =
+                settings.scratch_bytes.unwrap_or(default_scratch::bytes_for(free_bytes));
             let budget = Budget::new(settings.memory_bytes, scratch_bytes, settings.threads);
             let connections = Connections::new(
                 keys.clone(),
@@ -103,8 +104,18 @@ impl Worker {
         };
         tracing::debug!(budget = ?node.budget, "starting");
         let (node, coordinators) = (Arc::new(node), config.coordinators);
-        let scrub = config.scrub;
-        Ok(Worker { node, hello, coordinators, security, listener, scrub, notices, _data_lock })
+        let (scrub, has_default_scratch) = (config.scrub, config.scratch_bytes.is_none());
+        Ok(Worker {
+            node,
+            hello,
+            coordinators,
+            security,
+            listener,
+            scrub,
+            has_default_scratch,
+            notices,
+            _data_lock,
+        })
     }
 
     /// Where others reach this worker.
@@ -137,6 +148,7 @@ impl Worker {
             never = serve::serve(&node, &mut listener) => never,
             never = crate::deleter::retry(&node.disk) => never,
             never = crate::objects::give_way(&node) => never,
+            never = default_scratch::grow(&node), if self.has_default_scratch => never,
             never = crate::mount::watch(&node) => never,
             never = store::scrub(node.clone(), scrub) => never,
         };

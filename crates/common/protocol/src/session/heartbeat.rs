@@ -5,6 +5,8 @@ use std::time::Duration;
 use lazyjoin_model::{JobId, KeptKey, Part, SegmentId, SplitId, Traffic, WorkerId};
 use serde::{Deserialize, Serialize};
 
+use super::Capacity;
+
 /// The leader declares a worker down once it has been silent for about this long.
 pub const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// For how long heartbeats name a peer as unreachable after a transfer from it has failed.
@@ -53,6 +55,8 @@ pub struct Heartbeat {
     pub notice: Duration,
     /// Objects whose kept parts have changed since the leader was last told, each with those that are kept now.
     pub kept: Box<[(KeptKey, Vec<Part>)]>,
+    /// What the worker has now, if its scratch has grown beyond that of its hello.
+    pub capacity: Option<Box<Capacity>>,
 }
 
 /// How much of a task's input, or of a copy, has arrived.

@@ -171,6 +171,9 @@ impl Fleet {
         let until = worker.may_stay_until.unwrap_or(self.now.saturating_add(heartbeat.notice));
         worker.may_stay_until = heartbeat.draining.then_some(until);
         worker.disk_stalled = heartbeat.disk_stalled;
+        if let (Some(capacity), Some(grown)) = (&mut worker.capacity, &heartbeat.capacity) {
+            *capacity = **grown;
+        }
         worker.threads.hear(heartbeat);
         let hung = worker.threads.lost() as u32;
         worker.are_all_threads_hung =

@@ -155,7 +155,7 @@ pub fn try_isolated(
         oversized_bytes_max: lazyjoin_rows::oversized_bytes_max(),
         oversized_reserve: lazyjoin_rows::oversized_reserve(),
         scratch: scratch.as_ref().map(|(_, path)| path.clone()).unwrap_or_default(),
-        scratch_bytes: node.budget.runs.scratch_bytes,
+        scratch_bytes: node.current_budget().runs.scratch_bytes,
     };
     let path = trial.file.as_ref().map_or(Path::new(""), |(path, _)| path);
     let threads = node.input_threads.calls.at(path);

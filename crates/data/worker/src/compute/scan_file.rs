@@ -112,7 +112,8 @@ pub fn split_of<'a>(
 /// fails when it reads them back. It is tried again with more room, unless its own pages have taken
 /// most of the room that there can be.
 pub fn page_spiller(node: &Arc<Node>, counters: Counters) -> PageSpiller {
-    let room_bytes = node.budget.runs.scratch_bytes.saturating_add(node.held_pages.bytes_max());
+    let room_bytes =
+        node.current_budget().runs.scratch_bytes.saturating_add(node.held_pages.bytes_max());
     let (node, own) = (node.clone(), Quota::new(room_bytes / 4 * 3));
     Rc::new(move |bytes| {
         let _own = own.charge(bytes.len() as u64);
@@ -125,7 +126,7 @@ pub fn page_spiller(node: &Arc<Node>, counters: Counters) -> PageSpiller {
             None if fault == Fault::ScratchFull && own.is_exceeded() => {
                 Box::new(Unstored(Fault::Unreadable(format!(
                     "its pages and dictionaries need more room than the {} MiB that --scratch has for them",
-                    node.budget.runs.scratch_bytes >> 20
+                    node.current_budget().runs.scratch_bytes >> 20
                 ))))
             }
             None => Box::new(Unstored(fault)),

@@ -448,6 +448,8 @@ impl Dispatcher {
         let steps_of = |(&number, (_, watch)): (&u64, &(_, InputWatch))| {
             (number, watch.take_steps_with_waits(has_advanced))
         };
+        let capacity = node.current_budget().capacity();
+        pulling.set_block_bytes_max(capacity.block_bytes_max);
         let heartbeat = Heartbeat {
             interval: now - std::mem::replace(&mut clock.sent_at, now),
             times: clock
@@ -472,6 +474,7 @@ impl Dispatcher {
             draining: node.drain.is_cancelled(),
             notice: node.notice,
             kept: lock(&node.objects.kept).take_changes(),
+            capacity: (capacity != node.budget.capacity()).then(|| capacity.into()),
         };
         node.metrics.note(&heartbeat);
         outbox.send(Event::Heartbeat(heartbeat));

@@ -149,7 +149,8 @@ impl Remote for Download {
     }
 
     fn prefetch_bytes_max(&self) -> u64 {
-        let bytes = self.node.budget.runs.scratch_bytes / PREFETCH_SCRATCH_DIVISOR / self.scans();
+        let bytes =
+            self.node.current_budget().runs.scratch_bytes / PREFETCH_SCRATCH_DIVISOR / self.scans();
         bytes.clamp(PREFETCH_BYTES, 4 * PREFETCH_BYTES)
     }
 

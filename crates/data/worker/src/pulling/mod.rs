@@ -155,6 +155,10 @@ impl Pulling {
         }
     }
 
+    pub fn set_block_bytes_max(&mut self, bytes: u64) {
+        self.limits.block_bytes_max = bytes;
+    }
+
     pub fn begin_session(&mut self, me: WorkerId) {
         self.me = me;
         for job in self.jobs.values_mut() {

@@ -143,6 +143,10 @@ impl Runs {
         &self.scratch
     }
 
+    pub fn scratch_quota(&self) -> &Quota {
+        &self.scratch.quota
+    }
+
     /// As [`Scratch::untouched_bytes`].
     pub fn untouched_scratch_bytes(&self) -> u64 {
         self.scratch.untouched_bytes()

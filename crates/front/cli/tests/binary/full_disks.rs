@@ -1,13 +1,16 @@
 //! Joins that have what they need, although some disks are full or all have little room.
 #![cfg(target_os = "linux")]
 
+use std::io::PipeWriter;
+use std::process::Command;
+
 use lazyjoin_chaos::run::disk::Health;
 use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
 use lazyjoin_testbed::{ClusterSpec, NaiveJoin, Node};
 use serde_json::Value;
 
 use crate::disks::{set_health, start};
-use crate::harness::{Shell, cluster_from, parquet_files, spec};
+use crate::harness::{Running, Shell, cluster_from, parquet_files, spec};
 use crate::s3::{JOIN, Lake};
 
 fn nightly(folder: &std::path::Path) -> Dataset {
@@ -81,4 +84,42 @@ fn a_folder_with_no_room_for_merged_files_gets_the_small_ones() {
     assert_unmerged(&summary);
     assert_eq!(summary["files"], parquet_files(&alone.path("out")).len());
     NaiveJoin::of(&data).unwrap().check(&alone.path("out")).unwrap();
+}
+
+/// Starts a worker on a disk of 1 MiB, which grows to 1 GiB when the pipe is dropped.
+fn worker_on_a_tiny_disk(shell: &Shell, name: &str) -> (Running, PipeWriter) {
+    let line = format!("worker --listen 127.0.0.1:0 --memory 16MiB --data {name} --machine {name}");
+    let script = format!(
+        "mkdir {name} && mount -t tmpfs -o size=1m none {name} || exit
+         exec 3<&0
+         (cat <&3; mount -o remount,size=1g {name} && echo grown) &
+         exec \"$@\""
+    );
+    let (worker, (reader, writer)) = (shell.command(&line), std::io::pipe().unwrap());
+    let mut unshare = Command::new("unshare");
+    unshare
+        .args(["-rm", "sh", "-c", &script, "sh"])
+        .arg(worker.get_program())
+        .args(worker.get_args());
+    unshare.envs(shell.env.clone()).current_dir(shell.path("")).stdin(reader);
+    let mut worker = Shell::spawn_as(unshare, &line);
+    worker.until(|it| it.stderr().contains("following a leader"));
+    (worker, writer)
+}
+
+#[test]
+fn workers_that_start_on_full_disks_use_the_room_that_comes_later_in_namespaces() {
+    let (_cluster, shell) = cluster_from(spec(0));
+    let _workers = ["a", "b"].map(|name| {
+        let (mut worker, pipe) = worker_on_a_tiny_disk(&shell, name);
+        drop(pipe);
+        worker.until(|it| it.stdout().contains("grown"));
+        worker
+    });
+    shell.sql("COPY (SELECT 7 AS k, md5(range::TEXT) AS s FROM range(1500000)) TO 't.parquet'");
+    shell.ok("load t t.parquet");
+    // The rows of one key must fit on one worker, however many passes there are.
+    let sql = "FROM t QUALIFY row_number() OVER (PARTITION BY k ORDER BY s) <= 1400000";
+    let summary = shell.json(&format!("sql `{sql}` --into out --stall-timeout 60s"));
+    assert_eq!(summary["rows"], 1_400_000);
 }

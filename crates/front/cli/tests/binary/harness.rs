@@ -69,9 +69,14 @@ impl Shell {
     }
 
     pub fn spawn(&self, line: &str) -> Running {
+        Shell::spawn_as(self.command(line), line)
+    }
+
+    /// Spawns a `command` that runs `line` in some way of its own.
+    pub fn spawn_as(mut command: Command, line: &str) -> Running {
         let logs = tempfile::tempdir().unwrap();
         let log = |name| File::create(logs.path().join(name)).unwrap();
-        let child = self.command(line).stdout(log("out")).stderr(log("err")).spawn().unwrap();
+        let child = command.stdout(log("out")).stderr(log("err")).spawn().unwrap();
         Running { line: line.into(), child, ended: None, logs, began: Instant::now() }
     }
 
