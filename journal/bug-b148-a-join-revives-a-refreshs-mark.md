@@ -18,7 +18,7 @@ That fix believed the mark unless it saw a replacement, so the loss came back on
 
 - The oldest snapshot names the refresh's as its parent. Spark's expiry leaves that id.
 - The table still names a file that the last refresh wrote. A replacement inherits none.
-- It names a file with that refresh's sequence number, which Spark's compaction passes on. A refresh records the number in a second property.
+- It names a file with that refresh's sequence number, which Spark's compaction passes on. A refresh records the number in a second property, [with the table's UUID](bug-b192-a-refresh-erases-a-copied-definition.md).
 
 Our first version lacked the third. With Spark 4.1.4 and one earlier metadata file kept, it refused a table after a compaction, a rewrite of the manifests and an expiry, which some tables get every night.
 Now that case goes on, as do three inserts and an `INSERT OVERWRITE`, and a replacement with a later insert exits with 2.

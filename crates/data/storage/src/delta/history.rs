@@ -75,7 +75,7 @@ impl Log {
     /// nor any file.
     pub fn last_refresh(&self) -> Result<Option<JobId>> {
         let Some(job) = self.marked_refresh()? else { return Ok(None) };
-        Ok(self.descends_from(job)?.map_or_else(|| self.has_file_of(job), Ok)?.then_some(job))
+        Ok(self.descends_from(job)?.map_or_else(|| self.has_file_by(job), Ok)?.then_some(job))
     }
 
     /// Whether the table's id comes from the one that it had at this refresh. `None` if the log no longer tells.
@@ -97,10 +97,19 @@ impl Log {
         Ok((then == Some(now)).then_some(true))
     }
 
-    fn has_file_of(&self, job: JobId) -> Result<bool> {
-        let (folder, mut is_found) = (format!("{JOB_FOLDER_PREFIX}{job}/"), false);
+    /// Whether a file is left that jobs had written by this one's commit, which may itself have added none.
+    fn has_file_by(&self, job: JobId) -> Result<bool> {
+        let Some((_, last)) = self.commit_where(|it| it.job == job)? else { return Ok(false) };
+        let (mut folders, mut is_found) = (HashSet::new(), false);
+        self.commit_where(|it| {
+            if it.commit.version <= last {
+                folders.insert(format!("{JOB_FOLDER_PREFIX}{}", it.job));
+            }
+            false
+        })?;
         self.visit_files(false, |file| {
-            is_found |= file["path"].as_str().is_some_and(|it| it.contains(&folder));
+            let path = file["path"].as_str().unwrap_or_default();
+            is_found |= path.split('/').any(|it| folders.contains(it));
             Ok(())
         })?;
         Ok(is_found)
@@ -145,10 +154,13 @@ impl Log {
     }
 
     /// The name of a job whose receipt `fits`, and the version that it committed.
-    pub fn commit_where(&self, fits: impl Fn(&Receipt) -> bool) -> Result<Option<(String, u64)>> {
+    pub fn commit_where(
+        &self,
+        mut fits: impl FnMut(&Receipt) -> bool,
+    ) -> Result<Option<(String, u64)>> {
         self.find_transaction(&format!("{ENGINE}:"), |text| {
             let (name, receipt) = text.split_once('/')?;
-            let receipt = Receipt::parse(receipt).filter(&fits)?;
+            let receipt = Receipt::parse(receipt).filter(&mut fits)?;
             Some((name.to_owned(), receipt.commit.version))
         })
     }

@@ -33,10 +33,10 @@ def delta_replacement():
     return "\n".join(map(json.dumps, lines))
 
 
-def forget_table_id():
-    """Makes the first commit one of 48ea14f5."""
-    lines = [it for it in open(entry(0)) if "lazyjoin-refreshed-table" not in it]
-    open(entry(0), "w").writelines(lines)
+def forget_table_id(version=0):
+    """Makes a commit one of 48ea14f5."""
+    lines = [it for it in open(entry(version)) if "lazyjoin-refreshed-table" not in it]
+    open(entry(version), "w").writelines(lines)
 
 
 def delta_replaced():
@@ -143,6 +143,17 @@ def iceberg_compacted_with_no_history():
         shutil.rmtree("t")
 
 
+def iceberg_definition_copied():
+    """The new table has the old one's properties, and files of the refresh's sequence number."""
+    refresh_and_rewrite(1)
+    with edited_metadata("t") as table, edited_metadata("other") as other:
+        table["table-uuid"] = other["table-uuid"]
+        del table["snapshots"][0]
+        current_snapshot(table)["parent-snapshot-id"] = 6
+    forget_history()
+    is_refreshed_only_with_replace(*ICEBERG)
+
+
 def overwrite_and_expire():
     refresh_and_rewrite()
     with edited_metadata("t") as table:
@@ -198,6 +209,25 @@ def delta_of_earlier_release_with_no_history():
             is_refreshed_only_with_replace("--format=delta")
     copy(ids(2), "t", "--refresh")
     holds("t", 2)
+
+
+def delta_refresh_that_only_deleted():
+    os.mkdir("big")
+    pq.write_table(ids(*range(5000)), "big/0.parquet")
+
+    def refresh(rows):
+        pq.write_table(ids(*range(rows)), "small.parquet")
+        join("big", "small.parquet", "--on=id", "--into=t", "--format=delta", "--refresh")
+
+    refresh(200)
+    files = DeltaTable("t").file_uris()
+    refresh(199)
+    assert sorted(DeltaTable("t").file_uris()) == sorted(files)
+    forget_table_id(0), forget_table_id(1)
+    copy(ids(8), "t", "--append")
+    clean_log()
+    refresh(190)
+    holds("t", *range(190))
 
 
 def delta_merged():

@@ -154,6 +154,16 @@ fn appends_and_a_compaction_are_no_replacement_though_the_tables_history_is_gone
 }
 
 #[test]
+fn a_refresh_does_not_overwrite_a_table_that_was_made_from_a_copy_of_its_definition() {
+    case("iceberg_definition_copied");
+}
+
+#[test]
+fn a_refresh_follows_one_that_only_deleted_though_the_tables_history_is_gone() {
+    case("delta_refresh_that_only_deleted");
+}
+
+#[test]
 fn a_merge_is_no_replacement_though_the_tables_history_is_gone() {
     case("delta_merged_with_no_history");
 }

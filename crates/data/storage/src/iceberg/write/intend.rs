@@ -175,7 +175,8 @@ pub(crate) async fn intend(
     if write.refreshes.is_some() {
         let mut properties = json!({ LAST_REFRESH: write.job.to_string() });
         if version > FormatVersion::V1 {
-            properties[REFRESH_NUMBER] = sequence_number.to_string().into();
+            let uuid = current.map_or(base.uuid.clone(), |it| it.uuid().to_string());
+            properties[REFRESH_NUMBER] = format!("{uuid}/{sequence_number}").into();
         }
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     } else if replaced_refresh.is_some() {

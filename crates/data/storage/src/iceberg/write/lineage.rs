@@ -54,11 +54,17 @@ pub(super) async fn last_refresh(buckets: &Buckets, metadata: &Metadata) -> Resu
         let Some(found) = found else { break };
         oldest = found;
     }
-    let number = table.properties().get(REFRESH_NUMBER).and_then(|it| it.parse().ok());
+    let number = refresh_number(table);
     let is_proved = is_refresh(&oldest)
         || oldest.parent_snapshot_id() == Some(snapshot_id(job))
         || !begins_a_history(&oldest) && names_a_file_of(buckets, metadata, job, number).await?;
     Ok(is_proved.then_some(job))
+}
+
+/// A property can be copied with the table's definition, and the copy counts its commits anew.
+fn refresh_number(table: &TableMetadata) -> Option<i64> {
+    let (uuid, number) = table.properties().get(REFRESH_NUMBER)?.split_once('/')?;
+    number.parse().ok().filter(|_| uuid == table.uuid().to_string())
 }
 
 /// Some writers erase the id of a parent that expires, so the snapshot must also have inherited no files.

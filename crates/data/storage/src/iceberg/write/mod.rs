@@ -56,7 +56,7 @@ const MATCHES: &str = "lazyjoin.matches";
 const REPLACES_TABLE: &str = "lazyjoin.replaces-table";
 /// The property that has the id of the last refresh, until another job replaces its rows.
 const LAST_REFRESH: &str = "lazyjoin.refresh";
-/// The one that has its sequence number, in a format version that has those.
+/// The one that has the table's UUID, a slash and that refresh's sequence number, in a format version that has those.
 const REFRESH_NUMBER: &str = "lazyjoin.refresh-sequence-number";
 /// As many as Iceberg lists by default.
 const EARLIER_FILES_MAX: usize = 100;
