@@ -39,6 +39,7 @@ None of the real services could be tried, and a server that ignored the conditio
 It must be refused for a taken name, succeed for a free one, and remove its source. Otherwise the commit is a conditional write as before, with this fault.
 The last check is needed because a server that does not know S3's `?renameObject` sees an empty conditional write, which passes the other two.
 The trial also covers a writer that may not delete, and a network with no route to Azure's `dfs` endpoint.
+Its first version mishandled [silence](bug-b193-a-trial-rename-gets-no-answer.md), [bucket policies](bug-b194-a-staged-commit-is-denied.md) and [throttling](bug-b195-a-throttled-trial-rename.md).
 
 **Cost.** About eleven more small requests for each commit in those stores, and one more reading of the table's metadata. Azure with a flat namespace pays four. A writer that may not delete leaves the two objects behind. Ordinary S3 buckets pay nothing.
 

@@ -3,14 +3,22 @@
 //! The version is staged in that folder before the table is checked, and then gets its name by an atomic rename.
 //! So it goes with the table that was checked. A store with no such rename gets a conditional write instead.
 
+use std::time::Duration;
+
 use http::StatusCode;
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::Fault;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, PutMode, PutPayload};
+use tokio::time::{sleep, timeout};
 
 use crate::bucket::{is_created, path};
-use crate::fault::fault;
+use crate::fault::{fault, is_denial};
+use crate::steps::step;
 use crate::{Bucket, Result};
+
+/// A firewall may drop the requests to the endpoint that renames, and then nothing ever answers.
+const TRIAL_RENAME_MAX: Duration = Duration::from_secs(5);
+const TRIAL_GAPS_MILLIS: [u64; 4] = [100, 200, 400, 800];
 
 impl Bucket {
     /// Returns what [`Bucket::create`] does.
@@ -24,8 +32,11 @@ impl Bucket {
         if !is_file && !self.can_rename_beside(url).await? {
             return self.create(url, bytes).await;
         }
-        let staged = hidden_beside(url)?;
-        self.put(&staged, bytes).await?;
+        let (staged, bytes) = (hidden_beside(url)?, PutPayload::from(bytes));
+        // A bucket's policy may deny every write to a log that has no condition.
+        let mode = if is_file { PutMode::Overwrite } else { PutMode::Create };
+        is_created(self.store.put_opts(&path(&staged)?, bytes.clone(), mode.into()).await)?;
+        step();
         let outcome = async {
             check_table.await?;
             if is_file {
@@ -36,6 +47,12 @@ impl Bucket {
             match self.rename_object(&staged, url).await? {
                 status if status.is_success() => Ok(true),
                 _ if self.exists(url).await? => Ok(false),
+                // A policy may tell this name from those of the trial.
+                StatusCode::FORBIDDEN => {
+                    self.delete(vec![path(&staged)?]).await.ok();
+                    let condition = PutMode::Create.into();
+                    is_created(self.store.put_opts(&path(url)?, bytes, condition).await)
+                }
                 status => {
                     Err(Fault::StorageUnavailable(format!("a rename was answered with {status}")))
                 }
@@ -58,15 +75,31 @@ impl Bucket {
         let outcome = async {
             self.create(&source, b"1".to_vec()).await?;
             self.create(&taken, b"2".to_vec()).await?;
-            let refusal = self.rename_object(&source, &taken).await;
-            Ok(matches!(refusal, Ok(StatusCode::CONFLICT | StatusCode::PRECONDITION_FAILED))
-                && self.rename_object(&source, &free).await.is_ok_and(|it| it.is_success())
+            let refusal = self.trial_rename(&source, &taken).await;
+            Ok(matches!(refusal, Some(StatusCode::CONFLICT | StatusCode::PRECONDITION_FAILED))
+                && self.trial_rename(&source, &free).await.is_some_and(|it| it.is_success())
                 && !self.exists(&source).await?)
         };
         let outcome = outcome.await;
         // A writer need not be allowed to delete.
         self.delete(vec![path(&source)?, path(&taken)?, path(&free)?]).await.ok();
-        outcome
+        outcome.or_else(|it| if is_denial(&it) { Ok(false) } else { Err(it) })
+    }
+
+    /// The store's verdict, or `None` if it gives none in time. A passing failure is no verdict.
+    async fn trial_rename(&self, from: &Url, to: &Url) -> Option<StatusCode> {
+        let tries = async {
+            let mut gaps = TRIAL_GAPS_MILLIS.into_iter();
+            loop {
+                if let Ok(status) = self.rename_object(from, to).await
+                    && !matches!(status.as_u16(), 408 | 429 | 500 | 502..)
+                {
+                    return Some(status);
+                }
+                sleep(Duration::from_millis(gaps.next()?)).await;
+            }
+        };
+        timeout(TRIAL_RENAME_MAX, tries).await.ok().flatten()
     }
 
     async fn rename_object(&self, from: &Url, to: &Url) -> Result<StatusCode> {

@@ -19,6 +19,7 @@ class Store:
     def __init__(self, url, renames):
         self.url, self.renames, self.is_azure = url, renames, url.startswith("az:")
         self.objects, self.successor, self.renamed, self.lock = {}, None, [], threading.Lock()
+        self.throttled_renames = 0
         server = make_server("127.0.0.1", 0, self.serve, threaded=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         endpoints = ["AWS_ENDPOINT_URL", "STORAGE_EMULATOR_HOST", "AZURE_STORAGE_ENDPOINT"]
@@ -44,6 +45,8 @@ class Store:
     def serve(self, environ, respond):
         request = Request(environ)
         request.get_data()
+        if self.renames == "unanswered" and "x-ms-rename-source" in request.headers:
+            threading.Event().wait()
         with self.lock:
             return self.answer(request)(environ, respond)
 
@@ -57,6 +60,16 @@ class Store:
             return self.read(request, key) if key else self.list(request.args)
         if not key or request.method == "DELETE":
             return self.delete(request, key)
+        if source and self.throttled_renames:
+            self.throttled_renames -= 1
+            return Response(status=503)
+        is_denied = {
+            "under a policy of conditions": not request.if_none_match,
+            "under a policy of no hidden names": ".tmp" in key,
+            "only to hidden names": source and ".tmp" not in key,
+        }
+        if re.search("/_delta_log/[^/]*$", key) and is_denied.get(self.renames):
+            return Response(status=403)
         if self.successor and SECOND_VERSION.search(key):
             self.objects, self.successor = self.successor, None
         generation = headers.get("x-goog-if-generation-match") or request.args.get(
@@ -142,12 +155,12 @@ def xml(value):
     return str(value)
 
 
-def made_again(url):
+def made_again(url, throttled_renames=0):
     """Another table takes the folder while the request that commits is on its way."""
     for format in ["delta", "iceberg"]:
         store, other = Store(url, "atomically"), Store(url, "atomically")
         store.append(format), other.append(format)
-        store.successor = dict(other.objects)
+        store.successor, store.throttled_renames = dict(other.objects), throttled_renames
         store.append(format, code=3)
         assert store.successor is None and not store.has_second_version(), "it has landed"
         other.append(format)
@@ -166,9 +179,27 @@ def made_again_in_a_directory_bucket():
     made_again("s3://lake--use1-az4--x-s3")
 
 
+def made_again_after_throttling():
+    made_again("gs://lake", throttled_renames=1)
+
+
+def policy_of_conditions():
+    store = Store("s3://lake--use1-az4--x-s3", "under a policy of conditions")
+    store.append("delta"), store.append("delta")
+    assert store.has_second_version() and any(map(SECOND_VERSION.search, store.renamed))
+
+
+def unanswered_renames():
+    store = Store("az://lake", "unanswered")
+    store.append("delta"), store.append("delta")
+    assert store.has_second_version()
+
+
 def unfit_renames():
     for url, renames in [
         ("gs://lake", "denied"),
+        ("gs://lake", "under a policy of no hidden names"),
+        ("gs://lake", "only to hidden names"),
         ("gs://lake", "with no condition"),
         ("az://lake", "in a flat namespace"),
         ("s3://lake--use1-az4--x-s3", "as empty writes"),

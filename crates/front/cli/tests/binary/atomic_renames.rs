@@ -24,3 +24,18 @@ fn no_commit_lands_in_a_table_that_was_made_again_in_a_directory_bucket() {
 fn a_store_whose_rename_is_unfit_commits_by_a_conditional_write() {
     case("unfit_renames");
 }
+
+#[test]
+fn a_throttled_rename_is_not_taken_for_an_unfit_one() {
+    case("made_again_after_throttling");
+}
+
+#[test]
+fn a_bucket_that_demands_conditional_writes_takes_a_commit_by_rename() {
+    case("policy_of_conditions");
+}
+
+#[test]
+fn a_store_whose_rename_gets_no_answer_commits_by_a_conditional_write() {
+    case("unanswered_renames");
+}
