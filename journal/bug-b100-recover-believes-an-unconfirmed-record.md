@@ -22,7 +22,7 @@ That is what a reply to a client rests on, so no log can go on without such an e
 
 **Cost,** counted and not timed. A new table waits for the witnesses and then for its keepers, where it waited for both at once. A drop or a replacement takes one more exchange with every worker. Each also takes one more confirmation of the term.
 
-**The third fix is for what earlier releases left.** Their false record was the same empty file as a true one, and stayed on its disk for good. A model that reviewed the second fix suggested marking new records.
+**A third fix, since undone, was for what earlier releases left.** Their false record was the same empty file as a true one, and stayed on its disk for good. A model that reviewed the second fix suggested marking new records.
 
 - A new record is `dropped/JOB-settled`. After an upgrade every worker takes over the catalog's records again, under that name, since its old receipt no longer holds.
 - A worker that has them all adds `dropped/all-EPOCH`. The catalog has missed no drop of a version that was committed since its last recovery, whose epoch that is.
@@ -33,12 +33,12 @@ The file is a record like the others, so it is lost with their folder, and is th
 Also rejected on paper: to disbelieve every old record would undo confirmed drops if the catalog is lost before the upgrade. To have the leader rewrite each standing manifest would make the first commit wait for all of them, on full disks too.
 The receipt alone could not serve as the proof, since the first recovery overwrites it, and a second would believe the record again.
 
-It costs one more empty file for each earlier drop, within the same limit of 20,000.
+It caused [B196](bug-b196-a-backup-disproves-true-drops.md), which was worse.
 
-**What is left.** An old record is still believed if the catalog is lost before any worker has followed a leader of this release. The disks are then the same as after a confirmed drop that reached only some workers.
-It is also believed after 10,000 drops, of which no worker is handed more, and for a version that an earlier recovery had restored.
+**What is left.** A false record of an earlier release is believed once the catalog is lost. If that happens before the upgraded cluster has run, the disks are the same as after a confirmed drop that reached only some workers.
+For a later loss nothing is proved: that form is open after one failed attempt.
 
 **Tests.** `no_worker_gets_a_manifest_or_a_record_of_an_entry_that_the_log_may_lose`, among the leader's scripted tests. The two `a_replacement_that_was_never_confirmed_...` in `recovering.rs` plant what an earlier release could leave.
-`a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run` guards the true records. `a_false_record_of_48ea14f5_takes_no_table_if_the_catalog_is_lost_before_the_upgrade` is expected to fail.
+`a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run` guards the true records. `a_false_record_of_48ea14f5_takes_no_table_if_the_catalog_is_lost_before_the_upgrade` and `a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_lost` are expected to fail.
 
 **A mistake on the way.** A round is abandoned if one of its tables goes before it has a manifest. The first version then abandoned every following round too, which hung about 1 in 130 seeds of the simulator.

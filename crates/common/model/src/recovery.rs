@@ -18,11 +18,6 @@ pub enum Fact {
     },
     /// As [`Fact::Spent`], for a generated name. These are many, and must not push out the others.
     SpentGenerated(NameHash),
-    /// As [`Fact::Dropped`], but recorded by an earlier release, whose log could still lose the entry.
-    DroppedUnsettled(JobId),
-    /// This disk took over a [`Fact::Dropped`] for every version of this [epoch](CommitOrder::epoch) that
-    /// had gone by then. That disproves a [`Fact::DroppedUnsettled`] of any other version of the epoch.
-    AllDrops(u64),
 }
 
 /// The hash of a task's name, and the number of the try. That is 0 if the job's name has none.

@@ -264,12 +264,6 @@ impl Catalog {
         )
     }
 
-    /// Whether those pages have every drop that there has been. A drop takes up to two records.
-    pub fn has_all_drops_by(&self, until: u64) -> bool {
-        self.keys.facts().count() + 2 * self.recovery.dropped().len() <= EARLIER_RECORDS_MAX
-            && self.recovery.drops_between(until, u64::MAX).next().is_none()
-    }
-
     fn mark_generated(&self, mut facts: Vec<Fact>) -> Vec<Fact> {
         let requests =
             self.jobs.all_ended().map(|it| &it.job.request).filter(|it| it.is_name_generated);

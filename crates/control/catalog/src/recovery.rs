@@ -55,7 +55,7 @@ impl Recovery {
         self.epoch
     }
 
-    pub fn dropped(&self) -> impl ExactSizeIterator<Item = JobId> {
+    pub fn dropped(&self) -> impl Iterator<Item = JobId> {
         self.dropped.iter().map(|it| it.version)
     }
 

@@ -29,6 +29,4 @@ pub struct RecordsPage {
     pub facts: Vec<Fact>,
     /// The worker's cursor once it has recorded them.
     pub next: RecordsCursor,
-    /// Whether it then has every drop that the catalog knows of.
-    pub has_all_drops: bool,
 }

@@ -73,7 +73,7 @@ impl Catalog {
     fn recall(&mut self, fact: Fact) {
         match fact {
             // `RecoveryCommand::Withdraw` brings those that matter.
-            Fact::Dropped(_) | Fact::DroppedUnsettled(_) | Fact::AllDrops(_) => {}
+            Fact::Dropped(_) => {}
             Fact::Spent(name) | Fact::SpentGenerated(name) => {
                 self.jobs.forgotten.add_committed(name)
             }

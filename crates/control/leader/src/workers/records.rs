@@ -10,8 +10,7 @@ const PAGE_FACTS: u32 = 512;
 pub(crate) fn next_page(cursor: RecordsCursor, catalog: &Catalog) -> RecordsPage {
     // A catalog that awaits recovery has yet to learn most records, so no mark may stand for them.
     if catalog.needs_recovery() {
-        let next = RecordsCursor { taking: None, ..cursor };
-        return RecordsPage { facts: Vec::new(), next, has_all_drops: false };
+        return RecordsPage { facts: Vec::new(), next: RecordsCursor { taking: None, ..cursor } };
     }
     // A later drop may be of a version whose successor has no manifest yet.
     let (recovery, sequence) = (catalog.recovery().epoch(), catalog.recovery().drops_recorded());
@@ -26,6 +25,5 @@ pub(crate) fn next_page(cursor: RecordsCursor, catalog: &Catalog) -> RecordsPage
         true => RecordsCursor { has: has.max(Some(until)), taking: None },
         false => RecordsCursor { has, taking: Some((until, end)) },
     };
-    let has_all_drops = next.taking.is_none() && catalog.has_all_drops_by(until.sequence);
-    RecordsPage { facts, next, has_all_drops }
+    RecordsPage { facts, next }
 }

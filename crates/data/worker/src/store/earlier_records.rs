@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use lazyjoin_model::Fact;
 use lazyjoin_protocol::session::{Event, RecordsCursor, RecordsMark, RecordsPage};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -57,12 +56,7 @@ async fn round(
         if events.upgrade().is_none_or(|it| it.try_send(Event::RecordsWanted(cursor)).is_err()) {
             return Ok(());
         }
-        let Some(RecordsPage { mut facts, next, has_all_drops }) = pages.recv().await else {
-            return Ok(());
-        };
-        // As the last, it is written only after all others, and is forgotten before them.
-        let news = next.has.filter(|_| has_all_drops && next.has != receipt.mark);
-        facts.extend(news.map(|mark| Fact::AllDrops(mark.recovery)));
+        let Some(RecordsPage { facts, next }) = pages.recv().await else { return Ok(()) };
         let store = node.store.clone();
         let recording = file_ops.run(move || {
             store.drop_records.take_over(&facts)?;
@@ -85,8 +79,7 @@ struct Receipt {
 
 impl Receipt {
     fn open(data: &Path) -> io::Result<Receipt> {
-        // An earlier release's receipt stands for unsettled records, and must not hold.
-        let mut folders = String::from("settled ");
+        let mut folders = String::new();
         for folder in names::FACT_FOLDERS.map(|kind| data.join(kind)) {
             fs::create_dir_all(&folder)?;
             let about = folder.metadata()?;

@@ -56,9 +56,7 @@ pub fn of_fact(fact: Fact) -> (&'static str, String) {
     let [dropped, spent, revoked, generated] = FACT_FOLDERS;
     let of_name = |(task, number)| format!("{:032x}-{number}", u128::from_le_bytes(task));
     match fact {
-        Fact::Dropped(job) => (dropped, format!("{job}-settled")),
-        Fact::DroppedUnsettled(job) => (dropped, job.to_string()),
-        Fact::AllDrops(epoch) => (dropped, format!("all-{epoch}")),
+        Fact::Dropped(job) => (dropped, job.to_string()),
         Fact::Spent(name) => (spent, of_name(name)),
         Fact::SpentGenerated(name) => (generated, of_name(name)),
         Fact::Revoked { id, role, expires_at } => {
@@ -88,9 +86,7 @@ pub fn stand_ins(folder: &Path) -> io::Result<Vec<(Fact, PathBuf)>> {
 
 fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
     let fact = match Vec::from_iter(name.split('-'))[..] {
-        [job] => Fact::DroppedUnsettled(JobId(hex(job)?)),
-        [job, "settled"] => Fact::Dropped(JobId(hex(job)?)),
-        ["all", epoch] => Fact::AllDrops(epoch.parse().ok()?),
+        [job] => Fact::Dropped(JobId(hex(job)?)),
         [task, number] => {
             let task = u128::from_str_radix(task, 16).ok()?;
             let name = (task.to_le_bytes(), number.parse().ok()?);

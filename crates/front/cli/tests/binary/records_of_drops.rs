@@ -8,15 +8,8 @@ use crate::harness::{JOIN, Shell, cluster, cluster_with_tables, wait_until};
 use crate::recovering::{assert_is_spent, lose_coordinators, start, version};
 
 fn has_records(cluster: &Cluster, worker: Node) -> bool {
-    let has = |kind, suffix| {
-        let mut records = fs::read_dir(cluster.data_dir(worker).join(kind)).into_iter().flatten();
-        records.any(|it| it.unwrap().file_name().to_str().unwrap().ends_with(suffix))
-    };
-    has("dropped", "-settled") && has("spent", "")
-}
-
-fn record_of(cluster: &Cluster, worker: Node, version: &str) -> std::path::PathBuf {
-    cluster.data_dir(worker).join(format!("dropped/{version}-settled"))
+    let has = |kind| fs::read_dir(cluster.data_dir(worker).join(kind)).map(Iterator::count);
+    ["dropped", "spent"].into_iter().all(|kind| has(kind).is_ok_and(|count| count > 0))
 }
 
 #[test]
@@ -58,15 +51,14 @@ fn a_recovered_catalog_hands_on_the_records_of_earlier_drops() {
     shell.ok("load kept parcels");
     shell.ok("load t scans --job-id monday");
     let version = shell.json("describe t")["version"].as_str().unwrap().to_owned();
-    let has_files = |worker| cluster.data_dir(worker).join("store").join(&version).exists();
-    let has_record = |worker| record_of(&cluster, worker, &version).exists();
+    let has = |worker, folder| cluster.data_dir(worker).join(folder).join(&version).exists();
     shell.ok("drop t");
-    wait_until(|| cluster.workers().all(|it| has_record(it) && !has_files(it)));
+    wait_until(|| cluster.workers().all(|it| has(it, "dropped") && !has(it, "store")));
     lose_coordinators(&cluster);
     shell.ok("recover");
     let folder = cluster.data_dir(Node::Worker(0)).join("dropped");
     fs::rename(&folder, folder.with_extension("lost")).unwrap();
-    wait_until(|| has_record(Node::Worker(0)));
+    wait_until(|| has(Node::Worker(0), "dropped"));
 }
 
 /// Recovers from the loss of the coordinators while these workers run without their disks, which then return.
@@ -124,7 +116,8 @@ fn a_version_that_a_recovery_has_renamed_does_not_get_the_name_of_a_dropped_tabl
     let (cluster, shell) = with_undone("load t parcels --replace");
     let renamed = format!("t.{}", version(&shell, "t"));
     for worker in [1, 2].map(Node::Worker) {
-        fs::remove_file(record_of(&cluster, worker, &version(&shell, "t"))).unwrap();
+        let records = cluster.data_dir(worker).join("dropped");
+        fs::remove_file(records.join(version(&shell, "t"))).unwrap();
     }
     wait_until(|| shell.json("status")["unknown_tables"] == 1);
     shell.spawn("recover").wait();

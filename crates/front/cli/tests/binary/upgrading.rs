@@ -14,7 +14,7 @@ use redb::{Database, Key, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::harness::{Running, Shell, copy_folder, entries, wait_until};
+use crate::harness::{Running, Shell, cluster_with_tables, copy_folder, entries, wait_until};
 use crate::recovering::version;
 
 const TURN_POLL: Duration = Duration::from_millis(100);
@@ -414,7 +414,6 @@ fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
             let (data, old) = (cluster.shell.path("worker-2"), cluster.shell.path("old"));
             copy_folder(&data, &old);
             cluster.start();
-            wait_until(|| cluster.shell.path("worker-0/dropped/all-0").exists());
             cluster.running.clear();
             fs::remove_dir_all(&data).unwrap();
             fs::rename(old, data).unwrap();
@@ -425,6 +424,24 @@ fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
         assert!(dropped.contains("dropped-later"), "{dropped}");
         assert!(!cluster.shell.tables().contains(&"dropped-later".into()));
     }
+}
+
+/// One worker also has the records that it got from a catalog which never knew the table.
+#[test]
+fn a_drop_by_48ea14f5_outlasts_a_worker_that_has_followed_a_catalog_without_it() {
+    let (unaware, _shell) = cluster_with_tables(1);
+    let data = unaware.data_dir(lazyjoin_testbed::Node::Worker(0));
+    wait_until(|| data.join("RECEIPT").exists());
+    unaware.nodes().for_each(|node| unaware.kill(node));
+    let mut cluster = Stopped::unpack("48ea14f5-stopped");
+    for record in entries(&data.join("dropped")) {
+        let copy = cluster.shell.path("worker-0/dropped").join(record.file_name().unwrap());
+        fs::copy(record, copy).unwrap();
+    }
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    cluster.shell.ok("recover");
+    assert!(!cluster.shell.tables().contains(&"dropped-later".into()));
 }
 
 #[test]

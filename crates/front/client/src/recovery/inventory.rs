@@ -46,9 +46,6 @@ pub(super) struct Inventory {
     /// The stored files of the tables that have no manifest, as the catalog has them.
     pub catalogued_files: BTreeMap<JobId, Vec<(SegmentId, FileStats)>>,
     dropped: BTreeSet<JobId>,
-    /// The records of [`Fact::DroppedUnsettled`] and of [`Fact::AllDrops`].
-    unsettled: BTreeSet<JobId>,
-    epochs_with_all_drops: BTreeSet<u64>,
     /// The subset of `dropped` for which a manifest without a table name records the drop.
     pub dropped_by_manifest: BTreeSet<JobId>,
     /// The spent job names and the revoked keys.
@@ -68,8 +65,6 @@ impl Inventory {
         for fact in facts {
             match fact {
                 Fact::Dropped(job) => self.dropped.insert(job),
-                Fact::DroppedUnsettled(job) => self.unsettled.insert(job),
-                Fact::AllDrops(epoch) => self.epochs_with_all_drops.insert(epoch),
                 _ => self.other_facts.insert(fact),
             };
         }
@@ -178,17 +173,7 @@ impl Inventory {
 
     /// The versions that a worker knows to have been dropped or replaced, unless the catalog knows better.
     pub fn dropped(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
-        let believed = self.unsettled.iter().filter(|&&it| !self.has_false_record(it));
-        let recorded = BTreeSet::from_iter(self.dropped.iter().chain(believed).copied());
-        &recorded - &BTreeSet::from_iter(status.standing.iter().copied())
-    }
-
-    /// Whether an earlier release recorded a drop of this version, and the log went on without it.
-    pub fn has_false_record(&self, version: JobId) -> bool {
-        let is_disproved = |it: &Manifest| self.epochs_with_all_drops.contains(&it.order.epoch);
-        self.unsettled.contains(&version)
-            && !self.dropped.contains(&version)
-            && self.manifests.get(&version).is_some_and(is_disproved)
+        &self.dropped - &BTreeSet::from_iter(status.standing.iter().copied())
     }
 
     /// Whether the job's manifests differ in their files.
@@ -295,20 +280,6 @@ pub(super) mod tests {
             unknown_tables: 0,
             may_mend: false,
         }
-    }
-
-    #[test]
-    fn an_unsettled_record_is_disproved_only_by_a_disk_with_all_drops_of_its_epoch() {
-        let is_restored = |others: &[Fact]| {
-            let mut inventory = inventory([&manifest(5, &[]); 2], &[]);
-            let facts = [&[Fact::DroppedUnsettled(JOB)], others].concat();
-            let (workers, segments, manifests) = Default::default();
-            inventory.add(Address("c:1".into()), Ok(Store { workers, segments, facts, manifests }));
-            !plan(&lost_catalog(), &inventory).1.tables.is_empty()
-        };
-        assert!(is_restored(&[Fact::AllDrops(0)]));
-        assert!(!is_restored(&[Fact::AllDrops(7)]));
-        assert!(!is_restored(&[Fact::AllDrops(0), Fact::Dropped(JOB)]));
     }
 
     /// To restore one would overwrite copies of the other, which may be the only one that can be whole.

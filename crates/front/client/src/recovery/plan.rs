@@ -6,8 +6,7 @@
 //! of a drop may take a table away.
 //!
 //! Earlier releases could store both for an entry that the log then lost. So the catalog
-//! overrules them about the versions that it has followed since their commits. Once it is lost, a worker
-//! that has taken over all of its records does so.
+//! overrules them about the versions that it has followed since their commits.
 //!
 //! A job that committed again after its log had gone back has two manifests. Either names a whole result,
 //! so only their files decide between them, and a later recovery that sees more workers can decide anew.
@@ -16,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_manifest::{Manifest, default_site};
 use lazyjoin_model::{
-    Address, ClusterId, CommitOrder, JobId, Location, RecoveryState, TableFile, WorkerId,
+    Address, ClusterId, JobId, Location, RecoveryState, TableFile, WorkerId,
     fallback_name,
 };
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
@@ -117,9 +116,7 @@ pub(super) fn plan(
     let standing = BTreeSet::from_iter(&status.standing);
     latest_first.sort_by_key(|it| {
         let (job, (is_ours, order)) = (it.table.job, it.rank_in(status.cluster));
-        let CommitOrder { epoch, sequence } = order.among_versions(it.request.as_ref());
-        // The replacement that a false record tells of has the later sequence.
-        let order = (epoch, inventory.has_false_record(job), sequence);
+        let order = order.among_versions(it.request.as_ref());
         std::cmp::Reverse((standing.contains(&job), is_ours, order, job))
     });
     for manifest in latest_first {
