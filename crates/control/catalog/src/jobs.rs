@@ -305,16 +305,15 @@ impl Jobs {
 
     /// The one of `TASK.1`, `TASK.2`, ... that has or may have committed, or else the one that is
     /// running or is to run again, or else the one after the last. There may be gaps, since a recovery restores no
-    /// failed job.
-    pub fn next_name_for(&self, task: &str) -> String {
+    /// failed job. A try that `may_resume` counts as running.
+    pub fn next_name_for(&self, task: &str, may_resume: impl Fn(JobId) -> bool) -> String {
         let number = |name: &str| Some(as_try(name).filter(|it| it.0 == task)?.1);
         let ended = self.ended.iter();
         let ended = ended.filter_map(|(name, it)| Some((number(name)?, state_of(&it.outcome))));
         let ended = BTreeMap::from_iter(self.forgotten.tries(task).chain(ended));
         let committed = ended.iter().find(|it| *it.1 != ForgottenState::Failed).map(|it| *it.0);
-        let upgraded =
-            self.ended.values().filter(|it| it.outcome == Outcome::Failed(Failure::Upgraded));
-        let mut unfinished = self.running.iter().chain(upgraded.map(|it| &it.job));
+        let stopped = self.ended.values().filter(|it| number(&it.job.request.name).is_some()).filter(|it| it.outcome == Outcome::Failed(Failure::Upgraded) || may_resume(it.job.id));
+        let mut unfinished = self.running.iter().chain(stopped.map(|it| &it.job));
         let running = unfinished.find_map(|job| number(&job.request.name));
         let next = ended.keys().last().map_or(1, |last| last.saturating_add(1));
         format!("{task}.{}", committed.or(running).unwrap_or(next))

@@ -79,7 +79,7 @@ fn a_job_id_never_runs_again_however_many_jobs_have_passed() {
 #[test]
 fn the_next_try_at_a_task_is_never_one_that_would_repeat_it() {
     let mut jobs = Jobs::default();
-    let next = |jobs: &Jobs| jobs.0.jobs().next_name_for("task");
+    let next = |jobs: &Jobs| jobs.0.jobs().next_name_for("task", |_| false);
     ["task", "task.0", "task.01", "task.1.1"].iter().for_each(|it| jobs.commit(request(it, "t")));
     assert_eq!(next(&jobs), "task.1");
     jobs.fail(request("task.1", "t"));

@@ -138,6 +138,18 @@ pub fn tell_of_cancel(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Pro
     tell_of_job(ticket, name, jobs, cluster)
 }
 
+/// A new name promises that no earlier try will commit, which only witnesses can make true.
+pub fn tell_of_next_name(ticket: Ticket, task: &str, cluster: &mut Proposer) {
+    let jobs = cluster.catalog().jobs();
+    let safe = jobs.next_name_for(task, |job| cluster.log.is_failure_unwitnessed(job));
+    let once_witnessed = jobs.next_name_for(task, |_| false);
+    if safe == once_witnessed || cluster.log.absent_witnesses(cluster.fleet).is_some() {
+        cluster.log.reply(ticket, Ok(Response::JobName(safe)))
+    } else {
+        cluster.log.reply_as_to_commit(ticket, Ok(Response::JobName(once_witnessed)))
+    }
+}
+
 pub fn job_reply(name: &str, jobs: &Jobs, cluster: Observer) -> Reply {
     if cluster.catalog().needs_recovery() {
         return Err(Refusal::CatalogLost);

@@ -523,7 +523,7 @@ impl Leader {
                 if role != Role::Reader {
                     cluster.log.must_apply(JobCommand::NoteTask(task.clone()));
                 }
-                Ok(Response::JobName(cluster.catalog().jobs().next_name_for(&task)))
+                return status::tell_of_next_name(ticket, &task, &mut cluster.proposer());
             }
             Request::Forecast(job) => {
                 let cluster = &mut cluster.decider();

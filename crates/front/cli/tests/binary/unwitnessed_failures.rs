@@ -87,6 +87,31 @@ fn a_join_that_can_still_commit_for_a_paused_client_is_not_reported_cancelled() 
     assert!(matches!(join.wait().code, Some(0 | 3)));
 }
 
+#[test]
+fn a_task_gets_no_new_job_id_until_the_failure_of_its_last_try_has_witnesses() {
+    let (cluster, shell, _other) = begin_join("10m");
+    start(&cluster, [AWAY]);
+    wait_until(|| voters(&cluster) == 3);
+    let line = "join scans parcels --on id --into late --stall-timeout 10m";
+    let _first = shell.spawn_job(line, "night.1");
+    let told = |line: &str, field: &str| {
+        let told = shell.spawn(&format!("{line} --json")).wait();
+        Some(told.json().filter(|_| told.code == Some(0))?[field].as_str()?.to_owned())
+    };
+    let assert_next = |id: &str| {
+        wait_until(|| told("job-id-for night", "job").inspect(|it| assert_eq!(*it, id)).is_some())
+    };
+    cluster.workers().for_each(|node| cluster.kill(node));
+    wait_until(|| {
+        shell.spawn("cancel night.1").wait();
+        told("job night.1", "error").is_some_and(|it| it.contains("too few workers have recorded"))
+    });
+    assert_next("night.1");
+    start(&cluster, cluster.workers());
+    assert_eq!(final_state(&shell, "night.1"), "cancelled");
+    assert_next("night.2");
+}
+
 /// No disk or process that is left can tell this repeat from a first run.
 #[test]
 fn a_join_that_exited_with_1_does_not_commit_for_a_repeat() {
