@@ -48,3 +48,16 @@ What is left is the proof above: the store does not answer in that time, or the 
 
 **Tests.** `a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed`, which got exit codes 0 and 1 from the cancel and the join without the fix.
 The two tests in which a failed job keeps the files of a copy's commit now take the store down for the cancel, since the job would otherwise not fail. They assert the same.
+
+## A look that gets no answer
+
+A model that tried to break that fix found that "what is left is the proof above" claimed too much. The proof binds only the exit code of the job's own command, and nothing makes `job` call a failure final.
+Yet `job` said `cancelled` of a job that had committed elsewhere when no worker was up to look, and when a working store took 4 s for each request.
+
+A reply now says whether its look was answered. If not, `job` and `cancel` show the job as `unknown`. A longer look was rejected, since some store is always slower and it needs a worker too.
+
+**Cost.** One more field in a job's status. A failed job with a `--job-id` is `unknown` whenever its table cannot be read within 10 s, even if it was shown as failed before.
+
+**Still open.** The job's own command exits with 1 after such a look, and `cancel` with 0. The proof covers the first only for a store that is down, and does not cover the second. `jobs` and the page do not look, and a job with a generated id is not doubted.
+
+**Test.** `a_failure_is_unknown_while_no_worker_can_look_in_its_table`, in `restoring.rs`.

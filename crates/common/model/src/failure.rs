@@ -12,6 +12,9 @@ const TEXT_BYTES_MAX: usize = 8 << 10;
 /// What follows the cause, when a command ends before it could look for its job's commit.
 pub const TABLE_UNASKED: &str = "this run has added nothing, but the table could not be asked whether \
     an earlier one has committed; run the same command again, with the same --job-id";
+/// What is said of a failure whose table has not answered a look.
+pub const FAILURE_UNCHECKED: &str = "this run has added nothing, but its table has not said whether \
+    the job has committed elsewhere; ask again when a worker can read it";
 /// What is said of a failure that lacks its witnesses.
 pub const FAILURE_UNWITNESSED: &str = "the job has stopped, but too few workers have recorded that for \
     it to be final; it becomes final when they are back";

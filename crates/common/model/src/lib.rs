@@ -70,7 +70,9 @@ pub use destination::{
 };
 pub use effort::Effort;
 pub use estimate::Estimate;
-pub use failure::{FAILURE_UNWITNESSED, Failure, ForgottenState, TABLE_UNASKED, abridge};
+pub use failure::{
+    FAILURE_UNCHECKED, FAILURE_UNWITNESSED, Failure, ForgottenState, TABLE_UNASKED, abridge,
+};
 pub use folders::{
     MARKER_BYTES, STORE_CLAIM, WORKER_STAMP, is_hidden, is_job_folder, is_left_out,
     is_named_parquet, is_parquet, is_table_file,

@@ -312,7 +312,10 @@ impl Jobs {
         let ended = ended.filter_map(|(name, it)| Some((number(name)?, state_of(&it.outcome))));
         let ended = BTreeMap::from_iter(self.forgotten.tries(task).chain(ended));
         let committed = ended.iter().find(|it| *it.1 != ForgottenState::Failed).map(|it| *it.0);
-        let stopped = self.ended.values().filter(|it| number(&it.job.request.name).is_some()).filter(|it| it.outcome == Outcome::Failed(Failure::Upgraded) || may_resume(it.job.id));
+        let stopped =
+            self.ended.values().filter(|it| number(&it.job.request.name).is_some()).filter(|it| {
+                it.outcome == Outcome::Failed(Failure::Upgraded) || may_resume(it.job.id)
+            });
         let mut unfinished = self.running.iter().chain(stopped.map(|it| &it.job));
         let running = unfinished.find_map(|job| number(&job.request.name));
         let next = ended.keys().last().map_or(1, |last| last.saturating_add(1));

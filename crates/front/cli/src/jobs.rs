@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Error, Files, Timeouts, first_request_timeouts};
 use lazyjoin_model::{
-    AttachOptions, Checksum, Cuts, FAILURE_UNWITNESSED, Failure, JobRequest, JoinRequest, Outcome,
-    Summary, Work,
+    AttachOptions, Checksum, Cuts, FAILURE_UNCHECKED, FAILURE_UNWITNESSED, Failure, JobRequest,
+    JoinRequest, Outcome, Summary, Work,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Phase, Progress};
 use serde_json::json;
@@ -280,17 +280,19 @@ pub fn describe(job: &JobStatus) -> Report {
             ("committed", summary::report(request, summary))
         }
         JobState::Ended(Outcome::Failed(failure)) => {
+            let unchecked = job.is_unchecked && !job.is_table_unasked;
+            let doubt = job
+                .is_unwitnessed
+                .then_some(FAILURE_UNWITNESSED)
+                .or(unchecked.then_some(FAILURE_UNCHECKED));
             let (state, verdict) = match failure.leaves_name_open() || job.is_table_unasked {
                 true if *failure == Failure::Upgraded => ("unknown", "a repeat may still commit"),
                 true => ("unknown", "only the table can tell what an earlier run has published"),
-                false if job.is_unwitnessed => ("unknown", FAILURE_UNWITNESSED),
-                false => (state_after(failure), "nothing was published"),
+                false => doubt
+                    .map_or((state_after(failure), "nothing was published"), |it| ("unknown", it)),
             };
             let text = format!("{failure}\n{verdict}");
-            let error = match job.is_unwitnessed {
-                true => format!("{failure}; {FAILURE_UNWITNESSED}"),
-                false => failure.to_string(),
-            };
+            let error = doubt.map_or(failure.to_string(), |it| format!("{failure}; {it}"));
             let json = json!({ "error": error, "error_kind": failure.kind() });
             (state, Report { text, json })
         }

@@ -46,6 +46,11 @@ pub fn is_unwitnessed(answer: &serde_json::Value) -> bool {
     answer["error"].as_str().is_some_and(|it| it.contains("too few workers have recorded"))
 }
 
+/// Whether this answer tells of a failure that is not final, since the job's table has not answered.
+pub fn is_unchecked(answer: &serde_json::Value) -> bool {
+    answer["error"].as_str().is_some_and(|it| it.contains("its table has not said"))
+}
+
 pub fn rows(call: &Call) -> Option<u64> {
     call.answer["rows"].as_u64()
 }

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use strum::VariantArray;
 
 use super::judge::{Join, Observations, Write};
-use crate::check::answers::is_unwitnessed;
+use crate::check::answers::{is_unchecked, is_unwitnessed};
 
 pub const HANG_TIME: Duration = Duration::from_secs(240);
 /// Far longer than any fault lasts, so a join may fail only for a cancel or another writer.
@@ -117,7 +117,9 @@ impl Round<'_> {
                 cluster.wait_until("the job to end", || {
                     let asked = cluster.run(&["job", &name, "--json"])?.succeeded().ok();
                     let job = asked.and_then(|it| it.json());
-                    Ok(job.filter(|job| job["state"] != "running" && !is_unwitnessed(job)))
+                    Ok(job.filter(|job| {
+                        job["state"] != "running" && !is_unwitnessed(job) && !is_unchecked(job)
+                    }))
                 })
             };
             let mut outcome = ended()?;

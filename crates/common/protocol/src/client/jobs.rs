@@ -21,6 +21,8 @@ pub struct JobStatus {
     pub is_table_unasked: bool,
     /// Whether it has failed, and too few workers have recorded that to keep old disks from undoing it.
     pub is_unwitnessed: bool,
+    /// Whether it has failed, and this reply's look for a commit from elsewhere has got no answer.
+    pub is_unchecked: bool,
     /// What an ended job may still have in object storage that no table names.
     pub orphans: Option<OrphanObjects>,
     /// In the answer to a submission, whether another command had started the job.

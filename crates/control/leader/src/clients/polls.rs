@@ -7,7 +7,7 @@ use lazyjoin_model::{Failure, JobId, WorkerId};
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::Answer;
 
-use super::status::{tell_of_cancel, tell_of_job};
+use super::status::{tell_of_cancel, tell_of_checked_job};
 use crate::cluster::views::Decider;
 use crate::interface::{Action, Ticket};
 use crate::jobs::Jobs;
@@ -75,7 +75,7 @@ impl Poll {
     fn advance(&self, looks: &mut Looks, jobs: &Jobs, cluster: &mut Decider) -> bool {
         let (ticket, name, now) = (self.ticket, &self.job_name, cluster.fleet.now());
         let (named, waited) = (cluster.catalog().jobs().named(name), now - self.since);
-        let may_tell = match (self.wish, named) {
+        let check = match (self.wish, named) {
             (Wish::State(wait), Some((_, None))) if waited < wait.min(WAIT_MAX) => return false,
             (Wish::State(wait), Some((job, _))) if !wait.is_zero() => {
                 let patience = job.request.stall_timeout / LOOKS_PER_STALL_TIMEOUT;
@@ -85,7 +85,7 @@ impl Poll {
             (Wish::Cancel, Some((job, None)))
                 if job.past == Past::Unchecked && now < Looks::TIME_MAX =>
             {
-                false
+                None
             }
             (wish, named) => {
                 if let (Wish::Cancel, Some((job, None))) = (wish, named) {
@@ -94,13 +94,15 @@ impl Poll {
                 looks.advance(name, Looks::TIME_MAX, &mut cluster.asker())
             }
         };
-        match (may_tell, self.wish) {
-            (true, Wish::State(_)) => tell_of_job(ticket, name, jobs, &mut cluster.proposer()),
-            (true, Wish::Cancel) => tell_of_cancel(ticket, name, jobs, &mut cluster.proposer()),
-            (false, _) if waited < HOLD_TIME => return false,
-            (false, _) => {
-                cluster.outbox.push(Action::Reply(ticket, Err(Refusal::Rereading).into()))
+        match (check, self.wish) {
+            (Some(check), Wish::State(_)) => {
+                tell_of_checked_job(ticket, name, check, jobs, &mut cluster.proposer())
             }
+            (Some(check), Wish::Cancel) => {
+                tell_of_cancel(ticket, name, check, jobs, &mut cluster.proposer())
+            }
+            (None, _) if waited < HOLD_TIME => return false,
+            (None, _) => cluster.outbox.push(Action::Reply(ticket, Err(Refusal::Rereading).into())),
         }
         true
     }

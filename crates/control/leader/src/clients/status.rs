@@ -13,6 +13,7 @@ use super::times;
 use crate::cluster::views::{Observer, Proposer};
 use crate::interface::Ticket;
 use crate::jobs::Jobs;
+use crate::objects::Check;
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
@@ -116,7 +117,17 @@ fn stated_copies(version: &Version, cluster: Observer) -> Option<u32> {
 
 /// Tells a client of a job. An outcome that is not visible waits for its witnesses.
 pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Proposer) {
-    let reply = job_reply(name, jobs, cluster.observer());
+    tell_of_checked_job(ticket, name, Check::Passed, jobs, cluster)
+}
+
+pub fn tell_of_checked_job(
+    ticket: Ticket,
+    name: &str,
+    check: Check,
+    jobs: &Jobs,
+    cluster: &mut Proposer,
+) {
+    let reply = checked_reply(name, check, jobs, cluster.observer());
     match cluster.catalog().jobs().named(name) {
         // No worker is asked to witness what follows an unconfirmed decision, so even a failure waits.
         Some((job, Some(_))) if cluster.visible().hides_end_of(job.id) => {
@@ -130,12 +141,26 @@ pub fn tell_of_job(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Propos
 }
 
 /// A cancel promises that the job will never commit, which only witnesses can make true.
-pub fn tell_of_cancel(ticket: Ticket, name: &str, jobs: &Jobs, cluster: &mut Proposer) {
+pub fn tell_of_cancel(
+    ticket: Ticket,
+    name: &str,
+    check: Check,
+    jobs: &Jobs,
+    cluster: &mut Proposer,
+) {
     if let Some((_, Some(Outcome::Failed(_)))) = cluster.catalog().jobs().named(name) {
-        let reply = job_reply(name, jobs, cluster.observer());
+        let reply = checked_reply(name, check, jobs, cluster.observer());
         return cluster.log.reply_as_to_commit(ticket, reply);
     }
-    tell_of_job(ticket, name, jobs, cluster)
+    tell_of_checked_job(ticket, name, check, jobs, cluster)
+}
+
+fn checked_reply(name: &str, check: Check, jobs: &Jobs, cluster: Observer) -> Reply {
+    let mut reply = job_reply(name, jobs, cluster);
+    if let Ok(Response::Job(job)) = &mut reply {
+        job.is_unchecked = check == Check::Missed && job.request.may_have_run_elsewhere();
+    }
+    reply
 }
 
 /// A new name promises that no earlier try will commit, which only witnesses can make true.
@@ -181,6 +206,7 @@ fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: Observ
         state,
         is_table_unasked: job.is_table_unasked,
         is_unwitnessed: cluster.log.is_failure_unwitnessed(job.id),
+        is_unchecked: false,
         orphans,
         is_repeat: false,
         repeat_warning: None,

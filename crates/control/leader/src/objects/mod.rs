@@ -30,7 +30,7 @@ pub(crate) use finishing::{Finishing, merging_ahead, seal};
 pub(crate) use indexes::Indexes;
 pub(crate) use inspection::Preflight;
 pub(crate) use listing::Listing;
-pub(crate) use looks::Looks;
+pub(crate) use looks::{Check, Looks};
 pub(crate) use preview::Preview;
 pub(crate) use publishing::Publishing;
 pub(crate) use rechecking::Rechecking;

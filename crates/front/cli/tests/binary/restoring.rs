@@ -242,6 +242,21 @@ fn a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_co
     });
 }
 
+#[test]
+fn a_failure_is_unknown_while_no_worker_can_look_in_its_table() {
+    let (lake, cluster) = Lake::on_cluster();
+    let state = || lake.shell.json("job night")["state"].take();
+    let join = lake.join_up_to(Gate::Inspections, "--job-id night --stall-timeout 10m");
+    lake.shell.ok("cancel night");
+    join.exits(1);
+    lake.release(ServerMode::Down);
+    assert_eq!(state(), "unknown");
+    lake.s3.set_mode(ServerMode::Normal).unwrap();
+    wait_until(|| state() == "cancelled");
+    cluster.workers().for_each(|node| cluster.kill(node));
+    assert_eq!(state(), "unknown");
+}
+
 /// `check` gets the exit codes of the cancel and of the join.
 fn cancel_after_a_copy_has_committed(store: ServerMode, check: impl FnOnce([i32; 2])) {
     let (lake, _cluster) = Lake::on_cluster();

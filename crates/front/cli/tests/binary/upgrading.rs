@@ -431,7 +431,7 @@ fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
 fn a_drop_by_48ea14f5_outlasts_a_worker_that_has_followed_a_catalog_without_it() {
     let (unaware, _shell) = cluster_with_tables(1);
     let data = unaware.data_dir(lazyjoin_testbed::Node::Worker(0));
-    wait_until(|| data.join("RECEIPT").exists());
+    wait_until(|| data.join("records-receipt.lazyjoin").exists());
     unaware.nodes().for_each(|node| unaware.kill(node));
     let mut cluster = Stopped::unpack("48ea14f5-stopped");
     for record in entries(&data.join("dropped")) {

@@ -15,8 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_manifest::{Manifest, default_site};
 use lazyjoin_model::{
-    Address, ClusterId, JobId, Location, RecoveryState, TableFile, WorkerId,
-    fallback_name,
+    Address, ClusterId, JobId, Location, RecoveryState, TableFile, WorkerId, fallback_name,
 };
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 
