@@ -8,8 +8,8 @@ from collections import Counter, defaultdict
 
 from data import HELD, LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
 from deaths import censuses
-from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_lack_witnesses, seconds_unheld, stopped_unasked, stopped_unwitnessed
-from history import READS, RECOVERY_SECONDS, SUBMITS, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open
+from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_be_unchecked, may_lack_witnesses, seconds_unheld, stopped_unasked, stopped_unwitnessed
+from history import READS, RECOVERY_SECONDS, SUBMITS, UNCONFIRMED, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open
 from order import ABSENT, misfits
 from rival_checks import bouts
 
@@ -53,7 +53,7 @@ def outcomes(history, judged):
                 yield Violation("P32", f"A job that had been {(job.commit or job.known).state} was forgotten.", [(job.commit or job.known).request, later.request])
             elif outcome and later.state != outcome.state and (later.begin > outcome.end or later.state not in ("absent", "running")):
                 yield Violation("P21", f"A job was {outcome.state}, and then {later.state}.", [outcome.request, later.request])
-            elif later.request.reply.get("state") == "unknown" != later.state and not may_be_unasked(job, later.request):
+            elif later.request.reply.get("state") == "unknown" != later.state and not may_be_unasked(job, later.request) and not may_be_unchecked(history, later.request):
                 yield Violation("P21", "A job is unknown, though its table had answered or it has none to ask.", [later.request])
             elif later.request.reply.get("state") == later.state in ("failed", "cancelled") and had_no_witness(history, job, later):
                 yield Violation("P21", f"A job is {later.state}, though no worker can have recorded that.", [later.request])
@@ -271,6 +271,8 @@ def has_a_reason(history, request):
         job = history.jobs[request.job]
         cancelled = request.reply.get("state") == "cancelled" and any(other.command == "cancel" and other.job == request.job for other in history.events["ask"])
         return cancelled or request is not job.submissions[0] or any(other.words != request.words and other.begin < request.end for other in job.submissions)
+    if request.command == "cancel" and UNCONFIRMED in request.reply.get("error", ""):
+        return False
     return request.code == 3 and any(set(fault.nodes) & history.coordinators for fault in history.faults_during(request.begin, request.end))
 
 

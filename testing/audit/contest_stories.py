@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from history import UNASKED, UNWITNESSED
+from history import UNASKED, UNCHECKED, UNWITNESSED
 
 OLD, NEW, BOTH = [10, 1], [20, 2], [30, 3]
 Tell = Callable[[Any], Any]
@@ -146,6 +146,15 @@ def excuse_stories(scans: Any, result: Any) -> dict[str, Tell]:
         story.ask("cancel", {"error": "it cannot be confirmed"}, code=3, job="k")
         return shown(story, "unknown", error_kind="cancelled", error=UNWITNESSED)
 
+    def cancel_without(story: Any, *nodes: str) -> Any:
+        orphan(story.add("round", name="r", leader="c0"), "joined0").fault(*nodes, kind="pause")
+        return shown(not_final(story).wait(40), "cancelled")
+
+    def unchecked(story: Any, *nodes: str) -> Any:
+        shown(orphan(story), "running", fraction=0.5).ask("cancel", {"state": "cancelled"}, job="k")
+        story = story.fault(*nodes) if nodes else story
+        return shown(story, "unknown", error_kind="cancelled", error=UNCHECKED)
+
     def overdue(story: Any) -> Any:
         return story.wait(200).job("k", "running", overdue=True)
 
@@ -170,6 +179,11 @@ def excuse_stories(scans: Any, result: Any) -> dict[str, Tell]:
         "P21 P37 such a cancel comes among sound workers": lambda s: shown(
             not_final(orphan(s, "joined0")), "cancelled"
         ),
+        "such a cancel comes without the leader": lambda s: cancel_without(s, "c0"),
+        "such a cancel comes without both followers": lambda s: cancel_without(s, "c1", "c2"),
+        "P21 P37 such a cancel comes without one follower": lambda s: cancel_without(s, "c1"),
+        "a look fails during a fault": lambda s: unchecked(s, "w0"),
+        "P21 a look fails with no fault": unchecked,
         "P21 a cancel without witnesses exits with 0": lambda s: deserted(s).ask(
             "cancel", {"state": "cancelled"}, job="k"
         ),

@@ -3,7 +3,7 @@
 from typing import Any
 
 from data import LAKE_TABLES
-from history import RECOVERY_SECONDS, UNASKED, UNWITNESSED, History
+from history import RECOVERY_SECONDS, UNASKED, UNCHECKED, UNCONFIRMED, UNWITNESSED, History
 
 PRIORITIES = ["low", "normal", "high"]
 HOLDING_SECONDS = 6  # How long an urgent join may hold others after its work.
@@ -56,23 +56,50 @@ def stopped_unasked(history: History, request: Any) -> bool:
     )
 
 
+def may_be_unchecked(history: History, request: Any) -> bool:
+    """Whether a fault can have kept this request from looking in the table of a failed job."""
+    faults = history.faults_during(request.begin - RECOVERY_SECONDS, request.end)
+    return (
+        UNCHECKED in request.reply.get("error", "")
+        and writes_a_log(history.jobs[request.job])
+        and (any(not it.ask for it in faults) or has_stalled(history, request))
+    )
+
+
+def has_stalled(history: History, request: Any) -> bool:
+    begin = request.begin - RECOVERY_SECONDS
+    return any(begin < it.time < request.end + it.seconds for it in history.events["stall"])
+
+
+def may_have_new_leader(history: History, time: float) -> bool:
+    """Whether the coordinator that led as this round began can have stopped leading by then."""
+    rounds = history.events["round"]
+    this = next((it for it in reversed(rounds) if it.time < time), None)
+    if not this or not this.leader:
+        return True
+    return next((it for it in rounds if it.time >= time), this).leader != this.leader or any(
+        this.leader in nodes
+        or 2 * len(nodes & history.coordinators) >= len(history.settings["coordinators"])
+        for nodes in history.troubles(this.time - RECOVERY_SECONDS, time)
+    )
+
+
 def may_lack_witnesses(history: History, request: Any) -> bool:
     """Whether a job's failure may not be final yet: nobody has been told that it is, and workers in two racks are in trouble or
     may still be looking for a new leader. A repeated cancel asks the witnesses again."""
     job, begin = history.jobs[request.job], request.begin - RECOVERY_SECONDS
     if job.outcome and job.outcome.end < request.begin and request.command != "cancel":
         return False
-    stalls = [it for it in history.events["stall"] if begin < it.time < request.end + it.seconds]
-    troubles = history.troubles(begin, request.end)
-    return bool(stalls) or any(
-        len(history.places("racks", nodes)) > 1 or nodes & history.coordinators
-        for nodes in troubles
+    return has_stalled(history, request) or any(
+        len(history.places("racks", nodes)) > 1
+        or (nodes & history.coordinators and may_have_new_leader(history, request.end))
+        for nodes in history.troubles(begin, request.end)
     )
 
 
 def stopped_unwitnessed(history: History, request: Any) -> bool:
     """Whether a cancel, or a command that waited for the job, may exit with 3 for lack of witnesses."""
-    words = "cannot be confirmed" if request.command == "cancel" else UNWITNESSED
+    words = UNCONFIRMED if request.command == "cancel" else UNWITNESSED
     return words in request.reply.get("error", "") and may_lack_witnesses(history, request)
 
 

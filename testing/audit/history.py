@@ -13,6 +13,8 @@ SUBMITS, READS = ("load", "attach", "join"), ("export", "cat")
 RECOVERY_SECONDS = 5  # A node counts as troubled for this long after its fault has ended.
 UNASKED = "this run has added nothing"  # In the error of a job that ended before its Delta or Iceberg table had answered.
 UNWITNESSED = "too few workers have recorded"  # In the error of a job whose failure is not yet final.
+UNCHECKED = "its table has not said"  # In the error of a failed job whose table gave no answer to this request's look.
+UNCONFIRMED = "cannot be confirmed"  # In the error of a cancel that lacks its witnesses.
 LEAP_SECONDS = 4  # A node whose wall clock leaps forward so far counts as restarted.
 UNKNOWN = "unknown rows"  # What a version holds once it has been reported as wrong. It matches anything, so one bug is one violation.
 
