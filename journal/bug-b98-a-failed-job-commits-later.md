@@ -97,3 +97,5 @@ The first command exits with 1, and a second with its id commits. The other half
 A has ended, no worker has seen it, and the copies are from before it. So when B starts, every disk and process is the same in both. In the first, B is a new job with enough, and promise 3 makes it commit. So it commits in the second.
 That half would only move the window to backups from before the submission, and would fail every job whose command is repeated after exit code 3 and a restart. So it was not built.
 What still holds is that nothing commits unless some command with that id waits for it, and that command is told so. `a_join_that_exited_with_1_does_not_commit_for_a_repeat` is the second history, and is expected to fail.
+
+That proof is about one id. It does not excuse [B197](bug-b197-a-task-commits-twice.md), in which `job_id_for` still took such a failure for final, and a task committed under two ids.
