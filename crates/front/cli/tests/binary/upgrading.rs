@@ -14,7 +14,7 @@ use redb::{Database, Key, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::harness::{Running, Shell, cluster_with_tables, copy_folder, entries, wait_until};
+use crate::harness::{Running, Shell, copy_folder, entries, spec, wait_until};
 use crate::recovering::version;
 
 const TURN_POLL: Duration = Duration::from_millis(100);
@@ -429,7 +429,7 @@ fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
 /// One worker also has the records that it got from a catalog which never knew the table.
 #[test]
 fn a_drop_by_48ea14f5_outlasts_a_worker_that_has_followed_a_catalog_without_it() {
-    let (unaware, _shell) = cluster_with_tables(1);
+    let unaware = lazyjoin_testbed::Cluster::start(spec(1)).unwrap();
     let data = unaware.data_dir(lazyjoin_testbed::Node::Worker(0));
     wait_until(|| data.join("records-receipt.lazyjoin").exists());
     unaware.nodes().for_each(|node| unaware.kill(node));
