@@ -16,5 +16,5 @@ A leader that ignored the holders would make the first answer `Changed`, where t
 Samples every 10 ms showed otherwise: private memory rose from 7 to 13 MiB, and no further. But a worker maps 34 MiB of code in its first 20 ms, and the first look of `PeakMemory` can subtract no earlier code.
 So the test measured the size of the program, and was within a few percent of its limit in every run.
 
-It now takes the peak of resident memory less the code at the end, of which about 1 MiB first runs after the manifest has come. The limit is 28 MiB, since a keeper that held the 22 MB would reach that.
+It now takes the peak of resident memory less the code at the end, of which about 1 MiB first runs after the manifest has come. A keeper that held the 22 MB would measure about 27 MiB. My first limit was 28, and a model that reviewed the change showed that this could pass, so it is 22.
 The other tests of memory have limits far above a start's code, and keep the upper bound.

@@ -17,8 +17,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 1287224268),
-        ("Event", digest::<Event>(), 3626504885),
+        ("Order", digest::<Order>(), 4028523235),
+        ("Event", digest::<Event>(), 1813865665),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 1207827728),
         // A coordinator refuses a command or a snapshot with a name that it does not know.

@@ -110,7 +110,7 @@ fn a_keeper_never_holds_a_whole_manifest() {
     // `peak_memory_bytes` may include all the code that a start runs, which is more than this manifest.
     let usage = cluster.usage_since_start(keeper);
     let peak = usage.peak_less_code_bytes;
-    assert!((1..28 << 20).contains(&peak), "the keeper took {usage:?}");
+    assert!((1..22 << 20).contains(&peak), "the keeper took {usage:?}");
     // The recovery has only this keeper's manifest.
     let other = cluster.workers().last().unwrap();
     cluster.kill(other);
