@@ -549,5 +549,51 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B165: Python sorted `dict.keys()`](bug-b165-the-keys-of-a-dict-were-sorted.md)
 - [B166: urgent statements that recurred starved a longer one](bug-b166-urgent-joins-starve-another.md)
 - [What the audit missed, and how it now finds it](what-the-audit-missed.md)
+- [A repeat exits with 0 after a `RESTORE`](a-repeat-after-a-restore.md)
+- [B167: a join erased rows of its own input after the table had got a new id](bug-b167-a-delta-table-with-a-new-id.md)
+- [B168: a hosted coordinator exited with 1 for a job id that had committed](bug-b168-a-command-that-never-began.md)
+- [B169: an export failed as stuck while workers read its files for their checksums](bug-b169-checksums-taken-for-a-stall.md)
+- [B170: later copies of an attached file with a hidden name were never found](bug-b170-an-attached-file-with-a-hidden-name.md)
+- [B171: a hosted worker gave up if its coordinator was replaced while it started](bug-b171-a-worker-retired-while-it-starts.md)
+- [B172: the repeat of an unchanged refresh said that its version was lost](bug-b172-an-unchanged-repeat-after-a-merge.md)
+- [B173: Python took some columns' names for syntax](bug-b173-python-took-names-for-syntax.md)
+- [B174: `max` of a union of `CHAR`s was compared with its padding](bug-b174-the-greatest-of-united-chars.md)
+- [B175: `sql` refused a full join `USING` a struct or a list](bug-b175-a-full-join-using-a-struct.md)
+- [B176: a refresh blamed the statement for a change of plan](bug-b176-a-false-reason-after-a-fallback.md)
+- [B177: a statement that started over erased a confirmed append](bug-b177-a-fallback-forgets-its-input.md)
+- [B178: a statement that started over did not keep its cuts](bug-b178-a-fallback-loses-its-cuts.md)
+- [B179: a recovery's new name for an attached version was never stored on full disks](bug-b179-the-new-name-of-an-attached-version.md)
+- [B180: `cancel` said "too late" just after a restart](bug-b180-a-cancel-just-after-a-restart.md)
+- [B181: a partition column was renamed by its folders](bug-b181-escapes-in-a-partition-columns-name.md)
+- [B182: a Delta table with a backslash in its path could not be read](bug-b182-a-backslash-in-a-delta-path.md)
+- [B183: `max` of untyped nulls was refused inside an expression](bug-b183-an-untyped-greatest-in-an-expression.md)
+- [B184: a gateway's 404 was taken for an absent object](bug-b184-a-gateways-404-in-front-of-a-store.md)
+- [B185: a job whose commit was refused kept other jobs out of its table](bug-b185-a-refused-commit-keeps-the-turn.md)
+- [B186: `select` cut a name at a comma within its brackets](bug-b186-a-comma-within-a-names-brackets.md)
+- [B187: `sql` gave up after 14 s, whatever its `--stall-timeout`](bug-b187-a-statement-gives-up-its-lookups.md)
+- [B188: a worker that started on a full disk never had scratch](bug-b188-scratch-measured-once.md)
+- [B189: a statement read a URL at the version of an attached name](bug-b189-a-url-read-at-an-attached-version.md)
+- [B191: Iceberg partitions of the least integers](bug-b191-truncating-the-least-integers.md)
+- [B198: a copy that was made again counted without being read](bug-b198-a-new-copy-counts-as-read.md)
+- [B199: a copy that an unchanged refresh had abandoned stayed on a disk, unlisted](bug-b199-an-abandoned-copy-stays.md)
+- [B200: a refresh failed if a kept file's only holder served no other worker](bug-b200-a-holder-that-serves-nobody.md)
+- [B201: `run-job` reported the outcome of another command](bug-b201-the-outcome-of-another-command.md)
+- [B202: Kubernetes altered the dollar signs of a job's command](bug-b202-dollar-signs-in-a-job.md)
+- [B203: a refresh fails if both holders of a file have full disks](bug-b203-no-room-for-a-link.md)
+- [K25: a join crawls on a slow disk, behind a scarce uplink, or with `--placement even`](bug-k25-joins-that-crawl.md)
+- [K30: more memory is outside the bound](bug-k30-memory-outside-the-bound.md)
+- [K41: an append failed before it began, under throttled reads](bug-k41-an-append-under-throttled-reads.md)
+- [K43: short joins pass the bound of 1.5](bug-k43-the-bound-on-short-joins.md)
+- [K46: files of forgotten jobs stay on a worker](bug-k46-files-of-forgotten-jobs.md)
+- [K60: an uploaded object lacked the bytes that its task wrote](bug-k60-an-object-without-its-bytes.md)
+- [K61: processes ended with no error of their own](bug-k61-processes-that-were-killed.md)
+- [K62: a worker once stayed silent after a pause](bug-k62-a-worker-silent-after-a-pause.md)
+- [K63: leaders handed over every 4 s without end](bug-k63-handovers-without-end.md)
+- [K64: a committed copy was once reported missing with no disk fault](bug-k64-a-copy-reported-missing.md)
+- [K65: bytes were sent again on 400 calm machines](bug-k65-work-done-twice-on-a-calm-cluster.md)
+- [W26: one worker holds a result's whole list of files](bug-w26-the-commit-of-many-files.md)
+- [Interrupting every procedure](interrupting-every-procedure.md)
+- [Refreshes in the simulator](refreshes-in-the-simulator.md)
+- [Tests that raced](tests-that-raced.md)
 
 [An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on. Each takes a binary, and `--control`.
