@@ -595,5 +595,12 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Interrupting every procedure](interrupting-every-procedure.md)
 - [Refreshes in the simulator](refreshes-in-the-simulator.md)
 - [Tests that raced](tests-that-raced.md)
+- [B190: a Delta table was refused after a refresh that only deleted rows](bug-b190-a-refresh-that-only-deleted.md)
+- [B192: a refresh erased an Iceberg table that was made from a copied definition](bug-b192-a-refresh-erases-a-copied-definition.md)
+- [B193: a commit waited a minute for a trial rename that got no answer](bug-b193-a-trial-rename-gets-no-answer.md)
+- [B194: a bucket that demands conditional writes denied the staged commit](bug-b194-a-staged-commit-is-denied.md)
+- [B195: one throttled trial rename made a commit a conditional write](bug-b195-a-throttled-trial-rename.md)
+- [B196: `recover` disbelieved true records of drops](bug-b196-a-backup-disproves-true-drops.md)
+- [B197: a task committed twice](bug-b197-a-task-commits-twice.md)
 
-[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on. Each takes a binary, and `--control`.
+[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. Each takes a binary, and `--control`.

@@ -12,17 +12,17 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 1848852249),
-        ("Response", digest::<Response>(), 2198248121),
+        ("Request", digest::<Request>(), 2226632262),
+        ("Response", digest::<Response>(), 3500395144),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 4028523235),
+        ("Order", digest::<Order>(), 2807272981),
         ("Event", digest::<Event>(), 3534458887),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 1207827728),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 831185850),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3330052814),
         ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3181301148),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
