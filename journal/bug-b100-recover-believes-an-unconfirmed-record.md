@@ -42,3 +42,7 @@ For a later loss nothing is proved: that form is open after one failed attempt.
 `a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run` guards the true records. `a_false_record_of_48ea14f5_takes_no_table_if_the_catalog_is_lost_before_the_upgrade` and `a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_lost` are expected to fail.
 
 **A mistake on the way.** A round is abandoned if one of its tables goes before it has a manifest. The first version then abandoned every following round too, which hung about 1 in 130 seeds of the simulator.
+
+## The latest review
+
+A model that reviewed the attempt accepted that identical disks cannot be told apart. It found no proof for the cases of 10,000 drops and of a restored version.

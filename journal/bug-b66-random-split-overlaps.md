@@ -52,3 +52,7 @@ Both were left, and both could disagree with `take`, which runs in Spark: `take(
 The exemption of `show()` is gone. So `join.groupBy(...).count().show()` runs at Spark's speed unless it has an `orderBy`. A total, and anything sorted, is still handed over.
 
 `test_a_limit_and_pythons_tail_have_every_row_once` and `test_show_prints_the_rows_that_take_gives` fail without the fix. The test that demanded that `show()` be handed over now demands it of a sorted frame and of a total.
+
+## The latest review
+
+A model that tested the fix found that after `.rdd` or `collect()`, `take` and `tail` together still miss about 18% of the rows. That has no test yet.

@@ -99,3 +99,7 @@ That half would only move the window to backups from before the submission, and 
 What still holds is that nothing commits unless some command with that id waits for it, and that command is told so. `a_join_that_exited_with_1_does_not_commit_for_a_repeat` is the second history, and is expected to fail.
 
 That proof is about one id. It does not excuse [B197](bug-b197-a-task-commits-twice.md), in which `job_id_for` still took such a failure for final, and a task committed under two ids.
+
+## The latest review
+
+A model that reviewed the proof found it sound only for backups from before the submission. For later backups it is a trade-off, and not shown to be unfixable.

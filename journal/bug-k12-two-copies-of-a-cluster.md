@@ -61,3 +61,7 @@ A reply now says whether its look was answered. If not, `job` and `cancel` show 
 **Still open.** The job's own command exits with 1 after such a look, and `cancel` with 0. The proof covers the first only for a store that is down, and does not cover the second. `jobs` and the page do not look, and a job with a generated id is not doubted.
 
 **Test.** `a_failure_is_unknown_while_no_worker_can_look_in_its_table`, in `restoring.rs`.
+
+## The latest review
+
+A model that reviewed the proof found that it holds for a store that cannot be reached. It does not cover a slow store, or a cluster with no worker up.

@@ -23,3 +23,7 @@ The first and the last row of the cases above have no fix: two histories leave t
 
 For a full store one design is not ruled out: each job writes a permit at its start, a commit demands it, and the clean-up deletes it. It was not built.
 A clean-up that then sees a claim cannot give the permit back, so the copy's job could never commit. And every job that dies early would leave its permit, which is this very bug in a commoner form.
+
+## The latest review
+
+A model that reviewed this noted that the design for a full store is untried, and that the argument about restarted coordinators covers only released versions.

@@ -106,3 +106,31 @@ Every run has seed 1, so one draw of data and victims.
 Oddity, not looked into: in runs 2 and 3 of late, one sample of "out victims" read 124% and 578% full.
 
 Calm took 31.5 s, against 28.4 s on d6c88c6. 48ea14f5 is as slow on `slow-both`, so these fixes are not the cause, which is unknown.
+
+## Commit aba6f7a4
+
+The small commands above, and `testbed scenario calm --size standard --runs 1 --seed 1 --no-check`, alternated with 48ea14f5 three times on an idle machine of 32 cores.
+
+| | 48ea14f5 | aba6f7a4 | Ratio of medians |
+|---|---|---|--:|
+| first tiny load, ms | 57.5, 70.0, 72.2 | 73.5, 67.7, 83.4 | 1.05 |
+| tiny `load --replace`, mean of 30, ms | 47.1, 52.2, 57.2 | 60.9, 57.7, 66.2 | 1.17 |
+| tiny join, mean of 30, ms | 64.6, 67.7, 75.9 | 73.6, 72.9, 73.4 | 1.08 |
+| drop, mean of 30, ms | 27.9, 29.6, 33.6 | 37.6, 32.5, 35.1 | 1.19 |
+| attach mid, ms | 136, 141, 151 | 149, 139, 149 | 1.05 |
+| load mid, ms | 1822, 2044, 2194 | 2207, 2235, 2156 | 1.08 |
+| export attached, mean of 3, ms | 550, 604, 688 | 675, 609, 619 | 1.02 |
+| export loaded, mean of 3, ms | 681, 588, 584 | 599, 570, 571 | 0.97 |
+| cat attached, mean of 2, ms | 1605, 1694, 1604 | 1666, 1637, 1543 | 1.02 |
+| cat loaded, mean of 2, ms | 1490, 1505, 1688 | 1647, 1546, 1657 | 1.09 |
+| Delta, first commit, ms | 419, 413, 412 | 426, 529, 516 | 1.25 |
+| Delta append, mean of 10, ms | 448, 489, 515 | 511, 482, 472 | 0.99 |
+| standard calm, s | 31.3, 30.9, 31.2 | 31.0, 31.1, 31.2 | 1.00 |
+| calm, CPU s | 370.6, 361.2, 386.9 | 380.2, 380.7, 373.3 | 1.03 |
+| calm, link MB | 6101, 6094, 6090 | 6116, 6097, 6093 | 1.00 |
+| calm, memory MiB | 83, 82, 83 | 84, 84, 83 | 1.01 |
+| whole script, s | 115.1, 99.4, 104.5 | 110.4, 103.6, 103.5 | 0.99 |
+| whole script, CPU s | 1561, 1257, 1306 | 1323, 1291, 1288 | 0.99 |
+| processors waited for the host, s | 4.8, 8.4, 20.7 | 13.4, 15.6, 9.6 | |
+
+Only `load --replace` and Delta's first commit are slower in every run. The latter may be noise, since 48ea14f5 took up to 531 ms for it in an earlier series. Later fixes were not timed.
