@@ -602,5 +602,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B195: one throttled trial rename made a commit a conditional write](bug-b195-a-throttled-trial-rename.md)
 - [B196: `recover` disbelieved true records of drops](bug-b196-a-backup-disproves-true-drops.md)
 - [B197: a task committed twice](bug-b197-a-task-commits-twice.md)
+- [B204: a partition column shadows a stored one](bug-b204-a-partition-shadows-a-column.md)
+- [B205: a percent sign changes an input's digest](bug-b205-a-percent-changes-a-digest.md)
+- [B206: an append fails after its table's log was made again](bug-b206-an-append-after-a-new-log.md)
 
 [An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. Each takes a binary, and `--control`.
