@@ -6,3 +6,5 @@ A model that tested the latest fixes found it, in 2 of 2 runs. The commit before
 B181's fix stays, since that bug took only one such name.
 
 No fix has been tried. Its script is in [the archive](runs/scripts-from-b167.tar.xz).
+
+Its expected failure is in `cli/tests/binary/partition_names.rs`.

@@ -134,3 +134,15 @@ The small commands above, and `testbed scenario calm --size standard --runs 1 --
 | processors waited for the host, s | 4.8, 8.4, 20.7 | 13.4, 15.6, 9.6 | |
 
 Only `load --replace` and Delta's first commit are slower in every run. The latter may be noise, since 48ea14f5 took up to 531 ms for it in an earlier series. Later fixes were not timed.
+
+## Slow links on commit 24d35c0a
+
+K28's fix changed the scheduler, so three scenarios alternated with 48ea14f5 at the standard size, on seed 1, unchecked. The figures are seconds, with each run's ratio to its `calm`.
+
+| | 48ea14f5 | 24d35c0a |
+|---|---|---|
+| `calm` | 30.8, 31.2, 31.2 | 31.3, 31.3, 31.0 |
+| `slow-both` | 32.0 (1.04), 32.9 (1.05), 32.6 (1.05) | 32.5 (1.04), 33.4 (1.07), 33.0 (1.06) |
+| `late` | 32.1 (1.04), 32.0 (1.02), 32.0 (1.03) | 31.9 (1.02), 32.5 (1.04), 31.9 (1.03) |
+
+CPU time was higher in all nine pairs, by about 3 to 5%. The host was busier during two of the newer commit's runs.

@@ -1,5 +1,8 @@
 //! Partitions and tables keep their meaning, however their names and values are spelt in storage.
 
+use lazyjoin_testbed::known_issue;
+
+use crate::harness::Shell;
 use crate::table_logs::python;
 use crate::writing::lake_with_catalog;
 
@@ -54,4 +57,17 @@ iceberg().update_schema().update_column('id', LongType()).commit()
 #[test]
 fn a_partition_value_beyond_its_type_fails_the_job_and_no_worker() {
     case("overflowing_values");
+}
+
+#[test]
+fn a_stored_column_keeps_its_values_beside_a_partition_column_that_is_escaped_to_its_name() {
+    let shell = Shell::empty();
+    std::fs::create_dir_all(shell.path("t/km%2Fh=5")).unwrap();
+    shell.sql(r#"COPY (SELECT 1 AS k, 70 AS "km%2Fh") TO 't/km%2Fh=5/0.parquet'"#);
+    shell.sql("COPY (SELECT 1 AS k) TO 'k.parquet'");
+    shell.ok("join t k.parquet --on k --into out");
+    let values = shell.sql(r#"SELECT "km%2Fh" FROM 'out/*.parquet'"#);
+    known_issue("B204", "the folder's value", || {
+        assert_eq!(values, [["70"]], "the folder's value")
+    });
 }
