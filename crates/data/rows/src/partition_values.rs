@@ -66,7 +66,8 @@ pub fn add_partition_columns(
     for (index, own) in partition_values.iter_mut().enumerate() {
         *own = own.iter().filter(|(name, _)| !is_stored(name)).collect();
         // DuckDB would take the outer folder's value, and other readers the inner one's.
-        if let Some((name, _)) = own.iter().find(|&(name, value)| own.get(name) != Some(value)) {
+        let innermost = |name| of_folder(own, &PartitionValues::column_name(name));
+        if let Some((name, _)) = own.iter().find(|&(name, value)| innermost(name) != Some(value)) {
             return Err(([index, index], SchemaError::TwoFolders { column: name.to_owned() }));
         }
     }
@@ -77,11 +78,13 @@ pub fn add_partition_columns(
         .map(|(name, _)| PartitionValues::column_name(name))
         .collect();
     for name in names.iter().map(|it| &**it) {
-        let first = |has| partition_values.iter().position(|own| own.get(name).is_some() == has);
+        let first =
+            |has| partition_values.iter().position(|own| of_folder(own, name).is_some() == has);
         if let (Some(with), Some(without)) = (first(true), first(false)) {
             return Err(([with, without], SchemaError::Missing { column: name.to_owned() }));
         }
-        let values: BTreeSet<_> = partition_values.iter().filter_map(|own| own.get(name)).collect();
+        let values: BTreeSet<_> =
+            partition_values.iter().filter_map(|own| of_folder(own, name)).collect();
         let is_instant = values.iter().any(|it| has_offset(it));
         let are_numbers = values.iter().all(|&it| it == NULL || it.parse::<i64>().is_ok());
         let mut types = values.into_iter().filter(|value| !is_null(value)).map(ValueType::of);
@@ -94,18 +97,29 @@ pub fn add_partition_columns(
         );
     }
     let schema = schema::encode(&fields).map_err(|_| ([0, 0], SchemaError::Malformed))?;
-    Ok((schema, partition_values))
+    let columns: HashSet<_> = fields.iter().map(Field::name).collect();
+    let kept_name = |name: &str| match PartitionValues::column_name(name) {
+        own if columns.contains(name) => {
+            PartitionValues::kept_name(&own, |it| columns.contains(it))
+        }
+        _ => name.to_owned(),
+    };
+    Ok((schema, partition_values.iter().map(|own| own.renamed(kept_name)).collect()))
+}
+
+/// A column's value among the folders of a path, all of whose names have escapes.
+fn of_folder<'a>(folders: &'a PartitionValues, column: &str) -> Option<&'a str> {
+    folders.iter().filter(|it| PartitionValues::column_name(it.0) == column).last().map(|it| it.1)
 }
 
 /// Writers escape a column's name as they do its values. A name stays as it is written if `export`
 /// could not write it plainly as a folder that means the same.
 pub fn with_plain_names(written: &PartitionValues) -> PartitionValues {
-    let decoded = Vec::from_iter(written.iter().map(|(name, value)| {
+    written.renamed(|name| {
         let plain = percent_decode_str(name).decode_utf8().ok();
         let plain = plain.filter(|it| !it.contains(['/', '=', '%', '\0']) && !it.starts_with('.'));
-        (plain.unwrap_or(name.into()), value)
-    }));
-    decoded.iter().map(|(name, value)| (name.as_ref(), *value)).collect()
+        plain.unwrap_or(name.into()).into_owned()
+    })
 }
 
 /// Whether the text is a time whose offset makes it another time in UTC. A plain timestamp that is
@@ -138,7 +152,7 @@ pub fn partition_value_arrays(
     let fields =
         if partition_values.is_empty() { Vec::new() } else { schema::decode(schema).ok()? };
     let partitioned =
-        fields.iter().filter_map(|field| Some((field, partition_values.get(field.name())?)));
+        fields.iter().filter_map(|field| Some((field, field.partition_value(partition_values)?)));
     let array = |(field, text): (&Field, &str)| {
         Some((field.name().to_owned(), Operand::of(field).array(&value(field, text)?, 1)?))
     };

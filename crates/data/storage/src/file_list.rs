@@ -86,7 +86,7 @@ pub fn parse_file_list(json: &[u8]) -> Result<(Url, Listed)> {
             return Err(format!("the schema has no partition column `{name}`"));
         }
         let values = file.partition_values.iter().map(|(name, it)| (name.as_str(), it.as_deref()));
-        let partition_values = PartitionValues::of_values(values)
+        let partition_values = PartitionValues::of_values(values, |it| list.schema.contains(it))
             .map_err(|name| format!("a partition column cannot be named `{name}`"))?;
         let shared = file.delete_files.iter().map(|&at| {
             references.get(at).cloned().ok_or_else(|| format!("there is no delete file {at}"))

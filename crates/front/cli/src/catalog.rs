@@ -81,8 +81,9 @@ pub async fn describe(client: &Client, name: &str) -> CliResult {
     let values = described.files.iter().flat_map(|file| file.partition_values.iter());
     let partitioned = PartitionValues::from_iter(BTreeMap::from_iter(values));
     let names = columns.iter().map(|(column, _)| column.as_str());
+    let is_column = |name: &str| names.clone().any(|it| it == name);
     let partition_columns =
-        Vec::from_iter(names.filter(|column| partitioned.get(column).is_some()));
+        Vec::from_iter(names.clone().filter(|column| partitioned.get(column, is_column).is_some()));
     let (rows, bytes, files) = (described.rows(), described.bytes(), described.files.len() as u64);
 
     let mut text = format!(

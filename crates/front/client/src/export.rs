@@ -101,8 +101,14 @@ impl Export<'_> {
         mut roster: Vec<WorkerStatus>,
     ) -> Result<Version, Error> {
         let mut missing = Vec::from_iter(table.needed_files().cloned().enumerate());
+        let columns = lazyjoin_rows::columns(&table.schema).unwrap_or_default();
+        // A log states names without escapes. Loaded files keep the folders that they came from.
+        let is_literal =
+            |name: &str| table.is_in_object_storage() && columns.iter().any(|(it, _)| it == name);
         let path = |(index, file): &(usize, TableFile)| match *index < table.files.len() {
-            true => self.staging.partitioned_part(&file.partition_values, *index),
+            true => {
+                self.staging.partitioned_part(&file.partition_values.as_folders(is_literal), *index)
+            }
             false => Ok(self.staging.vector_file(&file.location)),
         };
         let paths = missing.iter().map(path).collect::<Result<Vec<_>, _>>()?;

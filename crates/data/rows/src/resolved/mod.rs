@@ -432,7 +432,7 @@ pub(crate) fn bounds_of(
     partition_values: &PartitionValues,
     stored: impl Fn(&Operand) -> Bounds,
 ) -> Bounds {
-    match partition_values.get(operand.field.name()) {
+    match operand.field.partition_value(partition_values) {
         Some(text) => partition_values::value(&operand.field, text)
             .and_then(|value| operand.array(&value, 1))
             .map_or(Bounds::UNKNOWN, Bounds::exactly),

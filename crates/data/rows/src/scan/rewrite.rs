@@ -30,7 +30,7 @@ pub fn rewrite_file(
 ) -> Result<FileStats, JoinError> {
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, context.memory_bytes);
     let mut fields = schema::decode(table).map_err(|it| JoinError::Unwritable(it.to_string()))?;
-    fields.retain(|field| partition_values.get(field.name()).is_none());
+    fields.retain(|field| field.partition_value(partition_values).is_none());
     let file = File::open(path).map_err(JoinError::Read)?;
     Input::open(Origin::Disk { file: &file, sums })
         .map_err(unreadable)?

@@ -21,7 +21,7 @@ pub fn size_estimate(
 ) -> Result<Estimate, FileError> {
     let _oversized = OversizedScope::open(&SCANS_AND_JOINS, context.memory_bytes);
     let mut columns = resolved.shipped(split.id.side).to_vec();
-    columns.retain(|column| split.partition_values.get(column.source.name()).is_none());
+    columns.retain(|column| column.source.partition_value(split.partition_values).is_none());
     columns.retain(|column| column.computed.is_none());
     let input = Input::open(split.origin)?;
     let StoredBytes { all: stored_bytes, selected: column_bytes } =

@@ -128,7 +128,8 @@ impl<'a> SplitReader<'a> {
         groups.retain(|it| group_rows(it) > 0);
         let stored = rows(&groups);
         if condition.is_some() || sieve.is_some() {
-            let is_stored = |it: &&Operand| split.partition_values.get(it.field.name()).is_none();
+            let is_stored =
+                |it: &&Operand| it.field.partition_value(split.partition_values).is_none();
             let operands = condition
                 .iter()
                 .flat_map(|it| &it.operands)
@@ -368,6 +369,7 @@ fn leaf_sources(
     partition_values: &PartitionValues,
     read: &mut Vec<Shipped>,
 ) -> Result<Vec<LeafSource>> {
+    let in_folder = column.source.partition_value(partition_values);
     let column =
         &Shipped { source: column.source.in_partition(partition_values), ..column.clone() };
     let name = column.source.name();
@@ -377,7 +379,7 @@ fn leaf_sources(
             Conversion::between(stored, stored, shipped, None, Widening::None, column.cast);
         converted(value, conversion.as_ref(), shipped)
     };
-    if let Some(text) = partition_values.get(name) {
+    if let Some(text) = in_folder {
         let value = partition_values::value(&column.source, text).and_then(as_shipped);
         let unfit = || FileError::Corrupt(format!("its folder `{name}={text}` is out of range"));
         return Ok(vec![LeafSource::Constant(value.ok_or_else(unfit)?)]);

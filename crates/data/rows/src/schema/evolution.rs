@@ -139,7 +139,8 @@ fn widened(ours: &Field, theirs: &Field) -> Option<Field> {
     {
         hint.set_data_type(Timestamp(*unit, zone.clone()));
     }
-    let mut field = Field { node, hint, metadata: Default::default() }.described_like(ours, theirs);
+    let mut field = Field { node, hint, metadata: Default::default(), ..ours.clone() }
+        .described_like(ours, theirs);
     let mut units = finest_duration_units(&field, [ours, theirs])?.into_iter();
     field.hint = hint::map_leaves(&field.hint, &mut |leaf| match units.next().flatten() {
         Some(unit) => leaf.clone().with_data_type(Duration(unit)),

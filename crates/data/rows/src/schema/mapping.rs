@@ -157,7 +157,7 @@ pub fn declare(columns: Vec<DeclaredColumn>, spark_schema: &str) -> Result<Schem
         let hint = derive_hints(std::slice::from_ref(&node)).ok()?.pop()?;
         let mut metadata = documents.metadata_of(&node);
         metadata.stored_as = Some(stored_as);
-        Some(Field { node, hint, metadata })
+        Some(Field { node, hint, metadata, lookalikes: Vec::new() })
     };
     let fields: Option<Vec<_>> = columns.into_iter().map(field).collect();
     let schema = fields.and_then(|it| encode(&it).ok()).ok_or(SchemaError::Malformed)?;

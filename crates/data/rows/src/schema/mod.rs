@@ -38,7 +38,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_schema::{DataType, Field as Hint};
-use lazyjoin_model::Schema;
+use lazyjoin_model::{PartitionValues, Schema};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{ConvertedType, Repetition};
 use parquet::errors::ParquetError;
@@ -152,13 +152,25 @@ pub(crate) struct Field {
     node: TypePtr,
     hint: Hint,
     metadata: Metadata,
+    /// The other columns of its table whose names, if taken for escaped ones, would be its own.
+    lookalikes: Vec<String>,
 }
 
 impl Field {
     /// A flat column that does not come from a file, such as a partition column or a common key.
     pub fn of(node: TypePtr) -> Field {
         let hints = derive_hints(std::slice::from_ref(&node)).expect("a flat column has a hint");
-        Field { node, hint: hints[0].clone(), metadata: Metadata::default() }
+        Field {
+            node,
+            hint: hints[0].clone(),
+            metadata: Metadata::default(),
+            lookalikes: Vec::new(),
+        }
+    }
+
+    /// Its value in a file, if it is a partition column there.
+    pub fn partition_value<'a>(&self, values: &'a PartitionValues) -> Option<&'a str> {
+        values.get(self.name(), |name| self.lookalikes.iter().any(|it| it == name))
     }
 
     pub fn name(&self) -> &str {
@@ -226,6 +238,7 @@ impl Field {
         }
         let mut members = self.metadata.spark.as_ref().map(|it| it.members()).unwrap_or_default();
         let field = |(node, hint): (&TypePtr, &Arc<Hint>)| Field {
+            lookalikes: Vec::new(),
             node: node.clone(),
             hint: Hint::clone(hint),
             metadata: Metadata { spark: members.remove(node.name()), ..Metadata::default() },
@@ -291,7 +304,7 @@ impl Field {
         Field {
             node: node::relabel(&self.node, name, repetition),
             hint: self.hint.clone().with_name(name).with_nullable(nullable),
-            metadata: self.metadata.clone(),
+            ..self.clone()
         }
     }
 
@@ -300,7 +313,8 @@ impl Field {
     pub fn unify(&self, other: &Field) -> Option<Field> {
         let node = node::unify(&self.node, &other.node)?;
         let metadata = metadata::unify(self, other, &node)?;
-        let mut field = Field { node, hint: hint::unify(&self.hint, &other.hint)?, metadata };
+        let mut field =
+            Field { node, hint: hint::unify(&self.hint, &other.hint)?, metadata, ..self.clone() };
         field.widen_codes();
         Some(field)
     }
@@ -336,7 +350,12 @@ pub(crate) fn fields_of(footer: &FileMetaData) -> Result<Vec<Field>, ParquetErro
         let stored = hints.get(node.name()).copied();
         let stored = stored.filter(|it| hint::leaves(it).len() == hint::leaves(&derived).len());
         let hint = stored.cloned().unwrap_or(derived).with_nullable(node.is_optional());
-        fields.push(Field { metadata: documents.metadata_of(&node), node, hint });
+        fields.push(Field {
+            metadata: documents.metadata_of(&node),
+            node,
+            hint,
+            lookalikes: Vec::new(),
+        });
     }
     let unstored = documents.range_index().filter(|&it| !names.contains(it));
     if let Some(first) = fields.first_mut().filter(|_| footer.num_rows() > 0) {
@@ -410,6 +429,14 @@ fn fields_of_schema(footer: &FileMetaData) -> Result<Vec<Field>, ParquetError> {
     // A table that release 0.1 attached may have the shreddings of its files merged like structs.
     for field in fields.iter_mut().filter(|it| it.evolution() == Evolution::Widened) {
         *field = field.unshredded();
+    }
+    let escaped =
+        fields.iter().map(Field::name).filter(|&it| PartitionValues::column_name(it) != it);
+    for name in Vec::from_iter(escaped.map(str::to_owned)) {
+        let column = PartitionValues::column_name(&name);
+        if let Some(field) = fields.iter_mut().find(|it| it.name() == column) {
+            field.lookalikes.push(name);
+        }
     }
     Ok(fields)
 }

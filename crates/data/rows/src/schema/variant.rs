@@ -205,7 +205,7 @@ impl Field {
         if is_variant(&node) {
             hint.set_metadata(hint::descriptive_metadata(&hint));
         }
-        Field { node, hint, metadata: self.metadata.clone() }
+        Field { node, hint, ..self.clone() }
     }
 }
 

@@ -140,8 +140,9 @@ fn read(
         });
         let values = Vec::from_iter(values);
         let values = values.iter().map(|(name, value)| (name.as_str(), value.as_deref()));
-        let partition_values = PartitionValues::of_values(values)
-            .map_err(|name| unsupported(&format!("a partition column named `{name}`")))?;
+        let partition_values =
+            PartitionValues::of_values(values, |it| delta_schema.contains(it))
+                .map_err(|name| unsupported(&format!("a partition column named `{name}`")))?;
         let object = ListedObject {
             object: Object::immutable(resolve(table, &file.path)?),
             bytes: file.size.try_into().map_err(unreadable)?,

@@ -211,7 +211,8 @@ fn identity_values(
         }
     }
     let folders = folders.iter().map(|(name, value)| (*name, value.as_deref()));
-    let folders = PartitionValues::of_values(folders).expect("the names were checked");
+    let folders = PartitionValues::of_values(folders, |it| schema.field_by_name(it).is_some())
+        .expect("the names were checked");
     Ok(others.iter().fold(folders, |all, (id, plain)| all.with_field(*id, plain.as_deref())))
 }
 

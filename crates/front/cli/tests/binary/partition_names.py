@@ -16,6 +16,18 @@ def escaped_columns() -> None:
         check(pq.read_table(f"parquet{at}"), rows, "pyarrow")
 
 
+def lookalikes() -> None:
+    rows = pa.table({"id": [1, 2], "km/h": [5, 6], "km%2Fh": [70, 80]})
+    for at, by in enumerate(["km/h", "km%2Fh", "km/h,km%2Fh"]):
+        for kind in ["parquet", "delta"]:
+            table = f"{kind}{at}"
+            copy(rows, table, f"--format={kind}", f"--partition-by={by}")
+            check(read_back(table, rows.column_names), rows, table)
+            where = '--left-where="km/h" = 6 AND "km%2Fh" = 80'
+            only = join(table, "ids.parquet", "--on=id", where, f"--into={table}-6")
+            assert only["rows"] == 1, table
+
+
 def backslash() -> None:
     for row in [1, 2]:
         copy(pa.table({"id": [row]}), "a\\b", "--format=delta", "--append")

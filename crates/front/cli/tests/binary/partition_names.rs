@@ -1,7 +1,5 @@
 //! Partitions and tables keep their meaning, however their names and values are spelt in storage.
 
-use lazyjoin_testbed::known_issue;
-
 use crate::harness::Shell;
 use crate::table_logs::python;
 use crate::writing::lake_with_catalog;
@@ -66,8 +64,10 @@ fn a_stored_column_keeps_its_values_beside_a_partition_column_that_is_escaped_to
     shell.sql(r#"COPY (SELECT 1 AS k, 70 AS "km%2Fh") TO 't/km%2Fh=5/0.parquet'"#);
     shell.sql("COPY (SELECT 1 AS k) TO 'k.parquet'");
     shell.ok("join t k.parquet --on k --into out");
-    let values = shell.sql(r#"SELECT "km%2Fh" FROM 'out/*.parquet'"#);
-    known_issue("B204", "the folder's value", || {
-        assert_eq!(values, [["70"]], "the folder's value")
-    });
+    assert_eq!(shell.sql(r#"SELECT "km%2Fh", "km/h" FROM 'out/*.parquet'"#), [["70", "5"]]);
+}
+
+#[test]
+fn either_of_two_columns_that_differ_only_by_escapes_may_partition_a_table() {
+    case("lookalikes");
 }
