@@ -251,7 +251,7 @@ fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
 
 #[test]
 fn a_refresh_commits_though_both_holders_of_a_file_have_no_room_for_a_link() {
-    is_known_to_fail("B203", "has no two confirmed copies", 80_001_080);
+    assert_eq!(run(80_001_080, false).violation, None);
 }
 
 #[test]

@@ -177,9 +177,19 @@ impl Adoption {
         let delivers = |&holder: &WorkerId| cluster.fleet.delivers(holder);
         let is_unheld = |link: &&Link| !self.securing.holders(link.to).iter().any(delivers);
         let has_expired = self.securing.timer.has_expired(cluster.fleet.now());
+        let is_given_up = has_given_up(job, has_expired, cluster);
+        // A file is copied only from a holder that has linked it, so one that none can link is as good as lost.
+        let cannot_link = |holder: &WorkerId| {
+            !delivers(holder) || self.holders.get(holder).is_some_and(|it| it.failed_at.is_some())
+        };
+        let others = cluster.fleet.live().filter(|it| !cannot_link(it));
+        let is_worth_remaking =
+            has_expired && cluster.catalog().roster().spreads(job.redundancy, others);
         (self.links.values().filter(is_unheld))
             .map(|link| source(link.from, cluster.catalog().tables()))
-            .any(has_given_up(job, has_expired, cluster))
+            .any(|file| {
+                is_given_up(file) || (is_worth_remaking && file.holders.iter().all(cannot_link))
+            })
     }
 
     fn ask_for_links(&mut self, cluster: &mut Director) {
