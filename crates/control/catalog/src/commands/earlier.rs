@@ -105,14 +105,13 @@ impl Catalog {
     pub(super) fn fall_back(&mut self, id: JobId, new_id: JobId) -> Result<(), Denial> {
         let fallback = self.jobs.revocable(id)?.fallback.take();
         let Fallback { tables, views, result } = *fallback.ok_or(Denial::WrongStage)?;
+        // The output says since when other writers' changes count.
         let output = self.jobs.writing(id).map(|it| it.output.clone());
         self.start_over(id, new_id);
         let job = self.jobs.parent_mut(new_id);
         let (Work::Join(first), Some(own)) = (&job.request.work, &mut job.join) else {
             unreachable!("a query is a join")
         };
-        // The output says since when other writers' changes count. A refresh's hidden column depends on its plan.
-        let output = output.filter(|_| !job.request.refresh || own.plan.result == result);
         // As at a submission, this plan only gives the result's columns.
         Arc::make_mut(&mut own.plan).result = result;
         let join = first.fallback().expect("it has been analyzed");

@@ -1,7 +1,7 @@
 //! A statement that starts over without its lookups keeps the promises of its first start.
 
 use lazyjoin_testbed::s3::{Gate, ServerMode};
-use lazyjoin_testbed::{Cluster, ClusterSpec};
+use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
 
 use crate::harness::spec;
 use crate::s3::Lake;
@@ -41,16 +41,24 @@ fn a_fallback_knows_that_its_lookup_is_its_destination() {
 
 #[test]
 fn a_fallback_counts_other_writers_from_the_first_start() {
+    append_between_the_starts(&statement("--into s3://lake/other --replace"));
+}
+
+#[test]
+fn a_refreshs_fallback_counts_other_writers_from_the_first_start() {
+    append_between_the_starts(&statement("--into s3://lake/other --replace --refresh"));
+}
+
+fn append_between_the_starts(line: &str) {
     let (lake, _cluster) = lake();
     let append = "write_deltalake('s3://lake/other', pa.table({'id': [1]}), mode='append', storage_options=options)";
     python(&lake, append);
-    let line = statement("--into s3://lake/other --replace");
     // The lookup is read only once the job has looked at its destination.
-    let job = held_at(&lake, Gate::Read, &line);
+    let job = held_at(&lake, Gate::Read, line);
     python(&lake, append);
     lake.release(ServerMode::Normal);
     assert!(job.exits(1).stderr.contains("changed rows"));
-    assert!(!lake.shell.json(&line)["stages"].as_array().unwrap().is_empty());
+    assert!(!lake.shell.json(line)["stages"].as_array().unwrap().is_empty());
 }
 
 #[test]
@@ -58,4 +66,12 @@ fn a_statement_that_is_to_keep_its_cuts_does_not_fall_back_and_lose_them() {
     let (lake, _cluster) = lake();
     lake.shell.fails(&statement("--into r --keep-cuts"), 2, &["give more --memory"]);
     lake.shell.ok(&statement("--into r"));
+}
+
+#[test]
+fn a_statement_keeps_its_cuts_though_its_lookup_is_too_large() {
+    let (lake, _cluster) = lake();
+    known_issue("B178", "give more --memory", || {
+        lake.shell.ok(&statement("--into r --keep-cuts"));
+    });
 }

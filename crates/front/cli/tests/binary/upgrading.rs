@@ -238,6 +238,17 @@ fn a_cluster_that_0_1_stopped_starts_whole() {
 }
 
 #[test]
+fn a_table_of_0_1_answers_to_the_plain_name_of_its_partition_column() {
+    let mut cluster = Stopped::unpack("7819989-escaped");
+    cluster.start();
+    let shell = &cluster.shell;
+    shell.ok("join shipped shipped --on `ship%20day` --how semi --into escaped");
+    lazyjoin_testbed::known_issue("B137", "no column", || {
+        shell.ok("join shipped shipped --on `ship day` --how semi --into plain");
+    });
+}
+
+#[test]
 fn a_load_of_0_1_from_escaped_folders_knows_its_repeat_and_keeps_its_column() {
     let mut cluster = Stopped::unpack("7819989-escaped");
     cluster.start();
