@@ -27,5 +27,16 @@ We had 48ea14f5 leave such a table, and ran two more nights, each as a refresh a
 | with the `nullif` that the error names | DuckDB's rows | DuckDB's rows |
 | unchanged, once the input has no empty key | DuckDB's rows | DuckDB's rows |
 
+### Why the unchanged command has no right result
+
+The join has a row whose `k` is the empty string, and the table is partitioned by `k`. A Delta reader takes `k` from the log alone, where the empty string means null.
+We tried the one other place for it: with `""` in the log and `k = ""` stored in the data file too, `deltalake` 1.7.0 still read null. So a commit can only
+
+- leave the row out, which is B45 again;
+- store another value, which is this bug, and which 48ea14f5 did with a warning;
+- or stop partitioning the table by `k`, which the command did not ask for.
+
+None leaves the join's rows in the table that was asked for. The refusal changes nothing, and names the remedy.
+
 The tests are `an_empty_partition_key_is_refused_as_in_a_full_join_and_either_remedy_mends_its_table`, which starts from a table that 48ea14f5 really left a row short,
 and `a_row_that_loses_its_partners_stays_though_its_empty_key_is_stored_as_null`, in `cli/tests/binary/refresh_keys.rs`.
