@@ -103,3 +103,21 @@ That proof is about one id. It does not excuse [B197](bug-b197-a-task-commits-tw
 ## The latest review
 
 A model that reviewed the proof found it sound only for backups from before the submission. For later backups it is a trade-off, and not shown to be unfixable.
+
+## Backups from after the submission
+
+These need one more premise, which [the guarantees](../docs/guarantees.md) state: a job that was running when the coordinators restarted goes on for a repeat of its command.
+Command A submits the job, every worker goes down, and the coordinators' disks are copied. Then take two histories.
+
+1. A and the coordinators lose power at that instant, so their disks equal the copies. No disk loses anything, and nobody is told of a failure.
+2. They run on until A exits with 1, as promise 3 demands. Then they stop, and the coordinators' disks are put back to the copies.
+
+At the same later time in both, every node starts, and command B repeats the job from another machine. No worker was up to see the failure, and A is gone. If the result is a table of the cluster, no store has seen it either.
+So every disk, clock and process that B can reach is the same in both. The premise makes B commit in the first, so it commits in the second.
+
+| To close this form, give up | What that costs |
+|---|---|
+| Exit code 1 with the workers down | Every job that fails for lack of workers exits with 3, although no disk is ever put back. |
+| That a repeat resumes a job after a restart | A plain power cut fails every running job. The form with an earlier backup stays. |
+
+So the form with an earlier backup follows from promise 3 alone, and this one only together with that guarantee. Only the first row would close both. This section has not been reviewed.
