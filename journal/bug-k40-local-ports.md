@@ -12,5 +12,16 @@ The test is `a_stopped_cluster_keeps_its_nodes_addresses_though_a_new_one_has_ch
 ## What is open
 
 A node's port can still be taken by a program that listens on every address, on other systems, and in a folder that an earlier release made. The error names the port, and nothing is lost.
-Moving the nodes was not built: the quorum knows its coordinators by their addresses, and can replace one only while the other two run, but a rival cluster takes a whole run of ports.
 `a_cluster_on_localhost_can_listen_though_another_program_has_a_nodes_port` is expected to fail.
+
+## Moving the nodes
+
+`local` could give a node a new address, as it does a page. That was tried by rewriting the file `addresses` of a stopped cluster with three workers and one table, once for each row.
+
+| What moved | Result |
+|---|---|
+| One coordinator | The cluster was up in 4 s, with three voters, and the table was exported whole. |
+| One worker | `local` took 15 s to start. Neither `status` nor `export` answered within 8 s. |
+| Every node | The same. |
+
+So the guess that a coordinator cannot move was wrong. But a new address alone is no fix for a worker, or for a run of ports. Why those clusters did not answer was not traced, and moving a single coordinator is not built.

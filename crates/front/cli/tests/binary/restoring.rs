@@ -124,6 +124,24 @@ fn the_files_of_a_job_that_fails_after_a_restart_are_deleted_and_unknown_ones_on
 }
 
 #[test]
+fn the_files_of_a_forgotten_job_go_without_an_operator() {
+    let (cluster, shell) = cluster(3);
+    shell.ok("load scans scans");
+    let stored = |worker| parquet_files(&cluster.data_dir(worker));
+    let worker = cluster.workers().find(|&it| !stored(it).is_empty()).unwrap();
+    cluster.kill(worker);
+    let dropped = stored(worker).remove(0);
+    let orphans = cluster.data_dir(worker).join("store/00000000000000aa");
+    copy_folder(dropped.parent().unwrap(), &orphans);
+    shell.ok("drop scans");
+    cluster.start_node(worker).unwrap();
+    // This shows that the leader has acted on the worker's listing.
+    wait_until(|| !dropped.exists());
+    shell.ok("load parcels parcels");
+    lazyjoin_testbed::known_issue("K46", "they stay", || assert!(!orphans.exists(), "they stay"));
+}
+
+#[test]
 fn a_table_in_s3_keeps_a_commit_that_the_cluster_has_forgotten() {
     let (lake, cluster) = Lake::on_cluster();
     let Lake { shell, s3 } = &lake;
