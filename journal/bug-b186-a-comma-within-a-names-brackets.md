@@ -7,3 +7,14 @@ Python cannot quote such an item, since it looks like a call. The command put it
 `--select` also kept both of two doubled quotes in a quoted name, so B173's fix alone would have renamed a column `5", wide`. They now stand for one, as in SQL and `--on`.
 
 The last two cases of `test_a_name_with_brackets_or_quotes_is_one_column` fail without the fix.
+
+## Pieces that are columns too
+
+A review found that `select=["w (a, b)", "a("]` still gave other columns if the table also had `w (a` and `b)`. The command tries each piece as a name before it puts any together, and Python had not told it where the item ends.
+
+The belief that Python cannot quote such an item was wrong. An expression must have an `AS` outside its brackets and quotes, so an item with a comma and no such `AS` is a name, and is now quoted.
+To make the command prefer the longer name was weighed, but a list of the two pieces would then have become one column.
+
+**Cost.** The request's text changes for such a name, and the result spells it in the caller's case.
+
+The three cases of `test_a_name_is_not_cut_into_the_names_of_other_columns` fail without the fix. They pass the same names to `on`, which needed no change.

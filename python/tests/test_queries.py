@@ -85,6 +85,15 @@ def test_a_name_with_brackets_or_quotes_is_one_column(tmp_path: Path, names: lis
         assert pq.read_table(out).to_pydict() == rows
 
 
+@pytest.mark.parametrize("name", ["w (a, b)", "w 'a,b'", "w (a as x,b)"])
+def test_a_name_is_not_cut_into_the_names_of_other_columns(tmp_path: Path, name: str) -> None:
+    table, out, names = tmp_path / "t.parquet", tmp_path / "out", [name, "a("]
+    rows = {it: [1] for it in names}
+    write(table, pa.table(rows | {piece.strip(): [2] for piece in name.split(",")}))
+    lazyjoin.join(table, table, on=names, how="semi", select=names, into=out)
+    assert pq.read_table(out).to_pydict() == rows
+
+
 def test_the_keys_of_a_dict_keep_their_order(tmp_path: Path) -> None:
     table, out = tmp_path / "t.parquet", tmp_path / "out"
     write(table, pa.table({"k": [1], "year": [2027], "month": [3]}))

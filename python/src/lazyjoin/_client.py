@@ -367,7 +367,8 @@ def _one_item(option: str, item: str) -> str:
     outer = _outer_level(item)
     is_cut = "," in (item if outer is None else outer)
     match option:
-        case "select" if is_cut:
+        # An expression has an `AS`, so any other item is a name, which may be quoted already.
+        case "select" if is_cut or ("," in item and not _is_sql(item, outer or "")):
             return f"{quoted} AS {quoted}"
         # An open quote or bracket would be closed by one in a later key.
         case "on" if is_cut or (outer is None and "=" not in item):
@@ -375,6 +376,10 @@ def _one_item(option: str, item: str) -> str:
         case "partition_by" if not _TRANSFORM.fullmatch(item) and set(item) & set(',()" '):
             return quoted
     return item
+
+
+def _is_sql(item: str, outer: str) -> bool:
+    return bool(re.search(r"(?i)\sas\s", outer) or re.fullmatch(r' *("[^"]*")+ *', item))
 
 
 def _outer_level(text: str) -> str | None:
