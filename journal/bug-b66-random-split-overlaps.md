@@ -53,6 +53,17 @@ The exemption of `show()` is gone. So `join.groupBy(...).count().show()` runs at
 
 `test_a_limit_and_pythons_tail_have_every_row_once` and `test_show_prints_the_rows_that_take_gives` fail without the fix. The test that demanded that `show()` be handed over now demands it of a sorted frame and of a total.
 
-## The latest review
+## The `tail` of a frame that has a plan
 
-A model that tested the fix found that after `.rdd` or `collect()`, `take` and `tail` together still miss about 18% of the rows. That has no test yet.
+A model that tested the fix found that after `.rdd` or `collect()`, `take` and `tail` together still miss about 18% of the rows.
+
+**Cause.** `take` makes a new plan, whose join stays in Spark. PySpark's `tail` asks the plan that the frame already has, whose join is lazyjoin's.
+
+Stable partitions would not help, since the two calls use different engines. To hand `take` over too would bring back its overlap with `offset`. Neither was built.
+
+**Fix.** The node at the top, which was rejected above, is now `TailInSparkExec`. It answers `executeTail` by planning `Tail` over the running query, as Scala's `tail` does.
+The first objection was wrong: a columnar rule sees the finished plan, so only plans with a `LazyJoin` get the node. The second is only a cost, and `Callers` still spares a fresh frame from it.
+
+**Cost.** Such a `tail` runs the join again, in Spark. Under adaptive execution, a frame that was only explained first runs its own shuffles for nothing. A sorted frame keeps its plan.
+
+**Test.** All four cases of `test_a_frame_that_has_a_plan_gives_the_tail_that_take_leaves` fail without the fix.

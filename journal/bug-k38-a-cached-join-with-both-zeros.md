@@ -35,3 +35,19 @@ If those rows have a float at any depth, their joins stay in Spark (`Callers`). 
 **What remains.** A float that is computed from a cache that had none, and the checkpoint of a frame that has been planned before. Only keeping every cached join in Spark would reach the first.
 
 **Tests.** Three cases of `test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros` fail without the fix, each in its write. The fourth computes its float later, and is expected to fail.
+
+## The third fix
+
+Both remaining cases now write their table, from a join that is still handed over. `SignedZeros` adds the sign as a key to the sort that the write already has, after the keys that its writer demands.
+It runs after Spark has dropped needless sorts, and never adds a sort, which caused B161. It names only columns that the sort has, unlike the fix that caused B163.
+It reaches a cache whose plan has a `LazyJoin`. A checkpoint has no lineage, so it reaches any RDD once lazyjoin has completed a join in the application.
+
+To plan a checkpoint again in Spark, as is done for `tail`, was weighed and not built. Spark copies the old plan's partitioning to the checkpoint, so a later grouping could be wrong.
+
+**Cost.** Such a sort has one more key for each float. It was not timed.
+
+**What remains.** Writes whose plan has no sort to extend. With `plannedWrite` off the writer makes its own, and that case is expected to fail.
+By the code, the same holds for a checkpoint that is already sorted by the float, and buckets with `sortBy` get the sign too late. Neither was run.
+
+**Tests.** Two cases of `test_a_kept_join_is_written_to_the_partitions_of_both_zeros` fail without the fix. They replace the expected failure above, which demanded that the join stay in Spark, and demand the same table from a join that is handed over.
+`test_a_cached_join_is_written_to_the_partitions_of_both_zeros` is for Iceberg, and was not run without the fix.

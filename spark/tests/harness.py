@@ -191,6 +191,21 @@ def check_write(spark: SparkSession, write: Callable[[str], object], table: str)
     return joins
 
 
+@contextmanager
+def kept_zeros(spark: SparkSession, keep: str) -> Iterator[DataFrame]:
+    """A cache or checkpoint of a join that was planned. Only in lazyjoin's do its zeros alternate."""
+    signs = "SELECT 1 AS k, id, if(id < 2, '0', '-0') AS z FROM range(0, 4, 1, 1)"
+    spark.sql(f"CREATE TABLE IF NOT EXISTS signs_as_text USING parquet AS {signs}")
+    join = "signs_as_text a JOIN signs_as_text b USING (k)"
+    joined = spark.sql(f"SELECT /*+ MERGE(a) */ b.id, a.z FROM {join}")
+    joined.explain()
+    kept = getattr(joined, keep)()
+    try:
+        yield kept.selectExpr("id", "double(z) AS z")
+    finally:
+        kept.unpersist()
+
+
 def writers(spark: SparkSession, table: str) -> set[str]:
     """The programs that wrote a table's files, by their footers."""
     names = spark.table(table).selectExpr("input_file_name()").distinct().collect()

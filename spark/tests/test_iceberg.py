@@ -8,6 +8,7 @@ from harness import (
     check_write,
     compare,
     explain,
+    kept_zeros,
     make_tables,
     session,
     table_formats,
@@ -117,6 +118,15 @@ def test_a_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(spark, 
         writer.toTable(table, checkpointLocation=str(tmp_path / table)).awaitTermination()
 
     assert check_write(spark, write, "ice.db.signed") == Joins()
+
+
+def test_a_cached_join_is_written_to_the_partitions_of_both_zeros(spark):
+    def write(table):
+        with kept_zeros(spark, "cache") as frame:
+            writer = frame.writeTo(table).tableProperty("write.spark.fanout.enabled", "false")
+            writer.partitionedBy("z").create()
+
+    assert check_write(spark, write, "ice.db.kept") == Joins(completed=1)
 
 
 def test_awkward_values_are_written_as_spark_writes_them(spark):

@@ -11,6 +11,7 @@ from harness import (
     check_write,
     counting,
     explain,
+    kept_zeros,
     make_tables,
     session,
     setting,
@@ -171,7 +172,6 @@ CACHED_JOINS = pytest.mark.xfail(strict=True, reason='the known issue "Cached jo
         ("cached", "cache", "a.z", "z"),
         ("checkpointed", "localCheckpoint", "a.z", "z"),
         ("member", "cache", "struct(a.z)", "z.z"),
-        pytest.param("computed", "cache", "string(a.z)", "double(z)", marks=CACHED_JOINS),
     ],
 )
 def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(
@@ -190,6 +190,19 @@ def test_a_cached_join_stays_in_spark_if_a_partition_column_may_have_both_zeros(
 
     # If the rows of a join that was handed over happen to be written, the count still fails this.
     assert check_write(spark, write, f"zeros_{name}") == Joins()
+
+
+@pytest.mark.parametrize(
+    ("keep", "is_planned"),
+    [("cache", True), ("localCheckpoint", True), pytest.param("cache", False, marks=CACHED_JOINS)],
+)
+def test_a_kept_join_is_written_to_the_partitions_of_both_zeros(spark, keep, is_planned):
+    def write(table: str) -> None:
+        with kept_zeros(spark, keep) as frame:
+            frame.write.partitionBy("z").saveAsTable(table)
+
+    with setting(spark, **{"spark.sql.optimizer.plannedWrite.enabled": is_planned}):
+        assert check_write(spark, write, f"kept_{keep}_{is_planned}") == Joins(completed=1)
 
 
 def test_a_cached_join_with_no_float_is_handed_over(spark):

@@ -77,6 +77,18 @@ def test_a_limit_and_pythons_tail_have_every_row_once(spark):
     assert (len(set(both)), joins) == (count, Joins())
 
 
+@pytest.mark.parametrize("is_adaptive", [True, False])
+@pytest.mark.parametrize(("use", "grouping"), [("collect", ""), ("explain", "GROUP BY id")])
+def test_a_frame_that_has_a_plan_gives_the_tail_that_take_leaves(spark, use, grouping, is_adaptive):
+    count = ROWS // awkward.ROWS
+    with setting(spark, **{"spark.sql.adaptive.enabled": is_adaptive}):
+        joined = spark.sql(f"SELECT id FROM {JOIN} WHERE label = 7 {grouping}")
+        getattr(joined, use)()
+        assert "LazyJoin" in joined._jdf.queryExecution().executedPlan().toString()
+        assert len(set(joined.take(1000) + joined.tail(count - 1000))) == count
+        assert len(set(joined.collect())) == count
+
+
 def test_show_prints_the_rows_that_take_gives(spark, capsys):
     joined = spark.sql(f"SELECT id FROM {JOIN} WHERE label = 7")
     with counting(spark) as joins:

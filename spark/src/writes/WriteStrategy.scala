@@ -27,6 +27,7 @@ class WriteStrategy(session: SparkSession) extends SparkStrategy {
       // Spark sorts 0.0 and -0.0 as one value, and a writer then fails if they alternate. Whether
       // they do depends on the order of the rows, which must therefore remain Spark's own.
       StaysInSpark.allJoinsIn(write, ByFloat)
+      SignedZeros.mark(write)
       Nil
     case write: WriteFiles => handOver(write, write.child)(ParquetWrite.plan(write, session))
     case write: V2WriteCommand if write.productIterator.exists(isIcebergWrite) =>
