@@ -4,11 +4,9 @@ A model that tested the operator's tools found that [B159](bug-b159-a-rename-on-
 
 The leader sent a renamed manifest again only if the version was stored and lacked no files. Attached versions now count too, at the cost of those few manifests for each new leader.
 
-A stored version that lacks files was at first left out, because the manifest that would be overwritten may be of another commit of its job, and the only whole one.
-With one file deleted, no worker ever got the new name. Such a version now counts once a recovery has seen every worker and found no other commit. A recovery that chooses between two commits follows the same rule.
+A stored version that lacks files is still left out, because the manifest that would be overwritten may be the only one that leads to those files. By reading, its old name can return in the same way. That was not run.
 
-**Cost.** A disk that was unmounted during that recovery can return with the other commit's manifest, which may then be overwritten.
+The test is `the_name_that_a_recovery_gave_an_attached_table_on_full_disks_is_stored_too`, in `recovering.rs`.
 
-**What is left,** by reading and with no test: a renamed version that lacks files keeps its old manifests while the recovery is partial, or if its job may have committed twice.
-
-The tests are `the_name_that_a_recovery_gave_an_attached_table_on_full_disks_is_stored_too` and `the_name_that_a_recovery_gave_a_table_that_lacks_a_file_on_full_disks_is_stored_too`, in `recovering.rs`.
+**A second fix, undone.** Commit 10fd79be also stored the new name of a version that lacks files, once a recovery had seen every worker and no second commit. Its test failed without it, since the name was never stored.
+But a disk that was unmounted during that recovery can return with the manifest of the job's other commit. That may be the only whole one, and it could then be overwritten. We know this from reading only. A lost table is worse than a name that comes back, so the fix and its test stay in that commit.

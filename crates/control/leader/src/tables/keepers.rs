@@ -9,8 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, TableCommand, is_recoverable};
-use lazyjoin_model::{DataLoss, JobId, RecoveryState, WorkerId, WorkerState, fallback_name};
+use lazyjoin_catalog::{Catalog, TableCommand, Version, is_recoverable};
+use lazyjoin_model::{DataLoss, JobId, WorkerId, WorkerState, fallback_name};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
 use crate::cluster::log::Log;
@@ -227,18 +227,14 @@ impl Keepers {
 }
 
 /// The tables of which a worker may list the manifest of another commit or name. One that lacks files is left out,
-/// since another commit's manifest may be the whole one, and must not be overwritten. But a recovery that
-/// has seen every worker would have found that manifest.
+/// since that other manifest may be the whole one, and must not be overwritten.
 fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
-    let is_whole = |job: &JobId| catalog.tables().version(*job).is_some_and(|it| !it.lacks_files());
-    let with_rivals = BTreeSet::from_iter(catalog.jobs().with_rival_manifests());
-    let has_seen_all = catalog.recovery().state() == RecoveryState::NotNeeded;
+    let is_whole = |it: &Version| !it.lacks_files();
     let named = catalog.tables().all_named().map(|(name, it)| (name, it.table.job));
-    let renamed = named
-        .filter(|&(name, job)| name.contains('.') && name.ends_with(&fallback_name("", job)))
-        .map(|(_, job)| job)
-        .filter(|job| is_whole(job) || (has_seen_all && !with_rivals.contains(job)));
-    with_rivals.iter().copied().filter(is_whole).chain(renamed).collect()
+    let renamed =
+        named.filter(|&(name, job)| name.contains('.') && name.ends_with(&fallback_name("", job)));
+    let jobs = catalog.jobs().with_rival_manifests().chain(renamed.map(|(_, job)| job));
+    jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole)).collect()
 }
 
 fn is_awaiting(cluster: Observer, is_about: impl Fn(&Topic) -> bool) -> bool {

@@ -880,23 +880,17 @@ fn a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_los
 #[test]
 #[cfg(target_os = "linux")]
 fn the_name_that_a_recovery_gave_on_full_disks_is_stored_once_they_have_room() {
-    check_renaming_on_full_disks("load t parcels --replace", 0);
+    check_renaming_on_full_disks("load t parcels --replace");
 }
 
 #[test]
 #[cfg(target_os = "linux")]
 fn the_name_that_a_recovery_gave_an_attached_table_on_full_disks_is_stored_too() {
-    check_renaming_on_full_disks("attach t parcels --replace --min-copies 1", 0);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn the_name_that_a_recovery_gave_a_table_that_lacks_a_file_on_full_disks_is_stored_too() {
-    check_renaming_on_full_disks("load t parcels --replace", 1);
+    check_renaming_on_full_disks("attach t parcels --replace --min-copies 1");
 }
 
 #[cfg(target_os = "linux")]
-fn check_renaming_on_full_disks(making: &str, files_lost: usize) {
+fn check_renaming_on_full_disks(making: &str) {
     let (cluster, shell) = refusing_manifests(1);
     let refusal = shell.path("refuse");
     fs::remove_file(&refusal).unwrap();
@@ -906,13 +900,10 @@ fn check_renaming_on_full_disks(making: &str, files_lost: usize) {
     wait_until(|| manifest_holders(&cluster, &old).len() == 2);
     cluster.nodes().for_each(|node| cluster.kill(node));
     cluster.workers().for_each(|worker| plant_replacement(&cluster, worker, &old));
-    let lost = copies(&cluster, &old).into_values().take(files_lost).flatten();
-    lost.for_each(|copy| fs::remove_file(copy).unwrap());
     cluster.wipe(Node::Coordinator(0)).unwrap();
     fs::write(&refusal, "").unwrap();
     start(&cluster, cluster.nodes());
-    let recover = || shell.spawn("recover").exits(i32::from(files_lost > 0));
-    recover();
+    shell.ok("recover");
     let renamed = format!("t.{old}");
     assert_eq!(shell.tables(), ["t", &renamed]);
 
@@ -921,7 +912,7 @@ fn check_renaming_on_full_disks(making: &str, files_lost: usize) {
     wait_until(|| cluster.workers().any(|it| text(it).unwrap().contains(&renamed)));
     shell.ok("drop t");
     lose_coordinators(&cluster);
-    recover();
+    shell.ok("recover");
     assert_eq!(shell.tables(), [renamed]);
 }
 
