@@ -605,5 +605,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B204: a partition column shadows a stored one](bug-b204-a-partition-shadows-a-column.md)
 - [B205: a percent sign changes an input's digest](bug-b205-a-percent-changes-a-digest.md)
 - [B206: an append fails after its table's log was made again](bug-b206-an-append-after-a-new-log.md)
+- [B207: an Iceberg table is refused after a refresh that only deleted rows](bug-b207-an-iceberg-refresh-that-only-deleted.md)
+- [B208: a gateway's 404 is believed of a Delta log](bug-b208-a-gateways-404-on-a-delta-log.md)
+- [B209: refreshes on scarce scratch fail as stuck](bug-b209-refreshes-on-scarce-scratch.md)
 
-[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. Each takes a binary, and `--control`.
+[An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. [A fourth](runs/scripts-from-b207.tar.xz) has those from B207. Each takes a binary, and `--control`.

@@ -7,3 +7,5 @@ One suspect was the signal on a parent's death. It is SIGKILL, and Linux sends i
 Nor can `children` signal a reused id, since it signals only a child that has not been reaped. A lack of memory and another program's signal remain.
 
 Both tests in `pauses.rs` end by checking that no node has died. They passed on a busy machine. No test provokes a lack of the machine's memory.
+
+**A later, light try.** A model started `local` 8 times under stops, while 15,968 process ids were used up. None of its 48 children died. A lack of memory was not tried.

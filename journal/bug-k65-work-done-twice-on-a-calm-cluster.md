@@ -10,3 +10,5 @@ It is not explained. Models saw three things while they measured, and none made 
 
 `uneven_machines_keep_their_links_full_and_are_reported_truly`, in the simulator's `models.rs`, provokes the first. It has 100 workers with uneven processors, stolen time and late first packets, and demands fewer moves than one for each 100 files.
 Nothing was run again on 400 machines.
+
+**A later try.** A model ran five joins on equal shaped links, once each, and checked only the counts of rows. On 100 workers, calm, stalled or with stolen time, 1.4% to 2.7% of the bytes were sent again. On 400 calm workers none were. With a tenth of those stopped half of the time, 0.3% were, and 8 sound links were called overloaded at one instant, which is a lead.
