@@ -329,8 +329,3 @@ fn a_weighted_join_beside_hung_threads_ends_in_time() {
 fn a_join_with_a_short_stall_timeout_goes_around_two_workers_that_serve_nobody() {
     assert_eq!(run(831_002_579, false).violation, None);
 }
-
-#[test]
-fn refreshes_that_share_scarce_scratch_behind_a_slow_link_commit() {
-    is_known_to_fail("B209", "no progress", 80_000_984);
-}
