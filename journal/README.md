@@ -148,7 +148,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 ## The bugs of release 0.1
 
 The letters stand for lost data, wrong answers, crashes, failures to finish, faulty tests, and limits that the documents admitted.
-[The manual](../docs/known-issues.md) lists what is still open, and [this page](known-issues-of-d6c88c6.md) has the full text of what was open at d6c88c6.
+[The manual](../docs/reference/known-issues.md) lists what is still open, and [this page](known-issues-of-d6c88c6.md) has the full text of what was open at d6c88c6.
 
 - [L1: an empty disk voted and vouched, and the witnesses shrank to whoever was alive](bug-l1-empty-disks-vote.md)
 - [L2: a founding ignored a running leader, and took silence for proof](bug-l2-silence-taken-for-proof.md)

@@ -23,7 +23,7 @@ All were `--small`, with fresh seeds. Together they had 137 minutes, 199 rounds 
 
 - **The 45** were all in the two errands that use Python. The reviewer had copied the rig without the package. Seed 8110 had it.
 - **P36.** One worker kept 13 files of three jobs. Those had ended while two workers of four were paused, so none could be confirmed. Two coordinators then returned on old disks, and began an epoch while that worker was paused too.
-  The catalog forgot the jobs, as it may, and it never deletes a file only because it does not know it. d6c88c6 has the same rule, and [the manual](../docs/operating.md) gives `recover --delete-leftovers` for such files.
+  The catalog forgot the jobs, as it may, and it never deletes a file only because it does not know it. d6c88c6 has the same rule, and [the manual](../docs/operations/operating.md) gives `recover --delete-leftovers` for such files.
   The check was left as strict as it was.
 
 ## What reading found
@@ -50,7 +50,7 @@ The deletion of unnamed files and the order of the locks for long texts were onl
 
 - The simulator's oracle knew a replica's first transfer by an id that the leader chooses, so a new id for each try would have passed for progress. It now goes by the file.
 - `a_repeat_of_an_unknown_job_only_looks…` no longer checked that the repeat of a committed job succeeds. It does again.
-- The tests of "Two copies", "Version hint" and a lone coordinator that ran on now accept what they used to expect as a failure. Each matches an [assumption](../docs/guarantees.md#assumptions), so those promises hold only under it.
+- The tests of "Two copies", "Version hint" and a lone coordinator that ran on now accept what they used to expect as a failure. Each matches an [assumption](../docs/reference/guarantees.md#assumptions), so those promises hold only under it.
 - A level of HDFS in pages is now tested only by `testing/stores`, against a real name node.
 - The others are as strict as before. The bound on memory is easier to meet by the size of the code, which [was the decision](private-memory.md).
 

@@ -146,7 +146,7 @@ In all, 14,028 jobs committed. 18,173 reads and 1,660 Delta and Iceberg versions
 
 - **P89 and P91, in `one_rack_left`.** Seven workers of ten were killed. Both loads exited with 3, since a change needed four workers to record it and three had. This is [N4](bug-n4-too-few-witnesses.md).
 - **P87, in seed 300419.** A join into an Iceberg table was cancelled by force while it was publishing, and so ended as `unknown`. A repeat found its commit a quarter of a second later. The table has the right rows, but two data files that no version has stayed in S3.
-  That is [as documented](../docs/s3.md#output): no file of such a job is deleted. The audit means to excuse them, and missed this job because it takes `unknown` only from a `job` or a `cancel` that exits with 0, and none came in that time.
+  That is [as documented](../docs/reference/s3.md#output): no file of such a job is deleted. The audit means to excuse them, and missed this job because it takes `unknown` only from a `job` or a `cancel` that exits with 0, and none came in that time.
   The report is therefore the audit's mistake by its own rules. But P87 has no such exception in its words, and the files stay even once the commit has been found. No reader sees them.
 - **The three new bugs of the runs on 0e7bf43 did not show.** The abort for lack of descriptors had 6 rounds of `last_descriptors` aimed at it. The `recover` on backups from before a `replace-coordinator` is still a known issue, which these runs did not meet.
 
@@ -186,7 +186,7 @@ In all, 15,840 jobs committed. 18,862 reads and 2,486 Delta and Iceberg versions
   It showed again by hand. There, `recover` succeeded once every coordinator's `--data` had been emptied. The error now says so, and it is [a known issue](bug-new-backups-from-before-a-replacement.md).
 - **New: a job whose commit a repeat finds, after it had ended as `unknown`, has no counts of matches, 8 of P121.** Both sides are `null`, even one that is always to be counted. Its rows are right.
 - **P89 and P91, in `one_rack_left`.** Six workers of eight were killed, and loads exited with 3. This is [N4](bug-n4-too-few-witnesses.md).
-- **P87, in `at_the_stores_commit`.** Every node was killed when a job had made its files ready, and the job was then cancelled. One file stayed in S3. This is [known issue F8](../docs/known-issues.md).
+- **P87, in `at_the_stores_commit`.** Every node was killed when a job had made its files ready, and the job was then cancelled. One file stayed in S3. This is [known issue F8](../docs/reference/known-issues.md).
 - **The P37 was false.** `cancel --force` rightly exited with 3, as it ended a job that was publishing. No round had cancelled by force before. The check now allows that, only for a Delta or Iceberg job whose commit has not been found.
 - **Three short trials of the new code found nothing, and are not counted.** Nor are three runs that reproduced the first two bugs.
 
@@ -220,7 +220,7 @@ Each of the three changes in commit f8b013d only adds a condition to an excuse, 
 
 ## Commits 692b787 and d7ac299
 
-**No answer was wrong, nothing that was confirmed was lost, and no new bug was found.** The four violations are all on 692b787, and come from [known issue N4](../docs/known-issues.md).
+**No answer was wrong, nothing that was confirmed was lost, and no new bug was found.** The four violations are all on 692b787, and come from [known issue N4](../docs/reference/known-issues.md).
 The auditor wrote none of the engine, and changed no check. The runs used builds for tests, side by side on a heavily loaded machine. Each ran once and to its end, with the closing checks.
 Each played only a few kinds of round, and those with five workers or fewer used `--small`. Between them, those of 692b787 played all 57 kinds. Those of d7ac299 played 27, with every kind that recovers the catalog, but not `one_rack_left`.
 
@@ -409,7 +409,7 @@ They played 24 of that form's 32 kinds of round, and missed `one_machine`, `unmo
 
 ## Commits 7be2e74 and a2011fd, after the fixes
 
-**No answer was wrong, and nothing that was confirmed was lost. Two promises are broken by [known issue N4](../docs/known-issues.md), and one seed met a documented refusal of `export`.**
+**No answer was wrong, and nothing that was confirmed was lost. Two promises are broken by [known issue N4](../docs/reference/known-issues.md), and one seed met a documented refusal of `export`.**
 The auditor wrote none of the engine. The runs used a build for tests, side by side on a heavily loaded machine. Each ran once and to its end, with the closing checks of garbage and of the input files.
 Those of 7be2e74 played all 37 kinds of round between them. Those of a2011fd played eight.
 The *first form* of the audit is the one that was written for release 0.1. It lacks five kinds of round, and the checks of Delta and Iceberg.
@@ -431,7 +431,7 @@ In all, 10,147 jobs committed, and 12,113 reads were compared with DuckDB. None 
 - **P89 and P91, in `one_rack_left`.** Three racks of four were killed at once. Until they returned, loads exited with 3, even with `--copies-across machines`, and no table could be read.
   This is N4, which came with the fixes of L1 and L2. The round passed on f34bb84. Its checks are unchanged, so a run that plays it exits with 1.
 - **P28 and P37, with seed 270307.** By chance, one input file had a column with only nulls and no type. Tables with that file were committed, but `export` refused them with exit code 2,
-  as it does [any table whose files differ](../docs/joins.md#files-whose-columns-differ). It needs no fault, and `cat` and joins read such a table. On f34bb84 the load itself was refused.
+  as it does [any table whose files differ](../docs/reference/joins.md#files-whose-columns-differ). It needs no fault, and `cat` and joins read such a table. On f34bb84 the load itself was refused.
   The audit's own checker crashed on that file, so it was mended, and the same record was checked again.
 
 ## Commit f34bb84, before the bugs of 0.1 were fixed

@@ -28,13 +28,13 @@ The controls, the other kinds of data and the runs on separate machines are olde
 | An idle worker | 25 MiB | 18 MB when fresh, 25 to 27 MiB after a job | **missed** |
 | [100 machines](#fleet): `calm` over the limit, `slow-both`, `late` | 1.5, 1.25, 1.25 | 0.87 and 1.05 in single runs, 1.08 / 1.08 | met |
 | 400 machines | 2, 1.5 | `calm` was 1.05 on 260, in one run | **unmeasured** |
-| [The projection](../docs/scale.md) against real runs | 15% | at most 13% | met |
-| [Coordinators](../docs/scale.md#the-coordinators-at-full-size) under 64 TB: cores, GiB, commit, resuming | 2, 2, 5 s, 10 s | 0.3, 0.35, 1.5 s, 4.9 s, in single runs | met |
+| [The projection](../docs/development/scale.md) against real runs | 15% | at most 13% | met |
+| [Coordinators](../docs/development/scale.md#the-coordinators-at-full-size) under 64 TB: cores, GiB, commit, resuming | 2, 2, 5 s, 10 s | 0.3, 0.35, 1.5 s, 4.9 s, in single runs | met |
 
 ## The nights
 
 The standard size, on a 32-core AMD EPYC virtual machine: 20 workers at 100 Mbit/s, with 256 MB and `--memory 64MiB` each. That is 5.13 GB in, or 5.45 GB of TPC-H.
-Placement is `lazy`, and keys are Zipf unless stated. Every result matched DuckDB's, and every bar is met. [testbed.md](../docs/testbed.md#the-figures) defines the figures.
+Placement is `lazy`, and keys are Zipf unless stated. Every result matched DuckDB's, and every bar is met. [testbed.md](../docs/development/testbed.md#the-figures) defines the figures.
 
 ```sh
 target/release/testbed scenario all --seed 1 --runs 3 --work /dev/shm                                # `tight` with --work /var/tmp
@@ -199,14 +199,14 @@ With `--scratch` at a quarter of a worker's share, the input is scanned once for
 
 Known limits, with their reasons in [journal/strained-workers.md](strained-workers.md):
 
-- A row is held whole, in several copies. Rows over 8.5 MiB need more than `--memory 16MiB`, and are [refused](../docs/limits.md) without it.
+- A row is held whole, in several copies. Rows over 8.5 MiB need more than `--memory 16MiB`, and are [refused](../docs/reference/limits.md) without it.
 - A page that fits nowhere goes to scratch. If scratch is full too, the scan is tried again in a narrower pass, or the file is refused.
 - The product of two sides' blobs is stored with repeats. `--keys wide-hot` gave 7.1 times DuckDB's result (4 workers, 30 MB each).
 
 ## Spark
 
 Apache Spark 4.3.0, at the standard size, with Zipf keys: 5.13 GB in, 117 million rows out. Every result that was finished matched DuckDB's.
-[testbed.md](../docs/testbed.md#spark-as-a-peer) gives the settings, and says what favours whom.
+[testbed.md](../docs/development/testbed.md#spark-as-a-peer) gives the settings, and says what favours whom.
 
 Spark's best setting alternated with lazyjoin at `06c1707`, on the same data and victims, for three runs of each night. Spark keeps one copy of its result,
 so "with a copy" adds the time to send its 4.6 GB once at that night's line rate. lazyjoin's time includes its second copy.
@@ -290,7 +290,7 @@ machine that was also building and testing, with a load of 28 to 156 on 32 cores
 ## Full speed
 
 Eight workers on separate virtual machines of eight cores, at commit `954dc6b`. Links are 1 Gbit/s, and each worker has 2 GB of input.
-[fleet.md](../docs/fleet.md) describes the driver and its check. Every result was exact, and on two machines.
+[fleet.md](../docs/development/fleet.md) describes the driver and its check. Every result was exact, and on two machines.
 
 ```sh
 fleet --mbit 1000 --memory 256MiB prepare --input-per-worker 2GB --keys zipf --seed 1      # and --keys uniform --seed 2
@@ -431,8 +431,8 @@ The ratios are also flattered by slow calm runs, in which the last copies took 6
 
 ## Full size
 
-[scale.md](../docs/scale.md) projects 64 TB on 400 and 1,000 workers, holds that projection against the runs on this page, and measures
-real coordinators under such a job. [sizing.md](../docs/sizing.md) turns it into what to provision.
+[scale.md](../docs/development/scale.md) projects 64 TB on 400 and 1,000 workers, holds that projection against the runs on this page, and measures
+real coordinators under such a job. [sizing.md](../docs/operations/sizing.md) turns it into what to provision.
 
 ## The three policies
 
@@ -473,7 +473,7 @@ This is a `late` night at that size under `lazy`, drawn by `testbed scenario lat
 The first panel is the link that slows. One healthy worker, in the third row, receives at half of its rate until then. That is
 probably a wrong estimate that sustained itself, and is not yet mended.
 
-![Each link's inbound rate, outbound rate and share through a late night](../docs/late.svg)
+![Each link's inbound rate, outbound rate and share through a late night](../docs/development/late.svg)
 
 ## Hot keys
 
@@ -495,4 +495,4 @@ Every result matched DuckDB's. The bar is 1.25 in the last column, and every sha
 | `sorted` | 0.98 / 0.99 | 0.97 / 0.99 | 0.98 / 1.06 | 0.98 / 0.98 | 1.03 |
 | `colliding` | 1.00 / 1.04 | 1.01 / 1.03 | 0.99 / 1.04 | 1.01 / 1.04 | 1.06 |
 
-The chaos run kills the receivers of a hot key, and checks the result: see [audit.md](../docs/audit.md).
+The chaos run kills the receivers of a hot key, and checks the result: see [audit.md](../docs/development/audit.md).

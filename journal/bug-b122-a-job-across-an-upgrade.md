@@ -23,7 +23,7 @@ result's columns, and a refresh's course. None covered what is computed after th
 | End the run, and leave its id open | Chosen. The repeat compiles, lists, plans and prepares afresh. |
 
 What counts as another release? A build's commit would end jobs at every rolling restart, and would still let workers of two builds share a job.
-The protocol's version is exactly what keeps nodes apart, so it is the mark. A change of results must now raise it ([formats](../docs/formats.md)).
+The protocol's version is exactly what keeps nodes apart, so it is the mark. A change of results must now raise it ([formats](../docs/development/formats.md)).
 
 ## Fix
 

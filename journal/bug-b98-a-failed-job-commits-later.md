@@ -106,7 +106,7 @@ A model that reviewed the proof found it sound only for backups from before the 
 
 ## Backups from after the submission
 
-These need one more premise, which [the guarantees](../docs/guarantees.md) state: a job that was running when the coordinators restarted goes on for a repeat of its command.
+These need one more premise, which [the guarantees](../docs/reference/guarantees.md) state: a job that was running when the coordinators restarted goes on for a repeat of its command.
 Command A submits the job, every worker goes down, and the coordinators' disks are copied. Then take two histories.
 
 1. A and the coordinators lose power at that instant, so their disks equal the copies. No disk loses anything, and nobody is told of a failure.

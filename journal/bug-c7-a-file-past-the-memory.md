@@ -17,7 +17,7 @@ oversized rows. A footer that named one range of the file many times was expande
 
 ## The fix
 
-- A worker sets aside a sixteenth of its memory beyond 16 MiB, and the limits in [limits.md](../docs/limits.md) follow from that. A reader adds up its footer,
+- A worker sets aside a sixteenth of its memory beyond 16 MiB, and the limits in [limits.md](../docs/reference/limits.md) follow from that. A reader adds up its footer,
   pages and row before it allocates more (`rows/src/input/limits.rs`).
 - Long lists are bit-packed in the shuffle (`rows/src/schema/entries.rs`), and the writer unpacks them a page at a time.
 - A scan keeps 40 bytes of each column chunk in place of 450, so the lower limit on footers admits more of them at small memory than the old one did.

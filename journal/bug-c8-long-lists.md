@@ -44,7 +44,7 @@ The new tests of a checkpoint, a manifest and links in `long_lists.rs` fail with
 The tests of Delta and Iceberg, with their trials against Spark, also passed in a build that was forced to replay every log in three slices, to read every checkpoint by pages, and to fetch manifests 1,500 bytes at a time.
 
 It costs time on small workers, which was not measured. By arithmetic, a million files since the last checkpoint are replayed about twenty times at 16MiB, and once at 8GiB. A large checkpoint takes two requests for each page. The parts of a long manifest
-are decoded one after another. A table whose log is larger than about half of `--memory` gets no checkpoint from lazyjoin. The new refusals are in [limits.md](../docs/limits.md). No format or message changed.
+are decoded one after another. A table whose log is larger than about half of `--memory` gets no checkpoint from lazyjoin. The new refusals are in [limits.md](../docs/reference/limits.md). No format or message changed.
 An independent review then had checkpoints [read by our own reader](bug-new-metadata-kills-every-worker.md#the-attempt-to-break-it), in batches that shrink when actions are long.
 `many_long_actions_of_a_checkpoint_are_read_within_memory` is now an ordinary test. That review did not attack the other lists.
 

@@ -1,6 +1,6 @@
 # K10: a table's files are read with their deleted rows if its log is out of sight
 
-**Found by** a model that reviewed the guarantees. Files with [a table's marks](../docs/joins.md#when-the-log-is-out-of-sight) are refused. What is left are files with none.
+**Found by** a model that reviewed the guarantees. Files with [a table's marks](../docs/reference/joins.md#when-the-log-is-out-of-sight) are refused. What is left are files with none.
 
 ## No reader can tell
 

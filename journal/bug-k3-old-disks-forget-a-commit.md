@@ -42,7 +42,7 @@ The round stays, since it costs only one hello, and the search covers only small
 
 ## The three that are left
 
-They are the three exceptions of [the guarantees](../docs/guarantees.md#nodes-that-return-with-old-or-empty-disks).
+They are the three exceptions of [the guarantees](../docs/reference/guarantees.md#nodes-that-return-with-old-or-empty-disks).
 
 **Lemma.** Let a rule go on by itself when everything stops at time t and the nodes R return. Then it forgets a commit if those of R that knew of it are on old disks.
 History 1 is that restart. In history 2, every disk is copied at t, the cluster confirms a commit, everything stops, and R returns, each on its copy. Every running process starts from the same bytes and receives the same messages in both.

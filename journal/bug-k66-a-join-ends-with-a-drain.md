@@ -12,7 +12,7 @@ the right rows while they still drain. Another, submitted as soon as they have e
 
 ## What that explains
 
-The first guess was that cause and effect were the other way round. [The manual](../docs/ephemeral.md#notice) says that a worker "serves to the end" of a join that will end within its `--drain-time`, so the two end together by design.
+The first guess was that cause and effect were the other way round. [The manual](../docs/operations/ephemeral.md#notice) says that a worker "serves to the end" of a join that will end within its `--drain-time`, so the two end together by design.
 The test shows that too: the workers exit when the earlier join is cancelled.
 
 But that does not explain this sighting. The audit judges only joins that were submitted after the signal, and a draining worker scans nothing for those. And its fault ends when the worker has been started again, not when it exits.

@@ -81,7 +81,7 @@ An independent review read every order that deletes stored data, under the new r
 loss. It wrote no new rollback of its own.
 
 The fix had narrowed the promise that a job's unpublished uploads are deleted. The review looked for a safe way to keep it, and found none: after a restore of every disk, an honest restart and a rollback
-look the same, and only the table's whole history could show that no version names a file. So the promise stands again in [s3.md](../docs/s3.md), and the leak is
+look the same, and only the table's whole history could show that no version names a file. So the promise stands again in [s3.md](../docs/reference/s3.md), and the leak is
 [a known issue](bug-f8-leftovers-and-early-deaths.md) with a test. No existing check was changed. That entry also says how the table was later made to answer for most such files.
 
 A further review read the fix for manifests that cannot be read, ran the tests of `restoring.rs`, and did not break it. A list that fails as a whole does not count as a list, so the files stay.

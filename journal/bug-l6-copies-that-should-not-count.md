@@ -47,7 +47,7 @@ A calm join with a result of 181 MB ran nine times on each build, alternating in
 
 The machine had a load of about 100 on 32 cores, so the wall times show nothing but that the cost is smaller than the noise. At full size the disks decide.
 By arithmetic, a result of 64 TB on 400 workers leaves each with 320 GB to read: 5 minutes at 1 GB/s, or 27 minutes at 200 MB/s. The projections in
-[scale.md](../docs/scale.md) do not include that time, and their calm join takes 43 minutes. A result in object storage is not read back.
+[scale.md](../docs/development/scale.md) do not include that time, and their calm join takes 43 minutes. A result in object storage is not read back.
 
 No format on disk has changed.
 

@@ -89,7 +89,7 @@ The excuses for a retiring machine and for fewer than two workers match the guar
 
 **The runs.** With these checks 37,000 seeds passed, and a leader that replied before `Witnessed` was logged failed 5 of 100. Before these four fixes, the audit played `few_witnesses`, `old_machines`, `blackout` and `one_machine`
 with seeds 280201 and 280202, for 56 rounds and 17,173 requests, and found no violation and no leftover file. After them, seed 280203 played three rounds. It broke P89 and P91 in `one_rack_left`, which is what stays open of N4.
-It also reported P22 for a repeat that was refused because its table had been dropped and made again. P108 demands that refusal, and the check objected only because no client had yet been told of the commit. The check was [mended later](../docs/audit.md).
+It also reported P22 for a repeat that was refused because its table had been dropped and made again. P108 demands that refusal, and the check objected only because no client had yet been told of the commit. The check was [mended later](../docs/development/audit.md).
 
 A second review read these repairs and their changed tests, and ran no case of its own against them. The tests of the note went with the note, the test of a restart now demands the safe wait, and the oracle only became stricter.
 It found that `jobs` waited needlessly [behind a replacement that has no manifest yet](bug-new-a-replaced-table-vanishes.md#the-attempt-to-break-it).

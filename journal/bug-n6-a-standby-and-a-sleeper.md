@@ -6,7 +6,7 @@
 
 Of three workers, the first and the third are paused, and the coordinators' disks are backed up. A standby takes the address of the first, with an empty disk or a copy of the old one, and confirms a load with the second.
 Then the coordinators return on their backups, and the two sleepers wake, while the standby and the second worker are down. `tables` exits with 0 and lacks the table. That breaks P19, P28 and P32.
-One witness of the load has an intact disk, so this is none of [the three cases](../docs/guarantees.md#nodes-that-return-with-old-or-empty-disks) that the guarantees except.
+One witness of the load has an intact disk, so this is none of [the three cases](../docs/reference/guarantees.md#nodes-that-return-with-old-or-empty-disks) that the guarantees except.
 
 The cluster does not stop when the second worker returns. In the one run that went on from there, its file was still there after 100 s, `status` said to run `recover`, and that brought the table back.
 

@@ -51,7 +51,7 @@ A second review read that change. A coordinator that is silent or does not lead 
 looked like a stopped cluster, until [the rule was dropped](#when-every-coordinator-is-down).
 
 A third review read how each host stops its nodes without that rule. Spark, Ray and Python close a hosted node's stdin, which kills it with no drain. Only a worker that gets SIGTERM, as on Spark's decommissioning, can wait for `--drain-time`.
-Helm's grace period is 30 s longer than that, and so is the limit of the unit for systemd. That unit sets 5 minutes, so [operating.md](../docs/operating.md) now says to stop the workers first. The tests of `hosted`, `local` and joins with no cluster passed. Spark, Ray and Helm were not run.
+Helm's grace period is 30 s longer than that, and so is the limit of the unit for systemd. That unit sets 5 minutes, so [operating.md](../docs/operations/operating.md) now says to stop the workers first. The tests of `hosted`, `local` and joins with no cluster passed. Spark, Ray and Helm were not run.
 
 Both changed tests are sound. The first replaces one that demanded the bug, and the second demands the right result where it demanded only a live worker. By reading, each could fail by chance, and both causes are mended.
 A stall of 5 s could end a worker before it had logged that its time was up, and a worker could get its signal before it had opened the join. The tests of draining then passed ten times while their processes were stopped for up to 7 s about every 8 s.

@@ -28,5 +28,5 @@ A hosted node whose own data keeps it from starting is now tried again until it 
 An independent review read every way to the new exit code, ran the tests of `hosted.rs`, and did not break the fix. A coordinator never exits with that code. A worker does so only if a leader calls it retired
 before its first session. One that is retired later exits with 0, and is told again at its next start. The error is recognised by its text, which both sides take from one definition.
 
-A hosted leader also calls a worker retired if it comes from another cluster. So a hosted coordinator that has lost its own data still costs the workers theirs, as [hosts.md](../docs/hosts.md) allows:
+A hosted leader also calls a worker retired if it comes from another cluster. So a hosted coordinator that has lost its own data still costs the workers theirs, as [hosts.md](../docs/guide/hosts.md) allows:
 a result is kept only while its cluster lives. No existing test was changed.

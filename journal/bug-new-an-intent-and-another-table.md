@@ -24,7 +24,7 @@ No request, format or message was added.
 
 ## What is still open
 
-The single request is [an assumption of the guarantees](../docs/guarantees.md#assumptions). A test held a Delta commit at the store, made the table again, and let the commit go on. It landed.
+The single request is [an assumption of the guarantees](../docs/reference/guarantees.md#assumptions). A test held a Delta commit at the store, made the table again, and let the commit go on. It landed.
 No writer can prevent that. Both formats commit by creating one object of a fixed name, and a store can make that depend only on the absence of that object, which is absent in both tables.
 Every check comes before the request is sent. A check afterwards cannot take back a version that others may have read or built on.
 

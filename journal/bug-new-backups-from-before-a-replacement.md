@@ -1,6 +1,6 @@
 # `recover` could not run on backups from before a `replace-coordinator`
 
-This is K39. [The outside audit](../docs/audit.md) found it in seed 300103.
+This is K39. [The outside audit](../docs/development/audit.md) found it in seed 300103.
 
 ## How it showed
 

@@ -14,7 +14,7 @@ A column's name became that of the folders unchecked. Readers skip a folder whos
 Both are refused for plain files, with exit code 2 (`plain_layout` in `rows/layout/mod.rs`). So is a transform such as `bucket(4, id)` if the name of its folders is of either kind.
 Delta and Iceberg tables list their files, and are unchanged: each read back rightly, except that Delta already refused `p` beside `P`.
 
-A name that begins with `_` is still allowed, as in Spark. lazyjoin and DuckDB read such a result, but pyarrow skips its folders by default, which [the manual](../docs/files-out.md#partitions) now says.
+A name that begins with `_` is still allowed, as in Spark. lazyjoin and DuckDB read such a result, but pyarrow skips its folders by default, which [the manual](../docs/reference/files-out.md#partitions) now says.
 
 ## The test
 

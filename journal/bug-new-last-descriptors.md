@@ -1,6 +1,6 @@
 # A worker with almost no descriptors left aborted when it opened a Delta table
 
-This bug has no number. [The outside audit](../docs/audit.md) found it in seed 300104.
+This bug has no number. [The outside audit](../docs/development/audit.md) found it in seed 300104.
 
 ## How it showed
 

@@ -66,7 +66,7 @@ A table whose store was silent for 2 s gave up its turn but kept its metadata, s
 
 Each request now states what it is about to fetch, inflate or parse (`storage/room.rs`). Small requests share an allowance, and any other needs one of the worker's one or two places, which it keeps until it has ended.
 To wait for a place would let one dead store hold up every large table. So a holder that is silent while another waits is dropped with all that it holds, and the leader asks again, as after any failure of a store.
-A request that finds no place is dropped too, and its repeat waits before it reads anything. A table's patience doubles with each silence, so a store that is only late still gets to the end. [limits.md](../docs/limits.md) has the numbers.
+A request that finds no place is dropped too, and its repeat waits before it reads anything. A table's patience doubles with each silence, so a store that is only late still gets to the end. [limits.md](../docs/reference/limits.md) has the numbers.
 Since turns no longer guard the memory alone, one now counts for at most 10 s, and a small table does not wait for the whole listing of a slow one.
 
 `tables_whose_store_answers_late_are_not_all_held_at_once` and `a_table_in_a_slow_store_does_not_hold_up_another_for_its_whole_listing` were the expected failures. They now say how large their tables are.
@@ -95,7 +95,7 @@ Only read: a log that turns fatal while a join into its table runs is not tried 
 ## What it cost
 
 Avro blocks are inflated twice, and every byte of a log's JSON is looked at once more. Neither was timed. A table is listed twice after a worker was lost while it listed it.
-Metadata beyond the new [limits](../docs/limits.md) is refused, where it used to be read beyond the bound. No format or message changed.
+Metadata beyond the new [limits](../docs/reference/limits.md) is refused, where it used to be read beyond the bound. No format or message changed.
 
 ## The attempt to break it
 
@@ -141,7 +141,7 @@ The whole file was parsed into a tree before the library saw it, and made into o
 A worker that is near its bound also gives back free pages and unused code before it reads a table's metadata, as it does for an oversized row. That lowered the peaks of Delta tables too: a filtered join of one with the parsed statistics of 1,200 columns went from 84 to 65.
 The test is `an_iceberg_table_with_a_long_history_is_read_and_appended_to_within_memory_or_refused`. A property of 17 MB with an escape in it still took 91, so the text now counts once more, and that is a new case of `a_costly_iceberg_schema_is_refused_before_it_is_parsed`.
 
-The cost is a [lower limit](../docs/limits.md) on workers of less than about 80 MiB, and the refusal of a file that has the same key twice. The keys of a metadata file that lazyjoin writes are no longer sorted.
+The cost is a [lower limit](../docs/reference/limits.md) on workers of less than about 80 MiB, and the refusal of a file that has the same key twice. The keys of a metadata file that lazyjoin writes are no longer sorted.
 
 **Tables that hung held up sound ones for long.** With 24 attaches of twelve Iceberg tables in a dead folder, a sound attach waited for 47 s, and so did a join of plain files, whose output needlessly took a turn. The next turn now goes to the table whose URL is
 farthest from the silent ones, and such an output takes none. The same two then took 1.0 and 1.3 s. By reading, a pause of the worker also counted as the silence of a store, and let a second table in. The tests are `so_do_any_number_of_tables_in_a_folder_that_hangs` and
@@ -206,7 +206,7 @@ The leader cannot tell a table that hangs from one that is late until it has bee
 Requests gave way 240 times. All 60 joins exited with 0, each table had exactly their rows in exactly three new versions, and no worker passed its bound. Catalogs were not tried. By reading, a publication that gives way is repeated as one
 that lost its worker is. It then counts as a request that went unanswered, so a job that later cannot go on in a catalog's table may end as unknown instead of as failed.
 
-One Delta commit was also dropped at each of 15 requests that follow its write, up to the upload of its checkpoint. No checkpoint was cut short, and `deltalake` read the right rows each time. The checkpoint is mostly left out, with no warning, as [delta.md](../docs/delta.md) now says.
+One Delta commit was also dropped at each of 15 requests that follow its write, up to the upload of its checkpoint. No checkpoint was cut short, and `deltalake` read the right rows each time. The checkpoint is mostly left out, with no warning, as [delta.md](../docs/reference/delta.md) now says.
 
 **The changed tests are sound.** `a_table_waits_with_steps_for_as_long_as_another_is_being_read` demanded a minute's wait in order to bound memory. It still demands that, with as many steps, of large tables. For small ones that wait was the bug, and the allowance now bounds them,
 which `tables_whose_store_answers_late_are_not_all_held_at_once` checks. That test demands of large tables what it did as an expected failure. The other former expected failure allows 20 s where it allowed 200, and its fourth case is still expected to fail.

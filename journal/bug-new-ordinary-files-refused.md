@@ -61,5 +61,5 @@ It ended with a pass on fresh seeds, after its own fixes, with no cluster and on
 | Folders with globs and partition values, each read in several ways | 81 |
 | `cat`, `export`, Python's `read` and `head` | 2,048, 1,099, 291 and 192 |
 
-None of lazyjoin's values was wrong. Five comparisons differed, all with DuckDB. Two are [listed differences](../docs/joins.md) of filters: the month of a time in nanoseconds, and `coalesce` of decimals beyond 38 digits.
+None of lazyjoin's values was wrong. Five comparisons differed, all with DuckDB. Two are [listed differences](../docs/reference/joins.md) of filters: the month of a time in nanoseconds, and `coalesce` of decimals beyond 38 digits.
 In three, DuckDB read a result's key less exactly than pyarrow did: one [INT96 with nanoseconds](bug-w6-int96-keys.md), and two decimal keys joined to one of 50 digits, which it reads as doubles.

@@ -15,7 +15,7 @@ silently left out dangling links and any file named like `part#1`.
 ## The fix
 
 `rows/src/folders/search.rs` is now the only walker of a plain table on a disk, and `model/src/folders.rs` has the rules for names, which object
-storage shares. The search follows every path, and only then looks at files that have several names. [joins.md](../docs/joins.md#the-files-of-a-folder)
+storage shares. The search follows every path, and only then looks at files that have several names. [joins.md](../docs/reference/joins.md#the-files-of-a-folder)
 has the rule. A name that adds nothing is dropped in favour of the one without a link, so that workers with and without the link agree.
 
 Two smaller differences went with it. The folder of an uncommitted job was hidden in a store and read on a disk. A pipe named `0.parquet` was left out

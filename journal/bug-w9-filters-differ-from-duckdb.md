@@ -19,7 +19,7 @@ Arrow's kernels and a few simplifications stood in for DuckDB's rules. In partic
 ## The fix
 
 Filters now have DuckDB's types `TIMESTAMPTZ` and `UUID`. Casts, parts and arithmetic of times are in `predicate/time.rs`, which knows the infinities. `BETWEEN` finds one type
-for its operands. What would still differ is refused with exit code 2. [expressions.md](../docs/expressions.md) lists that, and the few cases in which DuckDB's own answer is wrong.
+for its operands. What would still differ is refused with exit code 2. [expressions.md](../docs/reference/expressions.md) lists that, and the few cases in which DuckDB's own answer is wrong.
 One of these is that DuckDB rounds nanoseconds before it takes a year, and so puts the last instant of 1969 in 1970.
 
 Three fresh runs of the same generator then tried 5,364 expressions that DuckDB can evaluate, each on 120 rows of awkward values. 593 were refused, and the rest all agreed.

@@ -263,7 +263,7 @@ The whole of `chaos run --seed 8 --parallel 14` was then run once more at 82d8a4
 
 ## The fourth audit
 
-A new list of promises was drawn from the README and the pages in `docs/`, and then held against [the old one](../docs/audit.md). The largest gap was of size, and not of kind.
+A new list of promises was drawn from the README and the pages in `docs/`, and then held against [the old one](../docs/development/audit.md). The largest gap was of size, and not of kind.
 No fault met a crowd while it lent a file. Replacing a coordinator, streaming, founding and the rule for folders had only scripted tests. Two series were added, and no old series was changed.
 
 A crowd is 40 workers at 4 Mbit/s, of whom a new fifth crawls in each round. The strikes follow the leader's log, as those on hot keys do. In the last run 136 of 161 joins ordered a loan.

@@ -39,7 +39,7 @@ The oracle there computed the filter as a column of a table in memory, so it use
 
 ## What still differs
 
-- `ADD COLUMN c char(4) DEFAULT 'a'` on a Parquet table gives `a`, where Spark's catalog gives it padded. No footer says that the column is a `CHAR`, as [the manual](../docs/types.md#char-and-varchar) warns.
+- `ADD COLUMN c char(4) DEFAULT 'a'` on a Parquet table gives `a`, where Spark's catalog gives it padded. No footer says that the column is a `CHAR`, as [the manual](../docs/reference/types.md#char-and-varchar) warns.
 - Defaults of `TIMESTAMP` and of lists are refused, as documented. So is an expression as a key against a column that has only nulls and no type.
 - An error about a table that was named by its `metadata.json` repeats the end of that path.
 

@@ -1,6 +1,6 @@
 # Copies across racks, partners, and trimming
 
-[docs/copies.md](../docs/copies.md) says what is true now. This is how it came about.
+[docs/copies.md](../docs/operations/copies.md) says what is true now. This is how it came about.
 
 ## The rack became a rule
 
@@ -38,7 +38,7 @@ old placement, with its penalty. The runs with 4 and 12 picks came before the tw
 | `late` | 2641 | | 2664 | 2665 |
 | `wander` | 2662 | | 2730 | 2719 |
 | `recover` | 2626 | 2750 | 2651 | 2644 |
-| `uneven` | 3479, from [0.1's record](../docs/scale.md) with racks of 20 | 3633 | 3524 | 3484 |
+| `uneven` | 3479, from [0.1's record](../docs/development/scale.md) with racks of 20 | 3633 | 3524 | 3484 |
 | `rack` | 2544 | | 2568 | 2572 |
 | `flicker` | 2833 | | 2821 | 2831 |
 | `crash` | 2568 | | 2644 | 2613 |

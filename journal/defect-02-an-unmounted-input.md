@@ -26,4 +26,4 @@ An input that was emptied while its worker was down takes `--accept-input` once.
 
 The two workers came back with a missing folder, with another empty one, and with the same path emptied and `--data` wiped. The folder was also
 swapped under running workers, and emptied before the cluster's first attach. Every attach exited with 1 and named both workers, and `--min-copies 2`
-did not get past it either. A worker that has never had its input cannot be noticed, as [the manual](../docs/attaching.md#what-it-cannot-know) says.
+did not get past it either. A worker that has never had its input cannot be noticed, as [the manual](../docs/guide/attaching.md#what-it-cannot-know) says.

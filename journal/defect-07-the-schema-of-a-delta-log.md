@@ -10,7 +10,7 @@ A table's columns were taken from its files.
 
 ## The fix
 
-They are taken from the log, and each file is fitted to them. [The manual](../docs/delta.md) has the rules.
+They are taken from the log, and each file is fitted to them. [The manual](../docs/reference/delta.md) has the rules.
 
 ## The tests
 

@@ -126,7 +126,7 @@ It also ran 14 configurations of the earlier generators on new seeds, with no cl
 None of lazyjoin's values was wrong. Seven comparisons differed from DuckDB in the known ways: four by an INT96 key with nanoseconds, two by a key of over 38 digits, and one by a part of a `TIMESTAMP_NS`. These differences were left:
 
 - pandas reads a column of integers as floats if it has a null and no masked dtype. So large integers are rounded, by pandas, in a result that joins them with another file's nulls. The result's files have every digit.
-- fastparquet reads a widened column of a result without its masked dtype or its time zone, and failed on some results with strings. It is not among the readers that [types.md](../docs/types.md) names.
+- fastparquet reads a widened column of a result without its masked dtype or its time zone, and failed on some results with strings. It is not among the readers that [types.md](../docs/reference/types.md) names.
 - An index of pandas that has the name of a column keeps its values and loses that name.
 
 A fourth difference, [folders that readers skip or take for another column](bug-new-folders-that-readers-misread.md), gave wrong answers with exit code 0, and is now refused. By their descriptions, the other three change no value in a result's files.

@@ -66,7 +66,7 @@ Thirty of the rest size splits, partitions, tasks and passes, and have nothing t
 - **A recovered link that was given nothing stayed slow for good.** It now drifts upward. That made a slow owner look recovered every few minutes, so its splits came back and left
   again, 55,000 times in `slow-both`. That is the second reason why splits no longer return.
 
-[docs/scale.md](../docs/scale.md) has the final projections. `slow-both` is 1.11 times calm there, and was 1.07 just after this change and 1.06 before it. The model of the workers
+[docs/scale.md](../docs/development/scale.md) has the final projections. `slow-both` is 1.11 times calm there, and was 1.07 just after this change and 1.06 before it. The model of the workers
 and the scheduler's use of racks both changed in between, and the cause was not looked for.
 
 ## Wrong guesses

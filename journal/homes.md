@@ -38,7 +38,7 @@ Standard size, Zipf keys, the same data, single runs. 30,076 keys were popular.
 | homes | 2.22 | 4.10 | 6.48 | 0.67 |
 
 I had feared that repeating popular parcels in every worker's segments would swell the result. It grew by 0.3%. Times on a quiet machine are in
-[docs/benchmarks.md](../docs/benchmarks.md).
+[docs/benchmarks.md](../docs/development/benchmarks.md).
 
 ## What went wrong
 

@@ -2,7 +2,7 @@
 
 Users who run Spark or Ray will not keep a second cluster for one join. A first trial started workers from Spark's executors with the
 ordinary commands. It needed a key folder on every machine, an `init` and fixed ports, and killing an executor orphaned its worker.
-`lazyjoin hosted` is the answer for all hosts. [docs/hosts.md](../docs/hosts.md) has its contract.
+`lazyjoin hosted` is the answer for all hosts. [docs/hosts.md](../docs/guide/hosts.md) has its contract.
 
 ## Keys: one secret, and no certificates to carry
 

@@ -1,7 +1,7 @@
 # The known issues of commit d6c88c6, in full
 
 The README of that commit gave 2,934 of its 4,130 words to these 26 issues, and a new reader met them before learning what the product does. The manual now has
-[one short table](../docs/known-issues.md) of those that are still open. This is the full text as it stood, since it names the runs in which each was seen and the parts that had no test.
+[one short table](../docs/reference/known-issues.md) of those that are still open. This is the full text as it stood, since it names the runs in which each was seen and the parts that had no test.
 
 Each of these has a test that is expected to fail. [Some of their parts](#what-has-no-test) have none of their own. The numbers are those of [the journal](README.md).
 
@@ -13,7 +13,7 @@ Each of these has a test that is expected to fail. [Some of their parts](#what-h
   Stop a node's process before another takes its address or a copy of its disk, and never resume a node from a snapshot of its memory.
 - **A2. `attach` cannot know of a worker that has never reached the cluster,** and exits with 0 without the files that only it has. Pass
   `--min-workers N` with the number of workers that you run. [No fix is possible](bug-a2-a-worker-that-never-started.md) without that number.
-  Nor can it always [know of a disk](../docs/attaching.md#what-it-cannot-know) that its worker has never seen mounted, or of an `--input` that it was never given. Keep each file on two workers and pass `--min-copies 2`, which notices one such disk.
+  Nor can it always [know of a disk](../docs/guide/attaching.md#what-it-cannot-know) that its worker has never seen mounted, or of an `--input` that it was never given. Keep each file on two workers and pass `--min-copies 2`, which notices one such disk.
   After `recover`, only a worker's own `--data` tells what it has seen. So a disk [counts as never seen](bug-new-a-recovery-forgets-an-input.md#what-is-still-open) if that was lost together with the catalog, or if the worker died within a second of seeing its first file.
 - **F9. With 5% of links at a tenth, a short join can take more than 1.5 times as long.** The result is still right. Of the last 18 joins of 3 s that were timed, five passed the bound, the worst at 2.24.
   So did joins of 18 s on 40 workers at 2 Mbit/s, at up to 2.37, when links slowed both ways and a file had both of its copies behind them. Earlier builds also passed the bound with 400 such workers,
@@ -22,7 +22,7 @@ Each of these has a test that is expected to fail. [Some of their parts](#what-h
   a new version. 0.1 wrote the id [nowhere else](bug-l9-unread-commits.md#the-ids-of-release-01). Run one such join soon after upgrading, which records the old ids for good, and do not retry older jobs.
 - **Defect 1. A mounted part of a table can be read as plain Parquet, deleted rows included, if the table's own folder is mounted nowhere on that machine or in that container.**
   A partition of a Delta table then [cannot be told](defect-01-tables-read-as-plain-parquet.md#what-cannot-be-known) from plain files, unless `deltalake` wrote it. Iceberg's `data` folder is recognised. Mount a folder above the table.
-  The same goes for [other files whose log is out of sight](../docs/joins.md#tables-with-a-log), such as those under Iceberg's `write.data.path`. Name the table, and not a folder of its files.
+  The same goes for [other files whose log is out of sight](../docs/reference/joins.md#tables-with-a-log), such as those under Iceberg's `write.data.path`. Name the table, and not a folder of its files.
 - **F1. With a stall timeout of seconds, a join can still be failed as stuck though it has enough workers,** if [several faults must be found in turn](bug-f1-healthy-joins-failed-as-stuck.md#the-last-three-seeds) within that time.
   It was seen at 5 s with two workers that deliver no data, and at up to 30 s with cuts beside full disks. Run it again, or keep the default timeout.
   It was also seen at 120 s where the only workers with room on their disks had links [fifty times slower](bug-new-tasks-go-round-among-full-disks.md#what-is-still-open) than the others. Make room, or stop the full workers.
@@ -48,7 +48,7 @@ Each of these has a test that is expected to fail. [Some of their parts](#what-h
   returns during the restart with a position which no coordinator remembers. The error names it. Stop it, restart the coordinators, and start it once they have a leader.
   [No safe rule](bug-a5-a-clock-that-jumps-back.md#what-is-still-open) avoids the wait.
 - **Old lists of coordinators. `recover` cannot run on coordinators' backups from before a `replace-coordinator`.** They wait for the one that was replaced, and the command exits with 1. Nothing is lost.
-  Move every coordinator's `--data` aside and run it again, as the error and [the guide](../docs/operating.md#recover-from-the-loss-of-every-coordinator) say. [Going on without that coordinator is not safe](bug-new-backups-from-before-a-replacement.md).
+  Move every coordinator's `--data` aside and run it again, as the error and [the guide](../docs/operations/operating.md#recover-from-the-loss-of-every-coordinator) say. [Going on without that coordinator is not safe](bug-new-backups-from-before-a-replacement.md).
 - **A7. Some joins that cannot finish take many times `--stall-timeout` to fail,** since they first scan and join what they still can. That is so if the only holder of a file has a full disk,
   or if a disk has room for a small file but for no segment. Cuts between some of the workers can do the same, beside full disks or hung threads. `cancel` ends the join at once.
   A job whose large Delta or Iceberg table hangs partway also fails late while other large tables want its workers' memory, since it [may begin again about 50 times](bug-new-metadata-kills-every-worker.md#the-attack-on-giving-way).

@@ -5,7 +5,7 @@
 In B50, one join aborted five of five workers, and an export of another table then failed too. Any panic aborted its process, on the theory that the cluster recovers from a crash.
 It does so by giving the task to the next worker. But a panic in the work on rows follows from the rows and the plan, so the next worker meets it too.
 
-[Suspects](../docs/limits.md) bound that for reads of files, by trying them in a child process after a first death. They do not cover joins or merges, and workers that read at the same moment all die before any suspicion is logged.
+[Suspects](../docs/reference/limits.md) bound that for reads of files, by trying them in a child process after a first death. They do not cover joins or merges, and workers that read at the same moment all die before any suspicion is logged.
 
 ## The options
 

@@ -7,7 +7,7 @@ This is the test without one: virtual machines whose data disk really drops what
 
 Three coordinators and eight workers, one core each, and a client on a machine of its own. Links at 100 Mbit/s, `--memory 64MiB`.
 0.8 GB of nightly data gave 18,660,130 rows in about 560 segments, and a calm join took 14.5 to 15.4 s. Each join replaced the last one's table.
-We used `form`, `start` and `verify` of the [fleet driver](../docs/fleet.md). *Exact* means that the export matched the digest that
+We used `form`, `start` and `verify` of the [fleet driver](../docs/development/fleet.md). *Exact* means that the export matched the digest that
 DuckDB made from the inputs. Machines were started again within four seconds, unless stated.
 
 ## During a join

@@ -13,7 +13,7 @@ Reading its results in Spark, pandas and Polars showed that this is not all that
   but that was tried on 4.3 alone.
 
 The trial `read_back` now has each of those programs write the inputs. Each then reads the inputs and the
-result, and the two must agree. [docs/types.md](../docs/types.md) has the rules that came of it.
+result, and the two must agree. [docs/types.md](../docs/reference/types.md) has the rules that came of it.
 
 ## Documents are taken apart by column
 

@@ -1,6 +1,6 @@
 # What a repeat is told, and what a commit must assume
 
-Four known issues of commits could mislead a user. Each was either fixed, or shown to be beyond any writer and made an [assumption](../docs/guarantees.md#assumptions).
+Four known issues of commits could mislead a user. Each was either fixed, or shown to be beyond any writer and made an [assumption](../docs/reference/guarantees.md#assumptions).
 
 ## A repeat asks the table
 

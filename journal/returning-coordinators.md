@@ -1,7 +1,7 @@
 # Coordinators that return
 
 Code: `crates/control/quorum/src/rules`, `crates/common/model/src/witnesses.rs` and `crates/control/leader/src/cluster/witness_changes.rs`.
-Model check: `crates/control/quorum/tests/model`. [The guarantees](../docs/guarantees.md#nodes-that-return-with-old-or-empty-disks) state the promise.
+Model check: `crates/control/quorum/tests/model`. [The guarantees](../docs/reference/guarantees.md#nodes-that-return-with-old-or-empty-disks) state the promise.
 The code calls an era an *epoch*, a founding a *bootstrap*, and a mark a *witnessed position*.
 
 ## The problem
@@ -103,7 +103,7 @@ No safe rule does without these waits.
 - Three workers of four die at once, and the fourth is asked to confirm a commit. If it did, coordinators that go back could later be
   vouched for by the other three.
 
-In each case the error names the nodes, and [an operator can go on](../docs/operating.md#when-the-cluster-waits-for-nodes) without them.
+In each case the error names the nodes, and [an operator can go on](../docs/operations/operating.md#when-the-cluster-waits-for-nodes) without them.
 
 ## The model check
 

@@ -1,6 +1,6 @@
 # A review of the oracles and tests that were widened after a failure
 
-A model that wrote none of them read each change, its stated cause and today's code, beside [the guarantees](../docs/guarantees.md).
+A model that wrote none of them read each change, its stated cause and today's code, beside [the guarantees](../docs/reference/guarantees.md).
 It asked whether the old test was wrong, and whether the new one lets anything else pass. Only K56 was also run.
 
 | Id | Change | Verdict |
@@ -23,7 +23,7 @@ Neither can hide a hang, only slow progress within that bound.
 But `lacks_witnesses` asks only whether fewer than two are healthy, and then ends the run as passed. That also excuses two cases in which the documents promise a commit:
 
 - The other of two stable workers is down. One of two is over two fifths, and no second is waited for.
-- The cluster has no stable worker. [It must then work](../docs/ephemeral.md#keep-a-few-stable-workers) with results in a store. `cli/tests/binary/ephemeral.rs` tries that on real processes, but no seed could fail for it.
+- The cluster has no stable worker. [It must then work](../docs/operations/ephemeral.md#keep-a-few-stable-workers) with results in a store. `cli/tests/binary/ephemeral.rs` tries that on real processes, but no seed could fail for it.
 
 It should also demand a stable worker that is up and cannot record. `has_lost_most_witnesses` already covers the dead ones.
 

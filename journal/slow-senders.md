@@ -83,7 +83,7 @@ mean is 66 s. The real run, of older code, took 73.2 s, so that projection is no
 | 400 workers | 1.07 | 1.05 | 1.05 | 103 to 119 |
 | 1,000 workers | 1.09 | 1.08 | 1.05 | 92 to 99 |
 
-With uniform keys, `slow-both` on 400 workers went from 1.20 to 1.06. [docs/scale.md](../docs/scale.md) has every night.
+With uniform keys, `slow-both` on 400 workers went from 1.20 to 1.06. [docs/scale.md](../docs/development/scale.md) has every night.
 
 ## What is left
 

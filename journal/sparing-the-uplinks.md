@@ -1,6 +1,6 @@
 # Sending less across rack uplinks
 
-[docs/racks.md](../docs/racks.md) says what the engine does now. This is how it came about.
+[docs/racks.md](../docs/operations/racks.md) says what the engine does now. This is how it came about.
 
 ## The problem
 

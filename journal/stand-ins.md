@@ -22,7 +22,7 @@ The costs that go in are bytes and CPU seconds. One constant was fitted to times
 It was first guessed at 0.90. The three calm runs that were kept for fitting then came out 4, 2 and 8% long, so it became 0.94.
 The other 23 runs of that time were within 12% before that change, and were seen before it was made.
 
-The runs on 100 machines came later, and changed nothing. They were within 9%. [docs/scale.md](../docs/scale.md) has every run.
+The runs on 100 machines came later, and changed nothing. They were within 9%. [docs/scale.md](../docs/development/scale.md) has every run.
 
 Zipf keys on 100 machines come out 6 to 9% short, and `late` 13% since [stand-ins give up a pull whose split has moved](slow-senders.md).
 The cause was not looked for.

@@ -4,7 +4,7 @@
 
 The budget held on nightly data. `testbed trial memory` then tried tables made to break it, through the real binary, at
 `--memory 16MiB`, where the bound is 80 MiB. Eight cases passed the bound, and one could not finish. Each figure is one run on a
-busy machine. The full table is in [docs/benchmarks.md](../docs/benchmarks.md).
+busy machine. The full table is in [docs/benchmarks.md](../docs/development/benchmarks.md).
 
 | Case | Peak MiB before | after | CPU s before | after |
 |---|--:|--:|--:|--:|

@@ -8,7 +8,7 @@ of its own, and one part that ran out of them restarted the object. The parts' r
 
 ## The proxy
 
-[`StoreProxy`](../docs/testbed.md#a-realistic-store) is hyper's server before hyper's client. It refuses a request only after its whole body, because
+[`StoreProxy`](../docs/development/testbed.md#a-realistic-store) is hyper's server before hyper's client. It refuses a request only after its whole body, because
 nothing promises that S3 answers sooner, and the waste of bytes is what has to be bounded. It is a process in scenarios, since a thread cannot enter a user namespace.
 
 With its default limits, one connection carried 67 to 73 MB/s. 64 connections carried 13 to 21 Gbit/s either way while the 32 cores had a load of 90, and 9 to 15 at a load of 220.

@@ -51,6 +51,6 @@ Two commands with one id both exited with 0, though only one had `--replace`. An
 ## Two false alarms
 
 - **P27, in seed 5801.** An export of a refreshed table wrote a file anew, with the very bytes of another join's file, which had one copy so far. Copies of that table now count only under its own version.
-- **P87, in seed 5802,** was the [mistake of seed 300419](audits.md) again. The files of a job that is cancelled by force as it publishes [are kept](../docs/s3.md#output), and the check now believes the `cancel` that says so.
+- **P87, in seed 5802,** was the [mistake of seed 300419](audits.md) again. The files of a job that is cancelled by force as it publishes [are kept](../docs/reference/s3.md#output), and the check now believes the `cancel` that says so.
 
 [Another entry](review-of-widened-oracles.md) narrows what P38 excuses.

@@ -3,7 +3,7 @@
 After 48ea14f5 there was a further round of features and speed work, which never landed since its CI [ran out of disk](small-ci.md). Independent testing then showed about 70 bugs in 48ea14f5.
 Fixing those on top of 10,000 unreleased lines would have meant showing each bug again, so the product went back to 48ea14f5, and took only the bug fixes.
 
-[runs/after-48ea14f5.patch](runs/after-48ea14f5.patch) has all of that work's text, with its journal entries. It applies to 48ea14f5, and not to later commits. Its golden bytes and its archives of stopped clusters are left out, since [they are generated](../docs/formats.md).
+[runs/after-48ea14f5.patch](runs/after-48ea14f5.patch) has all of that work's text, with its journal entries. It applies to 48ea14f5, and not to later commits. Its golden bytes and its archives of stopped clusters are left out, since [they are generated](../docs/development/formats.md).
 
 | Not in the product | Its entry in the patch |
 |---|---|

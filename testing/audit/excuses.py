@@ -1,4 +1,4 @@
-"""What `docs/guarantees.md` allows a job that is held, that has not asked its table, that lacks witnesses, or that has outlived a majority of the coordinators."""
+"""What `docs/reference/guarantees.md` allows a job that is held, that has not asked its table, that lacks witnesses, or that has outlived a majority of the coordinators."""
 
 from typing import Any
 

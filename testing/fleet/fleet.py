@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs lazyjoin on separate machines, as docs/fleet.md describes. Run the same command on each, with its own --index."""
+"""Runs lazyjoin on separate machines, as docs/development/fleet.md describes. Run the same command on each, with its own --index."""
 
 import argparse
 import os

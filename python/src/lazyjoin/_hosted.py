@@ -1,4 +1,4 @@
-"""One node of a cluster for one job, as a child of this process. See docs/hosts.md."""
+"""One node of a cluster for one job, as a child of this process. See docs/guide/hosts.md."""
 
 import json
 import os

@@ -5,7 +5,7 @@ import io.lazyjoin.spark.planner.{Literals, StaysInSpark}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.expressions.Literal
 
-/** The JSON that `lazyjoin join list:FILE` reads. docs/file-lists.md describes every field. */
+/** The JSON that `lazyjoin join list:FILE` reads. docs/reference/file-lists.md describes every field. */
 final case class FileList(
     location: String,
     schema: JsonNode,

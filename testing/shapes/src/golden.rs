@@ -24,7 +24,7 @@ pub fn check_golden<T: DeserializeOwned>(
     for (number, line) in (1..).zip(text.lines()) {
         let (members, bytes) = line.rsplit_once(' ').unwrap();
         if let Err(why) = check(&hex::decode(bytes).unwrap()) {
-            panic!("golden line {number} is misread (see docs/formats.md): {why}");
+            panic!("golden line {number} is misread (see docs/development/formats.md): {why}");
         }
         covered.extend(members.split(' ').map(String::from));
     }

@@ -26,7 +26,7 @@ from werkzeug.serving import make_server
 
 KEY, CHECKER_KEY, BUCKET = sys.argv[1], "checker", sys.argv[2]
 VERSION = re.compile(r"/_delta_log/\d{20}\.json$")
-# What the bucket policy in docs/guarantees.md covers.
+# What the bucket policy in docs/reference/guarantees.md covers.
 POLICY = re.compile(r"/_delta_log/.{20}\.json$")
 ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
 SEGMENT = re.compile(r"/lazyjoin-[0-9a-f]{16}/")

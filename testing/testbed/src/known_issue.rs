@@ -1,4 +1,4 @@
-//! Tests that are expected to fail, because they show a bug that `docs/known-issues.md` lists.
+//! Tests that are expected to fail, because they show a bug that `docs/reference/known-issues.md` lists.
 
 use std::panic::{self, AssertUnwindSafe};
 

@@ -3,7 +3,7 @@
 //!
 //! The file outlives releases. It is JSON that names its format, and each format has types of its
 //! own here, but for the job's request. Every format that was ever written stays readable, and the
-//! files under `tests/` hold this crate and that request to it. See `docs/formats.md`.
+//! files under `tests/` hold this crate and that request to it. See `docs/development/formats.md`.
 
 mod check;
 mod format_1;

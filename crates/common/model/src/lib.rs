@@ -1,7 +1,7 @@
 //! The types that every other part of lazyjoin shares: jobs, tables, plans, workers and their ids.
 //!
 //! This crate holds data and arithmetic only, and does no I/O. Most of these types are serialized
-//! in messages and in the quorum's log, so read `docs/formats.md` before changing their shape.
+//! in messages and in the quorum's log, so read `docs/development/formats.md` before changing their shape.
 //!
 //! Start with [`Cover`], which says which part of a join a piece of work accounts for, and then
 //! [`Plan`], [`Table`] and [`Roster`]. The glossary is in `ARCHITECTURE.md`.

@@ -6,7 +6,7 @@
 //!
 //! Names let a type gain a field or a variant without a new format, and compression takes back the
 //! room that they cost. A value is read whole or not at all: an unknown name is refused, since a
-//! later release must have written it. `docs/formats.md` says how to change a stored type.
+//! later release must have written it. `docs/development/formats.md` says how to change a stored type.
 //!
 //! This crate depends on no other of lazyjoin's, so that no change to those can alter how an earlier
 //! format is read.

@@ -110,7 +110,7 @@ pub enum KeysError {
     Expired { folder: PathBuf, key: KeyInfo },
     #[error(
         "cannot use {} to sign a key ({reason}); point --keys at the folder that `lazyjoin keygen` \
-         made. Release 0.1 kept no ca.key, so replace its authority as docs/security.md describes",
+         made. Release 0.1 kept no ca.key, so replace its authority as docs/operations/security.md describes",
         path.display()
     )]
     NoAuthority { path: PathBuf, reason: String },

@@ -1,4 +1,4 @@
-//! Whatever a release has stored is read whole by this one. `docs/formats.md` says what to do when one
+//! Whatever a release has stored is read whole by this one. `docs/development/formats.md` says what to do when one
 //! of these fails.
 
 use lazyjoin_catalog::{Batch, Catalog};

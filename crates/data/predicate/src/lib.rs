@@ -85,7 +85,7 @@ pub enum PredicateError {
          write its value as a literal"
     )]
     NotDeterministic(String),
-    #[error("`{0}` is not supported; docs/expressions.md lists what is")]
+    #[error("`{0}` is not supported; docs/reference/expressions.md lists what is")]
     Unsupported(String),
     #[error("it is too long or too deeply nested; put long lists in a table, and use a semi join")]
     TooLarge,

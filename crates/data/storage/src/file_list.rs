@@ -1,5 +1,5 @@
 //! The adapter for a table whose files a host, such as Spark, has planned itself and written down
-//! as JSON. docs/file-lists.md describes that JSON for its writers.
+//! as JSON. docs/reference/file-lists.md describes that JSON for its writers.
 //!
 //! No store is contacted here. The host has seen the size of every file, and reads check that. For a
 //! refresh, the workers then stamp the files.

@@ -30,7 +30,7 @@ const PATH_BYTES_MAX: usize = 4096;
 const SESSION_WAIT: Duration = Duration::from_secs(3);
 /// The longest that any client waits for its first byte.
 const ANSWER_WAIT: Duration = Duration::from_secs(20);
-/// How long a revoked key may still be served. docs/security.md states it.
+/// How long a revoked key may still be served. docs/operations/security.md states it.
 const LEASE: Duration = Duration::from_secs(60);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -1,4 +1,4 @@
-//! `lazyjoin keys`. The comments on the arguments are `--help`, and docs/security.md has the procedures.
+//! `lazyjoin keys`. The comments on the arguments are `--help`, and docs/operations/security.md has the procedures.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};

@@ -60,7 +60,7 @@ pub enum SqlError {
     MissingTable(TableName),
     #[error("the statement is not valid SQL: {0}")]
     Syntax(String),
-    #[error("{0} is not supported; docs/sql.md lists what is")]
+    #[error("{0} is not supported; docs/reference/sql.md lists what is")]
     Unsupported(String),
     #[error("the statement is too long or too deeply nested; make tables of some of its parts")]
     TooLarge,

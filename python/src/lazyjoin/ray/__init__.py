@@ -5,7 +5,7 @@
 ...     cluster.dataset("enriched").map_batches(predict).write_parquet("s3://lake/predicted/")
 
 The coordinator is a child of the driver, and each Ray node gets one actor whose child is a worker.
-All of them end with the driver. docs/ray.md says more.
+All of them end with the driver. docs/guide/ray.md says more.
 """
 
 import secrets

@@ -166,7 +166,7 @@ fn the_records_around_the_state_keep_their_shapes() {
     assert_eq!(
         [digest::<disk::Head>(), digest::<Entry>(), digest::<lazyjoin_model::Membership>()],
         [2999380125, 2228507898, 146700727],
-        "unless only a name has changed, users' stores need a migration; see docs/formats.md"
+        "unless only a name has changed, users' stores need a migration; see docs/development/formats.md"
     );
 }
 

@@ -19,7 +19,7 @@ const ROWS: usize = 80;
 const NULL: &str = "<null>";
 /// What the checker makes of the null that `TRY` gives for an error.
 const FAILED: &str = "None";
-/// The errors that docs/expressions.md names, for which DuckDB has a value.
+/// The errors that docs/reference/expressions.md names, for which DuckDB has a value.
 const REFUSALS: [&str; 3] =
     ["a FLOAT cannot be cast to text", "range for an interval", "its type, DECIMAL(38, 0)"];
 

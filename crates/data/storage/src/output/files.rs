@@ -1,6 +1,6 @@
 //! The adapter for a caller that commits the files itself, as Spark does through its own table
 //! formats. The caller states the layout, and the job's only publication is a list of its files.
-//! docs/files-out.md describes both as JSON.
+//! docs/reference/files-out.md describes both as JSON.
 
 use std::collections::HashMap;
 

@@ -1,5 +1,5 @@
 //! `lazyjoin hosted`: the nodes of a cluster that lives for one job, inside a *host* such as Spark,
-//! Ray or Kubernetes. docs/hosts.md has the contract on which hosts rely.
+//! Ray or Kubernetes. docs/guide/hosts.md has the contract on which hosts rely.
 //!
 //! ```text
 //! host --stdin: the secret, and then EOF--> supervisor --starts, restarts--> node

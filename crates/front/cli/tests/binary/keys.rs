@@ -1,4 +1,4 @@
-//! Issuing, revoking and replacing keys on a running cluster, by the procedures of docs/security.md.
+//! Issuing, revoking and replacing keys on a running cluster, by the procedures of docs/operations/security.md.
 
 use std::fs;
 use std::os::unix::fs::symlink;

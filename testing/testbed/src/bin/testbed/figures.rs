@@ -1,4 +1,4 @@
-//! The figures of one join, each as `docs/testbed.md` defines it.
+//! The figures of one join, each as `docs/development/testbed.md` defines it.
 
 use lazyjoin_scenarios::{PlannedFault, Yardstick};
 use lazyjoin_testbed::Reference;

@@ -1,4 +1,4 @@
-//! The `testbed` program, which generates data, checks results and runs benchmark scenarios. `docs/testbed.md` is its manual.
+//! The `testbed` program, which generates data, checks results and runs benchmark scenarios. `docs/development/testbed.md` is its manual.
 //!
 //! `testbed scenario` is most of it:
 //!

@@ -129,7 +129,7 @@ fn assignments<R: Copy + Eq>(
     all
 }
 
-/// The conditions of the promise, as `docs/guarantees.md` gives them.
+/// The conditions of the promise, as `docs/reference/guarantees.md` gives them.
 fn is_promised(
     bounds: &Bounds,
     sets: &WitnessSets<usize>,
