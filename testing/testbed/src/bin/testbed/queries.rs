@@ -14,7 +14,7 @@ use crate::options::{Size, SizeOptions};
 use crate::query_tables;
 use crate::test_data::cached;
 
-const NIGHTLY: &str = include_str!("../../../../../crates/front/cli/tests/binary/nightly.sql");
+const NIGHTLY: &str = include_str!("../../../../end-to-end/tests/binary/nightly.sql");
 /// The plain join has every column that only one of its tables has.
 const PLAIN_COLUMNS: &str = "parcel_id,scan_id,scanned_at,ingested_at,scan_date,depot_id,event_type,device_id,\
      payload,route_id,status,service_level,weight_kg,promised_at,updated_at,address";

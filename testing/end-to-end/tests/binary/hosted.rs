@@ -373,7 +373,7 @@ command() { echo '{"items": [], "status": {"conditions": [{"type": "Complete"}]}
 #[test]
 fn the_script_of_the_chart_attaches_only_to_a_job_with_its_own_command() {
     let shell = Shell::empty();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/helm/run-job");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/helm/run-job");
     for (right, code) in [("other", 2), ("b", 0)] {
         let mut bash = std::process::Command::new("bash");
         bash.args(["-c", ENDED_JOB, script, "night", "--", "join", "a", right]);

@@ -96,7 +96,7 @@ fn metrics_and_logs_describe_a_join_and_the_example_alerts_use_only_real_metrics
         scrapes = [cluster.leader().unwrap(), Node::Worker(0)].map(|node| scrape(&cluster, node));
         scrapes[0].contains("lazyjoin_join_progress_ratio{")
     });
-    let deploy = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../deploy/prometheus");
+    let deploy = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/prometheus");
     let rules = fs::read_to_string(deploy.join("alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("lazyjoin_")) {

@@ -76,9 +76,11 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
 #[test]
 fn the_version_and_the_status_name_each_build() {
     let (cluster, shell) = cluster(2);
-    let (version, commit) = (env!("CARGO_PKG_VERSION"), env!("LAZYJOIN_COMMIT"));
+    // Only the binary's own package knows the commit, and its test compares that.
+    let (version, printed) = (env!("CARGO_PKG_VERSION"), shell.ok("--version").stdout);
+    let commit = printed.split(['(', ')']).nth(1).unwrap();
     let build = format!("{version} ({commit})");
-    assert_eq!(shell.ok("--version").stdout, format!("lazyjoin {build}\n"));
+    assert_eq!(printed, format!("lazyjoin {build}\n"));
     let expected = json!({ "version": version, "commit": commit });
     let is_named =
         |nodes: &Value| nodes.as_array().unwrap().iter().all(|it| it["build"] == expected);

@@ -24,7 +24,7 @@ fn rival_clients_get_true_results_and_true_outcomes() {
         .current_dir(shell.path(""))
         .envs(s3.env().into_iter().chain(shell.env.clone()))
         .env("LAZYJOIN_BINARY", BINARY)
-        .env("PYTHONPATH", format!("{CRATE}/../../../python/src"))
+        .env("PYTHONPATH", format!("{CRATE}/../../python/src"))
         .output()
         .unwrap();
     println!("{}", String::from_utf8_lossy(&output.stdout));
