@@ -7,6 +7,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use include_dir::{Dir, include_dir};
+pub use lazyjoin_sandbox::network::{Direction, Protocol};
+pub use lazyjoin_sandbox::network::{Direction, Protocol};
 use rand::Rng;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -153,22 +155,6 @@ pub enum Fault {
     KillLeader,
 }
 
-/// Which way traffic crosses a link, as seen from the host at its end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Direction {
-    In,
-    Out,
-    Both,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Protocol {
-    Tcp,
-    Udp,
-}
-
 /// How many workers an event hits.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -250,12 +236,6 @@ impl DiskSpeed {
             bytes_per_second: self.bytes_per_second * factor,
             ..self
         }
-    }
-}
-
-impl Direction {
-    pub fn includes(self, way: Self) -> bool {
-        self == way || self == Self::Both
     }
 }
 

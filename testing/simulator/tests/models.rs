@@ -120,7 +120,7 @@ fn slow_holders_share_the_sending_of_the_files_that_only_they_have() {
 #[test]
 fn a_join_of_about_a_second_keeps_the_bound_when_a_link_slows_midway() {
     let stretches = Vec::from_iter((1..=16).map(|seed| stretch_of_short_join(0.006, seed, 0.5)));
-    lazyjoin_testbed::known_issue("F9", "times as long", || {
+    lazyjoin_asserts::known_issue("F9", "times as long", || {
         assert!(stretches.iter().all(|&it| it <= 1.5), "they take {stretches:.2?} times as long");
     });
 }

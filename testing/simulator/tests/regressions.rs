@@ -3,8 +3,8 @@
 
 use std::fs;
 
+use lazyjoin_asserts::known_issue;
 use lazyjoin_simulator::{in_parallel, run_script};
-use lazyjoin_testbed::known_issue;
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions");
 

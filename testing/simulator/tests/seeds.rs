@@ -212,7 +212,7 @@ fn a_retiring_workers_file_goes_to_another_target_if_its_copy_crawls() {
 /// It tries many timings, since any change to the leader's messages makes each of them another run.
 #[track_caller]
 fn is_known_to_fail(number: &str, reason: &str, seed: u64) {
-    lazyjoin_testbed::known_issue(number, reason, || {
+    lazyjoin_asserts::known_issue(number, reason, || {
         for timing in 0..100 {
             assert_eq!(
                 lazyjoin_simulator::run_retimed(seed, timing).violation,

@@ -4,8 +4,8 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use crate::cluster::serve_clusters;
 use crate::error::Doing;
+use crate::remote::serve_clusters;
 use crate::{Result, Workdir, checker, python, s3};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/trials");

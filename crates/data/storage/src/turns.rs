@@ -271,7 +271,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn nor_does_a_large_one_hold_up_another_large_one() {
         let waited = wait_beside_a_slow_table(LARGE, LARGE).await;
-        lazyjoin_testbed::known_issue("Slow stores", "it waited", || {
+        lazyjoin_asserts::known_issue("Slow stores", "it waited", || {
             assert!(waited < 100 * SILENCE_MAX, "it waited")
         });
     }

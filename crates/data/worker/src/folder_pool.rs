@@ -235,7 +235,7 @@ mod tests {
                 calls.admit(&pool.at(file).place.unwrap()).map(std::mem::forget).is_some()
             };
             (0..100).for_each(|folder| _ = admits(&format!("{above}dead{folder}/file")));
-            lazyjoin_testbed::known_issue("C5", "must wait", || {
+            lazyjoin_asserts::known_issue("C5", "must wait", || {
                 assert!(admits(&format!("{above}sound/file")), "the sound folder must wait");
             });
         }

@@ -16,7 +16,6 @@
 //! the `--input` folder, and `objects` talks to object storage. [`Worker`] starts them all.
 
 mod authorization;
-mod budget;
 mod bugs;
 mod claim;
 mod compute;
@@ -41,7 +40,6 @@ mod outflow;
 mod parts;
 mod pool;
 mod process_memory;
-pub mod pulling;
 mod questions;
 mod quota;
 mod reader;
@@ -55,16 +53,15 @@ mod store;
 mod sums;
 mod traffic;
 mod transfer;
-pub mod turns;
 mod uncopied;
 mod usage;
 mod waits;
 mod witness;
 mod worker;
 
-pub use budget::{Budget, MEMORY_BYTES_MIN};
 pub use compute::{ISOLATED_COMMAND, read_isolated};
 pub use config::{Config, WorkerError};
+pub use lazyjoin_budget::{Budget, MEMORY_BYTES_MIN};
 pub use members::FILE_NAME as MEMBERS_FILE_NAME;
 pub use metrics::{Metrics, MetricsSnapshot};
 pub use process_memory::{private_bytes, resident_bytes};

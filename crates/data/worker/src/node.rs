@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::{JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
 use tokio::runtime::Handle;
@@ -10,7 +11,6 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::authorization::Authorizer;
-use crate::budget::Budget;
 use crate::compute::ClassSets;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;

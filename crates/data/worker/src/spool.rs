@@ -11,11 +11,11 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
+use lazyjoin_budget::Space;
 use lazyjoin_model::{KIB, MIB, Side};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{BlockHandle, ReadAt, StoredBlock};
 
-use crate::budget::Space;
 use crate::disk::Disk;
 use crate::pool::lock;
 use crate::quota::{Quota, Reservation};
@@ -450,7 +450,7 @@ mod tests {
     fn spools_beside_runs(space: Space, runs_bytes: u64) -> (tempfile::TempDir, Arc<Spools>) {
         let folder = tempfile::tempdir().unwrap();
         let disk = Arc::new(Disk::new(folder.path().into()));
-        let mut budget = crate::budget::Budget::new(16 * MIB, 0, 1);
+        let mut budget = lazyjoin_budget::Budget::new(16 * MIB, 0, 1);
         budget.runs.scratch_bytes = runs_bytes;
         let runs = Arc::new(Runs::new(&budget, disk.clone()));
         (folder, Arc::new(Spools::new(space, runs, disk)))

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::{Address, Incarnation, Place, Site};
 use lazyjoin_protocol::session::Hello;
 use lazyjoin_wire::{Cap, Listener, Security};
@@ -13,7 +14,6 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::budget::Budget;
 use crate::data_lock::{self, Held};
 use crate::disk::Disk;
 use crate::dispatch::Dispatcher;

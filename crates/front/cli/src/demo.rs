@@ -1,4 +1,4 @@
-//! `lazyjoin demo`. The testbed runs the joins and prints them, and cleans up however this process
+//! `lazyjoin demo`. The sandbox runs the joins and prints them, and cleans up however this process
 //! ends.
 
 use std::io;
@@ -10,6 +10,6 @@ use crate::outcome::{CliError, CliResult, Report};
 
 pub fn run(report: Option<&Path>) -> CliResult {
     let binary = std::env::current_exe().map_err(CliError::failed)?;
-    lazyjoin_testbed::demo(&binary, report, &mut io::stdout()).map_err(CliError::failed)?;
+    lazyjoin_sandbox::demo(&binary, report, &mut io::stdout()).map_err(CliError::failed)?;
     Ok(Report { text: String::new(), json: json!({ "state": "checked" }) })
 }

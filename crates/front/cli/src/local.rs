@@ -434,7 +434,7 @@ mod tests {
         fs::write(folder.path().join("addresses"), other.local_addr().unwrap().to_string())
             .unwrap();
         let (all, _claims) = addresses(folder.path(), 8, PORTS.start + 200).unwrap();
-        lazyjoin_testbed::known_issue("Local ports", "it is taken", || {
+        lazyjoin_asserts::known_issue("Local ports", "it is taken", || {
             TcpListener::bind(&all[0].0).expect("it is taken");
         });
     }

@@ -4,13 +4,13 @@
 
 use std::time::Duration;
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::{
     AttachOptions, FailureDomain, FileStats, GIB, JobRequest, JoinRequest, JoinSpec, JoinType, MIB,
     Policy, Side, Sides, Site, Tenure, Work,
 };
 use lazyjoin_protocol::session::DescribedFile;
 use lazyjoin_scenarios::Setup;
-use lazyjoin_worker::Budget;
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::index::sample;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lazyjoin_budget::pulling::OPEN_TASKS;
 use lazyjoin_model::{KIB, RackId, Racks, RowChecksum, Side, Sides, Span, WorkerId};
 use lazyjoin_protocol::session::{JobDescriptor, RackPreference, Sources};
-use lazyjoin_worker::pulling::OPEN_TASKS;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::keys::{Popularity, Weights};

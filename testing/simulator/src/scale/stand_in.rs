@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::{
     FileStats, JobId, LARGE_CLUSTER_WORKERS_MIN, SegmentId, Side, Sides, SplitId, SplitTotals,
     Traffic,
@@ -12,7 +13,6 @@ use lazyjoin_protocol::session::{
     Answer, Computation, Described, Event, Heartbeat, HeartbeatTimes, JobEvent, JobOrder, Order,
     Question, RetainedJob, RetainedWork, Scan, Scanned, StoredCopy, Task, Usage, Written,
 };
-use lazyjoin_worker::Budget;
 
 use super::fetching::{Fetching, Portion};
 use super::resources::{Demand, Resource, Resources, Speeds};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lazyjoin_budget::pulling::{DIALS_MAX, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
 use lazyjoin_model::{FileStats, LARGE_CLUSTER_WORKERS_MIN, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Arrival, Flow};
-use lazyjoin_worker::pulling::{DIALS_MAX, PULLS_IN_FLIGHT, SMALL_PULL_GAP, STRAGGLERS_MAX};
 
 use super::fetching::{Fetching, Portion};
 use super::machine::Machine;

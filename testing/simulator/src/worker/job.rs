@@ -5,13 +5,13 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::sync::Arc;
 
+use lazyjoin_budget::pulling::Pulling;
 use lazyjoin_model::{
     Cover, FileStats, JobId, RowChecksum, SegmentId, Side, Sides, Span, SplitId, Traffic,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{JobDescriptor, JobEvent, JobOrder, Scan, Scanned, Task, Written};
-use lazyjoin_worker::pulling::Pulling;
 use rand::Rng;
 
 use super::activities::{Activity, ActivityKind};

@@ -22,6 +22,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use lazyjoin_budget::pulling::Outcome;
+use lazyjoin_budget::turns::{queued, queued_for_threads};
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
     FileStats, Incarnation, JobId, Location, Place, SegmentId, Side, Sides, Span, WorkerId,
@@ -31,8 +33,6 @@ use lazyjoin_protocol::session::{
     Computation, Event, Heartbeat, Hello, HelloReply, JobEvent, JobOrder, Order, RetainedJob,
     RetainedWork, Scan, Scanned,
 };
-use lazyjoin_worker::pulling::Outcome;
-use lazyjoin_worker::turns::{queued, queued_for_threads};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 

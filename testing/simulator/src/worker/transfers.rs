@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use lazyjoin_budget::pulling::{Action, Limits, Outcome, PullId, Pulling};
 use lazyjoin_model::{Cover, FileStats, Incarnation, JobId, Location, SegmentId, Sides, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
 use lazyjoin_protocol::session::{Arrival, Flow};
-use lazyjoin_worker::pulling::{Action, Limits, Outcome, PullId, Pulling};
 
 use super::job::Job;
 use crate::data::{Content, FilePart};

@@ -184,5 +184,5 @@ fn a_displaced_join_goes_on_while_the_urgent_one_is_stuck() {
     let has_gone_on = opened(&script).contains(&first);
     script.read_slowly(2, 20);
     assert!(opened(&script).contains(&first), "it waits for more than one stall timeout");
-    lazyjoin_testbed::known_issue("B162", "it waits", || assert!(has_gone_on, "it waits"));
+    lazyjoin_asserts::known_issue("B162", "it waits", || assert!(has_gone_on, "it waits"));
 }

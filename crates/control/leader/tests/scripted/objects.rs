@@ -298,7 +298,7 @@ fn work_that_a_worker_drops_for_lack_of_room_is_progress_again_but_not_for_ever(
     let dropped = minutes_until_failure(Fault::NoRoom);
     assert!(dropped >= down + 6, "{down} {dropped}");
     let check = || assert!(dropped <= down, "it fails late, after {dropped} and not {down}");
-    lazyjoin_testbed::known_issue("A7", "it fails late", check);
+    lazyjoin_asserts::known_issue("A7", "it fails late", check);
 }
 
 #[test]

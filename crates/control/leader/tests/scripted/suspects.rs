@@ -64,7 +64,7 @@ fn the_scan_of_an_object_is_tried_in_a_child_if_a_worker_was_lost_with_the_leade
         }
         begin_join(script);
     });
-    lazyjoin_testbed::known_issue("Fatal files", "trusted", || assert!(isolated > 0, "trusted"));
+    lazyjoin_asserts::known_issue("Fatal files", "trusted", || assert!(isolated > 0, "trusted"));
 }
 
 /// Another program may have written to the table since the job first read it.

@@ -1,7 +1,7 @@
 //! The ways to forget a commit that no node can tell from a harmless restart. Each is expected to fail,
 //! and has its proof in the journal.
 
-use lazyjoin_testbed::known_issue;
+use lazyjoin_asserts::known_issue;
 
 use crate::cluster::Cluster;
 use crate::returning::stays_leaderless;

@@ -89,7 +89,7 @@ fn coordinators_that_all_have_standbys_or_have_no_witness_pass_no_roll_call() {
     for (members, workers) in [(3, 3), (1, 0)] {
         let cluster = Cluster::formed(members, workers);
         let _copy = copy_of(&cluster);
-        lazyjoin_testbed::known_issue("K11", "it passes", || {
+        lazyjoin_asserts::known_issue("K11", "it passes", || {
             assert!((0..10).all(|_| missing(&cluster, 0) > 0), "it passes")
         });
     }

@@ -722,7 +722,7 @@ mod tests {
         twins.clean_up(None, None).await;
         assert!(!twins.names().await.iter().any(|it| it.starts_with("index-")));
         let stays = twins.has_file(1).await;
-        lazyjoin_testbed::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
+        lazyjoin_asserts::known_issue("F8", "it stays", || assert!(!stays, "it stays"));
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use lazyjoin_budget::pulling::{Limits, Pulling};
 use lazyjoin_model::{Address, JobId, WorkerId};
 use lazyjoin_protocol::session::{Event, JobEvent, PeerList};
 
 use super::outbox::Outbox;
 use super::spawner::Spawner;
 use crate::node::Node;
-use crate::pulling::{Limits, Pulling};
 use crate::quota::Reservation;
 use crate::transfer::Peer;
 

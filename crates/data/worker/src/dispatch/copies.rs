@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use futures::FutureExt;
+use lazyjoin_budget::pulling::Outcome;
 use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Arrival, Event, StoredCopy};
@@ -18,7 +19,6 @@ use tokio::task::Id;
 use super::context::Context;
 use super::spawner::{Done, Spawned};
 use crate::compute::Steps;
-use crate::pulling::Outcome;
 use crate::traffic::{Counters, ReceivedBytes};
 use crate::transfer::{self, IncomingFile, Peer, TransferError};
 
@@ -155,7 +155,7 @@ impl Copies {
         context.outbox.send(Event::Copied(segment, outcome));
     }
 
-    /// For [`crate::turns::queued`]. Copies wait for each other only while all turns are taken.
+    /// For [`lazyjoin_budget::turns::queued`]. Copies wait for each other only while all turns are taken.
     pub fn turns(&self) -> impl Iterator<Item = (JobId, bool)> {
         let is_full = self.turns.available_permits() == 0;
         let copies = self.running.iter().filter(move |_| is_full);

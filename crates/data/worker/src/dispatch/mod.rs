@@ -28,6 +28,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lazyjoin_budget::pulling::Action;
+use lazyjoin_budget::turns::{queued, queued_for_threads};
 use lazyjoin_model::{JobId, Traffic};
 use lazyjoin_protocol::session::{
     Computation, Event, Heartbeat, HeartbeatTimes, JobDescriptor, JobEvent, Order, Question,
@@ -41,11 +43,9 @@ use tracing::field::display;
 use crate::node::{Node, Notice};
 use crate::parts::Parts;
 use crate::pool::{Pool, lock};
-use crate::pulling::Action;
 use crate::questions;
 use crate::session::Signal;
 use crate::store::ManifestDrafts;
-use crate::turns::{queued, queued_for_threads};
 use crate::waits::InputWatch;
 use context::Context;
 use copies::Copies;
@@ -388,7 +388,7 @@ impl Dispatcher {
         }
     }
 
-    /// Carries out whatever [`crate::pulling::Pulling`] has decided since the last call.
+    /// Carries out whatever [`lazyjoin_budget::pulling::Pulling`] has decided since the last call.
     fn drive_pulls(&mut self) {
         let (context, now) = (&mut self.context, Instant::now());
         while let Some(action) = context.pulling.poll(now) {

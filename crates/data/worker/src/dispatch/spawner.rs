@@ -2,6 +2,7 @@
 //! state that holds its [`Spawned`] handle.
 
 use bytes::Bytes;
+use lazyjoin_budget::pulling::PullId;
 use lazyjoin_model::{JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Written};
@@ -9,7 +10,6 @@ use tokio::task::{AbortHandle, Id, JoinSet};
 
 use super::job::JobInfo;
 use crate::compute::ScanOutcome;
-use crate::pulling::PullId;
 use crate::transfer::{Delivery, TransferError};
 
 /// The outcome of a piece of background work, with what it was for.

@@ -1,10 +1,9 @@
 //! Bounds the records that a worker keeps of one join's splits, which cannot be spilled.
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::Extent;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::open_join::{SCANNED_SPLIT_BYTES, SPLIT_BYTES};
-
-use crate::budget::Budget;
 
 /// What a scanned split takes while a new leader is told of it: its report, and that in a frame.
 const RETAINED_SPLIT_BYTES: u64 = 200;

@@ -4,7 +4,7 @@
 //!   Fetching --every split has arrived--> Joining --the segment is synced--> Written
 //! ```
 //!
-//! A task stays, even once written, until the leader releases it. [`crate::pulling`] decides which
+//! A task stays, even once written, until the leader releases it. [`lazyjoin_budget::pulling`] decides which
 //! pulls to make, and this module runs them and keeps what they bring.
 
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use lazyjoin_budget::pulling::{Outcome, PullId};
 use lazyjoin_model::{FileStats, LARGE_CLUSTER_WORKERS_MIN, SegmentId, Sides, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::Pull;
@@ -27,7 +28,6 @@ use super::job::JobInfo;
 use super::spawner::{Done, JobDone, Spawned};
 use crate::compute::{JoinWork, SharedSlice, Steps};
 use crate::filtering::{FilterStats, Verdict};
-use crate::pulling::{Outcome, PullId};
 use crate::spool::SpoolWriter;
 use crate::traffic::ReceivedBytes;
 use crate::transfer::{self, Delivery, Peer, TransferError};
@@ -52,7 +52,7 @@ enum Stage {
     Written(Written),
 }
 
-/// The fields of [`crate::pulling::Action::Start`].
+/// The fields of [`lazyjoin_budget::pulling::Action::Start`].
 pub struct PullOrder {
     pub id: PullId,
     pub task: SegmentId,
@@ -153,7 +153,7 @@ impl Tasks {
         self.pulls.remove(&id);
     }
 
-    /// Tells [`crate::pulling`] how far each pull from another worker has got.
+    /// Tells [`lazyjoin_budget::pulling`] how far each pull from another worker has got.
     pub fn observe_pulls(&self, context: &mut Context) {
         let (now, me) = (Instant::now(), context.me);
         for (&id, pull) in self.pulls.iter().filter(|(_, pull)| Some(pull.from) != me) {

@@ -12,6 +12,7 @@ mod upload;
 
 use std::sync::Arc;
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 use lazyjoin_storage::{Bucket, Buckets, UploadMemory};
@@ -24,7 +25,6 @@ use self::kept::{Kept, Shelves};
 pub use self::kept::{KeptObject, give_way};
 pub use self::pieces::{Destination, upload_pieces};
 pub use self::storage_requests::{discard_listing, run_storage_request};
-use crate::budget::Budget;
 use crate::compute::Steps;
 use crate::node::Node;
 use crate::pool::Pool;

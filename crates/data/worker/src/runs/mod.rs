@@ -26,12 +26,12 @@ mod write_buffer;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use lazyjoin_budget::Budget;
 use lazyjoin_model::{JobId, KIB, Side, Span};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{ResolvedJoin, Run};
 use smallvec::SmallVec;
 
-use crate::budget::Budget;
 use crate::disk::Disk;
 use crate::quota::Quota;
 use crate::scratch::{Extent, Scratch};

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch};
+use lazyjoin_budget::{Budget, Space};
 use lazyjoin_model::{
     GIB, JobId, JoinSpec, JoinType, MIB, Part, PartitionValues, Partitioning, Side, Sides, Span,
     SplitId,
@@ -24,7 +25,6 @@ use rand::{Rng, SeedableRng};
 use super::encoder::Section;
 use super::write_buffer::RunPlace;
 use super::{RunGroup, RunSlot, Runs, Served, SplitRuns};
-use crate::budget::{Budget, Space};
 use crate::disk::Disk;
 use crate::pool::lock;
 use crate::traffic::Counters;

@@ -10,9 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use lazyjoin_budget::pulling::PULLS_IN_FLIGHT;
 use lazyjoin_model::{KIB, MIB, WorkerId};
-
-use crate::pulling::PULLS_IN_FLIGHT;
 
 /// A shorter train says more about the round trip, or about a shaper's burst, than about the rate.
 pub const TRAIN_BYTES_MIN: u64 = 64 * KIB;

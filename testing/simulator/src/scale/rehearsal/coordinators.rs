@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use lazyjoin_model::Address;
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node, Usage};
+use lazyjoin_sandbox::{Cluster, ClusterSpec, Node, Usage};
 
 pub struct Coordinators(Cluster);
 

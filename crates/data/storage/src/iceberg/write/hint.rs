@@ -131,6 +131,6 @@ mod tests {
         buckets.of(&folder).unwrap().rename(&late, &hint).await.unwrap();
         let version = version_hint(&buckets, &folder).await.unwrap().unwrap();
         let check = || assert_eq!(version, 5, "the hint is {version}");
-        lazyjoin_testbed::known_issue("K49", "the hint is 4", check);
+        lazyjoin_asserts::known_issue("K49", "the hint is 4", check);
     }
 }

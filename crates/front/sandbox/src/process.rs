@@ -126,7 +126,7 @@ impl Usage {
 
     /// The combined usage of a process and all of its living descendants. Nobody has watched those,
     /// so their peak memory includes their code.
-    pub(crate) fn of_tree(root: u32) -> Self {
+    pub fn of_tree(root: u32) -> Self {
         let read_parent = |entry: fs::DirEntry| {
             let status = fs::read_to_string(entry.path().join("status")).ok()?;
             Some((entry.file_name().to_str()?.parse().ok()?, figure(&status, "PPid:")))
@@ -166,7 +166,7 @@ impl Usage {
 }
 
 /// The user and system time of all of a process's threads, or zero if it has gone.
-pub(crate) fn cpu_seconds(process: u32) -> f64 {
+pub fn cpu_seconds(process: u32) -> f64 {
     let stat = read(process, "stat");
     let after_name = stat.rsplit(')').next().unwrap_or_default();
     let user_and_system = after_name.split_whitespace().skip(11).take(2);
@@ -200,10 +200,7 @@ fn die_with_parent(command: &mut Command) {
 
 /// Runs a program to its end, and returns its standard output. Any exit code but zero is an error.
 /// `input` is called with the program's process id once it has started, and returns its standard input.
-pub(crate) fn run_tool(
-    mut command: Command,
-    input: impl FnOnce(u32) -> Result<String>,
-) -> Result<String> {
+pub fn run_tool(mut command: Command, input: impl FnOnce(u32) -> Result<String>) -> Result<String> {
     let program = command.get_program().display().to_string();
     die_with_parent(&mut command);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());

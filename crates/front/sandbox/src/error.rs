@@ -1,4 +1,4 @@
-//! The testbed's own errors. A client command that exits with an error is an `Outcome`, until `succeeded` is called on it.
+//! The sandbox's own errors. A client command that exits with an error is an `Outcome`, until `succeeded` is called on it.
 
 use std::fmt::Display;
 use std::io;
@@ -30,7 +30,7 @@ pub enum Error {
 }
 
 /// Adds the attempted action to an I/O error, as in `fs::read(path).doing("read the log")`.
-pub(crate) trait Doing<T> {
+pub trait Doing<T> {
     fn doing(self, action: impl Display) -> Result<T>;
 }
 

@@ -44,6 +44,6 @@ impl Drop for Workdir {
     }
 }
 
-pub(crate) fn create_dir(path: &Path) -> Result<()> {
+pub fn create_dir(path: &Path) -> Result<()> {
     fs::create_dir_all(path).doing(format_args!("create {}", path.display()))
 }

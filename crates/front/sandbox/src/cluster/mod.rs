@@ -6,8 +6,8 @@
 //! the cluster kills its processes and deletes its disks.
 //!
 //! ```no_run
-//! # use lazyjoin_testbed::{Cluster, ClusterSpec, Node, data::Dataset};
-//! # fn example(data: &Dataset) -> lazyjoin_testbed::Result<()> {
+//! # use lazyjoin_sandbox::{Cluster, ClusterSpec, Node, data::Dataset};
+//! # fn example(data: &Dataset) -> lazyjoin_sandbox::Result<()> {
 //! let cluster = Cluster::start(ClusterSpec::new("target/release/lazyjoin", 4))?;
 //! cluster.attach(data, 2, 7)?;
 //! let join = cluster.spawn_join(data, "result", &["--how", "left"])?;
@@ -22,7 +22,6 @@ mod hosts;
 mod input;
 mod nodes;
 mod relay;
-mod remote;
 mod replacement;
 mod spec;
 
@@ -39,7 +38,6 @@ pub use client::{Client, Outcome};
 use hosts::Hosts;
 pub use nodes::Node;
 pub use relay::Relay;
-pub(crate) use remote::serve_clusters;
 pub use replacement::ReplacedCoordinator;
 use serde_json::Value;
 pub use spec::ClusterSpec;

@@ -13,9 +13,8 @@ use std::thread;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Cluster, ClusterSpec};
 use crate::error::Doing;
-use crate::{Result, Usage};
+use crate::{Cluster, ClusterSpec, Result, Usage};
 
 #[derive(Deserialize)]
 struct Request {

@@ -23,11 +23,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rayon::prelude::*;
 use rustix::net::SocketType;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use socket2::Socket;
 
 pub use cut::Cut;
-pub use lazyjoin_scenarios::{Direction, Protocol};
 use namespace::Namespace;
 pub use rate::Rate;
 pub use tenants::Tenants;
@@ -38,6 +37,28 @@ use crate::{Error, Result};
 
 /// A host's number, from zero.
 pub type Host = usize;
+
+/// Which way traffic crosses a link, as seen from the host at its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    In,
+    Out,
+    Both,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    Tcp,
+    Udp,
+}
+
+impl Direction {
+    pub fn includes(self, way: Self) -> bool {
+        self == way || self == Self::Both
+    }
+}
 
 /// What every link has in common.
 #[derive(Clone, Copy, Debug, Serialize)]
