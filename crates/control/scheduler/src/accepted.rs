@@ -10,10 +10,11 @@ use std::time::Duration;
 use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::WorkerId;
 
+use crate::by_worker::ByWorker;
 use crate::fleet::STUCK_AFTER;
 use crate::forecast::Backlog;
+use crate::interface::{Step, View};
 use crate::state::JoinState;
-use crate::{ByWorker, Step, View};
 
 /// A silent holder is waited for only this part of the time left, in which its copies can still be
 /// made again without delaying the end.

@@ -5,12 +5,17 @@
 //! send on, and from a task that it would finish after everyone else.
 
 use lazyjoin_model::{Bottleneck, Cover, Direction, Span, WorkerId};
+use lazyjoin_protocol::session::{JobOrder, Task, Twin};
 
+use crate::fleet::Fleet;
 use crate::homes::Homes;
-use crate::ranges::{Offer, Request, with_hot_slice};
+use crate::interface::{Step, View};
+use crate::offers::{Request, with_hot_slice};
+use crate::ranges::Offer;
 use crate::resources::SLOW;
+use crate::room::fit_offer;
 use crate::state::JoinState;
-use crate::{Fleet, Step, View, racks, store};
+use crate::{store, twins, uplinks};
 
 /// No task can finish before the scan does, so filling the links until then takes many open
 /// tasks. This part of a share is what a lost worker can waste.
@@ -23,8 +28,6 @@ const OPEN_TASKS_MIN: usize = 3;
 /// Tasks that are fetched and not yet copied. With more, the worker is held up by something other
 /// than its inbound link.
 const UNSENT_TASKS_MAX: f64 = 10.0;
-/// Sizes are estimates, so part of a worker's room for blocks is left free.
-const BLOCK_ROOM_USED: f64 = 0.6;
 /// Before its scan ends, a worker cuts its local hot set into at most this many pieces along its
 /// splits, and has at most this many tasks of it open.
 const EARLY_PIECES_MAX: u32 = 4;
@@ -71,7 +74,7 @@ impl Assigner {
             return;
         }
         while let Some(offer) = next_local_hot_task(worker, join, view) {
-            join.issue(worker, offer, view, out);
+            issue(worker, offer, join, view, out);
         }
         if !is_due_shuffled_task(worker, join, view) {
             return;
@@ -108,7 +111,7 @@ impl Assigner {
         if is_due || join.tasks.counted_len() == 0 || view.fleet.live().nth(1).is_none() {
             join.forecast.unassigned_bytes -= cost;
             join.forecast.assigned_bytes += cost;
-            offers.into_iter().for_each(|offer| join.issue(worker, offer, view, out));
+            offers.into_iter().for_each(|offer| issue(worker, offer, join, view, out));
         }
     }
 
@@ -142,7 +145,7 @@ impl Assigner {
             return carve(worker)
                 .or_else(|| others.filter_map(|it| carve(it).filter(|_| needs_help(&it))).next());
         }
-        let preferred = racks::narrow(worker, shuffled, join, view);
+        let preferred = uplinks::narrow(worker, shuffled, join, view);
         if !join.senders.is_scanned() {
             let cover = || sizes.carve(unassigned.within(preferred), bytes, forecast.task_bytes);
             return is_beyond_reserve(join).then(cover)?;
@@ -222,7 +225,7 @@ fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option
     if !join.takes_work(worker, view)
         || unwritten.count() > threads
         || !has_room(worker, join, view)
-        || racks::awaits_second_scans(worker, join, view)
+        || uplinks::awaits_second_scans(worker, join, view)
     {
         return None;
     }
@@ -238,7 +241,7 @@ fn next_local_hot_task(worker: WorkerId, join: &JoinState, view: View) -> Option
             true => join.passes.clip(set),
             false => early_piece(worker, set, least_bytes, join, view)?,
         };
-        let within = racks::narrow(worker, within, join, view);
+        let within = uplinks::narrow(worker, within, join, view);
         join.sizes.carve(join.tasks.unassigned().within(within), bytes, f64::INFINITY)
     })?;
     fit_offer(worker, with_hot_slice(worker, cover, join, view), join, view)
@@ -284,22 +287,37 @@ fn task_bytes_for(worker: WorkerId, share_bytes: f64, join: &JoinState, view: Vi
     bytes.min(capacity.block_bytes_max as f64 / 6.0)
 }
 
-/// Cuts the cover down to the worker's room for blocks, unless its other tasks have taken that.
-pub(crate) fn fit(worker: WorkerId, cover: Cover, join: &JoinState, view: View) -> Option<Cover> {
-    fit_offer(worker, (cover, None), join, view).map(|(cover, _)| cover)
-}
-
-/// A task that must be cut loses its slice.
-fn fit_offer(worker: WorkerId, offer: Offer, join: &JoinState, view: View) -> Option<Offer> {
-    let room = view.fleet.capacity(worker)?.block_bytes_max as f64 * BLOCK_ROOM_USED;
-    let unwritten = join.tasks.of(worker).filter(|open| !open.is_written());
-    let taken: f64 = unwritten.map(|open| open.cost.min(2.0 * open.task.bytes as f64)).sum();
-    let bytes = |(cover, slice): Offer| match slice {
-        Some(_) => join.sizes.task_bytes(cover),
-        None => join.sizes.bytes(cover),
+/// Gives the worker a new task, and a partner its twin if that would spare the rack uplinks.
+fn issue(
+    worker: WorkerId,
+    (cover, slice): Offer,
+    join: &mut JoinState,
+    view: View,
+    out: &mut Vec<Step>,
+) {
+    let cover = join.earlier_cuts.confine(cover);
+    join.local_hot.note_assigned(cover, join.sizes.cost(cover));
+    let id = join.new_id();
+    // Twins pull their own rows, which only a local hot set can afford in place of a slice.
+    let twin = twins::choose_worker(worker, cover, join, view)
+        .filter(|_| slice.is_none() || join.local_hot.is_local(worker, cover))
+        .map(|worker| Twin { id: join.new_id(), worker });
+    let task = Task {
+        id,
+        cover,
+        bytes: join.sizes.task_bytes(cover) as u64,
+        result_rows_max: join.sizes.result_rows_max(cover, join.forecast.task_bytes),
+        prefers_own_rack: join.senders.scans_everywhere(),
+        twin,
+        slice: slice.filter(|_| twin.is_none()),
     };
-    let offer = if bytes(offer) <= room { offer } else { (join.sizes.fit(offer.0, room), None) };
-    (taken == 0.0 || taken + bytes(offer) <= room).then_some(offer)
+    let second =
+        twin.map(|it| (it.worker, Task { id: it.id, twin: Some(Twin { id, worker }), ..task }));
+    for (worker, task) in [(worker, task)].into_iter().chain(second) {
+        join.open_task(worker, task, view);
+        join.receivers[worker].is_ready = false;
+        join.order(worker, JobOrder::Task(task), out);
+    }
 }
 
 fn has_room(worker: WorkerId, join: &JoinState, view: View) -> bool {

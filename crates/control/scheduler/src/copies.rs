@@ -15,9 +15,12 @@ use lazyjoin_model::{
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Arrival, Heartbeat, Order};
 
-use crate::fleet::{STUCK_AFTER, SUSPECTED_AFTER};
+use crate::by_worker::ByWorker;
+use crate::costs::cheapest;
+use crate::fleet::{Fleet, STUCK_AFTER, SUSPECTED_AFTER};
+use crate::interface::{Step, View};
 use crate::resources::{BACKLOG_FLOWS, CRAWLING, FLOWS_PER_LINK, Resource, SLOW};
-use crate::{ByWorker, Fleet, Shares, Step, View, cheapest};
+use crate::shares::Shares;
 
 /// After this many failures, the source is more likely at fault than all of the targets.
 const FAILURES_MAX: usize = 3;

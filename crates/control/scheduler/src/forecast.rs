@@ -9,12 +9,9 @@
 
 use std::ops::Add;
 
-use lazyjoin_model::{Direction, Redundancy, WorkerId, are_pulls_tiny};
+use lazyjoin_model::WorkerId;
 
-use crate::plan::{PULL_OVERHEAD_BYTES, task_bytes};
-use crate::resources::trusted;
-use crate::state::JoinState;
-use crate::{ByWorker, View};
+use crate::by_worker::ByWorker;
 
 /// A move must gain at least this, since it throws away what was done.
 pub(crate) const GAIN_MIN_SECONDS: f64 = 0.3;
@@ -42,10 +39,10 @@ pub(crate) struct Forecast {
     pub repair_bytes: ByWorker<f64>,
     /// The sum of the task speeds of the workers that take tasks.
     pub speed_total: f64,
-    result_ratio: f64,
+    pub result_ratio: f64,
     /// In bytes a second: those of a typical worker, and what each worker is trusted with.
-    typical_rate: f64,
-    rates: ByWorker<Backlog>,
+    pub typical_rate: f64,
+    pub rates: ByWorker<Backlog>,
 }
 
 /// What a worker has yet to receive and to send.
@@ -58,77 +55,6 @@ pub(crate) struct Backlog {
 impl Forecast {
     pub fn before_any_work(input_bytes: u64) -> Forecast {
         Forecast { input_bytes: input_bytes as f64, ..Forecast::default() }
-    }
-
-    pub fn of(join: &JoinState, view: View) -> Forecast {
-        let JoinState { sizes, tasks, local_hot, copies, shares, .. } = join;
-        let shuffled = tasks
-            .unassigned()
-            .shuffled_within(view.ledger.extent().whole())
-            .map(|cover| sizes.cost(cover));
-        let unassigned = shuffled.sum::<f64>() + local_hot.unassigned_bytes();
-        let unassigned_bytes = unassigned - local_hot.kept_bytes_total();
-        let open = tasks.counted().fold(Backlog::default(), |sum, it| sum + join.backlog_of(it));
-        let mut repair_bytes = ByWorker::<f64>::default();
-        let mut uncopied_bytes = unassigned * join.result_ratio() + open.outbound_bytes;
-        for accepted in copies.wanted().filter_map(|id| view.ledger.segment(id)) {
-            let (id, bytes) = (accepted.segment.id, accepted.segment.stats.bytes as f64);
-            let (bytes_left, holders) =
-                (bytes * (1.0 - copies.fraction_arrived(id)), copies.holders(id));
-            uncopied_bytes += bytes_left;
-            holders.iter().for_each(|&it| repair_bytes[it] += bytes_left / holders.len() as f64);
-        }
-        let unfetched_bytes = unassigned_bytes + open.inbound_bytes;
-
-        // Object storage is at one end of a download or an upload, so those load only one direction.
-        let (copied_in, copied_out) = match view.ledger.redundancy() {
-            Redundancy::OneCopy => (0.0, 0.0),
-            Redundancy::ObjectStore => (0.0, uncopied_bytes),
-            _ => (uncopied_bytes, uncopied_bytes),
-        };
-        let inbound_bytes = unfetched_bytes + copied_in + join.senders.undownloaded_bytes();
-        let typical_rate = view.fleet.resources().typical_link_rate();
-        let able =
-            Vec::from_iter(view.fleet.willing().filter(|&it| !join.receivers[it].is_cut_off));
-        let seconds = |bytes: f64, direction| {
-            let speed: f64 = able.iter().map(|&it| shares.speed(view.fleet, it, direction)).sum();
-            bytes / (speed.max(0.01) * typical_rate)
-        };
-        let mut rates = ByWorker::default();
-        for (worker, _) in view.roster.iter() {
-            let rate =
-                |direction| typical_rate * trusted(shares.speed(view.fleet, worker, direction));
-            let (inbound_bytes, outbound_bytes) =
-                (rate(Direction::Inbound), rate(Direction::Outbound));
-            rates[worker] = Backlog { inbound_bytes, outbound_bytes };
-        }
-        rates.default = Backlog { inbound_bytes: typical_rate, outbound_bytes: typical_rate };
-
-        let (input_bytes, live) =
-            (join.forecast.input_bytes, view.fleet.live().count().max(1) as f64);
-        // This goes by the roster. While most workers are silent, or have yet to find a new
-        // leader, the rest must not get huge tasks.
-        let workers = view.roster.staying().count();
-        let task_bytes = task_bytes(input_bytes as u64, workers, view.fleet);
-        Forecast {
-            seconds_left: seconds(inbound_bytes, Direction::Inbound)
-                .max(seconds(unfetched_bytes + copied_out, Direction::Outbound)),
-            input_bytes,
-            task_bytes: task_bytes as f64,
-            are_pulls_tiny: are_pulls_tiny(task_bytes, workers),
-            share_bytes: input_bytes / live,
-            overhead_bytes: PULL_OVERHEAD_BYTES * live,
-            unassigned_bytes,
-            assigned_bytes: able.iter().map(|&it| join.receivers[it].assigned_bytes).sum(),
-            unfetched_bytes,
-            uncopied_bytes,
-            spread_bytes: unfetched_bytes - local_hot.owed_bytes_total(),
-            repair_bytes,
-            speed_total: able.iter().map(|&it| shares.task_speed(view.fleet, it)).sum(),
-            result_ratio: join.result_ratio(),
-            typical_rate,
-            rates,
-        }
     }
 
     /// Whether work of this cost, which the worker would end with `backlog`, is better done again elsewhere.

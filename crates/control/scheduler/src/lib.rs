@@ -13,14 +13,60 @@
 //! ```
 //!
 //! `ARCHITECTURE.md` has the rule that all of them follow.
+//!
+//! # Layers
+//!
+//! A part imports only from the layers below its own. `tests/layers.rs` reads this table, and checks that.
+//! The files of one folder add methods to one type, and so may import each other.
+//!
+//! | Layer | Part | Does |
+//! |--:|---|---|
+//! | 16 | `schedule` | routes each event of one join to the parts |
+//! | 15 | `resource_use` | sums up what set the join's pace |
+//! | 14 | `report` | says how far the join is, and what it waits for |
+//! | 13 | `assigner` | gives out tasks |
+//! | 13 | `stragglers` | takes tasks back, or races them |
+//! | 13 | `accepted` | keeps two copies of each accepted segment |
+//! | 13 | `measuring` | makes the forecast |
+//! | 12 | `uplinks` | spares scarce rack uplinks |
+//! | 11 | `twins` | has a cover joined twice, in place of a copy |
+//! | 10 | `offers` | chooses the tasks of a join that is cut by groups |
+//! | 10 | `room` | keeps a worker's tasks within its room for blocks |
+//! | 10 | `store` | sizes the tasks whose segments are uploaded |
+//! | 9 | `state` | holds the parts below, for one join |
+//! | 8 | `plan/` | cuts a join into splits, partitions and tasks |
+//! | 8 | `passes/` | divides a join whose runs do not fit |
+//! | 8 | `local_hot/` | leaves the rows of popular keys where they are |
+//! | 8 | `racks/` | knows which racks hold which splits |
+//! | 7 | `senders/` | decides who scans and serves each split |
+//! | 7 | `copies` | decides who keeps each second copy |
+//! | 6 | `tasks` | holds the open tasks |
+//! | 6 | `sizes/` | estimates the bytes of any cover |
+//! | 5 | `unassigned` | holds the cells that have no task |
+//! | 5 | `ranges` | knows who keeps which slice |
+//! | 5 | `forecast` | tells whether work is late |
+//! | 4 | `interface` | defines [`View`] and [`Step`] |
+//! | 4 | `shares` | gives the speeds that a policy goes by |
+//! | 3 | `fleet/` | knows the workers and their health |
+//! | 2 | `resources/` | estimates the rates of links, processors, disks and stores |
+//! | 1 | `homes` | gives each worker the same classes of a tally every night |
+//! | 1 | `cells` | says where a plan's groups and local hot sets lie |
+//! | 1 | `costs` | has the formulas that several parts share |
+//! | 1 | `by_worker` | maps workers to values |
 
 mod accepted;
 mod assigner;
+mod by_worker;
+mod cells;
 mod copies;
+mod costs;
 mod fleet;
 mod forecast;
 mod homes;
+mod interface;
 mod local_hot;
+mod measuring;
+mod offers;
 mod passes;
 mod plan;
 mod racks;
@@ -28,6 +74,7 @@ mod ranges;
 mod report;
 mod resource_use;
 mod resources;
+mod room;
 mod schedule;
 mod senders;
 mod shares;
@@ -36,97 +83,14 @@ mod state;
 mod store;
 mod stragglers;
 mod tasks;
+mod twins;
 mod unassigned;
-
-use lazyjoin_ledger::{Entry, Ledger};
-use lazyjoin_model::{Failure, Roster, Sides, Table, WorkerId};
-use lazyjoin_protocol::session::Order;
+mod uplinks;
 
 pub use copies::Copies;
 pub use fleet::Fleet;
+pub use interface::{Step, View};
 pub use plan::{Draft, Survey};
 pub use report::some_of;
 pub use schedule::Schedule;
 pub use shares::Shares;
-
-/// What a schedule may look at, as it was when the call began.
-///
-/// It is stale once a [`Step`] is queued, since no step is done until the call has returned. The
-/// ledger then still admits the cells of a segment that was just accepted, and the fleet still
-/// gives work to a worker that was just backed off. For those, a schedule must ask its own state.
-#[derive(Clone, Copy)]
-pub struct View<'a> {
-    pub fleet: &'a Fleet,
-    pub roster: &'a Roster,
-    pub ledger: &'a Ledger,
-    pub tables: Sides<&'a Table>,
-    /// Caps every wait for work that does not advance. It is short only while the whole join stands
-    /// still, so that other workers are tried before the stall timeout fails it.
-    pub wait_max: std::time::Duration,
-}
-
-impl View<'_> {
-    pub(crate) fn stands_still(&self) -> bool {
-        self.wait_max < std::time::Duration::MAX
-    }
-}
-
-/// What a schedule wants done, in order, before it is called again.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Step {
-    Order(WorkerId, Order),
-    /// For every worker in session.
-    Broadcast(Order),
-    Enter(Entry),
-    /// The worker failed at something. See [`Fleet::back_off`].
-    BackOff(WorkerId, String),
-    /// Others are racing one of the worker's tasks, so it is backed off too. That happens at the end of
-    /// healthy joins, and so is no incident to tell the user of.
-    Raced(WorkerId),
-    Fail(Failure),
-}
-
-/// A value for each worker, which is the default until it is first changed.
-#[derive(Clone, Debug, Default)]
-struct ByWorker<T> {
-    values: Vec<T>,
-    default: T,
-}
-
-impl<T> ByWorker<T> {
-    fn iter(&self) -> impl Iterator<Item = (WorkerId, &T)> {
-        self.values.iter().enumerate().map(|(index, value)| (WorkerId(index as u32), value))
-    }
-
-    fn iter_mut(&mut self) -> impl Iterator<Item = (WorkerId, &mut T)> {
-        (0..).map(WorkerId).zip(&mut self.values)
-    }
-
-    fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.values.iter_mut()
-    }
-}
-
-impl<T> std::ops::Index<WorkerId> for ByWorker<T> {
-    type Output = T;
-
-    fn index(&self, worker: WorkerId) -> &T {
-        self.values.get(worker.0 as usize).unwrap_or(&self.default)
-    }
-}
-
-impl<T: Default> std::ops::IndexMut<WorkerId> for ByWorker<T> {
-    fn index_mut(&mut self, worker: WorkerId) -> &mut T {
-        let index = worker.0 as usize;
-        if index >= self.values.len() {
-            self.values.resize_with(index + 1, T::default);
-        }
-        &mut self.values[index]
-    }
-}
-
-/// The item with the lowest cost; the first, among equals.
-fn cheapest<T>(items: impl IntoIterator<Item = T>, cost: impl Fn(&T) -> f64) -> Option<T> {
-    let priced = items.into_iter().map(|item| (cost(&item), item));
-    priced.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
-}

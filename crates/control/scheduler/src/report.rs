@@ -7,10 +7,12 @@ use lazyjoin_model::{Cover, Direction, Span, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress, SlowLink};
 
 use crate::assigner::quota;
+use crate::costs::cheapest;
+use crate::interface::View;
 use crate::resources::{CRAWLING, Resource};
 use crate::state::JoinState;
+use crate::store;
 use crate::tasks::OpenTask;
-use crate::{View, store};
 
 const NAMES_MAX: usize = 5;
 
@@ -112,8 +114,7 @@ fn sole_source_warning(worker: WorkerId, join: &JoinState, view: View) -> Option
         (Resource::Disk, "disk"),
         (Resource::Processors, "processors"),
     ];
-    let (_, slowest) =
-        crate::cheapest(named, |&(resource, _)| resources.speed_of(worker, resource))?;
+    let (_, slowest) = cheapest(named, |&(resource, _)| resources.speed_of(worker, resource))?;
     let address = &view.roster[worker].address;
     Some(format!(
         "the join must wait for the slow {slowest} of {address}, since there is no copy of \

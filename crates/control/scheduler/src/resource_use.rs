@@ -7,9 +7,12 @@ use std::time::Duration;
 
 use lazyjoin_model::{Bottleneck, ResourceUse, StoreRates, UplinkUse, WorkerId, WorkerUse};
 
+use crate::by_worker::ByWorker;
+use crate::costs::cheapest;
+use crate::fleet::Fleet;
+use crate::interface::View;
 use crate::report::some_of;
 use crate::resources::{Resource, SLOW};
-use crate::{ByWorker, Fleet, View};
 
 /// A worker is named only once it has been slow for this long, and for this part of the join so far.
 const SLOW_SECONDS_MIN: f64 = 2.0;
@@ -82,7 +85,7 @@ impl ResourceLog {
 
     /// What was the bottleneck for longest.
     pub fn bottleneck(&self) -> Option<Bottleneck> {
-        crate::cheapest(&self.bottleneck_seconds, |(_, seconds)| -**seconds).map(|(&it, _)| it)
+        cheapest(&self.bottleneck_seconds, |(_, seconds)| -**seconds).map(|(&it, _)| it)
     }
 
     /// Means over the join so far.

@@ -16,13 +16,14 @@ use lazyjoin_protocol::session::{
 
 use crate::accepted::AcceptedSegments;
 use crate::assigner::Assigner;
-use crate::racks::{self, twins};
+use crate::interface::{Step, View};
+use crate::measuring::update_forecast;
 use crate::resource_use::ResourceLog;
 use crate::senders::REVIEW_GAP_PER_SPLIT;
 use crate::state::JoinState;
 use crate::stragglers::Stragglers;
 use crate::tasks::{OpenTask, Stage};
-use crate::{Step, View, report};
+use crate::{report, twins, uplinks};
 
 /// A join with many splits and a long way to go gains nothing from a review at every tick.
 const REVIEW_GAP_PART: f64 = 1.0 / 400.0;
@@ -120,11 +121,11 @@ impl Schedule {
         self.announce(view, out);
 
         // Work is taken back by when the join should end, so that is worked out first.
-        self.join.update_forecast(view);
+        update_forecast(&mut self.join, view);
         self.cut_outgrown_tasks(out);
         self.stragglers.review(&mut self.join, view, out);
         self.accepted.review(&mut self.join, view, out);
-        racks::review(&mut self.join, view, out);
+        uplinks::review(&mut self.join, view, out);
         self.review_missing_input(view);
 
         // What was taken back is given out in the same review, so that no link idles for a tick.
@@ -136,7 +137,7 @@ impl Schedule {
             &self.join.shares,
             out,
         );
-        self.join.update_forecast(view);
+        update_forecast(&mut self.join, view);
         self.assigner.assign_all(&mut self.join, view, out);
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{Direction, Policy, WorkerId};
 
-use crate::Fleet;
+use crate::fleet::Fleet;
 use crate::resources::Resources;
 
 /// A small memory is full before any link has been judged, so `weighted` waits this much longer.

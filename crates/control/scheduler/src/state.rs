@@ -3,24 +3,28 @@
 use std::time::Duration;
 
 use lazyjoin_model::{EarlierCuts, JobId, JoinType, Plan, Policy, SegmentId, Sides, WorkerId};
-use lazyjoin_protocol::session::{JobOrder, Order, Task, Twin};
+use lazyjoin_protocol::session::{JobOrder, Order, Task};
 
+use crate::by_worker::ByWorker;
+use crate::copies::Copies;
+use crate::costs::split_bytes;
 use crate::forecast::{Backlog, Forecast};
 use crate::homes::Homes;
+use crate::interface::{Step, View};
 use crate::local_hot::LocalHotSets;
 use crate::passes::Passes;
-use crate::racks::{RackPlacement, twins};
-use crate::ranges::{Offer, Ranges};
-use crate::senders::{Senders, split_bytes};
+use crate::racks::RackPlacement;
+use crate::ranges::Ranges;
+use crate::senders::Senders;
+use crate::shares::Shares;
 use crate::sizes::Sizes;
 use crate::tasks::{OpenTask, Stage, Tasks};
 use crate::unassigned::Unassigned;
-use crate::{ByWorker, Copies, Shares, Step, View};
 
 #[derive(Clone, Debug)]
 pub(crate) struct JoinState {
     pub job: JobId,
-    earlier_cuts: EarlierCuts,
+    pub earlier_cuts: EarlierCuts,
     pub shares: Shares,
     pub sizes: Sizes,
     pub passes: Passes,
@@ -85,57 +89,7 @@ impl JoinState {
         }
     }
 
-    /// Brings the costs of the open tasks up to date with the scan, and the forecast with everything.
-    pub fn update_forecast(&mut self, view: View) {
-        for open in self.tasks.all_mut().filter(|open| open.is_fetching()) {
-            let cost = self.sizes.cost(open.task.cover);
-            self.receivers[open.worker].assigned_bytes += cost - open.cost;
-            open.cost = cost;
-        }
-        self.local_hot = self.local_hot.measured(self, view);
-        self.forecast = Forecast::of(self, view);
-        self.ranges = self.ranges.measured(self, view);
-        for worker in view.fleet.willing() {
-            let is_fetching = self.tasks.of(worker).any(|open| open.unfetched_bytes() > 0.0);
-            self.copies.set_fetching(worker, is_fetching);
-        }
-        self.local_hot.behind(self).into_iter().for_each(|it| self.local_hot.open_to_all(it));
-    }
-
-    /// Gives the worker a new task, and a partner its twin if that would spare the rack uplinks.
-    pub fn issue(
-        &mut self,
-        worker: WorkerId,
-        (cover, slice): Offer,
-        view: View,
-        out: &mut Vec<Step>,
-    ) {
-        let cover = self.earlier_cuts.confine(cover);
-        self.local_hot.note_assigned(cover, self.sizes.cost(cover));
-        let id = self.new_id();
-        // Twins pull their own rows, which only a local hot set can afford in place of a slice.
-        let twin = twins::choose_worker(worker, cover, self, view)
-            .filter(|_| slice.is_none() || self.local_hot.is_local(worker, cover))
-            .map(|worker| Twin { id: self.new_id(), worker });
-        let task = Task {
-            id,
-            cover,
-            bytes: self.sizes.task_bytes(cover) as u64,
-            result_rows_max: self.sizes.result_rows_max(cover, self.forecast.task_bytes),
-            prefers_own_rack: self.senders.scans_everywhere(),
-            twin,
-            slice: slice.filter(|_| twin.is_none()),
-        };
-        let second =
-            twin.map(|it| (it.worker, Task { id: it.id, twin: Some(Twin { id, worker }), ..task }));
-        for (worker, task) in [(worker, task)].into_iter().chain(second) {
-            self.open_task(worker, task, view);
-            self.receivers[worker].is_ready = false;
-            self.order(worker, JobOrder::Task(task), out);
-        }
-    }
-
-    fn new_id(&mut self) -> SegmentId {
+    pub fn new_id(&mut self) -> SegmentId {
         self.next_serial += 1;
         SegmentId { job: self.job, serial: self.next_serial - 1 }
     }

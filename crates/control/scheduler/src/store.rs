@@ -1,16 +1,12 @@
 //! What object storage means for the size of tasks, and for the time that is left.
 
-use lazyjoin_model::{MIB, Redundancy};
+use lazyjoin_model::Redundancy;
 use lazyjoin_protocol::session::Capacity;
 
-use crate::View;
+use crate::costs::{UPLOADED_TASK_BYTES_MAX, first_task_bytes};
+use crate::interface::View;
 use crate::state::JoinState;
 
-/// Its segment is large enough to be published as it is, even if that comes out half as large.
-const TASK_BYTES_MAX: f64 = (64 * MIB) as f64;
-/// With fewer, a slow link or a lost worker would hold too much of the join.
-const TASKS_PER_WORKER_MIN: f64 = 16.0;
-const TASKS_PER_THREAD_MIN: f64 = 3.0;
 /// Towards the end they shrink, so that all workers end together.
 const TASKS_LEFT_MIN: f64 = 4.0;
 const LAST_TASK_PART: f64 = 1.0 / 8.0;
@@ -25,15 +21,9 @@ pub(crate) fn task_bytes(bytes_left: f64, capacity: Capacity, join: &JoinState, 
     }
     let tasks_left_min = TASKS_LEFT_MIN.max(capacity.scans.into());
     let share_bytes = join.forecast.input_bytes / view.roster.staying().count().max(1) as f64;
-    let largest =
-        first_task_bytes(share_bytes, capacity.scans).min(TASK_BYTES_MAX / join.result_ratio());
+    let largest = first_task_bytes(share_bytes, capacity.scans)
+        .min(UPLOADED_TASK_BYTES_MAX / join.result_ratio());
     (bytes_left / tasks_left_min).clamp(largest * LAST_TASK_PART, largest)
-}
-
-/// That size at the start of a join whose result is no larger than its input.
-pub(crate) fn first_task_bytes(share_bytes: f64, threads: u32) -> f64 {
-    let tasks = TASKS_PER_WORKER_MIN.max(TASKS_PER_THREAD_MIN * f64::from(threads));
-    (share_bytes / tasks).min(TASK_BYTES_MAX)
 }
 
 /// How long the store needs for what is left, at the rates that it has lately given. It is infinite while

@@ -11,16 +11,15 @@ use std::time::Duration;
 use lazyjoin_model::{Cover, Direction, SegmentId, WorkerId};
 use lazyjoin_protocol::session::Computation;
 
+use crate::by_worker::ByWorker;
 use crate::copies::Attempt;
-use crate::fleet::STUCK_AFTER;
+use crate::fleet::{OVERDUE_MIN, STUCK_AFTER};
 use crate::forecast::{Backlog, Forecast, GAIN_MIN_SECONDS};
+use crate::interface::{Step, View};
 use crate::resources::{CRAWLING, Resource, SLOW};
 use crate::state::JoinState;
 use crate::tasks::{OpenTask, Stage};
-use crate::{ByWorker, Step, View};
 
-/// No work is raced sooner than this.
-pub(crate) const OVERDUE_MIN: Duration = Duration::from_secs(1);
 /// Each timeout makes the next this much longer, so that work which is just long does get done.
 const TIMEOUT_GROWTH: f64 = 1.3;
 const TIMEOUTS_COUNTED_MAX: i32 = 30;

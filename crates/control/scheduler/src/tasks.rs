@@ -12,7 +12,7 @@ use std::time::Duration;
 use lazyjoin_model::{Cover, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Task, Written};
 
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 use crate::unassigned::Unassigned;
 
 #[derive(Clone, Debug)]

@@ -5,7 +5,7 @@
 
 use lazyjoin_model::{Cover, Plan, Region, Side, Span};
 
-use crate::local_hot::{cut_side, local_hot_covers};
+use crate::cells::{cut_side, local_hot_covers};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Unassigned {

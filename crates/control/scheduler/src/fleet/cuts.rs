@@ -10,7 +10,7 @@ use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::session::Flow;
 
 use super::{STUCK_AFTER, SUSPECTED_AFTER};
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cuts {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lazyjoin_model::{KeptKey, Part, WorkerId};
 
 use super::Fleet;
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 /// It is bounded by the workers' own lists, which it mirrors.
 #[derive(Clone, Debug, Default)]

@@ -18,7 +18,7 @@ use lazyjoin_protocol::session::{
 use self::cuts::Cuts;
 use self::hung_work::Threads;
 use self::kept::Kept;
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 use crate::resources::{QueueDelayMeter, Resources};
 
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
@@ -35,6 +35,8 @@ pub(crate) const SUSPECTED_AFTER: Duration = Duration::from_secs(4);
 /// Work that has not advanced at all for this long is stuck. A step of a scan or a join is only
 /// milliseconds of work, but may have to wait for the disk.
 pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(15);
+/// No work is raced sooner than this.
+pub(crate) const OVERDUE_MIN: Duration = Duration::from_secs(1);
 /// A slow worker keeps its work for this part of the time that doing it again would take. Without
 /// that, links that were slow for moments cost 6% at full size (`journal/slow-senders.md`).
 const GRACE_PART: f64 = 0.03;

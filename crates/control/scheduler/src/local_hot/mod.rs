@@ -9,11 +9,16 @@
 #[cfg(test)]
 pub(crate) mod tests;
 
-use lazyjoin_model::{Cover, Direction, Plan, Side, Span, WorkerId};
+use lazyjoin_model::{Cover, Plan, Side, WorkerId};
 
-use crate::resources::{CRAWLING, MARGIN};
-use crate::state::JoinState;
-use crate::{ByWorker, View};
+use crate::by_worker::ByWorker;
+use crate::cells::{cut_side, local_hot_covers};
+use crate::forecast::{Backlog, Forecast};
+use crate::interface::View;
+use crate::resources::MARGIN;
+use crate::senders::Senders;
+use crate::sizes::Sizes;
+use crate::tasks::Tasks;
 
 /// With fewer of its splits still assigned to it, a worker would mostly be pulling them back.
 const OWN_SPLITS_PART_MIN: f64 = 0.7;
@@ -61,24 +66,27 @@ impl LocalHotSets {
     }
 
     /// Works out afresh what is left of each set, and whether its owner is still the one to join it.
-    pub fn measured(&self, join: &JoinState, view: View) -> LocalHotSets {
+    pub fn measured(
+        &self,
+        tasks: &Tasks,
+        sizes: &Sizes,
+        senders: &Senders,
+        is_able: impl Fn(WorkerId) -> bool,
+        view: View,
+    ) -> LocalHotSets {
         let mut new = LocalHotSets { open: Vec::new(), ..self.clone() };
         for (at, set) in new.sets.iter_mut().enumerate() {
-            let free_cells: u128 =
-                join.tasks.unassigned().within(set.cover).map(Cover::cells).sum();
+            let free_cells: u128 = tasks.unassigned().within(set.cover).map(Cover::cells).sum();
             // The floor tells a set with no rows from one that has been assigned.
-            let bytes = if free_cells > 0 { join.sizes.cost(set.cover).max(1.0) } else { 0.0 };
+            let bytes = if free_cells > 0 { sizes.cost(set.cover).max(1.0) } else { 0.0 };
             set.unassigned_bytes = free_cells as f64 * (bytes / set.cover.cells() as f64);
             set.pulled_bytes = 0.0;
             let splits = view.ledger.extent().splits_read(set.cover, self.side);
-            set.own_part = join.senders.part_assigned(set.owner, self.side, splits);
-            set.is_kept = join.takes_work(set.owner, view)
-                && !join.receivers[set.owner].is_cut_off
-                && join.shares.speed(view.fleet, set.owner, Direction::Outbound) >= CRAWLING
-                && set.own_part >= OWN_SPLITS_PART_MIN;
+            set.own_part = senders.part_assigned(set.owner, self.side, splits);
+            set.is_kept = is_able(set.owner) && set.own_part >= OWN_SPLITS_PART_MIN;
             new.open.extend((!set.is_kept && set.unassigned_bytes > 0.0).then_some(at));
         }
-        for open in join.tasks.counted() {
+        for open in tasks.counted() {
             if let Some(set) = new.first_overlapping(open.task.cover) {
                 set.pulled_bytes += open.unfetched_bytes();
             }
@@ -88,14 +96,13 @@ impl LocalHotSets {
 
     /// The position of each kept set that would end well after the rest of the join. To move a set costs
     /// the shuffle that it was meant to save, so a small delay is borne.
-    pub fn behind(&self, join: &JoinState) -> Vec<usize> {
-        let forecast = &join.forecast;
+    pub fn behind(&self, forecast: &Forecast, backlog: impl Fn(WorkerId) -> Backlog) -> Vec<usize> {
         let deadline =
             forecast.seconds_left / MARGIN + 2.0 * forecast.seconds_to_redo(forecast.task_bytes);
         let is_behind = |set: &Set| {
             set.is_kept
                 && set.unassigned_bytes > 0.0
-                && forecast.seconds_for(set.owner, join.backlog(set.owner)) > deadline
+                && forecast.seconds_for(set.owner, backlog(set.owner)) > deadline
         };
         (0..self.sets.len()).filter(|&at| is_behind(&self.sets[at])).collect()
     }
@@ -171,21 +178,4 @@ impl Set {
     fn owed_bytes(&self) -> f64 {
         (self.pulled_bytes + if self.is_kept { 0.0 } else { self.unassigned_bytes }) * self.own_part
     }
-}
-
-/// The side along whose splits the groups and the local hot sets lie.
-pub(crate) fn cut_side(plan: &Plan) -> Side {
-    let of_sets = plan.local_hot_sets.as_ref().map_or(Side::Left, |sets| sets.side);
-    plan.groups.as_ref().map_or(of_sets, |groups| groups.side)
-}
-
-/// Each set with its owner, in the order of their splits. The last one also has the unmatched slot.
-pub(crate) fn local_hot_covers(plan: &Plan) -> impl Iterator<Item = (WorkerId, Cover)> {
-    let (partitions, extent, side) = (plan.partitioning.local_hot(), plan.extent(), cut_side(plan));
-    plan.local_hot_sets.iter().flat_map(|sets| &sets.owners).map(move |&(owner, splits)| {
-        let mut cover = Cover { partitions, ..extent.whole() };
-        let unmatched_slot = u32::from(splits.end == extent.splits[side]);
-        cover.splits[side] = Span::new(splits.start, splits.end + unmatched_slot);
-        (owner, cover)
-    })
 }

@@ -11,14 +11,12 @@ use std::time::Duration;
 use lazyjoin_model::{Cover, Extent, JoinType, Span};
 
 use self::size::PassSize;
-use crate::View;
+use crate::costs::RUN_BYTES_PER_INPUT_BYTE;
+use crate::interface::View;
 use crate::senders::{Scope, Senders};
 use crate::sizes::Sizes;
 use crate::tasks::{OpenTask, Tasks};
 
-/// Runs are this much larger than the Parquet that they come from, with a margin for a sender that
-/// takes on more than its share. If they prove larger still, the pass is halved.
-pub(crate) const RUN_BYTES_PER_INPUT_BYTE: f64 = 2.0;
 /// That margin, in even shares.
 const SHARES_ALLOWED_FOR: f64 = 1.4;
 /// Going on from pass to pass counts as progress only this often with no segment accepted.

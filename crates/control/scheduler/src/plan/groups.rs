@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use lazyjoin_model::{Groups, PartitionField, Side, Span, Split, TableFile, WorkerId};
 
 use super::{Draft, task_bytes};
-use crate::senders::split_bytes;
-use crate::store::first_task_bytes;
+use crate::costs::{first_task_bytes, split_bytes};
 
 /// A cut that is optional must leave tasks, and so files, of at least this part of the ordinary size.
 pub(crate) const TASK_PART_MIN: f64 = 1.0 / 8.0;

@@ -19,10 +19,12 @@ use self::groups::Cut;
 pub(crate) use self::groups::TASK_PART_MIN;
 pub use self::sieve::Survey;
 use self::steps::StepNeeds;
-use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
-use crate::racks::is_worth_cutting;
-use crate::senders::{FewWorkers, split_bytes};
-use crate::{ByWorker, Fleet, cheapest};
+use crate::by_worker::ByWorker;
+use crate::costs::{
+    PULL_OVERHEAD_BYTES, RUN_BYTES_PER_INPUT_BYTE, cheapest, is_worth_cutting, split_bytes,
+};
+use crate::fleet::Fleet;
+use crate::senders::FewWorkers;
 
 /// Enough that scanning can be shared out evenly, and few enough that runs are large.
 const SPLITS_PER_SCANNER: u64 = 16;
@@ -42,8 +44,6 @@ const TASKS_PER_WORKER_AMPLE: u64 = 20;
 /// Below this, a pull is mostly overhead, which is worse than a coarse end.
 const PULL_BYTES_LEAST: u64 = 4 * KIB;
 const TASKS_PER_WORKER_FEWEST: u64 = 3;
-/// What a pull costs a link however few rows it has, with its part of a connection.
-pub(crate) const PULL_OVERHEAD_BYTES: f64 = KIB as f64;
 const TASK_BYTES_MIN: u64 = 256 * KIB;
 /// A partition costs something for each column, in its blocks and in the result, however few rows it has. So
 /// a table of thousands of columns gets fewer. The size of a schema stands for their number.

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use lazyjoin_model::{KeySample, Side, Sides, Sieve, WorkerId};
 use lazyjoin_protocol::session::{NarrowKeys, Scan};
 
-use super::{Draft, PULL_OVERHEAD_BYTES, TASKS_PER_WORKER_MIN};
+use super::{Draft, TASKS_PER_WORKER_MIN};
+use crate::costs::PULL_OVERHEAD_BYTES;
 
 /// With fewer, a survey takes as long as the sieve could save.
 const BIG_ROWS_MIN: u64 = 1 << 20;

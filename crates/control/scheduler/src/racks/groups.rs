@@ -10,12 +10,14 @@
 
 use lazyjoin_model::{Cover, Plan, RackId, Racks, Side, Span, WorkerId};
 
-use crate::View;
-use crate::senders::split_bytes;
-use crate::state::JoinState;
+use crate::costs::{is_worth_cutting, split_bytes};
+use crate::forecast::Forecast;
+use crate::interface::View;
+use crate::sizes::Sizes;
+use crate::tasks::Tasks;
 
 #[derive(Clone, Debug)]
-pub(super) struct Groups {
+pub(crate) struct Groups {
     racks: Racks,
     big_side: Side,
     /// In the order of their splits. The last one also has the unmatched slot.
@@ -28,12 +30,6 @@ pub(super) struct Groups {
 struct Group {
     splits: Span,
     racks: Vec<RackId>,
-}
-
-/// Whether to cut work into so many groups. The repeats cross the uplinks in place of the big
-/// side, and also make the result larger, so they count twice.
-pub(crate) fn is_worth_cutting(groups: usize, repeated_bytes: f64, big_bytes: f64) -> bool {
-    2.0 * groups.saturating_sub(1) as f64 * repeated_bytes < big_bytes
 }
 
 impl Groups {
@@ -63,27 +59,39 @@ impl Groups {
 
     /// The cells of `cover` in one group that the worker's rack holds, if it is worth cutting so.
     /// It takes the group that is furthest behind, since senders read ahead in partition order.
-    pub fn narrow(&self, worker: WorkerId, cover: Cover, join: &JoinState) -> Option<Cover> {
+    pub fn narrow(
+        &self,
+        worker: WorkerId,
+        cover: Cover,
+        sizes: &Sizes,
+        tasks: &Tasks,
+        forecast: &Forecast,
+    ) -> Option<Cover> {
         let (groups, rack) = (self.overlapping(cover), self.racks.of(worker)?);
-        let small_bytes = join.sizes.side_bytes(cover, self.big_side.other());
-        let big_bytes = join.sizes.side_bytes(cover, self.big_side);
-        if !is_worth_cutting(groups.len(), small_bytes + join.forecast.overhead_bytes, big_bytes) {
+        let small_bytes = sizes.side_bytes(cover, self.big_side.other());
+        let big_bytes = sizes.side_bytes(cover, self.big_side);
+        if !is_worth_cutting(groups.len(), small_bytes + forecast.overhead_bytes, big_bytes) {
             return None;
         }
         let held = groups.iter().filter(|group| group.racks.contains(&rack)).filter_map(|group| {
             let mut piece = cover;
             piece.splits[self.big_side] = cover.splits[self.big_side].intersect(group.splits);
-            Some((join.tasks.unassigned().within(piece).next()?.partitions.start, piece))
+            Some((tasks.unassigned().within(piece).next()?.partitions.start, piece))
         });
         held.min().map(|(_, piece)| piece)
     }
 
     /// For each worker, the part of a task over `cover` that it would pull across uplinks if every
     /// holder had scanned its files.
-    pub fn crossing_part(&self, cover: Cover, join: &JoinState) -> impl Fn(WorkerId) -> f64 {
+    pub fn crossing_part(
+        &self,
+        cover: Cover,
+        sizes: &Sizes,
+        scans_everywhere: bool,
+    ) -> impl Fn(WorkerId) -> f64 {
         let small_part =
-            join.sizes.side_bytes(cover, self.big_side.other()) / join.sizes.bytes(cover).max(1.0);
-        let (groups, scans_everywhere) = (self.overlapping(cover), join.senders.scans_everywhere());
+            sizes.side_bytes(cover, self.big_side.other()) / sizes.bytes(cover).max(1.0);
+        let groups = self.overlapping(cover);
         move |worker| {
             let Some(rack) = self.racks.of(worker).filter(|_| scans_everywhere) else { return 1.0 };
             let far = 1.0 - self.held_parts.get(rack.0 as usize).unwrap_or(&0.0);

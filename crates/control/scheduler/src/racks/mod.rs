@@ -1,41 +1,25 @@
-//! Spends idle processors to send less across rack uplinks, once those have been found scarce.
-//!
-//! A join begins as on a flat network. If most uplinks then stay full, it takes up three measures,
-//! each where its arithmetic says that it pays:
-//!
-//! 1. **Every holder scans its files**, so a task can pull a split from a holder in its own rack.
-//! 2. **Twin tasks.** A cover is joined twice, in two racks, if pulling its rows there sends less
-//!    across than copying its segment would. See [`twins`].
-//! 3. **Tasks follow the holders.** A task takes only splits that are held in the same two racks,
-//!    and its twins run in those. Then only the small table's rows cross. See [`groups`].
-//!
-//! All of this is placement. The ledger sees ordinary segments with two ordinary copies.
+//! What one join knows of the racks and their uplinks. [`crate::uplinks`] and [`crate::twins`] act on it.
 
 mod groups;
-pub(crate) mod twins;
 
 use std::time::Duration;
 
-use lazyjoin_model::{Bottleneck, Cover, JoinType, Plan, WorkerId};
+use lazyjoin_model::{JoinType, Plan};
 
 use self::groups::Groups;
-pub(crate) use self::groups::is_worth_cutting;
-use crate::resources::MARGIN;
-use crate::state::JoinState;
-use crate::tasks::OpenTask;
-use crate::{Step, View};
+use crate::interface::View;
 
 /// Whether, and how, one join is sparing the uplinks.
 #[derive(Clone, Debug)]
 pub(crate) struct RackPlacement {
-    groups: Groups,
+    pub groups: Groups,
     /// Whether a task may take only some of the big table's splits without needing the keys of all.
-    can_cut_big_side: bool,
-    full_since: Option<Duration>,
+    pub can_cut_big_side: bool,
+    pub full_since: Option<Duration>,
     /// It stays set, since the measures themselves may leave the uplinks with room to spare.
-    are_uplinks_scarce: bool,
+    pub are_uplinks_scarce: bool,
     pub may_have_twins: bool,
-    results: twins::Results,
+    pub results: Results,
 }
 
 impl RackPlacement {
@@ -47,60 +31,30 @@ impl RackPlacement {
             full_since: None,
             are_uplinks_scarce: false,
             may_have_twins: true,
-            results: twins::Results::default(),
+            results: Results::default(),
         }
     }
 }
 
-/// Decides whether the uplinks are scarce, and looks again at the segments that wait for a twin.
-pub(crate) fn review(join: &mut JoinState, view: View, out: &mut Vec<Step>) {
-    let (now, racks) = (view.fleet.now(), &mut join.racks);
-    let since = racks.full_since.or(Some(now));
-    racks.full_since = since.filter(|_| view.fleet.resources().are_uplinks_full());
-    let is_lasting = racks.full_since.is_some_and(|since| now - since >= view.fleet.round() * 2);
-    if is_lasting && !racks.are_uplinks_scarce && !join.shares.are_fixed() {
-        tracing::info!(job = %join.job, "rack uplinks are scarce, so the join will spare them");
-        racks.are_uplinks_scarce = true;
-        if join.passes.cover() == view.ledger.extent().whole() {
-            join.senders.begin_scanning_everywhere(view);
-        }
-        // Much of a share is opened during the scan. What has hardly begun is better issued again.
-        if can_join_twice(join, view) || join.senders.scans_everywhere() {
-            let has_hardly_begun =
-                |_: &_, open: &OpenTask| open.unfetched_bytes() > open.cost * MARGIN;
-            join.revoke_all(has_hardly_begun, "it would not spare the uplinks", out);
-        }
+/// What this join's segments have shown so far.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Results {
+    pub block_bytes: f64,
+    pub segment_bytes: f64,
+    /// How many pairs of twins came out the same, and how many did not.
+    pub alike: u64,
+    pub unlike: u64,
+}
+
+impl Results {
+    /// Twins that differ have sent their rows for nothing, so a join in which that is common stops
+    /// making them. The first few are forgiven, since the largest partitions go first.
+    pub fn are_twins_alike(&self) -> bool {
+        self.unlike < 16 + self.alike / 4
     }
-    twins::review(join, view, out);
-}
 
-/// Whether there are processors and disks to spare for joining things twice. While uplinks are full
-/// there must be, however busy those are.
-fn can_join_twice(join: &JoinState, view: View) -> bool {
-    let resources = view.fleet.resources();
-    join.racks.are_uplinks_scarce
-        && view.ledger.redundancy().is_across_racks()
-        && (resources.are_uplinks_full()
-            || !matches!(resources.bottleneck(), Bottleneck::Processors | Bottleneck::Disks))
-        && join.racks.may_have_twins
-        && join.racks.results.are_twins_alike()
-}
-
-/// The part of `cover` from which the worker's next task should be cut: that of one group of
-/// splits, if twins in that group's racks would send much less across than twins over all of it.
-pub(crate) fn narrow(worker: WorkerId, cover: Cover, join: &JoinState, view: View) -> Cover {
-    let is_possible = join.racks.can_cut_big_side
-        && join.senders.scans_everywhere()
-        && can_join_twice(join, view);
-    is_possible.then(|| join.racks.groups.narrow(worker, cover, join)).flatten().unwrap_or(cover)
-}
-
-/// Whether the worker's local hot set should wait, while the shuffle keeps the uplinks busy. Its
-/// twins can do without them only once the second holders have scanned it, and those are about as
-/// far with their scans as this worker is with its own.
-pub(crate) fn awaits_second_scans(worker: WorkerId, join: &JoinState, view: View) -> bool {
-    join.senders.scans_everywhere()
-        && can_join_twice(join, view)
-        && !join.senders.has_scanned_all(worker)
-        && join.tasks.unassigned().shuffled_within(join.sizes.shuffled()).next().is_some()
+    /// A segment's size over that of its blocks. Until a task has ended they are taken to be equal.
+    pub fn growth(&self) -> f64 {
+        (self.segment_bytes + 1.0) / (self.block_bytes + 1.0)
+    }
 }

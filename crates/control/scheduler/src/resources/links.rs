@@ -14,7 +14,7 @@ use super::outdated::Outdated;
 use super::overload::{self, Overloads};
 use super::queue_delay::QueueDelay;
 use super::{BACKLOG_FLOWS, CRAWLING, DECAY, FLOWS_PER_LINK, MARGIN, SLOW, rank};
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 pub(super) const QUEUED_SECONDS_MIN: f64 = 0.003;
 /// The flows that wait for a full link have a packet each in its queue. A delay that is too short for

@@ -11,7 +11,7 @@ use lazyjoin_protocol::session::Usage;
 
 use super::estimate::{Estimate, Load};
 use super::{DECAY, MARGIN, Smoothed, rank};
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LocalResource {

@@ -34,6 +34,8 @@ use std::time::Duration;
 use lazyjoin_model::{Bottleneck, Direction, StoreRates, WorkerId};
 use lazyjoin_protocol::session::{Flow, Heartbeat, Usage};
 
+use crate::costs::cheapest;
+
 use links::{Links, Path, Sample};
 use local::LocalResource;
 pub(crate) use queue_delay::{QueueDelay, QueueDelayMeter};
@@ -182,7 +184,7 @@ impl Resources {
 
     /// The kind of resource that most of the cluster has lately been waiting for.
     pub fn bottleneck(&self) -> Bottleneck {
-        let longest = crate::cheapest(&self.bottlenecks, |(_, part)| -part.0);
+        let longest = cheapest(&self.bottlenecks, |(_, part)| -part.0);
         longest.map_or(Bottleneck::Links, |(&kind, _)| kind)
     }
 

@@ -12,7 +12,7 @@ use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, WorkerId};
 use super::CRAWLING;
 use super::estimate::Load;
 use super::links::{Baseline, Sample, UNQUEUED_WEIGHT};
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 /// Below this rate, the few packets that keep a link full are a long wait for what comes behind.
 const THIN_BELOW_BYTES_PER_SECOND: f64 = 1e6;

@@ -9,7 +9,7 @@ use lazyjoin_protocol::session::{Flow, Heartbeat};
 use super::links::QUEUED_SECONDS_MIN;
 use super::queue_delay::QueueDelay;
 use super::{MARGIN, Smoothed, rank};
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 /// A rate is that of about so much of each worker's waiting, since one part can take seconds.
 const RATE_SECONDS: f64 = 10.0;

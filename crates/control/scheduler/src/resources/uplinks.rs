@@ -9,7 +9,7 @@ use lazyjoin_model::{Direction, WorkerId};
 use super::Smoothed;
 use super::estimate::{Estimate, Load};
 use super::links::Sample;
-use crate::ByWorker;
+use crate::by_worker::ByWorker;
 
 /// An uplink is full when a flow across it gets less than this part of what one inside a rack gets.
 const FULL_BELOW: f64 = 0.5;

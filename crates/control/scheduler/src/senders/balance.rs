@@ -7,10 +7,12 @@ use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, Location, WorkerId, W
 use lazyjoin_protocol::session::Computation;
 
 use super::{Senders, SplitState};
-use crate::fleet::STUCK_AFTER;
+use crate::by_worker::ByWorker;
+use crate::costs::cheapest;
+use crate::fleet::{OVERDUE_MIN, STUCK_AFTER};
+use crate::interface::{Step, View};
 use crate::resources::{CRAWLING, MARGIN, SLOW};
-use crate::stragglers::OVERDUE_MIN;
-use crate::{ByWorker, Shares, Step, View, cheapest};
+use crate::shares::Shares;
 
 /// A split is taken from its owner only while this part of the owner's load is yet to be scanned,
 /// or so many times the part that all workers have left. Few are then holding up many.

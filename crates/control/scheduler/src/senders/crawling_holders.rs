@@ -13,10 +13,12 @@ use lazyjoin_model::{
 
 use super::Senders;
 use super::temporary_replicas::{Purpose, Stage, Try};
+use crate::by_worker::ByWorker;
+use crate::costs::PULL_OVERHEAD_BYTES;
 use crate::forecast::Forecast;
-use crate::plan::PULL_OVERHEAD_BYTES;
+use crate::interface::{Step, View};
 use crate::resources::CRAWLING;
-use crate::{ByWorker, Shares, Step, View};
+use crate::shares::Shares;
 
 const TRIES_MAX: usize = 8;
 

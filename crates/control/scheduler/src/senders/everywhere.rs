@@ -4,9 +4,10 @@
 use lazyjoin_model::{Direction, Location};
 
 use super::Senders;
-use crate::passes::RUN_BYTES_PER_INPUT_BYTE;
+use crate::by_worker::ByWorker;
+use crate::costs::RUN_BYTES_PER_INPUT_BYTE;
+use crate::interface::{Step, View};
 use crate::resources::{MARGIN, SLOW};
-use crate::{ByWorker, Step, View};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Scanners {

@@ -10,7 +10,8 @@ use lazyjoin_model::{Direction, Location, SegmentId, SplitId, WorkerId};
 
 use super::temporary_replicas::{Purpose, Stage, Try};
 use super::{Senders, SplitState};
-use crate::{ByWorker, Step, View};
+use crate::by_worker::ByWorker;
+use crate::interface::{Step, View};
 
 /// With more, every replica would arrive late, and no scan could begin.
 const SENT_AT_ONCE: u32 = 4;

@@ -7,7 +7,7 @@ use lazyjoin_model::WorkerId;
 use lazyjoin_protocol::session::Computation;
 
 use super::Senders;
-use crate::{Step, View};
+use crate::interface::{Step, View};
 
 impl Senders {
     pub(super) fn is_jammed(&self, worker: WorkerId, view: View) -> bool {

@@ -30,7 +30,10 @@ use smallvec::SmallVec;
 use self::everywhere::Scanners;
 pub(crate) use self::scope::Scope;
 use self::temporary_replicas::{FileId, TemporaryReplica};
-use crate::{ByWorker, Shares, Step, View};
+use crate::by_worker::ByWorker;
+use crate::costs::split_bytes;
+use crate::interface::{Step, View};
+use crate::shares::Shares;
 
 /// Reviews are so far apart for each split. That spaces them out only in a join of many minutes.
 pub(crate) const REVIEW_GAP_PER_SPLIT: Duration = Duration::from_micros(15);
@@ -564,8 +567,4 @@ impl SplitState {
     fn is_begun_by(&self, worker: WorkerId) -> bool {
         self.scanned_by.contains(&worker) || self.scans.iter().any(|scan| scan.0 == worker)
     }
-}
-
-pub(crate) fn split_bytes(table: &Table, split: Split) -> u64 {
-    (table.files[split.file as usize].stats.bytes / u64::from(split.part.count)).max(1)
 }

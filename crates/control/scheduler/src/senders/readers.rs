@@ -8,7 +8,7 @@
 use lazyjoin_model::{Location, WorkerId};
 
 use super::Senders;
-use crate::View;
+use crate::interface::View;
 
 /// One more than a stored file has holders, so that two slow links rarely meet.
 const READERS: usize = 3;

@@ -4,7 +4,7 @@ use lazyjoin_model::{Cover, Extent, JoinType, Sides, Span, SplitId, WorkerId};
 use lazyjoin_protocol::session::{JobOrder, Order};
 
 use super::Senders;
-use crate::Step;
+use crate::interface::Step;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Scope {

@@ -7,8 +7,10 @@ use lazyjoin_model::{Direction, KIB, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{JobOrder, Order, Sources};
 
 use super::{Senders, SplitState};
+use crate::by_worker::ByWorker;
+use crate::interface::{Step, View};
 use crate::resources::{CRAWLING, SLOW};
-use crate::{ByWorker, Shares, Step, View};
+use crate::shares::Shares;
 
 impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {

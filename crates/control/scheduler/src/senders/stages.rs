@@ -2,10 +2,12 @@
 
 use lazyjoin_model::{Direction, Plan, Side, StageKind, StagePlan, WorkerId};
 
-use super::{Senders, SplitState, split_bytes};
+use super::{Senders, SplitState};
+use crate::by_worker::ByWorker;
+use crate::costs::{cheapest, split_bytes};
 use crate::homes::Homes;
+use crate::interface::View;
 use crate::resources::{CRAWLING, Resource};
-use crate::{ByWorker, View, cheapest};
 
 /// A strike reads one column of a file, which takes less time than an order does on a busy link.
 const STRIKES_AHEAD: u32 = 16;

@@ -11,7 +11,8 @@ use lazyjoin_model::{Location, SegmentId, Side, SplitId, WorkerId, WorkerState};
 use lazyjoin_protocol::session::Order;
 
 use super::{Senders, SplitState};
-use crate::{ByWorker, Step, View};
+use crate::by_worker::ByWorker;
+use crate::interface::{Step, View};
 
 /// A file's table, and its position in that.
 pub(super) type FileId = (Side, u32);

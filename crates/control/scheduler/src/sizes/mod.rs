@@ -88,7 +88,7 @@ impl Sizes {
         let bytes_per_row = (bytes / rows.max(1) as f64).max(1.0);
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.local_hot()];
         let (extent, (hot, written_cost, written_bytes)) = (plan.extent(), Default::default());
-        let groups = GroupSizes::new(plan, &split_bytes[crate::local_hot::cut_side(plan)]);
+        let groups = GroupSizes::new(plan, &split_bytes[crate::cells::cut_side(plan)]);
         let is_even = plan.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Tally);
         Sizes {
             extent,
@@ -359,7 +359,7 @@ impl Sizes {
     fn halve(&self, mut cover: Cover) -> Option<Cover> {
         let cuttable = |&side: &Side| self.extent.splits_read(cover, side).len() > 1;
         let sides = Side::BOTH.into_iter().filter(cuttable).filter(|&side| !self.uncut[side]);
-        let side = crate::cheapest(sides, |&side| -self.side_bytes(cover, side))?;
+        let side = cheapest(sides, |&side| -self.side_bytes(cover, side))?;
         cover.splits[side].start += self.extent.splits_read(cover, side).len() / 2;
         Some(cover)
     }

@@ -13,37 +13,26 @@
 //! So a second copy still counts only once its holder has reported a synced file with the segment's
 //! checksum, and a twin that goes wrong costs only time.
 
-use lazyjoin_model::{Cover, SegmentId, WorkerId};
+use lazyjoin_model::{Bottleneck, Cover, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Computation, Written};
 
-use super::can_join_twice;
-use crate::assigner::fit;
+use crate::costs::cheapest;
+use crate::interface::{Step, View};
 use crate::resources::CRAWLING;
+use crate::room::fit;
 use crate::state::JoinState;
 use crate::tasks::{OpenTask, Stage};
-use crate::{Step, View, cheapest};
 
-/// What this join's segments have shown so far.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Results {
-    block_bytes: f64,
-    segment_bytes: f64,
-    /// How many pairs of twins came out the same, and how many did not.
-    alike: u64,
-    unlike: u64,
-}
-
-impl Results {
-    /// Twins that differ have sent their rows for nothing, so a join in which that is common stops
-    /// making them. The first few are forgiven, since the largest partitions go first.
-    pub fn are_twins_alike(&self) -> bool {
-        self.unlike < 16 + self.alike / 4
-    }
-
-    /// A segment's size over that of its blocks. Until a task has ended they are taken to be equal.
-    fn growth(&self) -> f64 {
-        (self.segment_bytes + 1.0) / (self.block_bytes + 1.0)
-    }
+/// Whether there are processors and disks to spare for joining things twice. While uplinks are full
+/// there must be, however busy those are.
+pub(crate) fn can_join_twice(join: &JoinState, view: View) -> bool {
+    let resources = view.fleet.resources();
+    join.racks.are_uplinks_scarce
+        && view.ledger.redundancy().is_across_racks()
+        && (resources.are_uplinks_full()
+            || !matches!(resources.bottleneck(), Bottleneck::Processors | Bottleneck::Disks))
+        && join.racks.may_have_twins
+        && join.racks.results.are_twins_alike()
 }
 
 /// The worker that should join `cover` as well as `first`, if that sends less across the uplinks
@@ -60,7 +49,7 @@ pub(crate) fn choose_worker(
     let partners = join.copies.partners(view.ledger.redundancy(), view.roster).of(first);
     let (partners, join) = (Vec::from_iter(partners), &*join);
     let (groups, growth) = (&join.racks.groups, join.racks.results.growth());
-    let crossing_part = groups.crossing_part(cover, join);
+    let crossing_part = groups.crossing_part(cover, &join.sizes, join.senders.scans_everywhere());
     // The size of a join's memory decides where its row groups end.
     let memory = |worker| view.fleet.capacity(worker).map(|it| it.join_memory_bytes);
     let is_suitable = |&worker: &WorkerId| {
@@ -85,7 +74,7 @@ pub(crate) fn note_written(join: &mut JoinState, written: &Written) {
     join.racks.results.segment_bytes += written.stats.bytes as f64;
 }
 
-pub(super) fn review(join: &mut JoinState, view: View, out: &mut Vec<Step>) {
+pub(crate) fn review(join: &mut JoinState, view: View, out: &mut Vec<Step>) {
     let is_waiting = |open: &&OpenTask| {
         open.task.twin.is_some() && open.is_written() && !join.copies.is_wanted(open.task.id)
     };
