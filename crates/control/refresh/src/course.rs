@@ -42,12 +42,13 @@ pub struct Member {
     /// Its position in the table.
     pub file: u32,
     pub group: u32,
-    pub part: Part,
+    pub part: JoinedRows,
 }
 
 /// Which rows of a file are joined, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Part {
+#[serde(rename = "Part")] // The shapes of stored formats have that name.
+pub enum JoinedRows {
     /// Those with dirty keys. The result has the others.
     Dirty,
     /// All, because the file is new, or its group has lost another.
@@ -110,7 +111,8 @@ impl Course {
                 lost.push(&group.files);
                 continue;
             };
-            let member = |file| Member { file, group: groups.len() as u32, part: Part::Dirty };
+            let member =
+                |file| Member { file, group: groups.len() as u32, part: JoinedRows::Dirty };
             members.extend(files.into_iter().map(member));
             groups.push(group.clone());
         }
@@ -190,8 +192,8 @@ impl Course {
             group.files = Files::default();
         }
         for member in &mut self.members {
-            if member.part == Part::Dirty && chosen[member.group as usize] {
-                member.part = Part::Again;
+            if member.part == JoinedRows::Dirty && chosen[member.group as usize] {
+                member.part = JoinedRows::Again;
             }
         }
         self.renews_lone_rows |= chosen[self.record.groups.len()];
@@ -201,7 +203,7 @@ impl Course {
     fn shares(&self, inputs: &Inputs) -> Vec<f64> {
         let (big, mut shares) = (self.record.big, vec![0.0; self.record.groups.len()]);
         let total = inputs.bytes(big) as f64;
-        for member in self.members.iter().filter(|it| it.part == Part::Dirty) {
+        for member in self.members.iter().filter(|it| it.part == JoinedRows::Dirty) {
             shares[member.group as usize] +=
                 inputs.file(big, member.file).stats.bytes as f64 / total;
         }
@@ -212,7 +214,7 @@ impl Course {
     pub(crate) fn is_idle(&self) -> bool {
         !self.renews_lone_rows
             && (self.dirty, self.lost_groups) == (Some(0), 0)
-            && self.members.iter().all(|it| it.part == Part::Dirty)
+            && self.members.iter().all(|it| it.part == JoinedRows::Dirty)
     }
 
     pub fn describe(&self, base: &Result<Base, Reason>) -> Refreshed {
@@ -229,7 +231,8 @@ impl Course {
     fn changes(&self) -> String {
         let (big, small) = (self.record.big, self.record.big.other());
         let count = |part| self.members.iter().filter(|it| it.part == part).count();
-        let (new, again, all) = (count(Part::New), count(Part::Again), self.members.len());
+        let (new, again, all) =
+            (count(JoinedRows::New), count(JoinedRows::Again), self.members.len());
         let mut text = format!("{new} of the {big} table's {all} files to join as new");
         if again > 0 {
             text += &format!(", and {again} to compact or mend the result");

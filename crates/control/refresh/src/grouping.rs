@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{FileIdentity, Group, PartitionValues, Side};
 
-use crate::{Inputs, Member, Part};
+use crate::{Inputs, JoinedRows, Member};
 
 /// Each group costs a file and a pass over the small table. So a table with more partitions than this
 /// has neighbouring ones in one group.
@@ -55,7 +55,7 @@ pub(crate) fn place_others(
             newest_bytes += inputs.file(big, file).stats.bytes;
         }
         groups[group as usize].inputs.push(inputs.identity(big, file));
-        members.push(Member { file, group, part: Part::New });
+        members.push(Member { file, group, part: JoinedRows::New });
     }
     members.sort_by_key(|member| member.file);
 }

@@ -21,9 +21,9 @@ mod waste;
 use lazyjoin_model::{Change, Files, Location, Reason, Record, Table, TableFile};
 
 pub use assembly::assemble;
-pub use course::{Course, Member, Part};
+pub use course::{Course, JoinedRows, Member};
 pub use inputs::Inputs;
-pub use stages::{Finished, Purpose, Source, Stage, Stages};
+pub use stages::{Finished, Purpose, Stage, StageInput, Stages};
 
 /// Raise the number whenever a hash, a class or the meaning of a query changes within a version, and
 /// whenever earlier results may be wrong. Every table's next refresh is then full.

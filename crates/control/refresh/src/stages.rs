@@ -6,7 +6,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Base, Course, Inputs, Part};
+use crate::{Base, Course, Inputs, JoinedRows};
 
 /// A job has at most one stage for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub enum Purpose {
     Index,
     /// Lists the classes of the big table's new files, and of those that it has lost.
     Keys,
-    /// Lists the classes of the files that are joined [again](Part::Again).
+    /// Lists the classes of the files that are joined [again](JoinedRows::Again).
     KeysAgain,
     Strike,
     /// Makes the groups' new rows, and in a full refresh the lone rows too.
@@ -39,7 +39,7 @@ impl Purpose {
 pub struct Stage {
     pub purpose: Purpose,
     pub kind: StageKind,
-    pub sources: Sides<Source>,
+    pub sources: Sides<StageInput>,
     /// The files whose classes are struck, or taken.
     pub dirty: Vec<TableFile>,
     /// The small table's rows of these files' classes are taken too.
@@ -47,7 +47,7 @@ pub struct Stage {
 }
 
 #[derive(Debug)]
-pub enum Source {
+pub enum StageInput {
     /// The positions of some files of one of the user's tables, each with whether only the rows of the
     /// stage's classes are taken.
     Input(Side, Vec<(u32, bool)>),
@@ -136,12 +136,12 @@ impl Planner<'_> {
             self.add(Purpose::Tally, StageKind::Tally, self.small(false), self.kept(&record.index));
         }
         let whole = |part| self.big(|it| (it == part).then_some(false));
-        let (new, again) = (whole(Part::New), whole(Part::Again));
-        if self.has(Part::New) || !dropped.is_empty() {
+        let (new, again) = (whole(JoinedRows::New), whole(JoinedRows::Again));
+        if self.has(JoinedRows::New) || !dropped.is_empty() {
             self.add(Purpose::Keys, StageKind::Keys, new, self.kept(dropped));
         }
         // The tally can add files to those that are joined again.
-        if dirty.is_some() && self.has(Part::Again) {
+        if dirty.is_some() && self.has(JoinedRows::Again) {
             self.add(Purpose::KeysAgain, StageKind::Keys, again, nothing());
         }
     }
@@ -151,12 +151,13 @@ impl Planner<'_> {
         self.strike(Purpose::Strike, record.groups.iter().map(|group| &group.files), &dirty);
 
         let has_rows = record.spec.how.emits_pairs() || record.big == Side::Left;
-        let takes_dirty = self.has(Part::Dirty) && !dirty.is_empty();
-        if has_rows && (takes_dirty || self.has(Part::New) || self.has(Part::Again)) {
+        let takes_dirty = self.has(JoinedRows::Dirty) && !dirty.is_empty();
+        if has_rows && (takes_dirty || self.has(JoinedRows::New) || self.has(JoinedRows::Again)) {
             let wanted = self.finished.files(&[Purpose::Keys, Purpose::KeysAgain]);
             let sieves_small = rows(&dirty) + rows(&wanted) <= self.course.set_max;
-            let big =
-                self.big(|it| (it != Part::Dirty || takes_dirty).then_some(it == Part::Dirty));
+            let big = self.big(|it| {
+                (it != JoinedRows::Dirty || takes_dirty).then_some(it == JoinedRows::Dirty)
+            });
             let join = self.join(Purpose::Join, Emits::NoLoneRows, big, sieves_small);
             (join.dirty, join.wanted) = (dirty, if sieves_small { wanted } else { Vec::new() });
         }
@@ -189,7 +190,7 @@ impl Planner<'_> {
         &mut self,
         purpose: Purpose,
         emits: Emits,
-        big: Source,
+        big: StageInput,
         sieves_small: bool,
     ) -> &mut Stage {
         let (kind, small) = (StageKind::Join(emits), self.small(sieves_small));
@@ -203,36 +204,38 @@ impl Planner<'_> {
         &mut self,
         purpose: Purpose,
         kind: StageKind,
-        left: Source,
-        right: Source,
+        left: StageInput,
+        right: StageInput,
     ) -> &mut Stage {
         let (sources, dirty, wanted) = (Sides { left, right }, Vec::new(), Vec::new());
         self.stages.push_mut(Stage { purpose, kind, sources, dirty, wanted })
     }
 
-    fn has(&self, part: Part) -> bool {
+    fn has(&self, part: JoinedRows) -> bool {
         self.course.members.iter().any(|member| member.part == part)
     }
 
     /// `sieves` gives `None` for the files that are left out.
-    fn big(&self, sieves: impl Fn(Part) -> Option<bool>) -> Source {
+    fn big(&self, sieves: impl Fn(JoinedRows) -> Option<bool>) -> StageInput {
         let files = self.course.members.iter().filter_map(|it| Some((it.file, sieves(it.part)?)));
-        Source::Input(self.course.record.big, files.collect())
+        StageInput::Input(self.course.record.big, files.collect())
     }
 
-    fn small(&self, is_sieved: bool) -> Source {
+    fn small(&self, is_sieved: bool) -> StageInput {
         let side = self.course.record.big.other();
-        Source::Input(side, self.inputs.files[side].iter().map(|&it| (it, is_sieved)).collect())
+        StageInput::Input(side, self.inputs.files[side].iter().map(|&it| (it, is_sieved)).collect())
     }
 
-    fn kept<'l>(&self, files: impl IntoIterator<Item = &'l Location>) -> Source {
+    fn kept<'l>(&self, files: impl IntoIterator<Item = &'l Location>) -> StageInput {
         let find = |it| self.base?.file(it).cloned();
-        Source::Base(files.into_iter().map(|it| find(it).expect("the course checked it")).collect())
+        StageInput::Base(
+            files.into_iter().map(|it| find(it).expect("the course checked it")).collect(),
+        )
     }
 }
 
-fn nothing() -> Source {
-    Source::Base(Vec::new())
+fn nothing() -> StageInput {
+    StageInput::Base(Vec::new())
 }
 
 fn rows(files: &[TableFile]) -> u64 {

@@ -4,7 +4,7 @@ use lazyjoin_model::{
     Checksum, DeleteFile, DeleteFiles, Deletes, FileStats, JobId, JoinSpec, JoinType, Location,
     Object, PartitionValues, Reason, Schema, Side, Sides, Table, TableFile, Url,
 };
-use lazyjoin_refresh::{Base, Course, Inputs, Part};
+use lazyjoin_refresh::{Base, Course, Inputs, JoinedRows};
 
 /// Each word is a file: a digit for its day, if it has one, and a letter for its contents.
 fn table(files: &str, file_bytes: u64) -> Table {
@@ -51,7 +51,7 @@ fn second(before: &Table, after: &Table) -> Result<String, Reason> {
     let table = &table("", 0);
     let base = Base { record, table, is_current: true, is_reachable: &|_| true, set_max: u64::MAX };
     let course = Course::new(&Ok(base), &inputs(after));
-    let mark = |part| if part == Part::Dirty { "" } else { "+" };
+    let mark = |part| if part == JoinedRows::Dirty { "" } else { "+" };
     let files = course.members.iter().map(|it| format!("{}{}", it.group, mark(it.part)));
     course.full.map_or(Ok(Vec::from_iter(files).join(" ")), Err)
 }

@@ -22,7 +22,7 @@ use crate::resource_use::ResourceLog;
 use crate::senders::REVIEW_GAP_PER_SPLIT;
 use crate::state::JoinState;
 use crate::stragglers::Stragglers;
-use crate::tasks::{OpenTask, Stage};
+use crate::tasks::{OpenTask, TaskPhase};
 use crate::{report, twins, uplinks};
 
 /// A join with many splits and a long way to go gains nothing from a review at every tick.
@@ -198,7 +198,7 @@ impl Schedule {
             }
             JobEvent::ReadyForTask => receivers[worker].is_ready = true,
             JobEvent::Fetched(id) if tasks.is_with(worker, id) => {
-                tasks.advance(id, Stage::Joining, view.fleet.now());
+                tasks.advance(id, TaskPhase::Joining, view.fleet.now());
             }
             JobEvent::Written(id, written) if tasks.is_with(worker, id) => {
                 self.written(id, written, view, out)
@@ -217,7 +217,7 @@ impl Schedule {
         join.copies.hear(worker, heartbeat, view.fleet.now());
         for &Arrival { id, fraction: reported, .. } in &heartbeat.progress {
             let open = join.tasks.get_mut(id).filter(|open| open.worker == worker);
-            if let Some(OpenTask { stage: Stage::Fetching { fraction }, .. }) = open {
+            if let Some(OpenTask { phase: TaskPhase::Fetching { fraction }, .. }) = open {
                 *fraction = reported.clamp(0.0, 1.0);
             }
         }
@@ -240,7 +240,7 @@ impl Schedule {
         join.senders.note_replicated(worker, id, is_copied);
         let mut holders = join.copies.holders(id).to_vec();
         join.copies.finished(id, worker, result, view.fleet.now(), out);
-        if let Some(&OpenTask { worker: writer, stage: Stage::Copying(written), .. }) =
+        if let Some(&OpenTask { worker: writer, phase: TaskPhase::Copying(written), .. }) =
             join.tasks.get(id)
             && is_copied
         {
@@ -431,7 +431,7 @@ impl Schedule {
         let open = *self.join.tasks.get(id).expect("the task is open");
         self.stragglers.note_written(&open, view.fleet.now());
         self.join.sizes.note_result(open.cost, written.stats.bytes);
-        self.join.tasks.advance(id, Stage::Copying(written), view.fleet.now());
+        self.join.tasks.advance(id, TaskPhase::Copying(written), view.fleet.now());
         let is_uploaded = view.ledger.redundancy() == Redundancy::ObjectStore;
         let holders = if is_uploaded { vec![] } else { vec![open.worker] };
         twins::note_written(&mut self.join, &written);
@@ -646,7 +646,7 @@ impl Schedule {
 
     /// Whether the worker has an open task that it had already fetched at that time.
     pub fn has_task_fetched_by(&self, worker: WorkerId, at: Duration) -> bool {
-        self.join.tasks.of(worker).any(|open| !open.is_fetching() && open.stage_since <= at)
+        self.join.tasks.of(worker).any(|open| !open.is_fetching() && open.phase_since <= at)
     }
 
     /// Whether any segment is waiting for a copy.

@@ -18,7 +18,7 @@ use crate::ranges::Ranges;
 use crate::senders::Senders;
 use crate::shares::Shares;
 use crate::sizes::Sizes;
-use crate::tasks::{OpenTask, Stage, Tasks};
+use crate::tasks::{OpenTask, TaskPhase, Tasks};
 use crate::unassigned::Unassigned;
 
 #[derive(Clone, Debug)]
@@ -95,14 +95,14 @@ impl JoinState {
     }
 
     pub fn open_task(&mut self, worker: WorkerId, task: Task, view: View) {
-        let (cost, stage) = (self.sizes.cost(task.cover), Stage::Fetching { fraction: 0.0 });
+        let (cost, phase) = (self.sizes.cost(task.cover), TaskPhase::Fetching { fraction: 0.0 });
         self.receivers[worker].assigned_bytes += cost;
-        let (is_local, stage_since) =
+        let (is_local, phase_since) =
             (self.local_hot.is_local(worker, task.cover), view.fleet.now());
         if !is_local {
             self.ranges.note_opened(worker, &task, cost, self.sizes.local_hot());
         }
-        self.tasks.insert(OpenTask { task, worker, cost, is_local, stage, stage_since });
+        self.tasks.insert(OpenTask { task, worker, cost, is_local, phase, phase_since });
     }
 
     /// Stops the open tasks that `is_doomed` picks, and frees their cells. Returns how many they were.
@@ -120,7 +120,7 @@ impl JoinState {
 
     pub fn revoke(&mut self, id: SegmentId, reason: &str, out: &mut Vec<Step>) {
         let open = self.forget_task(id, out);
-        tracing::debug!(%open.worker, cover = ?open.task.cover, ?open.stage, reason, "revoked");
+        tracing::debug!(%open.worker, cover = ?open.task.cover, ?open.phase, reason, "revoked");
         self.order(open.worker, JobOrder::Release(id), out);
     }
 
@@ -176,8 +176,8 @@ impl JoinState {
     /// What is left of a task: its rows to receive, and its segment to send on.
     pub fn backlog_of(&self, open: &OpenTask) -> Backlog {
         let attempt = || self.copies.attempt(open.task.id);
-        let outbound_bytes = match open.stage {
-            Stage::Copying(written) => {
+        let outbound_bytes = match open.phase {
+            TaskPhase::Copying(written) => {
                 attempt().map_or(written.stats.bytes as f64, |it| it.bytes_left)
             }
             _ => open.cost * self.result_ratio(),

@@ -18,7 +18,7 @@ use crate::forecast::{Backlog, Forecast, GAIN_MIN_SECONDS};
 use crate::interface::{Step, View};
 use crate::resources::{CRAWLING, Resource, SLOW};
 use crate::state::JoinState;
-use crate::tasks::{OpenTask, Stage};
+use crate::tasks::{OpenTask, TaskPhase};
 
 /// Each timeout makes the next this much longer, so that work which is just long does get done.
 const TIMEOUT_GROWTH: f64 = 1.3;
@@ -54,8 +54,8 @@ pub(crate) struct Stragglers {
 impl Stragglers {
     pub fn note_written(&mut self, open: &OpenTask, now: Duration) {
         let wrote_before_at = std::mem::replace(&mut self.wrote_at[open.worker], now);
-        if open.stage == Stage::Joining {
-            let took = now - open.stage_since.max(wrote_before_at);
+        if open.phase == TaskPhase::Joining {
+            let took = now - open.phase_since.max(wrote_before_at);
             (self.join_mean, self.join_max) =
                 ((self.join_mean * 15 + took) / 16, self.join_max.max(took));
         }
@@ -163,18 +163,18 @@ impl Stragglers {
 
         for open in Vec::from_iter(join.tasks.of(worker).copied()) {
             let id = open.task.id;
-            let is_idle = is_old(open.stage_since)
-                && match open.stage {
+            let is_idle = is_old(open.phase_since)
+                && match open.phase {
                     // A task adopted from another leader may be joining, for all that is known.
-                    Stage::Fetching { .. } => {
+                    TaskPhase::Fetching { .. } => {
                         are_sources_ready && is_old(fleet.received_at(worker).max(wrote_at))
                     }
                     // Until some join has ended, nothing says that another worker would be quicker.
-                    Stage::Joining => {
+                    TaskPhase::Joining => {
                         let may_be_long = fleet.is_computing(worker) && self.join_max.is_zero();
                         is_old(wrote_at) && (!may_be_long || view.stands_still())
                     }
-                    Stage::Copying(_) => false,
+                    TaskPhase::Copying(_) => false,
                 };
             let is_hung = fleet.hung_work(worker).any(|work| work == Computation::Join(id));
             let is_stuck = is_idle || is_hung || join.copies.is_given_up(id, view);
@@ -211,7 +211,7 @@ impl Stragglers {
             join.senders.part_served(worker) > 0.0 || join.senders.is_sending_replica(worker, view);
         let is_pulling = |open: &OpenTask| open.unfetched_bytes() > 0.0;
         let was_tried =
-            join.tasks.of(worker).any(|it| is_pulling(it) && now > it.stage_since + trial);
+            join.tasks.of(worker).any(|it| is_pulling(it) && now > it.phase_since + trial);
         if view.fleet.resources().is_inbound_flooded(worker) && must_send && was_tried {
             join.receivers[worker].rests_until = now + 3 * trial;
             for open in Vec::from_iter(join.tasks.of(worker).copied().filter(is_pulling)) {
@@ -317,7 +317,7 @@ impl Stragglers {
         });
         let can_refetch = are_sources_ready && !is_source_slow;
         let is_late = |open: &OpenTask| {
-            is_overdue(open.stage_since, open.cost) && self.is_worth_racing(open, join, view)
+            is_overdue(open.phase_since, open.cost) && self.is_worth_racing(open, join, view)
         };
         // A worker that is known to crawl need not first be waited for. A race throws nothing away.
         let is_behind = |open: &OpenTask| {
@@ -358,7 +358,7 @@ impl Stragglers {
         {
             return false;
         }
-        let Stage::Copying(written) = open.stage else { return true };
+        let TaskPhase::Copying(written) = open.phase else { return true };
         let Some(attempt) = join.copies.attempt(open.task.id) else { return false };
         // If a second copy is as late as the first, a third would only share the same slow link.
         if join.tasks.rivals(open.task.id).into_iter().any(|it| join.copies.attempt(it).is_some()) {

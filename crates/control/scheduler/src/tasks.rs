@@ -33,15 +33,15 @@ pub(crate) struct OpenTask {
     pub cost: f64,
     /// Whether it is in its worker's own local hot set.
     pub is_local: bool,
-    pub stage: Stage,
-    pub stage_since: Duration,
+    pub phase: TaskPhase,
+    pub phase_since: Duration,
 }
 
 /// ```text
 /// Fetching --> Joining --> Copying --> (accepted by the ledger)
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Stage {
+pub(crate) enum TaskPhase {
     Fetching { fraction: f32 },
     Joining,
     Copying(Written),
@@ -77,9 +77,9 @@ impl Tasks {
         is_free
     }
 
-    pub fn advance(&mut self, id: SegmentId, stage: Stage, now: Duration) {
+    pub fn advance(&mut self, id: SegmentId, phase: TaskPhase, now: Duration) {
         let open = self.get_mut(id).expect("the task is open");
-        (open.stage, open.stage_since) = (stage, now);
+        (open.phase, open.phase_since) = (phase, now);
     }
 
     pub fn make_speculative(&mut self, id: SegmentId) {
@@ -182,17 +182,19 @@ impl Tasks {
 
 impl OpenTask {
     pub fn is_fetching(&self) -> bool {
-        matches!(self.stage, Stage::Fetching { .. })
+        matches!(self.phase, TaskPhase::Fetching { .. })
     }
 
     pub fn is_written(&self) -> bool {
-        matches!(self.stage, Stage::Copying(_))
+        matches!(self.phase, TaskPhase::Copying(_))
     }
 
     /// What must still come over the worker's inbound link.
     pub fn unfetched_bytes(&self) -> f64 {
-        match self.stage {
-            Stage::Fetching { fraction } if !self.is_local => self.cost * f64::from(1.0 - fraction),
+        match self.phase {
+            TaskPhase::Fetching { fraction } if !self.is_local => {
+                self.cost * f64::from(1.0 - fraction)
+            }
             _ => 0.0,
         }
     }

@@ -21,7 +21,7 @@ use crate::interface::{Step, View};
 use crate::resources::CRAWLING;
 use crate::room::fit;
 use crate::state::JoinState;
-use crate::tasks::{OpenTask, Stage};
+use crate::tasks::{OpenTask, TaskPhase};
 
 /// Whether there are processors and disks to spare for joining things twice. While uplinks are full
 /// there must be, however busy those are.
@@ -86,7 +86,8 @@ pub(crate) fn review(join: &mut JoinState, view: View, out: &mut Vec<Step>) {
 /// Decides how a task that has a twin, and has been written, gets its second copy. It may leave
 /// the task waiting, or revoke either of the two.
 pub(crate) fn settle(id: SegmentId, join: &mut JoinState, view: View, out: &mut Vec<Step>) {
-    let Some(&open @ OpenTask { stage: Stage::Copying(written), .. }) = join.tasks.get(id) else {
+    let Some(&open @ OpenTask { phase: TaskPhase::Copying(written), .. }) = join.tasks.get(id)
+    else {
         return;
     };
     let want_copy = |join: &mut JoinState, open: OpenTask, written: Written| {
@@ -94,7 +95,7 @@ pub(crate) fn settle(id: SegmentId, join: &mut JoinState, view: View, out: &mut 
     };
     let twin = join.tasks.twin_of(&open).copied();
     match twin.filter(|twin| is_dependable(twin.worker, join, view)) {
-        Some(twin @ OpenTask { stage: Stage::Copying(twin_written), .. })
+        Some(twin @ OpenTask { phase: TaskPhase::Copying(twin_written), .. })
             if is_dependable(open.worker, join, view) =>
         {
             // The task that is not speculative is kept, so that its cells stay assigned.
@@ -126,11 +127,11 @@ fn is_dependable(worker: WorkerId, join: &JoinState, view: View) -> bool {
 /// Waiting costs nothing while the twin's worker is getting on, until the join is about to end.
 fn is_worth_waiting_for(twin: &OpenTask, waiting: &OpenTask, join: &JoinState, view: View) -> bool {
     let (fleet, forecast) = (view.fleet, &join.forecast);
-    let heard_at = fleet.received_at(twin.worker).max(twin.stage_since).max(waiting.stage_since);
+    let heard_at = fleet.received_at(twin.worker).max(twin.phase_since).max(waiting.phase_since);
     let is_getting_on = fleet.now() - heard_at < fleet.time_to_judge() * 2
-        || (twin.stage == Stage::Joining && fleet.is_computing(twin.worker));
+        || (twin.phase == TaskPhase::Joining && fleet.is_computing(twin.worker));
     let is_hung = fleet.hung_work(twin.worker).any(|it| it == Computation::Join(twin.task.id));
-    let waited_seconds = (fleet.now() - waiting.stage_since).as_secs_f64();
+    let waited_seconds = (fleet.now() - waiting.phase_since).as_secs_f64();
     is_getting_on
         && !is_hung
         && waited_seconds < forecast.seconds_left + 8.0 * forecast.seconds_to_redo(twin.cost)

@@ -44,12 +44,12 @@ pub struct JobSieve {
     /// The keys that this worker has read, for each split, as far as its memory allows.
     read: Vec<tokio::sync::Mutex<Option<(Bytes, Reservation)>>>,
     /// They are asked last.
-    failed: Mutex<HashSet<Source>>,
+    failed: Mutex<HashSet<KeysOrigin>>,
     built: OnceCell<(KeyTest, Reservation)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Source {
+enum KeysOrigin {
     Here,
     Holder(WorkerId),
     Relay(WorkerId),
@@ -107,13 +107,13 @@ impl JobSieve {
         let fetch = |split| {
             let mut sources = self.sources(split, me);
             let is_other =
-                |&&it: &&WorkerId| Some(it) != me && !sources.contains(&Source::Holder(it));
+                |&&it: &&WorkerId| Some(it) != me && !sources.contains(&KeysOrigin::Holder(it));
             let others = Vec::from_iter(relays.iter().filter(is_other).take(RELAYS_MAX));
-            sources.extend(others.into_iter().copied().map(Source::Relay));
+            sources.extend(others.into_iter().copied().map(KeysOrigin::Relay));
             let ask_heirs = move |fault| {
                 let (scan, holders) = &self.descriptor().splits[split as usize];
                 let heirs = held::possible_heirs(node, &scan.location, holders);
-                self.fetch(node, split, heirs.into_iter().map(Source::Holder).collect())
+                self.fetch(node, split, heirs.into_iter().map(KeysOrigin::Holder).collect())
                     .map_err(|_| fault)
             };
             async move { (split, self.fetch(node, split, sources).or_else(ask_heirs).await) }
@@ -132,14 +132,14 @@ impl JobSieve {
     }
 
     /// All workers ask the holders in the same order, so that only one of them reads the keys.
-    fn sources(&self, split: u32, me: Option<WorkerId>) -> Vec<Source> {
+    fn sources(&self, split: u32, me: Option<WorkerId>) -> Vec<KeysOrigin> {
         let (scan, holders) = &self.descriptor().splits[split as usize];
-        let source = |&it| if Some(it) == me { Source::Here } else { Source::Holder(it) };
+        let source = |&it| if Some(it) == me { KeysOrigin::Here } else { KeysOrigin::Holder(it) };
         let mut sources = Vec::from_iter(holders.iter().map(source));
         sources.rotate_left(split as usize % holders.len().max(1));
         // Anyone can read an object, and a stored file may have been copied here since the join began.
-        if !matches!(scan.location, Location::Input(_)) && !sources.contains(&Source::Here) {
-            sources.push(Source::Here);
+        if !matches!(scan.location, Location::Input(_)) && !sources.contains(&KeysOrigin::Here) {
+            sources.push(KeysOrigin::Here);
         }
         sources
     }
@@ -150,7 +150,7 @@ impl JobSieve {
         &self,
         node: &Arc<Node>,
         split: u32,
-        mut sources: Vec<Source>,
+        mut sources: Vec<KeysOrigin>,
     ) -> Result<Bytes, Fault> {
         sources.sort_by_cached_key(|source| lock(&self.failed).contains(source));
         let (mut untried, mut asked) = (sources.into_iter(), FuturesUnordered::new());
@@ -176,12 +176,12 @@ impl JobSieve {
         &self,
         node: &Arc<Node>,
         split: u32,
-        source: Source,
+        source: KeysOrigin,
     ) -> Result<Bytes, TransferError> {
-        let (Source::Holder(peer) | Source::Relay(peer)) = source else {
+        let (KeysOrigin::Holder(peer) | KeysOrigin::Relay(peer)) = source else {
             return self.read(node, split).await.map_err(TransferError::Local);
         };
-        let (job, is_holder) = (self.job.job, source == Source::Holder(peer));
+        let (job, is_holder) = (self.job.job, source == KeysOrigin::Holder(peer));
         let (peer, request) =
             (node.peers.get(peer), DataRequest::SieveKeys { job, split, is_holder });
         let mut exchange = node.connections.ask(&peer, Meter::default(), &request).await?;

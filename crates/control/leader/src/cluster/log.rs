@@ -35,7 +35,7 @@ use lazyjoin_scheduler::Fleet;
 use super::early_drops::{EarlyDrops, is_needless};
 use super::first_manifests::FirstManifests;
 use super::round::{Phase, Round};
-use super::witness_changes::{Review, Stage, Step, WitnessChanges};
+use super::witness_changes::{ChangePhase, Review, Step, WitnessChanges};
 use super::witnesses::{Context, absence};
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::interface::Action;
@@ -289,10 +289,10 @@ impl Log {
 
     pub fn confirmed(&mut self, outbox: &mut Outbox) {
         self.rounds().for_each(|round| round.pass(Phase::Confirming, Phase::Settled));
-        if self.changes.stage == Stage::Confirming {
+        if self.changes.phase == ChangePhase::Confirming {
             let next = self.catalog.witnesses().next.clone().expect("a change is under way");
             self.must_apply(QuorumCommand::SetWitnesses(WitnessSets::of(next)));
-            self.changes.stage = Stage::Idle(self.catalog.sequence());
+            self.changes.phase = ChangePhase::Idle(self.catalog.sequence());
             self.changes.ask_for(Review::Routine);
         }
         for action in self.confirming.take().expect("a confirmation is in flight") {
@@ -370,12 +370,15 @@ impl Log {
             };
             let ready: Vec<_> =
                 self.held.extract_if(.., is_ready).map(|held| held.action).collect();
-            if self.changes.stage == Stage::Witnessed {
-                self.changes.stage = Stage::Confirming;
+            if self.changes.phase == ChangePhase::Witnessed {
+                self.changes.phase = ChangePhase::Confirming;
             }
             self.rounds().for_each(|round| round.pass(Phase::Witnessed, Phase::Confirming));
             let is_round_waiting = self.rounds().any(|round| round.phase == Phase::Confirming);
-            if !ready.is_empty() || is_round_waiting || self.changes.stage == Stage::Confirming {
+            if !ready.is_empty()
+                || is_round_waiting
+                || self.changes.phase == ChangePhase::Confirming
+            {
                 self.confirming = Some(ready);
                 outbox.push(Action::Confirm);
             }
@@ -419,11 +422,11 @@ impl Log {
     }
 
     fn change_witnesses(&mut self, fleet: &Fleet, awaited: usize, outbox: &mut Outbox) {
-        match self.changes.stage {
+        match self.changes.phase {
             _ if !self.is_lasting => return,
-            Stage::Witnessing(at) if self.round.is_some() || self.logged < at => return,
+            ChangePhase::Witnessing(at) if self.round.is_some() || self.logged < at => return,
             // No round has covered the change yet.
-            Stage::Witnessing(at) if 0 < self.witnessed && self.witnessed < at => {
+            ChangePhase::Witnessing(at) if 0 < self.witnessed && self.witnessed < at => {
                 return self.begin_round(fleet, outbox);
             }
             _ => {}
@@ -433,7 +436,7 @@ impl Log {
                 let count = sets.next.as_ref().map(BTreeSet::len);
                 tracing::debug!(count, "the witnesses are changing");
                 self.must_apply(QuorumCommand::SetWitnesses(sets));
-                self.changes.stage = Stage::Witnessing(self.catalog.sequence());
+                self.changes.phase = ChangePhase::Witnessing(self.catalog.sequence());
             }
             Some(Step::Retry) if self.witnessed > 0 => self.begin_round(fleet, outbox),
             Some(Step::Retry) | None => {}
@@ -500,8 +503,8 @@ impl Log {
         let previous = std::mem::replace(&mut self.witnessed, witnesses.sequence);
         if witnesses.shortfall(context) == 0 {
             self.witnessed_by_quorum = self.witnessed;
-            if matches!(self.changes.stage, Stage::Witnessing(at) if at <= self.witnessed) {
-                self.changes.stage = Stage::Witnessed;
+            if matches!(self.changes.phase, ChangePhase::Witnessing(at) if at <= self.witnessed) {
+                self.changes.phase = ChangePhase::Witnessed;
             }
         } else {
             self.failures_due_at = fleet.now() + FAILURES_RETRY_PAUSE;

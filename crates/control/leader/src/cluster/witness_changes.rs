@@ -25,7 +25,7 @@ const LOST_TIME_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct WitnessChanges {
-    pub stage: Stage,
+    pub phase: ChangePhase,
     /// Whether the latest sync of each worker in this term succeeded.
     synced: BTreeMap<WorkerId, bool>,
     /// The workers outside the set that have connected, and have yet to answer.
@@ -35,7 +35,7 @@ pub(crate) struct WitnessChanges {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Stage {
+pub(crate) enum ChangePhase {
     /// No change is under way. The last one ended with the command of this sequence.
     Idle(u64),
     /// The command of this sequence has begun a change.
@@ -45,9 +45,9 @@ pub(crate) enum Stage {
     Confirming,
 }
 
-impl Default for Stage {
-    fn default() -> Stage {
-        Stage::Idle(0)
+impl Default for ChangePhase {
+    fn default() -> ChangePhase {
+        ChangePhase::Idle(0)
     }
 }
 
@@ -81,11 +81,11 @@ pub(crate) fn is_given_up(worker: WorkerId, roster: &Roster, fleet: &Fleet) -> b
 
 impl WitnessChanges {
     pub fn new(catalog: &Catalog) -> WitnessChanges {
-        let stage = match catalog.witnesses().next {
-            Some(_) => Stage::Witnessing(catalog.sequence()),
-            None => Stage::default(),
+        let phase = match catalog.witnesses().next {
+            Some(_) => ChangePhase::Witnessing(catalog.sequence()),
+            None => ChangePhase::default(),
         };
-        WitnessChanges { stage, ..WitnessChanges::default() }
+        WitnessChanges { phase, ..WitnessChanges::default() }
     }
 
     pub fn ask_for(&mut self, review: Review) {
@@ -119,8 +119,8 @@ impl WitnessChanges {
         let has_quorum = || {
             catalog.witness_shortfall(|it| has_synced(it) || is_given_up(*it, roster, fleet)) == 0
         };
-        match self.stage {
-            Stage::Idle(_) => {
+        match self.phase {
+            ChangePhase::Idle(_) => {
                 let review = self.review.take()?;
                 let belongs = |worker: &WorkerId| match (sets.contains(worker), review) {
                     (false, _) => has_synced(worker),
@@ -141,11 +141,11 @@ impl WitnessChanges {
                 ((next != sets.current || !catalog.moves().is_empty()) && has_quorum())
                     .then(|| Step::Begin(WitnessSets { next: Some(next), ..sets.clone() }))
             }
-            Stage::Witnessing(_) => {
+            ChangePhase::Witnessing(_) => {
                 self.review.take_if(|it| *it == Review::Routine).or(self.review)?;
                 has_quorum().then_some(Step::Retry)
             }
-            Stage::Witnessed | Stage::Confirming => None,
+            ChangePhase::Witnessed | ChangePhase::Confirming => None,
         }
     }
 
@@ -153,7 +153,8 @@ impl WitnessChanges {
     /// true of the witnesses. That helps the cluster through the next fault. Safety does not need it.
     pub fn is_settling(&mut self, logged: u64, fleet: &Fleet) -> bool {
         self.newcomers.retain(|&worker| fleet.is_live(worker));
-        if matches!(self.stage, Stage::Idle(at) if at <= logged) && self.newcomers.is_empty() {
+        if matches!(self.phase, ChangePhase::Idle(at) if at <= logged) && self.newcomers.is_empty()
+        {
             self.unsettled_since = None;
             return false;
         }

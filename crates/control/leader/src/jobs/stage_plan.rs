@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use lazyjoin_model::{
     JobId, Plan, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
 };
-use lazyjoin_refresh::{Purpose, Source, Stage};
+use lazyjoin_refresh::{Purpose, Stage, StageInput};
 use lazyjoin_rows::ResolvedJoin;
 use lazyjoin_scheduler::Draft;
 use rand::Rng;
@@ -41,13 +41,14 @@ pub(super) fn plan_stage(
         }
         view
     };
-    let views =
-        stage.sources.map(|it| if let Source::Base(files) = it { Some(view(files)) } else { None });
+    let views = stage
+        .sources
+        .map(|it| if let StageInput::Base(files) = it { Some(view(files)) } else { None });
     let [dirty, wanted] =
         [&stage.dirty, &stage.wanted].map(|it| (!it.is_empty()).then(|| view(it)));
     let tables = Sides::from_fn(|side| match stage.sources[side] {
-        Source::Input(input, _) => inputs[input],
-        Source::Base(_) => views[side].as_ref().expect("it was just made"),
+        StageInput::Input(input, _) => inputs[input],
+        StageInput::Base(_) => views[side].as_ref().expect("it was just made"),
     });
 
     let how = request.spec.how;
@@ -58,7 +59,7 @@ pub(super) fn plan_stage(
     }
     let mut sieved = tables.map(|table| vec![false; table.files.len()]);
     for side in Side::BOTH {
-        let Source::Input(input, files) = &stage.sources[side] else { continue };
+        let StageInput::Input(input, files) = &stage.sources[side] else { continue };
         let mut is_left_out = vec![true; tables[side].files.len()];
         for &(file, is_sieved) in files {
             (is_left_out[file as usize], sieved[side][file as usize]) = (false, is_sieved);

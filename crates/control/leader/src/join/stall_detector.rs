@@ -25,7 +25,7 @@ use super::probes::Probes;
 use crate::cluster::views::{Director, Observer};
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
-use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Stage, Watermarks};
+use crate::progress::watermark::{ATTEMPTS_MAX, Rise, TaskWork, Watermarks};
 
 /// How long a timeout is put off after work got further: two heartbeats at the longest interval.
 /// With any longer, failing attempts that each get a little further could put it off for ever.
@@ -245,7 +245,7 @@ impl StallDetector {
             let watermark = match what {
                 Computation::Scan(_, split) => self.watermarks.of_scan(split, worker),
                 Computation::Join(task) => match schedule.cover_of(task) {
-                    Some(cover) => self.watermarks.of_task(Stage::Join, task, cover, worker),
+                    Some(cover) => self.watermarks.of_task(TaskWork::Join, task, cover, worker),
                     None => continue,
                 },
             };
@@ -253,15 +253,15 @@ impl StallDetector {
             self.note_rise(rise, worker, progress, cluster.fleet.now());
         }
         for &Arrival { id, bytes, .. } in beat.progress.iter().filter(|it| it.id.job == job) {
-            let stage = if schedule.is_with(worker, id) { Stage::Fetch } else { Stage::Copy };
+            let work = if schedule.is_with(worker, id) { TaskWork::Fetch } else { TaskWork::Copy };
             let watermark = match schedule.cover_of(id) {
-                Some(cover) => self.watermarks.of_task(stage, id, cover, worker),
+                Some(cover) => self.watermarks.of_task(work, id, cover, worker),
                 None if schedule.wants_copy(id) => self.watermarks.of_copy(id),
                 None => continue,
             };
             let rise = watermark.note(bytes, now);
             // A worker that can store nothing more may still hand over the segments that it has.
-            if stage == Stage::Copy
+            if work == TaskWork::Copy
                 && !self.lacks_workers
                 && rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX)
                 && cluster.view(job).is_some_and(|view| !self.probes.is_unable(worker, view))
@@ -345,7 +345,7 @@ impl StallDetector {
     /// The next attempt at this copy starts from nothing, though no heartbeat may show its count fall.
     pub fn note_failed_copy(&mut self, worker: WorkerId, id: SegmentId, schedule: &Schedule) {
         match schedule.cover_of(id) {
-            Some(cover) => self.watermarks.of_task(Stage::Copy, id, cover, worker).end_attempt(),
+            Some(cover) => self.watermarks.of_task(TaskWork::Copy, id, cover, worker).end_attempt(),
             None if schedule.wants_copy(id) => self.watermarks.of_copy(id).end_attempt(),
             None => {}
         }

@@ -20,7 +20,7 @@ pub(crate) struct Watermarks {
     /// How often each split has been scanned to its end.
     finished_scans: BTreeMap<SplitId, u64>,
     /// By first partition, so that a new task is compared only with its neighbours.
-    tasks: BTreeMap<(Stage, u32), Attempts>,
+    tasks: BTreeMap<(TaskWork, u32), Attempts>,
     /// The most partitions that any task has had, which bounds how far away a neighbour can start.
     partitions_max: u32,
     /// Of accepted segments and of input files.
@@ -30,7 +30,7 @@ pub(crate) struct Watermarks {
 type Attempts = BTreeMap<(SegmentId, WorkerId), (Cover, Watermark)>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
+pub(crate) enum TaskWork {
     Fetch,
     Join,
     Copy,
@@ -73,15 +73,15 @@ impl Watermarks {
     /// A new attempt inherits the records of all earlier ones that had any of its cells.
     pub fn of_task(
         &mut self,
-        stage: Stage,
+        work: TaskWork,
         task: SegmentId,
         cover: Cover,
         worker: WorkerId,
     ) -> &mut Watermark {
         let mut first = Watermark::default();
         let (Span { start, end }, attempt) = (cover.partitions, (task, worker));
-        if !self.tasks.get(&(stage, start)).is_some_and(|tasks| tasks.contains_key(&attempt)) {
-            let near = (stage, start.saturating_sub(self.partitions_max))..(stage, end);
+        if !self.tasks.get(&(work, start)).is_some_and(|tasks| tasks.contains_key(&attempt)) {
+            let near = (work, start.saturating_sub(self.partitions_max))..(work, end);
             let near = self.tasks.range(near).flat_map(|(_, tasks)| tasks.values());
             for (_, earlier) in near.filter(|(other, _)| other.overlaps(cover)) {
                 first.count_max = first.count_max.max(earlier.count_max);
@@ -89,13 +89,7 @@ impl Watermarks {
             }
             self.partitions_max = self.partitions_max.max(cover.partitions.len());
         }
-        &mut self
-            .tasks
-            .entry((stage, start))
-            .or_default()
-            .entry(attempt)
-            .or_insert((cover, first))
-            .1
+        &mut self.tasks.entry((work, start)).or_default().entry(attempt).or_insert((cover, first)).1
     }
 
     pub fn of_copy(&mut self, id: SegmentId) -> &mut Watermark {
@@ -196,7 +190,7 @@ mod tests {
                 let task = SegmentId { job: JobId(0), serial: second / 100 };
                 let partitions = Span::single(partition_of(task.serial));
                 let cover = Cover { partitions, splits: Sides::from_fn(|_| Span::single(0)) };
-                watermarks.of_task(Stage::Join, task, cover, WorkerId(0)).note(second % 100, now)
+                watermarks.of_task(TaskWork::Join, task, cover, WorkerId(0)).note(second % 100, now)
             })
         };
         assert_eq!(last_with(|_| 0), Some(399));

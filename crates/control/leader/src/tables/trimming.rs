@@ -34,8 +34,8 @@ struct Trim {
     retained: [WorkerId; 2],
     /// The holder whose copy is deleted.
     surplus: WorkerId,
-    stage: Stage,
-    /// The workers that owe an answer in this stage.
+    phase: TrimPhase,
+    /// The workers that owe an answer in this phase.
     awaited: Vec<WorkerId>,
     /// Whether one of the three workers has left its session, or a retained copy has failed its
     /// verification.
@@ -43,7 +43,7 @@ struct Trim {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+enum TrimPhase {
     Verifying,
     /// The trim was applied at this sequence, and waits to be witnessed.
     Logged(u64),
@@ -54,7 +54,7 @@ impl Trimming {
     /// Whether the catalog no longer lists this copy, while its worker may still be deleting it.
     pub fn is_deleting(&self, worker: WorkerId, segment: SegmentId) -> bool {
         let trim = self.trims.get(&segment);
-        trim.is_some_and(|trim| trim.surplus == worker && trim.stage != Stage::Verifying)
+        trim.is_some_and(|trim| trim.surplus == worker && trim.phase != TrimPhase::Verifying)
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
@@ -79,7 +79,7 @@ impl Trimming {
         let (mut spared, attainable) = (Vec::new(), Attainable::now(cluster.observer()));
         self.trims.retain(|&segment, trim| {
             let goes_on = trim.advance(segment, &attainable, cluster);
-            if !goes_on && matches!(trim.stage, Stage::Logged(_)) {
+            if !goes_on && matches!(trim.phase, TrimPhase::Logged(_)) {
                 spared.push((segment.job, trim.surplus));
             }
             goes_on
@@ -135,8 +135,8 @@ impl Trim {
                 .filter(|&it| are_enough(segment, it, attainable, cluster.catalog()))
         })?;
         let surplus = up.into_iter().rfind(|worker| !retained.contains(worker))?;
-        let (stats, stage, awaited) = (file.stats, Stage::Verifying, retained.to_vec());
-        Some((segment, Trim { stats, retained, surplus, stage, awaited, is_aborted: false }))
+        let (stats, phase, awaited) = (file.stats, TrimPhase::Verifying, retained.to_vec());
+        Some((segment, Trim { stats, retained, surplus, phase, awaited, is_aborted: false }))
     }
 
     /// Returns whether there is more to do.
@@ -150,26 +150,28 @@ impl Trim {
         let is_safe = !self.is_aborted
             && retained.iter().all(|&holder| is_up(holder, cluster.fleet))
             && are_enough(segment, retained, attainable, cluster.catalog());
-        match self.stage {
+        match self.phase {
             // Even an aborted trim waits for its answers, so that they are never taken for those of
             // a later trim.
-            Stage::Verifying if !self.awaited.is_empty() => {}
-            Stage::Verifying if !is_safe || cluster.catalog().jobs().is_reading(segment.job) => {
+            TrimPhase::Verifying if !self.awaited.is_empty() => {}
+            TrimPhase::Verifying
+                if !is_safe || cluster.catalog().jobs().is_reading(segment.job) =>
+            {
                 return false;
             }
-            Stage::Verifying => {
+            TrimPhase::Verifying => {
                 cluster.log.must_apply(TableCommand::Trim { segment, surplus, retained });
-                self.stage = Stage::Logged(cluster.catalog().sequence());
+                self.phase = TrimPhase::Logged(cluster.catalog().sequence());
             }
-            Stage::Logged(_) if !is_safe => return false,
-            Stage::Logged(sequence) if cluster.log.is_witnessed(sequence) => {
+            TrimPhase::Logged(_) if !is_safe => return false,
+            TrimPhase::Logged(sequence) if cluster.log.is_witnessed(sequence) => {
                 cluster.outbox.order(surplus, Order::Trim(segment, self.stats));
                 // A worker finishes its deletions before it confirms anything.
                 cluster.outbox.ask(surplus, Question::Confirm(Vec::new()), Topic::Trim(segment));
-                (self.stage, self.awaited) = (Stage::Deleting, vec![surplus]);
+                (self.phase, self.awaited) = (TrimPhase::Deleting, vec![surplus]);
             }
-            Stage::Logged(_) => {}
-            Stage::Deleting => {
+            TrimPhase::Logged(_) => {}
+            TrimPhase::Deleting => {
                 let is_listing = |it: &Topic| {
                     matches!(it, Topic::Inventory(_) | Topic::Sweep(_) | Topic::Found(_))
                 };

@@ -12,7 +12,7 @@ use lazyjoin_model::{
 };
 
 use super::Senders;
-use super::temporary_replicas::{Purpose, Stage, Try};
+use super::temporary_replicas::{Purpose, ReplicaPhase, Try};
 use crate::by_worker::ByWorker;
 use crate::costs::PULL_OVERHEAD_BYTES;
 use crate::forecast::Forecast;
@@ -38,7 +38,7 @@ impl Senders {
         // Receivers wait for such a replica, so it is given up before it could fail the join as stuck.
         self.end_replicas(out, |replica, _| {
             replica.purpose == Purpose::Speed
-                && matches!(replica.stage, Stage::Travelling { holder, .. }
+                && matches!(replica.phase, ReplicaPhase::Travelling { holder, .. }
                     if crawls(holder) || view.stands_still())
         });
         if shares.are_fixed()
@@ -66,7 +66,7 @@ impl Senders {
             let is_worth_it = file_bytes < left * (tasks * PULL_OVERHEAD_BYTES + file_bytes)
                 || (left > 0.0 && holders().all(|it| fleet.resources().is_overloaded(it)));
             let is_wanted = earlier
-                .is_none_or(|it| it.stage == Stage::Ended && it.tried.len() < TRIES_MAX)
+                .is_none_or(|it| it.phase == ReplicaPhase::Ended && it.tried.len() < TRIES_MAX)
                 && is_worth_it
                 && state.split.part.count == 1
                 && !matches!(file.location, Location::Object(_))
@@ -103,15 +103,15 @@ impl Senders {
     /// Whether the split is to have no source, so that pulls leave its holders' links to the replica.
     pub(super) fn awaits_replica(&self, at: usize, view: View) -> bool {
         let replica = self.replica_of(at).filter(|it| it.purpose == Purpose::Speed);
-        replica.is_some_and(|replica| match replica.stage {
-            Stage::Travelling { .. } => true,
-            Stage::Arrived { holder } => {
+        replica.is_some_and(|replica| match replica.phase {
+            ReplicaPhase::Travelling { .. } => true,
+            ReplicaPhase::Arrived { holder } => {
                 let state = &self.splits[at];
                 state.assignee == Some(holder)
                     && !state.scanned_by.contains(&holder)
                     && !view.stands_still()
             }
-            Stage::Ended => false,
+            ReplicaPhase::Ended => false,
         })
     }
 }

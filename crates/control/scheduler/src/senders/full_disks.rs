@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{Direction, Location, SegmentId, SplitId, WorkerId};
 
-use super::temporary_replicas::{Purpose, Stage, Try};
+use super::temporary_replicas::{Purpose, ReplicaPhase, Try};
 use super::{Senders, SplitState};
 use crate::by_worker::ByWorker;
 use crate::interface::{Step, View};
@@ -50,7 +50,7 @@ impl Senders {
                 continue;
             }
             let tried = match self.replica_of(at) {
-                Some(it) if matches!(it.stage, Stage::Travelling { .. }) => continue,
+                Some(it) if matches!(it.phase, ReplicaPhase::Travelling { .. }) => continue,
                 Some(it) if fleet.now() < it.ordered_at + RETRY_GAP => continue,
                 earlier => earlier.map_or(&[][..], |it| &it.tried),
             };
@@ -86,7 +86,7 @@ impl Senders {
         let receives_slowly = |it| view.fleet.is_slow(it, Direction::Inbound);
         let has_fast_target = targets.iter().any(|&it| !receives_slowly(it));
         self.end_replicas(out, |replica, state| {
-            let Stage::Travelling { holder, from } = replica.stage else { return false };
+            let ReplicaPhase::Travelling { holder, from } = replica.phase else { return false };
             let has_fast_source = || state.replica_sources(view).any(|it| !sends_slowly(it, view));
             replica.purpose == Purpose::Room
                 && replica.tried.len() < TRUSTED_TRIES_MAX

@@ -27,7 +27,7 @@ pub(super) struct TemporaryReplica {
     /// The worker of each try so far, and when the last one was ordered.
     pub tried: Vec<WorkerId>,
     pub ordered_at: Duration,
-    pub stage: Stage,
+    pub phase: ReplicaPhase,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,7 +39,7 @@ pub(super) enum Purpose {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum Stage {
+pub(super) enum ReplicaPhase {
     #[default]
     Ended,
     Travelling {
@@ -60,11 +60,13 @@ pub(super) struct Try {
     pub sources: Vec<WorkerId>,
 }
 
-impl Stage {
+impl ReplicaPhase {
     pub fn holder(self) -> Option<WorkerId> {
         match self {
-            Stage::Travelling { holder, .. } | Stage::Arrived { holder } => Some(holder),
-            Stage::Ended => None,
+            ReplicaPhase::Travelling { holder, .. } | ReplicaPhase::Arrived { holder } => {
+                Some(holder)
+            }
+            ReplicaPhase::Ended => None,
         }
     }
 }
@@ -80,14 +82,14 @@ impl Senders {
     pub fn review_replicas(&mut self, view: View, out: &mut Vec<Step>) {
         // The heartbeats of a file's holder wait in the same long queue as the file, so silence ends nothing.
         let (fleet, is_there) = (view.fleet, |it| view.fleet.state(it) != WorkerState::Down);
-        self.end_replicas(out, |replica, state| match replica.stage {
-            Stage::Travelling { holder, .. } => {
+        self.end_replicas(out, |replica, state| match replica.phase {
+            ReplicaPhase::Travelling { holder, .. } => {
                 !state.holders(view).any(is_there)
                     || !fleet.is_live(holder)
                     || fleet.is_disk_stalled(holder)
             }
-            Stage::Arrived { holder } => !fleet.is_live(holder),
-            Stage::Ended => false,
+            ReplicaPhase::Arrived { holder } => !fleet.is_live(holder),
+            ReplicaPhase::Ended => false,
         });
     }
 
@@ -121,7 +123,7 @@ impl Senders {
                 purpose,
                 tried,
                 ordered_at: view.fleet.now(),
-                stage: Stage::Travelling { holder, from: replica_sources[0] },
+                phase: ReplicaPhase::Travelling { holder, from: replica_sources[0] },
             };
             self.temporary_replicas.insert(id, replica);
             let source = file.location.clone();
@@ -138,15 +140,17 @@ impl Senders {
     /// How many replicas each worker has, or is fetching.
     pub(super) fn replica_counts(&self) -> ByWorker<u32> {
         let mut counts = ByWorker::default();
-        let holders = self.temporary_replicas.values().filter_map(|it| it.stage.holder());
+        let holders = self.temporary_replicas.values().filter_map(|it| it.phase.holder());
         holders.for_each(|holder| counts[holder] += 1);
         counts
     }
 
     /// For each replica that is on its way, the worker that is asked first, and a split of its file.
     pub(super) fn travelling(&self) -> impl Iterator<Item = (WorkerId, Purpose, &SplitState)> {
-        self.temporary_replicas.values().filter_map(|it| match it.stage {
-            Stage::Travelling { from, .. } => Some((from, it.purpose, &self.splits[it.splits[0]])),
+        self.temporary_replicas.values().filter_map(|it| match it.phase {
+            ReplicaPhase::Travelling { from, .. } => {
+                Some((from, it.purpose, &self.splits[it.splits[0]]))
+            }
             _ => None,
         })
     }
@@ -154,10 +158,14 @@ impl Senders {
     /// A worker has ended a copy, which may be a temporary replica.
     pub fn note_replicated(&mut self, worker: WorkerId, id: SegmentId, has_arrived: bool) {
         for replica in self.temporary_replicas.values_mut() {
-            if let Stage::Travelling { holder, .. } = replica.stage
+            if let ReplicaPhase::Travelling { holder, .. } = replica.phase
                 && (replica.copy, holder) == (id, worker)
             {
-                replica.stage = if has_arrived { Stage::Arrived { holder } } else { Stage::Ended };
+                replica.phase = if has_arrived {
+                    ReplicaPhase::Arrived { holder }
+                } else {
+                    ReplicaPhase::Ended
+                };
                 for &at in replica.splits.iter().filter(|_| has_arrived) {
                     // It may be a holder that has lost its own copy.
                     let state = &mut self.splits[at];
@@ -171,7 +179,7 @@ impl Senders {
 
     pub fn is_travelling(&self, id: SegmentId) -> bool {
         let mut replicas = self.temporary_replicas.values();
-        replicas.any(|it| it.copy == id && matches!(it.stage, Stage::Travelling { .. }))
+        replicas.any(|it| it.copy == id && matches!(it.phase, ReplicaPhase::Travelling { .. }))
     }
 
     pub fn has_replica(&self, worker: WorkerId, split: SplitId) -> bool {
@@ -181,13 +189,13 @@ impl Senders {
     /// Where the worker has the split's file, if it has replicated it.
     pub(super) fn replicated(&self, worker: WorkerId, at: usize) -> Option<Location> {
         let replica = self.replica_of(at)?;
-        (replica.stage == Stage::Arrived { holder: worker })
+        (replica.phase == ReplicaPhase::Arrived { holder: worker })
             .then_some(Location::Store(replica.copy))
     }
 
     /// The worker may have neither its orders nor its replicated files.
     pub fn end_replicas_on(&mut self, worker: WorkerId, out: &mut Vec<Step>) {
-        self.end_replicas(out, |replica, _| replica.stage.holder() == Some(worker));
+        self.end_replicas(out, |replica, _| replica.phase.holder() == Some(worker));
     }
 
     /// `is_over` is given one of the file's splits too.
@@ -200,7 +208,7 @@ impl Senders {
             if !is_over(replica, &self.splits[replica.splits[0]]) {
                 continue;
             }
-            if let Stage::Travelling { holder, .. } = std::mem::take(&mut replica.stage) {
+            if let ReplicaPhase::Travelling { holder, .. } = std::mem::take(&mut replica.phase) {
                 out.push(Step::Order(holder, Order::AbandonCopy(replica.copy)));
             }
             replica.splits.iter().for_each(|&at| self.splits[at].readers.clear());

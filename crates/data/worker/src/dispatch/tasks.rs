@@ -43,10 +43,10 @@ pub struct Tasks {
 
 struct OpenTask {
     task: Task,
-    stage: Stage,
+    activity: TaskActivity,
 }
 
-enum Stage {
+enum TaskActivity {
     Fetching(Fetching),
     Joining { spawned: Spawned, received: ReceivedBytes, steps: Steps },
     Written(Written),
@@ -72,13 +72,14 @@ impl Tasks {
     /// A repeated order starts nothing. If the task is written, that is reported again.
     pub fn open(&mut self, task: Task, info: &JobInfo, context: &mut Context) {
         if let Some(open) = self.open.get(&task.id) {
-            if let Stage::Written(written) = open.stage {
+            if let TaskActivity::Written(written) = open.activity {
                 context.report(task.id.job, JobEvent::Written(task.id, written));
             }
             return;
         }
-        let stage = Stage::Fetching(Fetching::new(info.descriptor.big_side, info, context));
-        self.open.insert(task.id, OpenTask { task, stage });
+        let activity =
+            TaskActivity::Fetching(Fetching::new(info.descriptor.big_side, info, context));
+        self.open.insert(task.id, OpenTask { task, activity });
         context.pulling.task(task);
         if let Some((id, slice)) = context.pulling.slice_of(task.id).zip(task.slice)
             && !self.slices.contains_key(&id)
@@ -98,7 +99,8 @@ impl Tasks {
 
     /// A segment that has been lost must not be offered to the next leader.
     pub fn forget_written(&mut self, id: SegmentId) {
-        if self.open.get(&id).is_some_and(|open| matches!(open.stage, Stage::Written(_))) {
+        if self.open.get(&id).is_some_and(|open| matches!(open.activity, TaskActivity::Written(_)))
+        {
             self.open.remove(&id);
         }
     }
@@ -107,22 +109,22 @@ impl Tasks {
     pub fn identical_twin(&self, segment: SegmentId, stats: FileStats) -> Option<SegmentId> {
         let is_identical = |open: &&OpenTask| {
             open.task.twin.is_some_and(|twin| twin.id == segment)
-                && matches!(open.stage, Stage::Written(written) if written.stats == stats)
+                && matches!(open.activity, TaskActivity::Written(written) if written.stats == stats)
         };
         self.open.values().find(is_identical).map(|open| open.task.id)
     }
 
     /// Each task, with its segment if that is written.
     pub fn retained(&self) -> impl Iterator<Item = (Task, Option<Written>)> {
-        self.open.values().map(|open| match open.stage {
-            Stage::Written(written) => (open.task, Some(written)),
+        self.open.values().map(|open| match open.activity {
+            TaskActivity::Written(written) => (open.task, Some(written)),
             _ => (open.task, None),
         })
     }
 
     pub fn joins(&self) -> impl Iterator<Item = (SegmentId, &Steps)> {
-        self.open.iter().filter_map(|(&id, open)| match &open.stage {
-            Stage::Joining { steps, .. } => Some((id, steps)),
+        self.open.iter().filter_map(|(&id, open)| match &open.activity {
+            TaskActivity::Joining { steps, .. } => Some((id, steps)),
             _ => None,
         })
     }
@@ -203,10 +205,12 @@ impl Tasks {
         }
         let verdict = self.filter_stats.verdict(context.pulling.remote_senders(descriptor.job));
         let mut has_trial = self.open.values().any(|open| {
-            matches!(&open.stage, Stage::Fetching(it) if !matches!(it.filter, Filter::Unwanted))
+            matches!(&open.activity, TaskActivity::Fetching(it) if !matches!(it.filter, Filter::Unwanted))
         });
-        for OpenTask { task, stage } in self.open.values_mut() {
-            let Stage::Fetching(Fetching { filter, blocks, .. }) = stage else { continue };
+        for OpenTask { task, activity } in self.open.values_mut() {
+            let TaskActivity::Fetching(Fetching { filter, blocks, .. }) = activity else {
+                continue;
+            };
             if verdict == Verdict::Pays || (verdict == Verdict::Unknown && !has_trial) {
                 has_trial |= filter.request(task, info, context);
             }
@@ -251,7 +255,9 @@ impl Tasks {
     }
 
     pub fn start_join(&mut self, id: SegmentId, info: &JobInfo, context: &mut Context) {
-        let Some(OpenTask { task, stage: Stage::Fetching(fetched) }) = self.open.remove(&id) else {
+        let Some(OpenTask { task, activity: TaskActivity::Fetching(fetched) }) =
+            self.open.remove(&id)
+        else {
             unreachable!("{id} was fetched twice");
         };
         let resolved = match &info.resolved {
@@ -287,7 +293,10 @@ impl Tasks {
         };
         let label = move |outcome| Done::Job(id.job, JobDone::Join(id, outcome));
         let spawned = context.spawner.spawn(work.run(context.node.clone()), label);
-        self.open.insert(id, OpenTask { task, stage: Stage::Joining { spawned, received, steps } });
+        self.open.insert(
+            id,
+            OpenTask { task, activity: TaskActivity::Joining { spawned, received, steps } },
+        );
         context.report(id.job, JobEvent::Fetched(id));
     }
 
@@ -298,15 +307,17 @@ impl Tasks {
         outcome: Result<Written, Fault>,
         context: &mut Context,
     ) {
-        let Some(OpenTask { stage, .. }) = self.open.get_mut(&id) else { return };
-        match (&mut *stage, outcome) {
-            (Stage::Joining { spawned, received, .. }, Ok(written)) if spawned.id() == ended => {
+        let Some(OpenTask { activity, .. }) = self.open.get_mut(&id) else { return };
+        match (&mut *activity, outcome) {
+            (TaskActivity::Joining { spawned, received, .. }, Ok(written))
+                if spawned.id() == ended =>
+            {
                 received.mark_used();
-                *stage = Stage::Written(written);
+                *activity = TaskActivity::Written(written);
                 context.pulling.release(id);
                 context.report(id.job, JobEvent::Written(id, written));
             }
-            (Stage::Joining { spawned, .. }, Err(fault)) if spawned.id() == ended => {
+            (TaskActivity::Joining { spawned, .. }, Err(fault)) if spawned.id() == ended => {
                 self.fail(id, fault, context)
             }
             _ => {}
@@ -316,7 +327,7 @@ impl Tasks {
     /// Of a task or a slice.
     fn fetching(&mut self, id: SegmentId) -> Option<&mut Fetching> {
         match self.open.get_mut(&id) {
-            Some(OpenTask { stage: Stage::Fetching(fetching), .. }) => Some(fetching),
+            Some(OpenTask { activity: TaskActivity::Fetching(fetching), .. }) => Some(fetching),
             _ => self.arriving_slices.get_mut(&id),
         }
     }
