@@ -8,7 +8,6 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use include_dir::{Dir, include_dir};
 pub use lazyjoin_sandbox::network::{Direction, Protocol};
-pub use lazyjoin_sandbox::network::{Direction, Protocol};
 use rand::Rng;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

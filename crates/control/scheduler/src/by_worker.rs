@@ -10,6 +10,11 @@ pub(crate) struct ByWorker<T> {
 }
 
 impl<T> ByWorker<T> {
+    /// One more than the highest id whose value has been changed.
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (WorkerId, &T)> {
         self.values.iter().enumerate().map(|(index, value)| (WorkerId(index as u32), value))
     }

@@ -97,7 +97,7 @@ impl Fleet {
     /// How often workers send heartbeats and [`Fleet::tick`] is due: about a thousand heartbeats
     /// a second in all, however large the cluster.
     pub fn heartbeat_interval(&self) -> Duration {
-        Duration::from_millis((self.workers.values.len() as u64).clamp(100, 1000))
+        Duration::from_millis((self.workers.len() as u64).clamp(100, 1000))
     }
 
     /// How often the rates of resources are judged.
@@ -151,7 +151,7 @@ impl Fleet {
     }
 
     pub fn hear(&mut self, id: WorkerId, heartbeat: &Heartbeat) {
-        let known = |peer: WorkerId| (peer.0 as usize) < self.workers.values.len() && peer != id;
+        let known = |peer: WorkerId| (peer.0 as usize) < self.workers.len() && peer != id;
         let flows: Vec<_> = heartbeat.flows.iter().copied().filter(|f| known(f.from)).collect();
         let unreachable =
             Vec::from_iter(heartbeat.unreachable.iter().copied().filter(|&p| known(p)));
@@ -440,8 +440,7 @@ impl Fleet {
     /// Whether it is waiting for a peer from which nothing has come for a while. In a large cluster
     /// that says nothing, since hundreds of others may be waiting at a slow sender.
     pub(crate) fn waits_across_cut(&self, worker: WorkerId) -> bool {
-        self.workers[worker].waits_across_cut
-            && self.workers.values.len() < LARGE_CLUSTER_WORKERS_MIN
+        self.workers[worker].waits_across_cut && self.workers.len() < LARGE_CLUSTER_WORKERS_MIN
     }
 
     pub fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {

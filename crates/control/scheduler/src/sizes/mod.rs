@@ -15,6 +15,8 @@ use lazyjoin_protocol::session::Scanned;
 
 use self::excess::Excess;
 pub(crate) use self::groups::{GroupSize, GroupSizes};
+use crate::cells::cut_side;
+use crate::costs::cheapest;
 
 /// A hot partition is not cut so finely that all its pieces cost more than this many times the whole.
 const GRID_REPEATS_MAX: f64 = 4.0;
@@ -88,7 +90,7 @@ impl Sizes {
         let bytes_per_row = (bytes / rows.max(1) as f64).max(1.0);
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.local_hot()];
         let (extent, (hot, written_cost, written_bytes)) = (plan.extent(), Default::default());
-        let groups = GroupSizes::new(plan, &split_bytes[crate::cells::cut_side(plan)]);
+        let groups = GroupSizes::new(plan, &split_bytes[cut_side(plan)]);
         let is_even = plan.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Tally);
         Sizes {
             extent,
