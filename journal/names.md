@@ -17,6 +17,14 @@ worker's folder. Printing every changed string of one word caught the last two. 
 
 Names that are stored on disk or that scripts rely on were kept. `--patience` is still accepted.
 
+## One name for one type
+
+At c19fc0fc seven types were called `Stage`, seven `Part` and ten `Source`. In the control crates and the worker, a `Stage` is now only one
+join of a refresh or a query, and a `Part` only a part of a file. Five of the `Stage`s were states of a small machine, and their fields are renamed too.
+
+The model's `Part` was to become `FilePart`, until a search found its name in the golden shapes of the stored formats, and in 40 files that others were changing.
+The refresh's `Part` is in those shapes too, so it keeps that name for serde. The private types of `rows`, `predicate`, `storage`, `client` and the SQL command keep theirs.
+
 ## The words of older entries
 
 Entries that were written before this one keep their words and their paths. Crates now lie under `crates/common/`, `crates/control/`,
@@ -161,3 +169,11 @@ Entries that were written before this one keep their words and their paths. Crat
 | Deafen, Mute (network cuts) | Inbound, Outbound |
 | janitor | cleaner |
 | stock, facts (fleet driver) | dataset, description |
+| Stage (of a task: scheduler, worker, stall detector) | TaskPhase, TaskActivity, TaskWork |
+| Stage (of a temporary replica, a trim, a change of witnesses) | ReplicaPhase, TrimPhase, ChangePhase |
+| Part, Source (refresh) | JoinedRows, StageInput |
+| Source (of a worker's sieve) | KeysOrigin |
+| scheduler/racks/twins.rs; the decisions of racks/mod.rs and of ranges.rs | scheduler/twins.rs; uplinks.rs and offers.rs |
+| worker/pulling, worker/budget.rs, worker/turns.rs | the crate budget |
+| the testbed's cluster, data, network and demo | the crate sandbox |
+| cli/tests | testing/end-to-end/tests |

@@ -84,7 +84,7 @@ fn read_folder(folder: &Path, module: &[String], sources: &mut BTreeMap<Module, 
         module.extend((!["lib", "mod"].contains(&name)).then(|| name.into()));
         if path.is_dir() {
             read_folder(&path, &module, sources);
-        } else if path.extension().is_some_and(|it| it == "rs") {
+        } else if path.extension().is_some_and(|it| it == "rs") && name != "tests" {
             sources.insert(module, fs::read_to_string(path).unwrap());
         }
     }

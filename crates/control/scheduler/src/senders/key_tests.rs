@@ -6,8 +6,9 @@
 use lazyjoin_model::{Direction, WorkerId};
 
 use super::{Senders, SplitState};
+use crate::interface::{Step, View};
 use crate::resources::CRAWLING;
-use crate::{Shares, Step, View};
+use crate::shares::Shares;
 
 impl Senders {
     pub(super) fn find_spared(&mut self, view: View, shares: &Shares) {
