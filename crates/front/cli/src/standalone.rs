@@ -546,9 +546,9 @@ fn find_local_table(path: &str) -> Option<(PathBuf, PathBuf)> {
             name.clone(),
         ));
     }
-    let (root, version) = find_local_delta(Path::new(path))?;
+    let (root, suffix) = find_local_delta(path)?;
     let mut name = root.clone();
-    name.as_mut_os_string().push(version.map(|it| format!("@v{it}")).unwrap_or_default());
+    name.as_mut_os_string().push(suffix);
     Some((root, name))
 }
 

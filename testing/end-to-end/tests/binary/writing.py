@@ -565,6 +565,35 @@ def partitions_in_a_zone():
     check(pq.read_table("back"), pa.table({"id": [1, 12], "p": times}), "replaced")
 
 
+def partitions_in_no_zone():
+    at = lambda day, hour: dt.datetime(2027, 1, day, hour, tzinfo=UTC)
+    replace = lambda table, time, **outcome: copy(pa.table({"id": [1], "p": [time]}), table, "--replace-partitions", **outcome)
+    read = lambda name, **outcome: join(name, name, "--on=id", "--how=semi", "--into=back", "--replace", **outcome)
+    # A Spark in Los Angeles logs 10:00 and 18:00 UTC in this way.
+    define("spark", {"p": ("timestamp", {})}, {"minWriterVersion": 2}, partitions=["p"])
+    add_files("spark", ["2027-01-01 02:00:00", "2027-01-01 10:00:00"])
+    replace("spark", at(1, 10), code=2, says="lazyjoin.timeZone")
+    read("spark", code=2, says="@tz=UTC")
+    read("spark@tz=Nowhere", code=2, says="not a time zone")
+    replace("spark", at(3, 0))
+    read("spark@tz=America/Los_Angeles")
+    check(pq.read_table("back"), pa.table({"id": [10, 11, 1], "p": [at(1, 10), at(1, 18), at(3, 0)]}), "named")
+    read("spark@v1@tz=+02:00")
+    check(pq.read_table("back"), pa.table({"id": [10, 11], "p": [at(1, 0), at(1, 8)]}), "an earlier version")
+
+    for number, text in enumerate(["2027-01-01T10:00:00", "2027-01-01 10:00:00.5", "2027-01-01 10:00", "2027-01-01"]):
+        define(f"t{number}", {"p": ("timestamp", {})}, {"minWriterVersion": 2}, partitions=["p"])
+        add_files(f"t{number}", [text])
+        read(f"t{number}", code=2, says="no time zone")
+
+    # Earlier releases of delta-rs logged UTC as the first two.
+    define("clear", {"p": ("timestamp", {})}, {"minWriterVersion": 2}, partitions=["p"])
+    add_files("clear", ["2027-01-01 10:00:00.000000", "2027-01-01 18:00:00.000000", "2027-01-01T13:00:00+02:00", None])
+    replace("clear", at(1, 10))
+    read("clear")
+    check(pq.read_table("back"), pa.table({"id": [1, 11, 12, 13], "p": [at(1, 10), at(1, 18), at(1, 11), None]}), "clear")
+
+
 def refreshed_identities():
     protocol = {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors", "identityColumns"]}
     columns = {"n": ("long", {"delta.identity.start": 1}), "is_late": ("boolean", {})}

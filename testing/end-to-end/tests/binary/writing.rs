@@ -104,6 +104,11 @@ fn a_timestamp_partition_with_no_zone_is_in_the_one_that_the_table_states() {
 }
 
 #[test]
+fn a_timestamp_partition_in_an_unknown_zone_is_neither_read_nor_replaced_on_a_guess() {
+    case("partitions_in_no_zone");
+}
+
+#[test]
 fn a_table_with_an_identity_column_is_refreshed_incrementally() {
     case("refreshed_identities");
 }

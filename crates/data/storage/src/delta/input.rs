@@ -16,6 +16,7 @@ use lazyjoin_model::{
     Checksum, DELTA_LOG_FOLDER, Deletes, DeletionVector, Location, Object, Origin, PartitionValues,
     Schema, StoreKind, Url, split_version,
 };
+use lazyjoin_predicate::Zone;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
@@ -28,7 +29,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::identity::identity;
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
-use super::zone::{self, ZONE_PROPERTY, with_zone};
+use super::zone::{self, ZONE_PROPERTY, Zoneless, in_utc, split_zone};
 use super::{columns, obligations, opened, unsupported};
 use crate::bucket::path;
 use crate::deletion_vector::FRAME_BYTES;
@@ -40,18 +41,27 @@ const CONCURRENT_REQUESTS_MAX: usize = 64;
 
 type File = (ListedObject, SnapshotFile);
 
-/// If `path` is the root of a Delta table, or that followed by `@vN`, returns the root without
-/// symbolic links, and the version.
-pub fn find_local_delta(path: &Path) -> Option<(PathBuf, Option<u64>)> {
-    let (root, version) = match path.to_str().and_then(split_version) {
-        Some((root, version)) if !path.exists() => (Path::new(root), Some(version)),
-        _ => (path, None),
-    };
-    let root = root.canonicalize().ok()?;
-    root.join(DELTA_LOG_FOLDER).is_dir().then_some((root, version))
+/// What a name asks for.
+struct Wanted {
+    table: Url,
+    version: u64,
+    /// Whether the name has left the version open.
+    is_latest: bool,
+    /// The zone of partition values that have none, in place of the table's own.
+    zone: Option<Zone>,
 }
 
-/// Returns `None` unless `name` is the root of a Delta table in `bucket`, with or without `@vN`.
+/// If `path` is the root of a Delta table, perhaps followed by `@vN` and `@tz=ZONE`, returns the root
+/// without symbolic links, and what follows it.
+pub fn find_local_delta(path: &str) -> Option<(PathBuf, &str)> {
+    let (versioned, _) = split_zone(path);
+    let unversioned = split_version(versioned).map_or(versioned, |(root, _)| root);
+    let root = [path, versioned, unversioned].into_iter().find(|it| Path::new(it).exists())?;
+    let (real, rest) = (Path::new(root).canonicalize().ok()?, &path[root.len()..]);
+    real.join(DELTA_LOG_FOLDER).is_dir().then_some((real, rest.trim_start_matches('/')))
+}
+
+/// Returns `None` unless `name` is the root of a Delta table in `bucket`, perhaps followed by `@vN` and `@tz=ZONE`.
 /// Files in which no row can pass `filter` are left out. If the name has no version and is one of
 /// the table of `pinned`, that version is listed.
 pub async fn list_delta(
@@ -62,21 +72,20 @@ pub async fn list_delta(
     pinned: Option<Origin>,
     found: &mut Found,
 ) -> Result<Option<Listed>> {
-    let Some((table, version)) = bucket.find_version(name).await? else { return Ok(None) };
-    let listing = list(buckets, bucket, (table.clone(), version), name, filter, pinned, found);
+    let Some(wanted) = bucket.find_wanted(name).await? else { return Ok(None) };
+    let table = wanted.table.clone();
+    let listing = list(buckets, bucket, wanted, filter, pinned, found);
     buckets.turns.run(&table, listing).await.map(Some)
 }
 
 async fn list(
     buckets: &Buckets,
     bucket: &Bucket,
-    (table, version): (Url, u64),
-    name: &Url,
+    Wanted { table, version, is_latest, zone }: Wanted,
     filter: Option<String>,
     pinned: Option<Origin>,
     found: &mut Found,
 ) -> Result<Listed> {
-    let is_latest = table == *name;
     let open = async |version| {
         let log = opened::open(bucket, &table, version).await?;
         let table = table.clone();
@@ -99,7 +108,7 @@ async fn list(
         Ok(())
     };
     let (schema, ()) =
-        try_join(blocking(move || read(&log, &table, filter, sender)), passing_on).await?;
+        try_join(blocking(move || read(&log, &table, zone, filter, sender)), passing_on).await?;
     let (files, delete_files, objects) = Default::default();
     let snapshot = Snapshot { schema, files, delete_files };
     let (version, origin) = (Some(origin.version), is_latest.then_some(origin));
@@ -110,6 +119,7 @@ async fn list(
 fn read(
     log: &Log,
     table: &Url,
+    zone: Option<Zone>,
     filter: Option<String>,
     live: mpsc::Sender<File>,
 ) -> Result<Schema> {
@@ -124,8 +134,8 @@ fn read(
     let partition_columns = partition_columns.collect::<Result<Vec<_>>>()?;
     let filter = filter.and_then(|text| FileFilter::bind(&schema, &text));
     let pruning = filter.map(|it| Pruning::new(it, &delta_schema, &partition_columns, mode));
-    let zone = configuration.metadata().configuration().get(ZONE_PROPERTY);
-    let zone = zone::stated(zone.map(String::as_str))?;
+    let stated = configuration.metadata().configuration().get(ZONE_PROPERTY);
+    let zone = zone.map_or_else(|| zone::stated(stated.map(String::as_str)), |it| Ok(Some(it)))?;
 
     log.visit_adds(|add| {
         if pruning.as_ref().is_some_and(|it| !it.keeps(&add)) {
@@ -135,10 +145,15 @@ fn read(
         let values = partition_columns.iter().map(|field| {
             // The protocol makes an empty string null, whatever the column's type.
             let value = file.partition_values.get(field.physical_name(mode));
-            let zone = zone.filter(|_| *field.data_type() == DataType::TIMESTAMP);
-            (field.name(), value.filter(|it| !it.is_empty()).map(|it| with_zone(it, zone)))
+            let value = value.filter(|it| !it.is_empty()).map(|text| match field.data_type() {
+                kind if *kind == DataType::TIMESTAMP => {
+                    in_utc(text, zone).map_err(|_| Zoneless::unreadable(field.name(), text))
+                }
+                _ => Ok(text.into()),
+            });
+            Ok((field.name(), value.transpose()?))
         });
-        let values = Vec::from_iter(values);
+        let values = values.collect::<Result<Vec<_>>>()?;
         let values = values.iter().map(|(name, value)| (name.as_str(), value.as_deref()));
         let partition_values =
             PartitionValues::of_values(values, |it| delta_schema.contains(it))
@@ -227,6 +242,19 @@ async fn add_vector_file_sizes(buckets: &Buckets, files: &mut [File]) -> Result<
 }
 
 impl Bucket {
+    async fn find_wanted(&self, name: &Url) -> Result<Option<Wanted>> {
+        let (rest, zone) = split_zone(name.as_str());
+        let zoned = zone.and_then(|zone| Some((Url::parse(rest).ok()?, Some(zone))));
+        // A folder may have a name that only looks as if it ended with a zone.
+        for (name, zone) in [(name.clone(), None)].into_iter().chain(zoned) {
+            if let Some((table, version)) = self.find_version(&name).await? {
+                let (is_latest, zone) = (table == name, zone.map(zone::named).transpose()?);
+                return Ok(Some(Wanted { table, version, is_latest, zone }));
+            }
+        }
+        Ok(None)
+    }
+
     async fn find_version(&self, name: &Url) -> Result<Option<(Url, u64)>> {
         if let Some(latest) = self.latest_version(name).await? {
             return Ok(Some((name.clone(), latest)));

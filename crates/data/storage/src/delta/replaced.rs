@@ -1,8 +1,8 @@
 //! Decides which of a Delta table's files a job replaces.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
-use lazyjoin_model::{Layout, WriteMode};
+use lazyjoin_model::{Layout, Scalar, WriteMode};
 use lazyjoin_predicate::{Zone, excerpt};
 use lazyjoin_rows::PartitionKeys;
 use serde_json::Value;
@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::definition::Definition;
 use super::log::unreadable;
 use super::statistics::partition_text;
-use super::zone::{self, ZONE_PROPERTY, with_zone};
+use super::zone::{self, OFFSET_MICROS_MAX, ZONE_PROPERTY, Zoneless, in_utc};
 use crate::Result;
 use crate::output::{Edit, unfit};
 
@@ -26,9 +26,17 @@ pub(super) enum Replaced {
 type Partition = Vec<Option<Vec<u8>>>;
 
 pub(super) struct Partitioning {
-    /// The name of each column in a file's `partitionValues`, and the table's zone if it is a `timestamp`.
-    columns: Vec<(String, Option<Zone>)>,
+    columns: Vec<Column>,
     keys: PartitionKeys,
+    zone: Option<Zone>,
+}
+
+struct Column {
+    name: String,
+    /// Its name in a file's `partitionValues`.
+    key: String,
+    /// The values that the job has written, if it is a `timestamp`.
+    instants: Option<BTreeSet<i64>>,
 }
 
 impl Replaced {
@@ -44,15 +52,22 @@ impl Replaced {
             return Ok(if mode.replaces_all() { Replaced::Everything } else { Replaced::Nothing });
         }
         let zone = zone::stated(definition.metadata["configuration"][ZONE_PROPERTY].as_str())?;
-        let column =
-            |(key, field): (_, Value)| (key, zone.filter(|_| field["type"] == "timestamp"));
+        let column = |(at, (key, field)): (usize, (_, Value))| {
+            let instants = edit.added.iter().filter_map(|it| match it.partition[at] {
+                Some(Scalar::Timestamp { micros, .. }) => Some(micros),
+                _ => None,
+            });
+            let instants = (field["type"] == "timestamp").then(|| instants.collect());
+            Column { name: field["name"].as_str().unwrap_or_default().into(), key, instants }
+        };
         let partitioning = Partitioning {
-            columns: definition.partition_keys()?.into_iter().map(column).collect(),
+            columns: definition.partition_keys()?.into_iter().enumerate().map(column).collect(),
             keys: PartitionKeys::new(layout).map_err(unfit)?,
+            zone,
         };
         let written = edit.added.iter();
         let written = written.map(|it| partitioning.read(|at| partition_text(&it.partition[at])));
-        let written = written.collect::<Result<_>>()?;
+        let written = written.filter_map(Result::transpose).collect::<Result<_>>()?;
         Ok(Replaced::Partitions(partitioning, written))
     }
 
@@ -62,8 +77,8 @@ impl Replaced {
             Replaced::Nothing => Ok(false),
             Replaced::Partitions(partitioning, written) if values.is_object() => {
                 let text =
-                    |at: usize| values[&partitioning.columns[at].0].as_str().map(str::to_owned);
-                Ok(written.contains(&partitioning.read(text)?))
+                    |at: usize| values[&partitioning.columns[at].key].as_str().map(str::to_owned);
+                Ok(partitioning.read(text)?.is_some_and(|it| written.contains(&it)))
             }
             _ => Ok(true),
         }
@@ -71,12 +86,26 @@ impl Replaced {
 }
 
 impl Partitioning {
-    fn read(&self, text: impl Fn(usize) -> Option<String>) -> Result<Partition> {
-        let value = |(at, (name, zone)): (usize, &(String, _))| {
-            let Some(text) = text(at).filter(|text| !text.is_empty()) else { return Ok(None) };
+    /// `None` if the partition has a time with no zone, and in no zone would be one that the job has written.
+    fn read(&self, text: impl Fn(usize) -> Option<String>) -> Result<Option<Partition>> {
+        let mut partition = Partition::new();
+        for (at, Column { name, instants, .. }) in self.columns.iter().enumerate() {
+            let Some(text) = text(at).filter(|text| !text.is_empty()) else {
+                partition.push(None);
+                continue;
+            };
+            let value = match instants.as_ref().map(|it| (it, in_utc(&text, self.zone))) {
+                None => text.as_str().into(),
+                Some((_, Ok(value))) => value,
+                Some((instants, Err(Zoneless { micros }))) => {
+                    let possible = micros - OFFSET_MICROS_MAX..=micros + OFFSET_MICROS_MAX;
+                    let doubt = instants.range(possible).next();
+                    return doubt.map_or(Ok(None), |_| Err(Zoneless::irreplaceable(name, &text)));
+                }
+            };
             let unfit = || unreadable(format!("`{}` is no value of `{name}`", excerpt(&text)));
-            self.keys.key(at, &with_zone(&text, *zone)).map(Some).ok_or_else(unfit)
-        };
-        self.columns.iter().enumerate().map(value).collect()
+            partition.push(Some(self.keys.key(at, &value).ok_or_else(unfit)?));
+        }
+        Ok(Some(partition))
     }
 }
