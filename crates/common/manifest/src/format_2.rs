@@ -43,6 +43,10 @@ pub struct Contents {
     /// The identity and the version of an [`Origin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin: Option<[String; 2]>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_files: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_name: Option<String>,
     /// This and `record` are serialized from the model's own types, as they are in the quorum's log.
     /// If a later release has added to one, it is left out, and the table can still be recovered.
     request: serde_json::Value,
@@ -156,6 +160,8 @@ impl From<&Manifest> for Contents {
             files: files.iter().map(File::from).collect(),
             delete_files: delete_files.iter().map(DeleteFileList::from).collect(),
             origin: origin.map(|it| [it.table.0, it.version].map(|it| format!("{it:016x}"))),
+            origin_files: origin.and_then(|it| it.files).map(|it| format!("{:016x}", it.0)),
+            origin_name: origin.and_then(|it| it.name).map(|it| format!("{:016x}", it.0)),
             request: serde_json::to_value(request).unwrap_or_default(),
             input_digests: input_digests
                 .map(|it| [it.left, it.right].map(|it| format!("{:016x}", it.0))),
@@ -239,9 +245,12 @@ impl TryFrom<Contents> for Manifest {
             None => None,
         };
         let origin = match contents.origin {
-            Some([table, version]) => {
-                Some(Origin { table: TableIdentity(number(&table)?), version: number(&version)? })
-            }
+            Some([table, version]) => Some(Origin {
+                table: TableIdentity(number(&table)?),
+                version: number(&version)?,
+                files: contents.origin_files.as_deref().map(number).transpose()?.map(Checksum),
+                name: contents.origin_name.as_deref().map(number).transpose()?.map(Checksum),
+            }),
             None => None,
         };
         Ok(Manifest {

@@ -169,3 +169,17 @@ fn every_rule_for_copies_has_golden_bytes() {
         |&rule: &Redundancy| Manifest { redundancy: Some(rule), ..sample() }.encode().into();
     check_golden("tests/golden/redundancy.txt", encode, read_whole);
 }
+
+#[test]
+fn an_origin_is_read_whole_with_or_without_its_files_and_name() {
+    let bare = Origin::bare(TableIdentity(u64::MAX), 3);
+    for origin in
+        [bare, Origin { files: Some(Checksum(0)), name: Some(Checksum(u64::MAX)), ..bare }]
+    {
+        let mut manifest = sample();
+        manifest.table.origin = Some(origin);
+        let text = manifest.encode();
+        assert_eq!(text.contains("origin_"), !origin.is_bare());
+        assert_eq!(decode(text.as_bytes()).unwrap(), manifest);
+    }
+}

@@ -34,6 +34,25 @@ pub struct Origin {
     pub table: TableIdentity,
     /// Delta's version, or Iceberg's snapshot id, which is 0 if there is no snapshot.
     pub version: u64,
+    /// For Delta, a hash of the live files and their deletion vectors. A log that is made again reuses the
+    /// version's number, so only this shows that a version is the one that was read.
+    #[serde(default)]
+    pub files: Option<Checksum>,
+    /// For Iceberg, a hash of the name and the branch that were read. Unlike `table`, it stays the same if the
+    /// table is moved or made again.
+    #[serde(default)]
+    pub name: Option<Checksum>,
+}
+
+impl Origin {
+    /// A version of which nothing else is known, as releases up to c19fc0fc stored every one.
+    pub fn bare(table: TableIdentity, version: u64) -> Origin {
+        Origin { table, version, files: None, name: None }
+    }
+
+    pub fn is_bare(&self) -> bool {
+        *self == Origin::bare(self.table, self.version)
+    }
 }
 
 /// A hash that is the same for every name of a Delta table, or of a branch of an Iceberg table.

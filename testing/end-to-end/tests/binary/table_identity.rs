@@ -1,7 +1,11 @@
-//! A Delta table stays the same table when another writer gives it a new id.
+//! A table stays the same table when it gets a new id, log or location, and a join into it erases no unread row.
 
+use lazyjoin_testbed::{Cluster, ClusterSpec};
+
+use crate::harness::spec;
 use crate::s3::Lake;
 use crate::table_logs::{copy_ids, python, with_ids};
+use crate::writing::lake_with_catalog;
 
 /// Adds the id 5, and a column.
 const MERGE: &str = "
@@ -45,4 +49,81 @@ fn a_repeat_finds_its_version_after_the_id_has_changed() {
     let mut alone = crate::harness::Shell::new();
     alone.env = lake.s3.env();
     assert_eq!(alone.json(rewrite)["delta_version"], 1);
+}
+
+/// Writes a new log for the files that are there, as `CONVERT TO DELTA` does.
+const CONVERT: &str = "
+from deltalake import convert_to_deltalake
+delete(keys('out/_delta_log/'))
+convert_to_deltalake('s3://lake/out', storage_options=options)
+";
+
+#[test]
+fn a_join_into_its_attached_input_erases_nothing_once_the_log_has_reused_its_version() {
+    let (lake, _cluster) = Lake::on_cluster();
+    let line = "join t t --on id --into s3://lake/out --replace";
+    python(&lake, "append(1); append(2)");
+    lake.shell.ok("attach t s3://lake/out");
+    python(&lake, &format!("{CONVERT}append(3); assert delta().version() == 1"));
+    lake.shell.fails(line, 1, &["attach it again"]);
+    python(&lake, "holds(1, 2, 3)");
+
+    // A log that is restored from a backup keeps the table's id too.
+    lake.shell.ok("attach t s3://lake/out --replace");
+    python(&lake, "delete([f'out/_delta_log/{1:020}.json']); append(4)");
+    lake.shell.fails(line, 1, &["attach it again"]);
+    python(&lake, "holds(1, 2, 4)");
+}
+
+#[test]
+fn a_new_log_keeps_out_no_append_and_no_join_that_has_read_all_its_files() {
+    let (lake, _cluster) = Lake::on_cluster();
+    python(&lake, "append(1); append(2); append(3)");
+    lake.shell.ok("attach t s3://lake/out");
+    python(&lake, CONVERT);
+    lake.shell.ok("join t t --on id --left-where id>1 --into s3://lake/out --replace");
+    python(&lake, "assert delta().version() == 1; holds(2, 3)");
+    lake.shell.ok("join t t --on id --into s3://lake/out --append");
+    python(&lake, "holds(1, 2, 2, 3, 3)");
+}
+
+/// Attaches an Iceberg table with the ids 1 and 2, makes this `change`, and then appends the id 3.
+fn replace_an_iceberg_input_after(change: &str, into: &str) {
+    let Lake { s3, shell } = with_ids(lake_with_catalog());
+    let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(2) }).unwrap();
+    let lake = Lake { s3, shell: shell.on(&cluster) };
+    lake.shell.ok(&copy_ids("iceberg:lake.db.out", ""));
+    lake.shell.ok("attach t iceberg:lake.db.out");
+    let table = format!("catalog.load_table('db.{into}')");
+    let prelude = "from pyiceberg.table.update import SetLocationUpdate
+table = iceberg(); catalog = table.catalog
+def rename(*names):
+    source, destination = ({'namespace': ['db'], 'name': it} for it in names)
+    catalog._session.post(f'{uri}/catalog/v1/tables/rename', json={'source': source, 'destination': destination})";
+    python(&lake, &format!("{prelude}\n{change}\n{table}.append(pa.table({{'id': [3]}}))"));
+    let line = format!("join t t --on id --into iceberg:lake.db.{into} --replace");
+    lake.shell.fails(&line, 1, &["changed rows that this job would remove"]);
+    lake.shell.ok(&format!("attach t iceberg:lake.db.{into} --replace"));
+    assert_eq!(lake.shell.json(&line)["rows"], 3);
+}
+
+const MOVE: &str =
+    "catalog.commit_table(table, (), (SetLocationUpdate(location='s3://lake/moved'),))";
+
+#[test]
+fn a_join_into_its_attached_iceberg_input_erases_nothing_after_a_move() {
+    replace_an_iceberg_input_after(MOVE, "out");
+}
+
+#[test]
+fn a_join_into_its_attached_iceberg_input_erases_nothing_after_a_move_and_a_rename() {
+    replace_an_iceberg_input_after(&format!("{MOVE}; rename('out', 'renamed')"), "renamed");
+}
+
+#[test]
+fn a_join_into_its_attached_iceberg_input_erases_nothing_after_it_was_made_again() {
+    let change = "rows = table.scan().to_arrow(); rename('out', 'old')
+with catalog.create_table_transaction('db.out', rows.schema) as new:
+    new.append(rows)";
+    replace_an_iceberg_input_after(change, "out");
 }

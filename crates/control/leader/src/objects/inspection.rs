@@ -5,7 +5,9 @@ use std::hash::Hasher;
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Schema, Sides, Table, Work, WorkerId};
+use lazyjoin_model::{
+    Checksum, JobId, JobRequest, Origin, Output, Schema, Sides, Table, Work, WorkerId,
+};
 use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
@@ -92,8 +94,13 @@ pub(super) fn table_write(
     catalog: &Catalog,
 ) -> Arc<TableWrite> {
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
-    let origin = |input| catalog.tables().version(input)?.table.origin;
-    let inputs = inputs.map(|&(digest, input)| (digest, origin(input)));
+    let table = |input| catalog.tables().table(input);
+    let sides = [inputs.left, inputs.right].into_iter().filter_map(|(_, input)| table(input));
+    let bare_inputs = sides.chain(other_inputs.iter().copied()).filter_map(|it| {
+        Some((it.origin.filter(Origin::is_bare)?, it.objects().next()?.url.clone()))
+    });
+    let bare_inputs = bare_inputs.collect();
+    let inputs = inputs.map(|&(digest, input)| (digest, table(input).and_then(|it| it.origin)));
     Arc::new(TableWrite {
         job,
         job_name: request.name.clone(),
@@ -102,6 +109,7 @@ pub(super) fn table_write(
         arguments: hash_of_arguments(request),
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
+        bare_inputs,
         statement_order: request.statement_order(),
         result: result.clone(),
         table: request.destination().expect("the job has a destination"),

@@ -26,7 +26,7 @@ use percent_encoding::percent_decode_str;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::identity::identity;
+use super::identity::{count_file, identity};
 use super::log::{Add, Log, unreadable};
 use super::pruning::Pruning;
 use super::zone::{self, ZONE_PROPERTY, Zoneless, in_utc, split_zone};
@@ -86,16 +86,11 @@ async fn list(
     pinned: Option<Origin>,
     found: &mut Found,
 ) -> Result<Listed> {
-    let open = async |version| {
-        let log = opened::open(bucket, &table, version).await?;
-        let table = table.clone();
-        blocking(move || Ok((Origin { table: identity(&table), version }, log))).await
-    };
-    let (mut origin, mut log) = open(version).await?;
-    if let Some(pinned) = pinned.filter(|it| is_latest && it.table == origin.table && *it != origin)
-    {
-        (origin, log) = open(pinned.version).await?;
-    }
+    let folder = table.clone();
+    let identity = blocking(move || Ok(identity(&folder))).await?;
+    let pinned = pinned.filter(|it| is_latest && it.table == identity);
+    let version = pinned.map_or(version, |it| it.version);
+    let log = opened::open(bucket, &table, version).await?;
     let (sender, mut live) = mpsc::channel(WAITING_FILES_MAX);
     let passing_on = async {
         let mut files = pin!(stream::poll_fn(|it| live.poll_recv(it)).chunks(WAITING_FILES_MAX));
@@ -107,22 +102,23 @@ async fn list(
         }
         Ok(())
     };
-    let (schema, ()) =
+    let ((schema, all_files), ()) =
         try_join(blocking(move || read(&log, &table, zone, filter, sender)), passing_on).await?;
     let (files, delete_files, objects) = Default::default();
     let snapshot = Snapshot { schema, files, delete_files };
-    let (version, origin) = (Some(origin.version), is_latest.then_some(origin));
+    let origin = Origin { files: Some(all_files), ..Origin::bare(identity, version) };
+    let (version, origin) = (Some(version), is_latest.then_some(origin));
     Ok(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin })
 }
 
-/// Sends each live file, and returns the table's schema. Blocks.
+/// Sends each live file, and returns the table's schema and its [`Origin::files`]. Blocks.
 fn read(
     log: &Log,
     table: &Url,
     zone: Option<Zone>,
     filter: Option<String>,
     live: mpsc::Sender<File>,
-) -> Result<Schema> {
+) -> Result<(Schema, Checksum)> {
     let (configuration, delta_schema) = (log.snapshot.table_configuration(), log.snapshot.schema());
     obligations::check(configuration)?;
     let mode = configuration.column_mapping_mode();
@@ -137,7 +133,9 @@ fn read(
     let stated = configuration.metadata().configuration().get(ZONE_PROPERTY);
     let zone = zone.map_or_else(|| zone::stated(stated.map(String::as_str)), |it| Ok(Some(it)))?;
 
-    log.visit_adds(|add| {
+    let mut all_files = Checksum::default();
+    log.visit_adds(true, |add| {
+        count_file(&mut all_files, &add);
         if pruning.as_ref().is_some_and(|it| !it.keeps(&add)) {
             return Ok(());
         }
@@ -176,7 +174,7 @@ fn read(
         };
         live.blocking_send((object, stated)).map_err(|_| abandoned())
     })?;
-    Ok(schema)
+    Ok((schema, all_files))
 }
 
 /// The size of a vector's file is left at 0, since the log does not state it.

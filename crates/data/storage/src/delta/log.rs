@@ -197,8 +197,12 @@ impl Log {
         Ok(())
     }
 
-    pub fn visit_adds(&self, mut visit: impl FnMut(Add) -> Result<()>) -> Result<()> {
-        self.visit_live(true, |batch| {
+    pub fn visit_adds(
+        &self,
+        with_stats: bool,
+        mut visit: impl FnMut(Add) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_live(with_stats, |batch| {
             let files = guarded(|| batch.visit_scan_files(Vec::new(), Vec::push))?;
             // A `ScanFile` shows neither its statistics nor where its deletion vector is, but the rows behind it do.
             let rows = guarded(|| {

@@ -41,7 +41,7 @@ impl Log {
     fn symlinks(&self, table: &Url) -> Result<HashMap<String, String>> {
         let (columns, mut manifests) = (self.definition()?.partition_columns(), HashMap::new());
         manifests.extend(columns.is_empty().then(|| (FILE.to_owned(), String::new())));
-        self.visit_adds(|add| {
+        self.visit_adds(true, |add| {
             let folder = |name: &String| {
                 let value = add.file.partition_values.get(name).filter(|it| !it.is_empty());
                 format!(

@@ -24,7 +24,7 @@ use super::authors::{Author, author};
 use super::commit::{self, OldJob};
 use super::definition::Target;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
-use super::identity::identity;
+use super::identity::{Seen, identity};
 use super::listing::Newest;
 use super::log::{self, Log};
 use super::opened::{Opened, open};
@@ -34,8 +34,8 @@ use super::rivals::{
 };
 use super::{blocking, checkpoint, symlinks, version_url};
 use crate::output::{
-    Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for, origins,
-    read_version, refuse_rival,
+    Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
+    refuse_rival,
 };
 use crate::{Bucket, Result};
 
@@ -53,11 +53,26 @@ struct Base {
 }
 
 impl Base {
-    fn of(write: &TableWrite, log: Option<&Log>) -> Result<Base> {
-        let Some(log) = log else { return Ok(Base { table: None, first: 0, is_input: false }) };
-        let latest = log.snapshot.version();
-        let read = read_version(write, &log.identities_in(&write.table, origins(write))?, latest);
-        let table = Some(log.incarnation(&write.table));
+    async fn of(opened: &Opened<'_>) -> Result<Base> {
+        let Opened { write, version: Some(latest), .. } = *opened else {
+            return Ok(Base { table: None, first: 0, is_input: false });
+        };
+        // An append removes nothing, so what it has read does not matter.
+        let seen =
+            if write.mode == WriteMode::Append { Seen::Nothing } else { opened.seen().await? };
+        let read = match seen {
+            Seen::Nothing => None,
+            Seen::Version(version) => Some(version),
+            Seen::Unknown { version } => {
+                let reason = format!(
+                    "its log no longer shows which rows have changed since an input was read from it as \
+                     version {version}, or an earlier release attached that input; attach it again"
+                );
+                return Err(conflict(write, latest, &reason));
+            }
+        };
+        let table =
+            opened.read(|write, log| Ok(log.map(|it| it.incarnation(&write.table)))).await?;
         Ok(Base { table, first: read.unwrap_or(latest) + 1, is_input: read.is_some() })
     }
 }
@@ -92,15 +107,16 @@ pub(crate) async fn prepare(
         )?;
         let standing = log.filter(|_| write.refreshes.is_some()).map(|log| {
             Result::Ok(Standing {
-                origin: Origin { table: identity(&write.table), version: log.snapshot.version() },
+                origin: Origin::bare(identity(&write.table), log.snapshot.version()),
                 last_refresh: log.last_refresh()?,
                 takes_deletes: target.definition.takes_vectors(),
             })
         });
         let heavy = log.filter(|it| it.is_heavy_with(0)).map(|it| it.outlines.clone());
-        Ok((target, Base::of(write, log)?, standing.transpose()?, heavy))
+        Ok((target, standing.transpose()?, heavy))
     });
-    let (Target { layout, warning, .. }, base, standing, heavy) = target.await?;
+    let (Target { layout, warning, .. }, standing, heavy) = target.await?;
+    let base = Base::of(&opened).await?;
     if let Some(job) = standing.as_ref().and_then(|it| it.last_refresh) {
         secure_last_refresh(&opened, job).await?;
     }
@@ -361,7 +377,7 @@ pub(crate) async fn named_files(bucket: &Bucket, write: &ForgottenWrite) -> Resu
     };
     blocking(move || {
         if let Some((commit, log)) = own {
-            log.visit_adds(|add| {
+            log.visit_adds(true, |add| {
                 if add.file.path.contains(&folder) {
                     named.add(&add.file.path);
                 }
@@ -392,7 +408,7 @@ pub(crate) async fn find_commit(bucket: &Bucket, write: &ForgottenWrite) -> Resu
             move |it: &Receipt| author.map_or(it.commit.rows == rows, |job| it.job == job);
         let has_rows = blocking(move || {
             let known =
-                log.identities_in(&own.table, table.map(|table| Origin { table, version }))?;
+                log.identities_in(&own.table, table.map(|table| Origin::bare(table, version)))?;
             Ok(table.is_none_or(|it| known.contains(&it)) && log.commit_where(is_author)?.is_some())
         });
         return Ok(has_rows.await?.then_some(Commit { version, ..Commit::default() }));

@@ -179,7 +179,7 @@ fn scalar(yaml: &Yaml) -> Option<String> {
 }
 
 /// A variable's name can have neither lower case nor a dash.
-fn normalised(name: &str) -> String {
+pub(super) fn normalised(name: &str) -> String {
     name.to_lowercase().replace('_', "-")
 }
 

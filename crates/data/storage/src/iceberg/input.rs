@@ -79,7 +79,9 @@ async fn list(
         Some(id) => snapshot = metadata.choose(Some(&id.to_string()))?.0,
     }
     let version = snapshot.map_or(0, |it| it.snapshot_id() as u64);
-    let (version, origin) = (Some(version), identity.map(|table| Origin { table, version }));
+    let name = Some(table.name_of(branch).await?);
+    let origin = identity.map(|table| Origin { name, ..Origin::bare(table, version) });
+    let version = Some(version);
     let columns = Columns::for_reading(metadata.name_mapping()?);
     let schema = columns.declare(iceberg_schema.as_struct().fields())?;
     let filter = filter.and_then(|text| FileFilter::bind(&schema, text));

@@ -9,7 +9,7 @@ use iceberg::spec::{
     MAIN_BRANCH, ManifestEntry, NameMapping, NestedFieldRef, PartitionSpecRef, PrimitiveType,
     SchemaRef, SnapshotRef, SnapshotReference, TableMetadata, Type,
 };
-use lazyjoin_model::TableIdentity;
+use lazyjoin_model::{Origin, TableIdentity};
 use lazyjoin_protocol::Fault;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
@@ -247,8 +247,21 @@ impl Metadata {
 
     /// A copy of a table has its UUID too, but another location.
     pub fn identity(&self, branch: &str) -> TableIdentity {
-        let text = format!("{} {} {branch}", self.table.uuid(), self.table.location());
-        TableIdentity(xxh3_64(text.as_bytes()))
+        self.identity_at(self.table.location(), branch)
+    }
+
+    /// Whether `origin` is a snapshot of this table's main branch, from before its location was changed.
+    /// The paths of its earlier metadata show where it has been.
+    pub fn has_moved_from(&self, origin: &Origin) -> bool {
+        let Some(snapshot) = self.table.snapshot_by_id(origin.version as i64) else { return false };
+        let files = self.table.metadata_log().iter().map(|it| it.metadata_file.as_str());
+        let files = files.chain([snapshot.manifest_list()]);
+        let mut locations = files.filter_map(|it| Some(it.rsplit_once("/metadata/")?.0));
+        locations.any(|it| self.identity_at(it, MAIN_BRANCH) == origin.table)
+    }
+
+    fn identity_at(&self, location: &str, branch: &str) -> TableIdentity {
+        TableIdentity(xxh3_64(format!("{} {location} {branch}", self.table.uuid()).as_bytes()))
     }
 
     pub fn spec(&self, id: i32) -> Result<&PartitionSpecRef> {

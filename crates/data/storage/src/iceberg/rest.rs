@@ -257,6 +257,10 @@ impl RestCatalog {
         format!("{}/v1", self.property("uri").unwrap_or_default().trim_end_matches('/'))
     }
 
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     pub fn property(&self, name: &str) -> Option<&str> {
         self.properties.get(name).map(String::as_str).filter(|it| !it.is_empty())
     }

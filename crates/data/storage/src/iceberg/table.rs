@@ -3,14 +3,17 @@
 use std::path::{Path, PathBuf};
 
 use http::StatusCode;
-use lazyjoin_model::{ICEBERG_PREFIX, Url};
+use lazyjoin_model::{Checksum, ICEBERG_PREFIX, Url};
 use lazyjoin_protocol::Fault;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::config::normalised;
 use super::metadata::{Members, Metadata, Purpose};
 use super::rest::RestCatalog;
 use super::restrictions::{self, PLANNING_MODE};
 use super::{file_bytes_max, parse, unreadable};
-use crate::{Buckets, Result};
+use crate::output::place;
+use crate::{Buckets, Result, blocking};
 
 /// In a table's folder, this file has the number of a recent metadata file.
 pub(super) const VERSION_HINT: &str = "metadata/version-hint.text";
@@ -83,6 +86,20 @@ impl Table {
             }
             _ => Err(Fault::Unreadable("name the table as iceberg:CATALOG.NAMESPACE.TABLE".into())),
         }
+    }
+
+    /// The [`Origin::name`](lazyjoin_model::Origin::name) of one of its branches.
+    pub async fn name_of(&self, branch: &str) -> Result<Checksum> {
+        let name = match self {
+            Table::InCatalog { catalog, namespace, name } => {
+                format!("{}.{}.{name}", normalised(catalog.name()), namespace.join("."))
+            }
+            Table::InFolder(url) | Table::MetadataFile(url) => {
+                let url = url.clone();
+                blocking(move || Ok(place(&url))).await?
+            }
+        };
+        Ok(Checksum(xxh3_64(format!("{name}@{branch}").as_bytes())))
     }
 
     /// The table's current metadata for a commit, or `None` if there is no such table.

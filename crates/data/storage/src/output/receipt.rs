@@ -6,7 +6,7 @@
 use std::fmt;
 
 use lazyjoin_model::{
-    Checksum, Commit, Failure, JobId, MatchCounts, Origin, OutputFormat, Side, Sides, TableIdentity,
+    Checksum, Commit, Failure, JobId, MatchCounts, OutputFormat, Sides, TableIdentity,
 };
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, TableWrite};
 
@@ -123,21 +123,4 @@ impl fmt::Display for Matches {
         let Sides { left, right } = self.0.map(|it| it.map(side).unwrap_or_default());
         write!(f, "{left}/{right}")
     }
-}
-
-/// The version of its destination that a job reads, if it does. Should its sides be two versions,
-/// and one of them the `current`, then it has seen every commit.
-pub(crate) fn read_version(
-    write: &TableWrite,
-    table: &[TableIdentity],
-    current: u64,
-) -> Option<u64> {
-    let versions = origins(write).filter(|it| table.contains(&it.table)).map(|it| it.version);
-    versions.min_by_key(|&version| (version != current, version))
-}
-
-/// The versions of Delta and Iceberg tables that a job reads.
-pub(crate) fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
-    let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
-    sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin)
 }

@@ -10,8 +10,8 @@ use iceberg::spec::{
     TableProperties,
 };
 use lazyjoin_model::{
-    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
-    Url, WriteMode,
+    Checksum, Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules,
+    TableFormat, Url, WriteMode,
 };
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
@@ -29,7 +29,7 @@ use crate::iceberg::table::{
     Table, VERSION_HINT, is_metadata_file, latest_file, parse_loaded, version_hint,
 };
 use crate::iceberg::{file_bytes_max, parse, url};
-use crate::output::{Found, Standing, read_version};
+use crate::output::{Found, Standing, bare_origins_in, origins, read_version};
 use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
@@ -63,7 +63,7 @@ pub(crate) async fn prepare(
                 return Err(refused(write, MANAGED));
             }
             super::check_defaults(write, &metadata.table)?;
-            let base = existing_table(write, &metadata)?;
+            let base = existing_table(write, &metadata, table.name_of(MAIN_BRANCH).await?)?;
             check_right_to_commit(&table).await?;
             warnings = rivals::check(buckets, write, &table, &metadata).await?;
             rivals::check_hint(buckets, write, &table).await?;
@@ -75,7 +75,7 @@ pub(crate) async fn prepare(
                 .is_some_and(|it| it.eq_ignore_ascii_case("true"));
             let version = base.existing.as_ref().and_then(|it| it.snapshot_id).unwrap_or(0) as u64;
             standing = Some(Standing {
-                origin: Origin { table: metadata.identity(MAIN_BRANCH), version },
+                origin: Origin::bare(metadata.identity(MAIN_BRANCH), version),
                 last_refresh: match write.refreshes {
                     Some(_) => last_refresh(buckets, &metadata).await?,
                     None => None,
@@ -233,7 +233,20 @@ async fn is_managed(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Re
     Ok(!is_just_created && version_hint(buckets, folder).await?.is_none())
 }
 
-fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
+/// The snapshots that a job reads of the table that it writes, whose [`Origin::name`] is `name`. A snapshot from
+/// before the table was made again is not in its history, so a job that removes rows then conflicts.
+fn own_inputs(write: &TableWrite, metadata: &Metadata, name: Checksum) -> Vec<u64> {
+    let (table, identity) = (&metadata.table, metadata.identity(MAIN_BRANCH));
+    let folder = url(table.location().trim_end_matches('/'));
+    let bare = folder.map(|it| bare_origins_in(write, &it)).unwrap_or_default();
+    let is_forerunner =
+        |it: &Origin| it.name == Some(name) || bare.contains(it) || metadata.has_moved_from(it);
+    let has_rows = table.current_snapshot_id().is_some();
+    let own = origins(write).filter(|it| it.table == identity || has_rows && is_forerunner(it));
+    own.map(|it| it.version).collect()
+}
+
+fn existing_table(write: &TableWrite, metadata: &Metadata, name: Checksum) -> Result<Base> {
     let (table, wanted) = (&metadata.table, &write.partition_by);
     let refused = |why: String| refused(write, why);
     let (mut schema, mut spec) = (
@@ -275,7 +288,7 @@ fn existing_table(write: &TableWrite, metadata: &Metadata) -> Result<Base> {
         _ => {}
     }
     let current = table.current_snapshot_id().unwrap_or(0) as u64;
-    let read = read_version(write, &[metadata.identity(MAIN_BRANCH)], current);
+    let read = read_version(own_inputs(write, metadata, name), current);
     let existing = Existing {
         snapshot_id: Some(read.unwrap_or(current) as i64).filter(|&id| id != 0),
         is_input: read.is_some(),

@@ -1,0 +1,32 @@
+//! Tells whether a job reads the table that it writes. Such a job may remove only rows that it has read.
+
+use lazyjoin_model::{Origin, Side, StoreKind, Url};
+use lazyjoin_protocol::objects::TableWrite;
+
+use crate::formats::without_links;
+
+/// The versions of Delta and Iceberg tables that a job reads.
+pub(crate) fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
+    let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
+    sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin)
+}
+
+/// The inputs that have files in `folder`, among those whose origin says too little to tell their table.
+pub(crate) fn bare_origins_in(write: &TableWrite, folder: &Url) -> Vec<Origin> {
+    let start = place(folder) + if folder.key().is_empty() { "" } else { "/" };
+    let is_inside = |file| place(file).starts_with(&start);
+    write.bare_inputs.iter().filter(|(_, file)| is_inside(file)).map(|it| it.0).collect()
+}
+
+/// Of the `versions` of its destination that a job reads, the one since which changes count. If one of them is
+/// the `current`, then it has seen every commit.
+pub(crate) fn read_version(versions: impl IntoIterator<Item = u64>, current: u64) -> Option<u64> {
+    versions.into_iter().min_by_key(|&version| (version != current, version))
+}
+
+/// A URL without the parts that have several spellings.
+pub(crate) fn place(url: &Url) -> String {
+    let real = without_links(url);
+    let bucket = real.bucket().split('@').next().filter(|_| real.store() != StoreKind::Hdfs);
+    format!("{:?} {} {}", real.store(), bucket.unwrap_or_default(), real.key())
+}
