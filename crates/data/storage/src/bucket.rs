@@ -137,7 +137,7 @@ impl Bucket {
     /// Reads a whole object, or returns `None` if it does not exist. Fails if it is larger than
     /// `bytes_max`.
     pub(crate) async fn get(&self, url: &Url, bytes_max: usize) -> Result<Option<Bytes>> {
-        match self.get_if_present(&path(url)?).await? {
+        match if_present(self.store.get(&path(url)?).await)? {
             None => Ok(None),
             Some(found) if found.meta.size > bytes_max as u64 => Err(Fault::Unreadable(format!(
                 "`{url}` is larger than the {} MiB that may be held in memory",
@@ -153,7 +153,7 @@ impl Bucket {
     }
 
     pub(crate) async fn exists(&self, url: &Url) -> Result<bool> {
-        Ok(self.head_if_present(&path(url)?).await?.inspect(|_| step()).is_some())
+        Ok(if_present(self.store.head(&path(url)?).await)?.inspect(|_| step()).is_some())
     }
 
     pub(crate) async fn put(&self, url: &Url, bytes: Vec<u8>) -> Result<()> {
@@ -169,7 +169,7 @@ impl Bucket {
 
     /// The object's present version, for [`Bucket::put_over`], or `None` if it does not exist.
     pub(crate) async fn version(&self, url: &Url) -> Result<Option<UpdateVersion>> {
-        let found = self.head_if_present(&path(url)?).await?;
+        let found = if_present(self.store.head(&path(url)?).await)?;
         Ok(found.map(|ObjectMeta { e_tag, version, .. }| UpdateVersion { e_tag, version }))
     }
 
@@ -285,6 +285,13 @@ impl Bucket {
             }
         }
         Ok(())
+    }
+}
+
+fn if_present<T>(outcome: object_store::Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some).map_err(fault),
     }
 }
 

@@ -9,7 +9,7 @@ use lazyjoin_protocol::Fault;
 use object_store::Error;
 
 const REASON_CHARS_MAX: usize = 300;
-const STATUS_LABEL: &str = "status code: ";
+pub(crate) const STATUS_LABEL: &str = "status code: ";
 /// What [`refusal`] gives as its store's name, by which its errors are known inside any other.
 const REFUSAL_STORE: &str = "lazyjoin";
 const REFUSAL_LABEL: &str = "Generic lazyjoin error: ";
@@ -88,11 +88,6 @@ pub(crate) fn fault_in_text(text: &str) -> Option<Fault> {
 /// Whether HDFS was asked about a path below a file. In an object store, there is simply nothing there.
 pub(crate) fn is_below_a_file(error: &Error) -> bool {
     error.to_string().contains("(is not a directory)")
-}
-
-/// Whether an answer over HTTP lacks the code that a store's own errors have. One to a HEAD always does.
-pub(crate) fn is_unexplained(error: &Error) -> bool {
-    error.to_string().split_once(STATUS_LABEL).is_some_and(|(_, answer)| !answer.contains("<Code>"))
 }
 
 /// Whether the credentials are good, but do not allow this request.

@@ -39,6 +39,7 @@ mod expressions;
 mod fallbacks;
 mod fatal_files;
 mod full_disks;
+mod gateways;
 mod globs;
 mod groups;
 mod hanging_inputs;

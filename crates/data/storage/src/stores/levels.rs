@@ -29,7 +29,9 @@ impl Levels {
     /// A folder may be named on several pages. One that does not exist has nothing in it.
     pub fn list(&self, folder: Path) -> BoxStream<'static, Result<ListResult>> {
         match self {
-            Levels::Objects(store) => pages(store.clone(), folder),
+            Levels::Objects(store) => {
+                pages(store.clone(), (!folder.is_root()).then(|| format!("{folder}/")))
+            }
             Levels::Hdfs(client) => hdfs_pages(client, folder),
             Levels::Shared(_) => unreachable!("a shared folder is searched on its disk"),
         }
@@ -48,11 +50,11 @@ impl Levels {
     }
 }
 
-fn pages(
+/// Lists the keys that begin with `prefix`, each up to its next slash.
+pub(super) fn pages(
     store: Arc<dyn PaginatedListStore>,
-    folder: Path,
+    prefix: Option<String>,
 ) -> BoxStream<'static, Result<ListResult>> {
-    let prefix = (!folder.is_root()).then(|| format!("{folder}/"));
     // The first page has no token, and after the last there is no state.
     let next = move |state: Option<Option<String>>| {
         let (store, prefix) = (store.clone(), prefix.clone());

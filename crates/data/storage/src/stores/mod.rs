@@ -12,6 +12,7 @@
 //! | HDFS | its time and size, before and after the read | a rename, which may not overwrite, of a file whose blocks are synced |
 //! | a shared folder | the same | a hard link to a synced file |
 
+mod absence;
 mod aws_profile;
 mod azure;
 mod gcs;
@@ -37,6 +38,7 @@ use object_store::list::PaginatedListStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use tokio::runtime::Handle;
 
+use self::absence::ProvenAbsence;
 use self::levels::Levels;
 use self::renames::Renames;
 use self::shared_folders::SharedFolders;
@@ -79,7 +81,8 @@ impl Client {
 
     fn paged(store: impl ObjectStore + PaginatedListStore, renames: Option<Renames>) -> Client {
         let store = Arc::new(store);
-        Client { renames, ..Client::new(store.clone(), Levels::Objects(store)) }
+        let proven = Arc::new(ProvenAbsence(store.clone()));
+        Client { renames, ..Client::new(proven, Levels::Objects(store)) }
     }
 }
 

@@ -13,6 +13,7 @@ use object_store::client::{
 use object_store::{ClientOptions, Result};
 use quick_xml::events::Event;
 
+use super::absence::as_outage;
 use super::persistence::Persistent;
 use super::renames::Recorder;
 use super::sending::Sending;
@@ -87,8 +88,12 @@ impl HttpService for Checked {
         let is_asked = |it: &Dialect| parameter(it.request.0).as_deref() == Some(it.request.1);
         // An answer to a POST may say in its body that it has failed.
         let may_hide_failure = request.method() == http::Method::POST;
-        let (dialect, response) =
-            ([S3, AZURE].into_iter().find(is_asked), Recorder::execute(&self.0, request).await?);
+        let dialect = [S3, AZURE].into_iter().find(is_asked);
+        let is_write = matches!(*request.method(), http::Method::PUT | http::Method::POST);
+        let mut response = Recorder::execute(&self.0, request).await?;
+        if response.status() == http::StatusCode::NOT_FOUND && (is_write || dialect.is_some()) {
+            response = as_outage(response).await?;
+        }
         let status = response.status();
         let Some(dialect) = dialect.filter(|_| status.is_success()) else {
             if (status.is_success() && !may_hide_failure) || status == http::StatusCode::NOT_FOUND {
