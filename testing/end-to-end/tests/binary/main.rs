@@ -14,6 +14,7 @@ mod bad_input;
 mod bandwidth;
 mod browser;
 mod busy;
+mod catalog_signing;
 mod checks;
 mod columns;
 mod commands;

@@ -83,7 +83,31 @@ fn merge_s3_settings(
     };
     let mut relevant = catalogs.values().filter(|it| !variables(it).is_empty());
     let owner = relevant.clone().find(is_owner);
-    let mut added = owner.or(relevant.next()).map(variables).unwrap_or_default();
+    let added = owner.or(relevant.next()).map(variables).unwrap_or_default();
+    overlay(added, settings, owner.is_some());
+}
+
+/// The `AWS_*` settings by which requests to a catalog are signed. Its `client.*` properties come first.
+pub(super) fn add_signing_settings(
+    properties: &Properties,
+    settings: &mut BTreeMap<String, String>,
+) {
+    let names = S3_VARIABLES.into_iter().chain([("profile-name", "AWS_PROFILE")]);
+    let variable = |(name, variable): (&str, &str)| {
+        Some((variable.to_owned(), properties.get(&format!("client.{name}"))?.clone()))
+    };
+    // A profile that the catalog names is still sought in the file that the variables name.
+    let file = settings.remove_entry("AWS_SHARED_CREDENTIALS_FILE");
+    overlay(names.filter_map(variable).collect(), settings, true);
+    settings.extend(file);
+}
+
+/// Where both have a setting, that of `added` is kept if it `wins`.
+fn overlay(
+    mut added: BTreeMap<String, String>,
+    settings: &mut BTreeMap<String, String>,
+    wins: bool,
+) {
     // Keys from two sources must not be mixed, so whatever is not an endpoint or a region is one setting.
     let setting = |name: &str| {
         let is_key =
@@ -91,8 +115,7 @@ fn merge_s3_settings(
         let setting = ["ENDPOINT", "REGION"].into_iter().find(|it| name.contains(it));
         setting.or(is_key.then_some("KEY")).filter(|_| name.starts_with("AWS_"))
     };
-    let (winners, losers) =
-        if owner.is_some() { (&added, &mut *settings) } else { (&*settings, &mut added) };
+    let (winners, losers) = if wins { (&added, &mut *settings) } else { (&*settings, &mut added) };
     let decided = Vec::from_iter(winners.keys().filter_map(|name| setting(name)));
     losers.retain(|name, _| setting(name).is_none_or(|it| !decided.contains(&it)));
     settings.extend(added);

@@ -10,18 +10,19 @@ use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::{Method, StatusCode};
 use lazyjoin_protocol::Fault;
 use object_store::ClientOptions;
-use object_store::aws::{AmazonS3Builder, AwsAuthorizer};
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::sync::OnceCell;
 use url::form_urlencoded::Serializer;
 
 use super::config::{self, Properties};
 use super::file_bytes_max;
-use crate::Result;
 use crate::fault::fault;
 use crate::steps::{hold_fetched, step};
+use crate::{Result, stores};
 
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 const REASON_CHARS_MAX: usize = 300;
@@ -32,6 +33,8 @@ pub(super) struct RestCatalog {
     name: String,
     properties: Properties,
     client: HttpClient,
+    /// The credentials and the region, once a request has been signed.
+    aws_identity: OnceCell<(AwsCredentialProvider, String)>,
 }
 
 pub(super) struct Response {
@@ -128,7 +131,7 @@ impl RestCatalog {
             .with_no_system_certificates(is_plain)
             .with_timeout(REQUEST_TIME_MAX);
         let client = ReqwestConnector::default().connect(&options).map_err(fault)?;
-        Ok(RestCatalog { name, properties, client })
+        Ok(RestCatalog { name, properties, client, aws_identity: OnceCell::new() })
     }
 
     /// OAuth2's flow for client credentials.
@@ -214,20 +217,16 @@ impl RestCatalog {
 
     /// Signs a request as AWS Glue and S3 Tables demand.
     async fn sign(&self, request: &mut object_store::client::HttpRequest) -> Result<()> {
-        let mut builder = AmazonS3Builder::from_env().with_bucket_name("unused");
-        let keys =
-            self.property("client.access-key-id").zip(self.property("client.secret-access-key"));
-        if let Some((id, secret)) = keys {
-            builder = builder.with_access_key_id(id).with_secret_access_key(secret);
-        }
-        let store = crate::blocking(|| builder.build().map_err(fault)).await?;
-        let credential = store.credentials().get_credential().await.map_err(fault)?;
+        let find = async || {
+            let mut variables = stores::variables();
+            config::add_signing_settings(&self.properties, &mut variables);
+            crate::blocking(|| stores::aws_identity(variables)).await
+        };
+        let (credentials, region) = self.aws_identity.get_or_try_init(find).await?;
+        let credential = credentials.get_credential().await.map_err(fault)?;
         let service = self.property("rest.signing-name").unwrap_or("execute-api");
-        let region = self.property("rest.signing-region").map(String::from);
-        let region = region.or(std::env::var("AWS_REGION").ok()).unwrap_or("us-east-1".into());
-        AwsAuthorizer::new(&credential, service, &region)
-            .try_authorize(request, None)
-            .map_err(fault)
+        let region = self.property("rest.signing-region").unwrap_or(region);
+        AwsAuthorizer::new(&credential, service, region).try_authorize(request, None).map_err(fault)
     }
 
     fn parsed<T: for<'a> Deserialize<'a>>(&self, response: Response) -> Result<T> {

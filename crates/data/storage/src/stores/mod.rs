@@ -41,6 +41,7 @@ use tokio::runtime::Handle;
 use self::absence::ProvenAbsence;
 use self::levels::Levels;
 use self::renames::Renames;
+pub(crate) use self::s3::aws_identity;
 use self::shared_folders::SharedFolders;
 use crate::Result;
 
@@ -116,10 +117,7 @@ fn check_descriptors() -> Result<()> {
 }
 
 fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result<Client> {
-    let variables: Variables = std::env::vars_os()
-        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
-        .filter(|(_, value)| !value.is_empty())
-        .collect();
+    let variables = variables();
     Ok(match url.store() {
         StoreKind::S3 => s3::connect(url.bucket(), variables)?,
         StoreKind::Gcs => {
@@ -145,6 +143,13 @@ fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result
             Client::new(Arc::new(folders.clone()), Levels::Shared(folders))
         }
     })
+}
+
+pub(crate) fn variables() -> Variables {
+    std::env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()))
+        .filter(|(_, value)| !value.is_empty())
+        .collect()
 }
 
 /// A minimal container has no CA certificates, so they are loaded only if `needs_tls`.

@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::aws::{
+    AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredentialProvider,
+};
 
 use super::aws_profile::Profile;
 use super::pages::WholeListings;
@@ -12,30 +14,12 @@ use super::{Client, Variables, client_options, misconfigured, retries, settings}
 use crate::Result;
 
 const DIRECTORY_SUFFIX: &str = "--x-s3";
+const DEFAULT_REGION: &str = "us-east-1";
 
 pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<Client> {
     crate::iceberg::add_s3_settings(bucket, &mut variables);
-    let mut builder = AmazonS3Builder::new().with_http_connector(WholeListings);
-    if let Some(credentials) = Profile::read(&variables)?.apply_to(&mut variables) {
-        builder = builder.with_credentials(credentials);
-    }
-    // Naming an `http://` endpoint is enough to allow plain HTTP.
-    let is_plain = variables
-        .iter()
-        .any(|(name, value)| name.starts_with("AWS_ENDPOINT") && value.starts_with("http://"));
-    // A role's credentials are fetched over TLS, whatever the endpoint.
-    let needs_tls = !is_plain || variables.contains_key("AWS_ROLE_ARN");
-    builder =
-        builder.with_client_options(client_options(is_plain, needs_tls)).with_retry(retries());
-    builder = builder.with_s3_express(is_directory_bucket(bucket, &variables));
     let checksum = take_checksum(&mut variables);
-    for (key, value) in settings(&variables, "AWS_") {
-        builder = builder.with_config(key, value);
-    }
-    let build = |builder: AmazonS3Builder| {
-        let built = builder.with_bucket_name(bucket).build();
-        built.map_err(misconfigured("the AWS_* variables, and the CA certificates"))
-    };
+    let builder = configured(bucket, &mut variables)?;
     let client = |store: AmazonS3| {
         let renames = Renames::DirectoryBucket(store.credentials().clone());
         Client::paged(store, bucket.ends_with(DIRECTORY_SUFFIX).then_some(renames))
@@ -48,6 +32,38 @@ pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<Client> 
     // To complete an upload with checksums, S3 demands the customer's key, which the library does not send then.
     let multipart = Arc::new(build(builder.with_credentials(store.credentials().clone()))?);
     Ok(Client { multipart, ..client(store) })
+}
+
+/// The credentials and the region with which other services of Amazon's are asked, found as for S3. It blocks.
+pub(crate) fn aws_identity(mut variables: Variables) -> Result<(AwsCredentialProvider, String)> {
+    let builder = configured("unused", &mut variables)?;
+    let region = builder.get_config_value(&Key::Region).unwrap_or(DEFAULT_REGION.into());
+    Ok((build(builder)?.credentials().clone(), region))
+}
+
+/// It also adds to the `variables` what their profile says.
+fn configured(bucket: &str, variables: &mut Variables) -> Result<AmazonS3Builder> {
+    let mut builder = AmazonS3Builder::new().with_http_connector(WholeListings);
+    if let Some(credentials) = Profile::read(variables)?.apply_to(variables) {
+        builder = builder.with_credentials(credentials);
+    }
+    // Naming an `http://` endpoint is enough to allow plain HTTP.
+    let is_plain = variables
+        .iter()
+        .any(|(name, value)| name.starts_with("AWS_ENDPOINT") && value.starts_with("http://"));
+    // A role's credentials are fetched over TLS, whatever the endpoint.
+    let needs_tls = !is_plain || variables.contains_key("AWS_ROLE_ARN");
+    builder =
+        builder.with_client_options(client_options(is_plain, needs_tls)).with_retry(retries());
+    builder = builder.with_s3_express(is_directory_bucket(bucket, variables));
+    for (key, value) in settings(variables, "AWS_") {
+        builder = builder.with_config(key, value);
+    }
+    Ok(builder.with_bucket_name(bucket))
+}
+
+fn build(builder: AmazonS3Builder) -> Result<AmazonS3> {
+    builder.build().map_err(misconfigured("the AWS_* variables, and the CA certificates"))
 }
 
 /// The kind of checksum that each write carries. Without one, SeaweedFS stores a request that is cut after

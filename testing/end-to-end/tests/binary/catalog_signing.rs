@@ -1,0 +1,6 @@
+//! Whose credentials sign the requests to a catalog. The machine's role comes from a server on loopback.
+
+#[test]
+fn a_catalog_is_asked_with_the_credentials_and_in_the_region_that_the_user_chose() {
+    crate::writing::case_among(include_str!("catalog_signing.py"), "signers");
+}
