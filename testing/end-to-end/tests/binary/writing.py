@@ -594,6 +594,38 @@ def partitions_in_no_zone():
     check(pq.read_table("back"), pa.table({"id": [1, 11, 12, 13], "p": [at(1, 10), at(1, 18), at(1, 11), None]}), "clear")
 
 
+def define_mapped(name, features, properties, partitions=()):
+    """The table has the columns `id`, `y` and `z`, which are stored as `c1` to `c3`."""
+    mapped = lambda at: ("long", {"delta.columnMapping.id": at, "delta.columnMapping.physicalName": f"c{at}"})
+    protocol = {"minReaderVersion": 2, "writerFeatures": ["columnMapping", *features]}
+    properties = {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "3", **properties}
+    define(name, {"id": mapped(1), "y": mapped(2), "z": mapped(3)}, protocol, properties, partitions)
+    return pa.table({"id": [1, 2], "y": [3, 4], "z": [5, 6]})
+
+
+def iceberg_compatible_partitions():
+    compatible = ["icebergCompatV2"], {"delta.enableIcebergCompatV2": "true"}
+    rows, replace = define_mapped("t", *compatible, ["y"]), ["--replace", "--format=delta"]
+    for flag in ["--partition-by=z", "--partition-by=y,z", "--overwrite-schema"]:
+        copy(rows, "t", *replace, flag, code=2, says="must stay partitioned by `y`")
+    assert copy(rows, "t", *replace, "--partition-by=y")["delta_version"] == 1
+    define_mapped("flat", *compatible)
+    define_mapped("off", compatible[0], {}, ["y"])
+    for table in ["flat", "off"]:
+        copy(rows, table, *replace, "--partition-by=z")
+        assert actions(table, "metaData")[0]["partitionColumns"] == ["z"]
+
+
+def clustering_statistics():
+    rows = define_mapped("t", ["clustering", "domainMetadata"], {"delta.dataSkippingNumIndexedCols": "1"})
+    domain = {"domain": "delta.clustering", "configuration": json.dumps({"clusteringColumns": [["c3"]]}), "removed": False}
+    open(f"t/_delta_log/{1:020}.json", "w").write(json.dumps({"domainMetadata": domain}))
+    copy(rows.slice(1), "t", "--append")
+    [stats] = [json.loads(it["stats"]) for it in actions("t", "add")]
+    bounds = {"c1": 2, "c3": 6}
+    assert stats == {"numRecords": 1, "minValues": bounds, "maxValues": bounds, "nullCount": {"c1": 0, "c3": 0}}, stats
+
+
 def refreshed_identities():
     protocol = {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors", "identityColumns"]}
     columns = {"n": ("long", {"delta.identity.start": 1}), "is_late": ("boolean", {})}

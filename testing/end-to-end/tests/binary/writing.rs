@@ -109,6 +109,16 @@ fn a_timestamp_partition_in_an_unknown_zone_is_neither_read_nor_replaced_on_a_gu
 }
 
 #[test]
+fn a_table_that_is_compatible_with_iceberg_keeps_its_partition_columns() {
+    case("iceberg_compatible_partitions");
+}
+
+#[test]
+fn a_clustering_column_has_statistics_even_beyond_the_indexed_ones() {
+    case("clustering_statistics");
+}
+
+#[test]
 fn a_table_with_an_identity_column_is_refreshed_incrementally() {
     case("refreshed_identities");
 }

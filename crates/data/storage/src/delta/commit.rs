@@ -132,6 +132,7 @@ pub(super) fn build(
         protocol.has("rowTracking") && !is_enabled(metadata, "delta.rowTrackingSuspended");
     let mut last_row_id = earlier.filter(|_| tracks_rows).map(Log::last_row_id).transpose()?;
     let indexed = indexed_columns(metadata);
+    let clustering = earlier.map(Log::clustering_columns).transpose()?.unwrap_or_default();
     for file in &edit.added {
         let keys = layout.partition_by.iter().map(|field| &field.name);
         let mut add = json!({
@@ -140,7 +141,7 @@ pub(super) fn build(
             "size": file.bytes,
             "modificationTime": time,
             "dataChange": true,
-            "stats": statistics_json(file, &leaves, indexed),
+            "stats": statistics_json(file, &leaves, indexed, &clustering),
         });
         if let Some(last) = &mut last_row_id {
             (add["baseRowId"], add["defaultRowCommitVersion"]) =

@@ -22,6 +22,7 @@ use crate::output::unfit;
 const OWN_SCHEMA: &str = "lazyjoin.schemaChecksum";
 const FEED_COLUMNS: [&str; 3] = ["_change_type", "_commit_version", "_commit_timestamp"];
 const ENABLE_VECTORS: &str = "delta.enableDeletionVectors";
+const ICEBERG_COMPATIBLE: &str = "delta.enableIcebergCompatV2";
 
 /// The `protocol` and `metaData` actions of a table.
 #[derive(Clone, PartialEq)]
@@ -87,6 +88,13 @@ impl Target {
                 };
                 return Err(refusal(format!(
                     "the Delta table {present}; leave out --partition-by"
+                )));
+            }
+            if is_enabled(&definition.metadata, ICEBERG_COMPATIBLE) && !present.is_empty() {
+                return Err(refusal(format!(
+                    "a Delta table with {ICEBERG_COMPATIBLE} must stay partitioned by `{}`; pass that as \
+                     --partition-by, or write a new table",
+                    present.join(",")
                 )));
             }
             definition.metadata["partitionColumns"] = asked.into();
@@ -216,7 +224,7 @@ impl Definition {
             schema: declare_target(&schema.to_string(), self.has_column_mapping)?,
             partition_by: self.partition_keys()?.into_iter().map(field).collect::<Result<_>>()?,
             stores_partition_columns: self.protocol.has("materializePartitionColumns")
-                || is_enabled(&self.metadata, "delta.enableIcebergCompatV2"),
+                || is_enabled(&self.metadata, ICEBERG_COMPATIBLE),
             spreads_files: is_enabled(&self.metadata, "delta.randomizeFilePrefixes"),
             rules: Box::default(),
         })

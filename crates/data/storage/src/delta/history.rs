@@ -219,6 +219,12 @@ impl Log {
         }
     }
 
+    /// Their paths of physical names. Every file that is added must have their statistics.
+    pub fn clustering_columns(&self) -> Result<Vec<Vec<String>>> {
+        let columns = guarded(|| self.snapshot.get_physical_clustering_columns(&*self.engine))?;
+        Ok(columns.into_iter().flatten().map(|it| it.path().to_vec()).collect())
+    }
+
     pub fn last_row_id(&self) -> Result<i64> {
         Ok(guarded(|| self.snapshot.get_row_tracking_high_water_mark(&*self.engine))?.unwrap_or(-1))
     }

@@ -33,13 +33,20 @@ enum Member<'a> {
     Struct(Members<'a>),
 }
 
-/// The `stats` of an `add` action, for the first `indexed` leaves outside lists, maps and variants.
-pub(crate) fn statistics_json(file: &DataFile, leaves: &[StoredLeaf], indexed: usize) -> String {
+/// The `stats` of an `add` action, for the first `indexed` leaves outside lists, maps and variants, and for
+/// those at the `required` paths.
+pub(crate) fn statistics_json(
+    file: &DataFile,
+    leaves: &[StoredLeaf],
+    indexed: usize,
+    required: &[Vec<String>],
+) -> String {
     let mut all = Statistics { num_records: file.rows, ..Statistics::default() };
     let columns = leaves.iter().zip(&file.columns).filter(|(leaf, _)| leaf.is_value);
-    for (StoredLeaf { path, .. }, stats) in
-        columns.take(indexed).filter(|(_, it)| it.covers(file.rows))
-    {
+    let wanted = columns.enumerate().filter(|(at, (leaf, stats))| {
+        (*at < indexed || required.contains(&leaf.path)) && stats.covers(file.rows)
+    });
+    for (_, (StoredLeaf { path, .. }, stats)) in wanted {
         insert(&mut all.null_count, path, stats.nulls.to_string());
         // For Spark, NaN is greater than any number, and JSON cannot say NaN.
         let bounds = stats.bounds.as_ref().filter(|_| stats.nans == 0);

@@ -115,7 +115,7 @@ pub(super) async fn publish(
         };
         let line = ListedFile {
             partition: file.partition.iter().map(text_of).collect(),
-            stats: delta::statistics_json(&file, &leaves, delta::INDEXED_COLUMNS),
+            stats: delta::statistics_json(&file, &leaves, delta::INDEXED_COLUMNS, &[]),
             columns: leaves
                 .iter()
                 .zip(&file.columns)
