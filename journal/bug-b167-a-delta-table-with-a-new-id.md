@@ -13,7 +13,7 @@ The same mistake changed a receipt's fingerprint, which leaves out the destinati
 
 The old hash remains as the *incarnation*, which tells a running job that its table was made again. A name that an earlier release attached still has the old hash, so for it the first option is used. A tag of 16 bits marks the new identities, which need no such read.
 
-**What is left.** A name attached by an earlier release is not recognised if the id has changed *and* the log has lost the attached version. Attaching it again mends that.
+**What was left** is fixed by [comparing the files](bug-b167-a-version-number-is-reused.md).
 
 **The id's other uses** are sound. An intent checks the id of one fixed version. A new id makes a refresh see all of an input's files as new, which only costs time. `last_refresh` already follows merges.
 

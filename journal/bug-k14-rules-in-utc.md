@@ -32,3 +32,5 @@ Java's abbreviations, such as `PST`, now mean what they do in Spark. An offset w
 So no reader of the log can be right for both, and Spark itself reads the text in the zone of whoever asks. Refusing it would refuse every such table of a Spark in UTC. The property supplies the missing fact.
 
 **Review.** A model that reviewed it found the main claim sound: the text in the log does not give the zone. We had argued that a refusal would hit `deltalake`'s tables. It need not, since a commit names its engine. The tables of a Spark in UTC are reason enough.
+
+**Later.** That default lost data, and [such a partition is now refused](bug-k14-partitions-with-no-zone.md).
