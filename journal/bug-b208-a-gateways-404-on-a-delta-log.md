@@ -14,7 +14,8 @@ A model that triaged it found worse. One such answer hid a writer that can erase
 | **Wrap every store that speaks HTTP** | Chosen (`stores/absence.rs`). The careful methods are gone. |
 
 For a read or a deletion, the wrapper believes a 404 that has a `<Code>`. Otherwise it asks by a GET, and then by a listing. If the object is there, it repeats the read once, so one false answer costs no retry of a job's step.
-The listing is now of the object's own name as a prefix. It used to be of the whole folder, which for some of the new callers is the whole bucket.
+The listing used to be of the whole folder, which for some of the new callers is the whole bucket. Our first version listed the object's own key as a prefix instead, and the test for Azure failed:
+there the library drops an object whose key equals the prefix, so it proved every object absent. The prefix is now the key without its last character.
 A bare 404 to a listing or a write made a job exit with 2. The HTTP client now turns it into a 502, which the library retries.
 
 **The cost.** Every HEAD that finds nothing is followed by a GET. An endpoint that answers everything with a bare 404 fails a job at its stall timeout, not at once.

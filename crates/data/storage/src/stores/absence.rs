@@ -55,7 +55,10 @@ impl<S: ObjectStore + PaginatedListStore> ProvenAbsence<S> {
         }
         let has_it =
             |page: ListResult| ready(page.objects.iter().any(|it| it.location == *location));
-        let listed = pages(self.0.clone(), Some(location.to_string())).try_any(has_it).await;
+        // In Azure, the library leaves out an object whose key is the whole prefix.
+        let mut prefix = location.to_string();
+        prefix.pop();
+        let listed = pages(self.0.clone(), Some(prefix)).try_any(has_it).await;
         listed.map(|it| !it).map_err(|_| transient(NO_ROUTE))
     }
 }
