@@ -28,7 +28,7 @@ fn messages_change_only_with_the_protocol_version() {
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
     assert!(
-        PROTOCOL_VERSION == 16 && changed.is_empty(),
+        PROTOCOL_VERSION == 17 && changed.is_empty(),
         "raise the version unless no release has spoken it, and then pin these anew: {changed:?}"
     );
 }

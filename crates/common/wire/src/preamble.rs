@@ -14,7 +14,7 @@ use lazyjoin_model::Address;
 use crate::{Role, WireError};
 
 /// Raised whenever a message changes in a way that an older program would misread.
-pub const PROTOCOL_VERSION: u16 = 16;
+pub const PROTOCOL_VERSION: u16 = 17;
 
 const MAGIC: [u8; 4] = *b"LZYJ";
 
