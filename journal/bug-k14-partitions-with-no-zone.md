@@ -31,4 +31,4 @@ That is known only once the rows are written, so this refusal comes at the commi
 **The cost.** A table of an earlier Spark in UTC was read rightly, and now needs its zone stated once. So does a value of an earlier delta-rs whose sixth digit is not zero.
 A join is refused even if it does not use the column, since the listing does not know which columns are used. A table that was attached before keeps the values that it was given then.
 
-**The test** is `a_timestamp_partition_in_an_unknown_zone_is_neither_read_nor_replaced_on_a_guess`. Before the fix, its first replacement exited with 0. Its logs are written by hand, and no early Spark was run.
+**The test** is `a_timestamp_partition_in_an_unknown_zone_is_neither_read_nor_replaced_on_a_guess`. Before the fix, its first replacement exited with 0. Its logs are written by hand, and no early Spark was run. A table of `deltalake` 0.25.5 was read rightly once, outside the suite.

@@ -12,18 +12,18 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 2226632262),
-        ("Response", digest::<Response>(), 3500395144),
+        ("Request", digest::<Request>(), 1324881231),
+        ("Response", digest::<Response>(), 2834202376),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 2807272981),
-        ("Event", digest::<Event>(), 3534458887),
+        ("Order", digest::<Order>(), 4222512917),
+        ("Event", digest::<Event>(), 649138654),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 1207827728),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3330052814),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3181301148),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 872650195),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 322306655),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
