@@ -1,4 +1,4 @@
-"""failures.py LOG...: prints each failure in these logs of `./test`, with its name, seed, message and violations.
+"""failures.py LOG...: prints each failure in these logs of `./test`, or in nextest's JUnit report, with its name, seed, message and violations.
 
 CI keeps only the end of a long output, so all of this takes less than CHARACTERS_MAX characters.
 """
@@ -6,6 +6,7 @@ CI keeps only the end of a long output, so all of this takes less than CHARACTER
 import re
 import sys
 from pathlib import Path
+from xml.etree import ElementTree
 
 CHARACTERS_MAX = 2400
 FAILURES_MAX = 12
@@ -13,16 +14,21 @@ SEED = re.compile(r"(?i)\b(?:\w+_)?seed\W{1,4}\d+|^cc [0-9a-f]{64}", re.M)
 VIOLATION = re.compile(r"^(?:cluster \d+: |seed \d+: |minimal failing input).*", re.M)
 
 
-def rust_failures(log):
-    for name, output in re.findall(r"^---- ([^\n]+) stdout ----\n(.*?)(?=^---- |^failures:$|\Z)", log, re.M | re.S):
-        panics = re.findall(r"^thread [^\n]* panicked at (\S+)\n(.*?)(?=^stack backtrace:|^note: |^thread |\Z)", output, re.M | re.S)
-        place, message = panics[0] if panics else ("", output)
-        seeds = SEED.findall(message)[:1] or SEED.findall(output)[-1:]
-        yield name, [*seeds, place, *VIOLATION.findall(output), message]
-    for name in re.findall(r"^thread '([^']+)'[^\n]* has overflowed its stack", log, re.M):
-        yield name, ["it overflowed its stack"]
-    for name, signal in re.findall(r"process didn't exit successfully: `\S*/(\S+).*` \((signal: .*)\)", log):
-        yield name, [signal]
+def rust_details(output):
+    panics = re.findall(r"^thread [^\n]* panicked at (\S+)\n(.*?)(?=^stack backtrace:|^note: |^thread |\Z)", output, re.M | re.S)
+    place, message = panics[0] if panics else ("", output)
+    seeds = SEED.findall(message)[:1] or SEED.findall(output)[-1:]
+    return [*seeds, place, *VIOLATION.findall(output), message]
+
+
+def queue_failures(report):
+    """A test that runs pytest is known by the failures of that."""
+    for case in ElementTree.fromstring(report).iter("testcase"):
+        for failure in [*case.findall("failure"), *case.findall("error")]:
+            name, output = case.get("name"), "\n".join(case.findtext(it, "") for it in ["system-out", "system-err"])
+            inner = [(f"{name} {test}", details) for test, details in pytest_failures(output)]
+            killed = [failure.get("message")] if "abort" in failure.get("type", "") else []
+            yield from inner or [(name, [*killed, *rust_details(output)])]
 
 
 def pytest_failures(log):
@@ -33,7 +39,7 @@ def pytest_failures(log):
 def failures_in(path):
     """A step that failed with no failing test, such as a build, is known only by the end of its log."""
     log = Path(path).read_text(errors="replace")
-    return [*rust_failures(log), *pytest_failures(log)] or [(Path(path).name, [log[-600:]])]
+    return (list(queue_failures(log)) if log.startswith("<?xml") else []) or [(Path(path).name, [log[-600:]])]
 
 
 def shortened(text, length):
