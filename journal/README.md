@@ -75,6 +75,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Showing that an attach is complete](complete-input.md)
 - [What a reader's key can reach](authorizing-reads.md)
 - [Revoking and replacing keys](rotating-keys.md)
+- [True outcomes: exit code 1 only for a failure that is final](true-outcomes.md)
 
 ## Using it
 

@@ -121,3 +121,8 @@ So every disk, clock and process that B can reach is the same in both. The premi
 | That a repeat resumes a job after a restart | A plain power cut fails every running job. The form with an earlier backup stays. |
 
 So the form with an earlier backup follows from promise 3 alone, and this one only together with that guarantee. Only the first row would close both. This section has not been reviewed.
+
+## Fixed: the first option after all
+
+An independent triage by a model pointed at the premise that every proof above shares: that exit code 3 is no explicit error. The brief asks for an explicit error and no partial result, and names no code. So the first row of the first table,
+which we had dismissed in one line, was the fix. [True outcomes](true-outcomes.md) has it.

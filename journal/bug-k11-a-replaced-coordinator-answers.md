@@ -64,3 +64,7 @@ In `a_worker_that_slept_while_a_standby_had_its_address_does_not_vouch_for_an_ol
 
 A model that reviewed it, by reading, found that both remaining cases hold, the first only if exit code 1 for lost workers is kept. So does the argument for W5, and hosted joins survived a pause, a leap and a crash in its runs.
 It found [B145](bug-b145-the-roll-call-hides-a-refusal.md) and [B156](bug-b156-the-roll-call-outruns-a-doubt.md) in the fix.
+
+## Since true outcomes
+
+Originals whose workers have gone to the copies have no witnesses, so their failures [exit with 3](true-outcomes.md). Their listings can still be stale, which stays an assumption.

@@ -86,3 +86,7 @@ By reading, the command of a cancelled job and a repeat that was following the j
 
 The fix is to treat `is_unchecked` as `is_unwitnessed` is treated: exit code 3, in `Client::follow` and in the command line's `cancel`. No message or stored format changes, and the first command's other failures keep exit code 1.
 It was not built, for lack of time to run what it touches. Tests in `restoring.rs` demand exit codes 0 and 1 from a cancel with the store down, and the audit accepts exit code 3 only for the causes that it lists.
+
+## Fixed
+
+Those three, and the first command too, now exit with 3 after a look with no answer: see [true outcomes](true-outcomes.md). A run on another cluster after the failure was told is a new run, and is told the truth.

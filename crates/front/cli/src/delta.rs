@@ -35,7 +35,7 @@ pub async fn resolve_outcome(
         Err(error) => return Err(unknown(&error.to_string())),
     };
     match &job.state {
-        JobState::Ended(Outcome::Failed(_)) if !job.is_table_unasked => Err(error),
+        JobState::Ended(Outcome::Failed(_)) if job.doubt().is_none() => Err(error),
         JobState::Ended(Outcome::Unknown(reason)) => Err(unknown(reason)),
         state => {
             let reason =

@@ -6,8 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, Error, Files, Timeouts, first_request_timeouts};
 use lazyjoin_model::{
-    AttachOptions, Checksum, Cuts, FAILURE_UNCHECKED, FAILURE_UNWITNESSED, Failure, JobRequest,
-    JoinRequest, Outcome, Summary, Work,
+    AttachOptions, Checksum, Cuts, Failure, JobRequest, JoinRequest, Outcome, Summary, Work,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, ListedJob, ListedState, Phase, Progress};
 use serde_json::json;
@@ -246,11 +245,11 @@ pub async fn cancel(client: &Client, name: &str, is_forced: bool) -> CliResult {
     let job = if is_forced { client.abandon(name).await } else { client.cancel(name).await };
     let job = job.map_err(|error| CliError::from(error).of_job(name))?;
     let table = &job.request.into;
+    if let Some(doubt) = job.doubt() {
+        let stopped = CliError::failed(format!("job `{name}` has stopped"));
+        return Err(stopped.leaving_unknown(&doubt).of_job(name));
+    }
     let (state, why) = match job.state {
-        JobState::Ended(Outcome::Failed(_)) if job.is_table_unasked => {
-            let stopped = CliError::failed(format!("job `{name}` has stopped"));
-            return Err(stopped.before_start_of(&job.request).of_job(name));
-        }
         JobState::Ended(Outcome::Failed(_)) => return Ok(describe(&job)),
         JobState::Ended(Outcome::Unknown(reason)) => {
             return Err(CliError::from(Error::Abandoned(reason).leaving_unknown(name)).of_job(name));
@@ -280,15 +279,12 @@ pub fn describe(job: &JobStatus) -> Report {
             ("committed", summary::report(request, summary))
         }
         JobState::Ended(Outcome::Failed(failure)) => {
-            let unchecked = job.is_unchecked && !job.is_table_unasked;
-            let doubt = job
-                .is_unwitnessed
-                .then_some(FAILURE_UNWITNESSED)
-                .or(unchecked.then_some(FAILURE_UNCHECKED));
+            let doubt = job.doubt();
             let (state, verdict) = match failure.leaves_name_open() || job.is_table_unasked {
                 true if *failure == Failure::Upgraded => ("unknown", "a repeat may still commit"),
                 true => ("unknown", "only the table can tell what an earlier run has published"),
                 false => doubt
+                    .as_deref()
                     .map_or((state_after(failure), "nothing was published"), |it| ("unknown", it)),
             };
             let text = format!("{failure}\n{verdict}");

@@ -85,7 +85,7 @@ pub enum Error {
         path.display()
     )]
     Unloadable { path: PathBuf, cause: FileError },
-    /// A repeat could not compare its files or ask its table, or a drop is too old to be judged.
+    /// A failure is not final, a repeat could not compare its files, or a drop is too old to be judged.
     #[error("{0}")]
     #[strum(serialize = "outcome_unknown")]
     Unproven(String),

@@ -1,14 +1,12 @@
 //! Submits jobs, and follows them to their end.
 //!
-//! Once a submission may have reached the leader, only the job's own outcome counts as a failure.
-//! Every other error becomes [`Error::OutcomeUnknown`], because the job may still commit.
+//! Once a submission may have reached the leader, only the job's own outcome counts as a failure, and only
+//! if it is final. Every other error leaves the outcome unknown, because the job may still commit.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_model::{
-    FAILURE_UNWITNESSED, Failure, JobId, JobRequest, Outcome, Summary, TABLE_UNASKED,
-};
+use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Summary};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request, Response};
 use lazyjoin_protocol::forecast::Forecast;
 
@@ -88,8 +86,8 @@ impl Client {
         mut job: JobStatus,
         mut on_progress: impl FnMut(&Progress),
     ) -> Result<Summary, Error> {
-        let is_repeat = job.is_repeat;
         loop {
+            let doubt = job.doubt();
             match job.state {
                 JobState::Ended(Outcome::Committed(summary)) => return Ok(summary),
                 JobState::Ended(Outcome::Failed(
@@ -97,20 +95,13 @@ impl Client {
                 )) => {
                     return Err(Error::Unproven(failure.to_string()));
                 }
-                JobState::Ended(Outcome::Failed(failure))
-                    if job.is_table_unasked && !failure.is_bad_input() =>
-                {
-                    return Err(Error::Unproven(format!("{failure}; {TABLE_UNASKED}")));
+                // A refusal of bad input is true of this command, whatever becomes of its id.
+                JobState::Ended(Outcome::Failed(failure)) => {
+                    return Err(match doubt.filter(|_| !failure.is_bad_input()) {
+                        Some(doubt) => Error::Unproven(format!("{failure}; {doubt}")),
+                        None => failure.into(),
+                    });
                 }
-                // A job must fail for the command that started it, even if no worker is left.
-                JobState::Ended(Outcome::Failed(failure))
-                    if job.is_unwitnessed
-                        && (failure == Failure::Cancelled
-                            || is_repeat && !failure.is_bad_input()) =>
-                {
-                    return Err(Error::Unproven(format!("{failure}; {FAILURE_UNWITNESSED}")));
-                }
-                JobState::Ended(Outcome::Failed(failure)) => return Err(failure.into()),
                 JobState::Ended(Outcome::Unknown(reason)) => {
                     return Err(Error::Abandoned(reason).leaving_unknown(&job.request.name));
                 }

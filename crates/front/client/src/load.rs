@@ -156,13 +156,12 @@ impl Client {
             Err(error) if error.is_in_doubt() => return Err(error.leaving_unknown(name)),
             Err(error) => match self.cancel_own(&job.request).await {
                 Ok(job) if matches!(job.state, JobState::Ended(Outcome::Committed(_))) => job,
-                Ok(stopped) if !(stopped.is_unwitnessed && job.is_repeat) => return Err(error),
+                Ok(stopped) if stopped.doubt().is_none() => return Err(error),
                 // The files may have been reported, by this client or by another with the same job
                 // id, so the job may still commit.
                 _ => return Err(error.leaving_unknown(name)),
             },
         };
-        let ended = JobStatus { is_repeat: job.is_repeat, ..ended };
         self.follow(crate::jobs::same_job(job.id, &job.request, ended)?, on_progress).await
     }
 

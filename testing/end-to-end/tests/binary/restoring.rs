@@ -218,8 +218,8 @@ fn check_that_a_failure_keeps_the_files_of_a_copy(format: &str, commit: &str) {
     python(&lake, commit);
     // A store that answered would show the commit, and the job would not fail.
     lake.s3.set_mode(ServerMode::Down).unwrap();
-    lake.shell.ok("cancel night");
-    join.exits(1);
+    lake.shell.fails("cancel night", 3, &["has stopped", "its table has not said"]);
+    join.exits(3);
     lake.release(ServerMode::Normal);
     // The lists under `_staging` are the last to be deleted.
     wait_until(|| !lake.s3.keys("out").unwrap().iter().any(|key| key.contains("_staging")));
@@ -250,14 +250,12 @@ fn a_restored_copy_of_a_cluster_does_not_commit_a_job_that_the_original_has_repo
 /// The copy has committed for a client of its own.
 #[test]
 fn a_job_that_a_restored_copy_of_its_cluster_has_committed_is_not_reported_failed() {
-    cancel_after_a_copy_has_committed(ServerMode::Normal, |codes| assert_eq!(codes, [1, 0]));
+    cancel_after_a_copy_has_committed(ServerMode::Normal, [1, 0]);
 }
 
 #[test]
 fn a_job_whose_store_is_down_is_not_reported_failed_after_a_restored_copy_has_committed_it() {
-    cancel_after_a_copy_has_committed(ServerMode::Down, |[_, code]| {
-        lazyjoin_testbed::known_issue("K12", "it fails", || assert_ne!(code, 1, "it fails"))
-    });
+    cancel_after_a_copy_has_committed(ServerMode::Down, [3, 3]);
 }
 
 #[test]
@@ -275,14 +273,14 @@ fn a_failure_is_unknown_while_no_worker_can_look_in_its_table() {
     assert_eq!(state(), "unknown");
 }
 
-/// `check` gets the exit codes of the cancel and of the join.
-fn cancel_after_a_copy_has_committed(store: ServerMode, check: impl FnOnce([i32; 2])) {
+/// `codes` are the exit codes of the cancel and of the join.
+fn cancel_after_a_copy_has_committed(store: ServerMode, codes: [i32; 2]) {
     let (lake, _cluster) = Lake::on_cluster();
     let flags = "--job-id night --stall-timeout 10m";
     let join = lake.join_up_to(Gate::Inspections, flags);
     python(&lake, COMMIT_AS_A_COPY);
     lake.s3.set_mode(store).unwrap();
-    check([lake.shell.spawn("cancel night"), join].map(|it| it.wait().code.unwrap()));
+    assert_eq!([lake.shell.spawn("cancel night"), join].map(|it| it.wait().code.unwrap()), codes);
     lake.release(ServerMode::Normal);
     for line in [&format!("{JOIN} {flags}"), "job night"] {
         let report = lake.shell.json(line);

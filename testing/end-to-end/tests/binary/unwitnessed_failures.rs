@@ -1,8 +1,9 @@
-//! A job that has failed while its workers were down stays failed, even if the coordinators lose that entry.
+//! Coordinators can lose a failure that no worker has recorded. So such a failure exits with 3, and its job
+//! goes on only for a command that still waits for it.
 
 use std::fs;
 
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use serde_json::Value;
 
 use crate::harness::{JOIN, Running, Shell, copy_folder, spec, wait_until};
@@ -12,6 +13,7 @@ use crate::replacement_mishaps::voters;
 const AWAY: Node = Node::Coordinator(0);
 const EMPTIED: Node = Node::Coordinator(1);
 const KEPT: Node = Node::Coordinator(2);
+const NOT_FINAL: [&str; 2] = ["no progress", "too few workers have recorded"];
 
 /// Starts the join `j`, which cannot advance. It is on the disks of both coordinators that are then up.
 fn begin_join(stall_timeout: &str) -> (Cluster, Shell, Running) {
@@ -48,24 +50,31 @@ fn forget_failure(cluster: &Cluster, shell: &Shell, fail: impl FnOnce()) {
     start(cluster, [AWAY]);
     wait_until(|| voters(cluster) == 3);
     cluster.workers().for_each(|node| cluster.kill(node));
+    forget(cluster, shell, || {
+        fail();
+        fs::remove_file(shell.path("gated")).unwrap();
+    });
+}
+
+/// Starts every node, with the coordinators on their disks from before `event`.
+fn forget(cluster: &Cluster, shell: &Shell, event: impl FnOnce()) {
     for node in cluster.coordinators() {
         cluster.pause(node);
         copy_folder(&cluster.data_dir(node), &shell.path(&node.to_string()));
         cluster.resume(node);
     }
-    fail();
+    event();
     for node in cluster.coordinators() {
         cluster.wipe(node).unwrap();
         copy_folder(&shell.path(&node.to_string()), &cluster.data_dir(node));
     }
-    fs::remove_file(shell.path("gated")).unwrap();
     start(cluster, cluster.nodes());
 }
 
 #[test]
-fn a_join_that_exited_with_1_does_not_commit_from_disks_that_were_copied_while_it_ran() {
+fn a_join_that_has_stopped_does_not_commit_from_disks_that_were_copied_while_it_ran() {
     let (cluster, shell, join) = begin_join("20s");
-    forget_failure(&cluster, &shell, || drop(join.exits(1)));
+    forget_failure(&cluster, &shell, || drop(join.exits(3)));
     assert_eq!(final_state(&shell, "j"), "failed");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }
@@ -114,18 +123,30 @@ fn a_task_gets_no_new_job_id_until_the_failure_of_its_last_try_has_witnesses() {
 
 /// No disk or process that is left can tell this repeat from a first run.
 #[test]
-fn a_join_that_exited_with_1_does_not_commit_for_a_repeat() {
+fn a_join_that_a_repeat_can_still_commit_does_not_exit_with_1() {
     let (cluster, shell, _other) = begin_join("10m");
-    let line = "join scans parcels --on id --into late --job-id late --stall-timeout";
+    let line = "join scans parcels --on id --into late --stall-timeout";
     forget_failure(&cluster, &shell, || {
-        shell.fails(&format!("{line} 20s"), 1, &["no progress"]);
+        shell.fails(&format!("{line} 20s --job-id late"), 3, &NOT_FINAL);
+        // A generated id is printed, and can be repeated too.
+        shell.fails(&format!("{line} 5s"), 3, &NOT_FINAL);
     });
-    let code = shell.spawn(&format!("{line} 10m")).wait().code;
-    known_issue("B98", "it commits", || assert_ne!(code, Some(0), "it commits"));
+    shell.ok(&format!("{line} 10m --job-id late"));
+    shell.check_table("late", "inner");
 }
 
 #[test]
-fn a_join_that_exited_with_1_does_not_commit_from_a_log_that_missed_its_failure() {
+fn a_join_that_exited_with_1_does_not_commit_for_a_repeat_on_old_disks() {
+    let (cluster, shell) = crate::harness::cluster(2);
+    shell.load_samples();
+    let line = format!("{JOIN} --job-id j --stall-timeout 10s");
+    cluster.kill(Node::Worker(1));
+    forget(&cluster, &shell, || drop(shell.fails(&line, 1, &["no progress"])));
+    shell.fails(&line, 3, &["has seen a newer state"]);
+}
+
+#[test]
+fn a_join_that_has_stopped_does_not_commit_from_a_log_that_missed_its_failure() {
     let (cluster, shell, join) = begin_join("20s");
     start(&cluster, [AWAY]);
     wait_until(|| voters(&cluster) == 3);
@@ -135,7 +156,7 @@ fn a_join_that_exited_with_1_does_not_commit_from_a_log_that_missed_its_failure(
     cluster.pause(KEPT);
     copy_folder(&cluster.data_dir(KEPT), &shell.path("lagging"));
     cluster.resume(KEPT);
-    join.exits(1);
+    join.exits(3);
 
     cluster.wipe(KEPT).unwrap();
     copy_folder(&shell.path("lagging"), &cluster.data_dir(KEPT));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, Bottleneck, Direction, JobId, JobRequest, OrphanObjects, Outcome, Redundancy,
-    Timestamp,
+    Address, Bottleneck, Direction, FAILURE_UNCHECKED, FAILURE_UNWITNESSED, JobId, JobRequest,
+    OrphanObjects, Outcome, Redundancy, TABLE_UNASKED, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +25,21 @@ pub struct JobStatus {
     pub is_unchecked: bool,
     /// What an ended job may still have in object storage that no table names.
     pub orphans: Option<OrphanObjects>,
-    /// In the answer to a submission, whether another command had started the job.
-    pub is_repeat: bool,
     /// In the answer to a repeated submission, what has changed since the job committed.
     pub repeat_warning: Option<String>,
     /// The quorum's present members, so that a client that waits can follow their replacement.
     pub coordinators: Vec<Address>,
+}
+
+impl JobStatus {
+    /// Why this job's failure does not show that nothing was or will be published under its id.
+    pub fn doubt(&self) -> Option<String> {
+        let unasked = self.is_table_unasked.then_some(TABLE_UNASKED);
+        let of_table = unasked.or(self.is_unchecked.then_some(FAILURE_UNCHECKED));
+        let of_witnesses = self.is_unwitnessed.then_some(FAILURE_UNWITNESSED);
+        let doubts = Vec::from_iter(of_witnesses.into_iter().chain(of_table));
+        (!doubts.is_empty()).then(|| doubts.join("; "))
+    }
 }
 
 /// The most jobs that one [`Request::Jobs`](super::Request::Jobs) lists.

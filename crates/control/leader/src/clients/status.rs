@@ -208,7 +208,6 @@ fn job_status(job: &Job, outcome: Option<&Outcome>, jobs: &Jobs, cluster: Observ
         is_unwitnessed: cluster.log.is_failure_unwitnessed(job.id),
         is_unchecked: false,
         orphans,
-        is_repeat: false,
         repeat_warning: None,
         coordinators: Vec::new(),
     }

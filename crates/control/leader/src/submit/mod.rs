@@ -297,7 +297,6 @@ impl Submission {
             }
             let mut response = job_reply(&request.name, jobs, cluster.observer())?;
             if let Response::Job(job) = &mut response {
-                job.is_repeat = job.request.token != request.token;
                 job.repeat_warning = resubmission::warning(request, cluster.catalog());
             }
             return Ok(response);
