@@ -145,6 +145,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The chaos run](chaos.md)
 - [Power loss on separate machines](power-loss.md)
 - [First runs on separate machines](fleet.md)
+- [Benchmarks from d6c88c6 to c19fc0fc](benchmarks-until-c19fc0fc.md)
 
 ## The bugs of release 0.1
 

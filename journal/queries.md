@@ -66,5 +66,5 @@ DuckDB judges the names, types and rows of the nine nightly statements, of over 
 
 ## On a cluster
 
-[The figures](../docs/development/benchmarks.md#queries) meet every bar that was timed at the standard size, where links are the limit. At the fast size two statements miss, and neither was profiled there.
+[The figures](benchmarks-until-c19fc0fc.md#queries) meet every bar that was timed at the standard size, where links are the limit. At the fast size two statements miss, and neither was profiled there.
 Q6 takes 0.76 of the plain join, where one process had suggested 0.50. Q8 keeps 3% of the scans and still takes 0.94 of the plain join, probably because every scan's columns are decoded and shuffled before it is known to match.

@@ -72,5 +72,5 @@ And a job whose turn came late had only the rest of its stall timeout. Both are 
 
 The test server's gate held one listing, which a hedge would now pass. Hedges carry the header `amz-sdk-request`, so the gate holds them too, and leaves them out of its count of bytes.
 
-A later run, on 7e5cb147, has [`urgent` and `spot-replaced` within their bars](../docs/development/benchmarks.md#through-a-realistic-store). One process of 24 threads moved 8.8 Gbit/s down and 8.3 up through the proxy,
+A later run, on 7e5cb147, has [`urgent` and `spot-replaced` within their bars](benchmarks-until-c19fc0fc.md#through-a-realistic-store). One process of 24 threads moved 8.8 Gbit/s down and 8.3 up through the proxy,
 over the middle 80% of 11 GB each way. The host was contended, and the join named its disks as the limit.

@@ -1,4 +1,5 @@
-//! Tests that are expected to fail, because they show a bug that `docs/reference/known-issues.md` lists.
+//! Tests that are expected to fail, because they show a known issue, a broken assumption of the
+//! guarantees, or a fault of another program. The journal has a file for each number.
 
 use std::panic::{self, AssertUnwindSafe};
 
