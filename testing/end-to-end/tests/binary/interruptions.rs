@@ -52,7 +52,8 @@ fn ctrl_c_detaches_and_the_job_carries_on() {
 #[test]
 fn a_join_without_workers_fails_once_its_stall_timeout_ends() {
     let (cluster, shell, join) = stalled_join("--stall-timeout 10");
-    assert!(join.exits(1).stderr.contains("--stall-timeout"));
+    let told = join.exits(3).stderr;
+    assert!(told.contains("--stall-timeout") && told.contains("too few workers have recorded"));
     check_unknown_until_witnessed(&cluster, &shell, "failed");
     assert_eq!(shell.tables(), ["parcels", "scans"]);
 }

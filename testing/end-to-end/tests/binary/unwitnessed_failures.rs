@@ -142,7 +142,7 @@ fn a_join_that_exited_with_1_does_not_commit_for_a_repeat_on_old_disks() {
     let line = format!("{JOIN} --job-id j --stall-timeout 10s");
     cluster.kill(Node::Worker(1));
     forget(&cluster, &shell, || drop(shell.fails(&line, 1, &["no progress"])));
-    shell.fails(&line, 3, &["has seen a newer state"]);
+    shell.fails(&line, 3, &["lazyjoin recover"]);
 }
 
 #[test]
