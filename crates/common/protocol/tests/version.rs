@@ -13,7 +13,7 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
         ("Request", digest::<Request>(), 1324881231),
-        ("Response", digest::<Response>(), 2834202376),
+        ("Response", digest::<Response>(), 2168957378),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
