@@ -141,6 +141,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Slow senders at full size](slow-senders.md)
 - [One model of links, racks, disks and processors](one-model-of-resources.md)
 - [One sum of evidence in place of the rules for links](evidence.md)
+- [One queue of tests](one-queue-of-tests.md)
+- [What a build costs, false dependencies, and the scheduler's layers](build-time.md)
 - [Which cases `./test` runs](cases-in-the-suite.md)
 - [The chaos run](chaos.md)
 - [Power loss on separate machines](power-loss.md)
