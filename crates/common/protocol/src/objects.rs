@@ -152,6 +152,8 @@ pub enum StorageResponse {
     /// Those of the files that could be [stamped](Object::stamped).
     Stamped(Vec<Object>),
     Recorded,
+    /// The catalog has turned this request's commit down, for this reason, and no other writer is in its way.
+    CommitRefused(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

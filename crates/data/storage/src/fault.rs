@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind};
 use lazyjoin_protocol::Fault;
 use object_store::Error;
 
+use crate::answers::{self, Meaning};
+
 const REASON_CHARS_MAX: usize = 300;
 pub(crate) const STATUS_LABEL: &str = "status code: ";
 /// What [`refusal`] gives as its store's name, by which its errors are known inside any other.
@@ -131,13 +133,9 @@ fn classify(text: &str, cause: &str) -> Fault {
         _ => code.or(status).unwrap_or(cause.split('<').next().unwrap_or_default()).to_owned(),
     };
     let reason = first_line(&reason);
-    // A part that was sent twice is invalid if the copy whose answer was not awaited has landed last.
-    let is_transient =
-        matches!(code, Some("RequestTimeout" | "NoSuchUpload" | "InvalidPart" | "ExpiredToken"));
-    let was_cut = matches!(code, Some("BadDigest" | "IncompleteBody"));
-    match number {
-        Some(400..=407 | 501) if !is_transient && !was_cut => Fault::StorageRefused(reason),
-        _ => Fault::StorageUnavailable(reason),
+    match answers::of_store(number, code) {
+        Meaning::Refused => Fault::StorageRefused(reason),
+        Meaning::Passing => Fault::StorageUnavailable(reason),
     }
 }
 
@@ -185,9 +183,12 @@ mod tests {
             answer("503 Busy", "SlowDown").to_string(),
             "the store is unavailable: SlowDown: No"
         );
-        assert!(matches!(
-            answer("400 Bad Request", "RequestTimeout"),
-            Fault::StorageUnavailable(_)
-        ));
+        for code in ["RequestTimeout", "ThrottlingException", "KMS.ThrottlingException"] {
+            assert!(
+                matches!(answer("400 Bad Request", code), Fault::StorageUnavailable(_)),
+                "{code}"
+            );
+        }
+        assert!(matches!(answer("409 Conflict", "BlobArchived"), Fault::StorageRefused(_)));
     }
 }

@@ -8,6 +8,7 @@
 //! Credentials and endpoints come from this process's environment, and appear in no error. Every
 //! call ends after a few retries. Whether to try again after that is for the leader to decide.
 
+mod answers;
 mod bucket;
 mod deletion_vector;
 mod delta;

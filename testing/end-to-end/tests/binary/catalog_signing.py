@@ -1,4 +1,4 @@
-"""The case of `catalog_signing.rs`, which follows those of `writing.py` and uses its imports."""
+"""The cases of `catalog_signing.rs`, which follow those of `writing.py` and use its imports."""
 # ruff: noqa: F821
 
 import threading
@@ -46,3 +46,32 @@ def signers():
         command = [BINARY, "join", *["iceberg:lake.db.t"] * 2, "--on=id", "--into=out"]
         ran = subprocess.run(command, capture_output=True, env=common | variables, check=False)
         assert ran.returncode == 2 and seen == {signer} - {None}, (variables, seen, ran)
+
+
+def passing_answers():
+    copy(pa.table({"id": [1]}), "t", "--format=iceberg")
+    location, tokens, errors = os.path.abspath("t/metadata/v1.metadata.json"), [], []
+    with open(location) as file:
+        table = {"metadata-location": f"file://{location}", "metadata": json.load(file)}
+
+    @Request.application
+    def catalog(request):
+        if request.path.endswith("/oauth/tokens"):
+            tokens.append(f"token-{len(tokens)}")
+            return Response(json.dumps({"access_token": tokens[-1]}))
+        if request.path.endswith("/config"):
+            return Response("{}")
+        assert request.headers["Authorization"] == f"Bearer {tokens[-1]}"
+        status, kind = errors.pop() if errors else (200, None)
+        return Response(json.dumps({"error": {"type": kind}} if kind else table), status)
+
+    server = make_server("127.0.0.1", 0, catalog, threaded=True)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    env = {"PYICEBERG_CATALOG__LAKE__URI": f"http://127.0.0.1:{server.port}", "HOME": "."}
+    env["PYICEBERG_CATALOG__LAKE__CREDENTIAL"] = "id:secret"
+    expired, throttled = (401, "NotAuthorizedException"), (400, "ThrottlingException")
+    for answers, code in [([expired], 0), ([throttled], 0), ([expired] * 2, 2)]:
+        errors[:] = answers
+        command = [BINARY, "join", "iceberg:lake.db.t", "t", "--on=id", "--into=out", "--replace"]
+        ran = subprocess.run(command, capture_output=True, env=env, check=False)
+        assert ran.returncode == code and not errors, (answers, ran)

@@ -562,14 +562,29 @@ fn a_store_whose_own_404_has_no_body_takes_an_iceberg_folder() {
 }
 
 #[test]
+fn a_commit_that_the_catalog_turns_down_fails_its_job_with_the_reason() {
+    let lake = with_ids(lake_with_catalog());
+    lake.shell.ok(&copy_ids(CATALOG_TABLE, "--append"));
+    lake.s3.set_mode(ServerMode::AppendOnly).unwrap();
+    lake.shell.fails(
+        &copy_ids(CATALOG_TABLE, "--replace --stall-timeout 30s"),
+        2,
+        &["400 Bad Request"],
+    );
+    python(&lake, "assert len(iceberg().snapshots()) == 1");
+}
+
+#[test]
 fn a_job_whose_commit_is_always_refused_keeps_no_other_out() {
     let Lake { s3, shell } = with_ids(lake_with_catalog());
     let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(2) }).unwrap();
     let lake = Lake { s3, shell: shell.on(&cluster) };
     lake.shell.ok(&copy_ids(CATALOG_TABLE, "--append"));
-    lake.s3.set_mode(ServerMode::AppendOnly).unwrap();
+    // A request that has no clear answer keeps the job from failing on the refusals that follow.
+    lake.s3.set_mode(ServerMode::Withholding).unwrap();
     let mut refused = lake.shell.spawn(&copy_ids(CATALOG_TABLE, "--replace --stall-timeout 10m"));
     refused.until(|_| lake.s3.counts().unwrap().refused > 0);
+    meet_gateway(&lake, &mut refused, ServerMode::AppendOnly);
     lake.shell.ok(&copy_ids(CATALOG_TABLE, "--append"));
     refused.exits(1);
     python(&lake, "expect(iceberg().scan().to_arrow(), [1, 1, 2, 2])");

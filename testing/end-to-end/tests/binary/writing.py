@@ -626,6 +626,21 @@ def clustering_statistics():
     assert stats == {"numRecords": 1, "minValues": bounds, "maxValues": bounds, "nullCount": {"c1": 0, "c3": 0}}, stats
 
 
+def unknown_transforms():
+    rows = pa.table({"id": range(8), "x": range(8)})
+    copy(rows, "t", "--format=iceberg", "--partition-by=bucket(4, id)")
+    for sources in [{"source-id": 1}, {"source-ids": [1, 2]}]:
+        with edited_metadata("t") as table:
+            curve = {"transform": "curve[4]", **sources}
+            [field] = table["partition-specs"][-1]["fields"]
+            table["partition-specs"][-1]["fields"] = [{"name": field["name"], "field-id": field["field-id"], **curve}]
+            order = {"order-id": 1, "fields": [{"direction": "asc", "null-order": "nulls-first", **curve}]}
+            table |= {"sort-orders": [order], "default-sort-order-id": 1}
+        join("t", "ids.parquet", "--on=id", "--left-where=id IN (3, 6)", "--into=back", "--replace")
+        check(pq.read_table("back"), rows.take([3, 6]), sources)
+        copy(rows, "t", "--append", code=2, says="the transform `curve[4]`")
+
+
 def refreshed_identities():
     protocol = {"minReaderVersion": 3, "readerFeatures": ["deletionVectors"], "writerFeatures": ["deletionVectors", "identityColumns"]}
     columns = {"n": ("long", {"delta.identity.start": 1}), "is_late": ("boolean", {})}

@@ -119,6 +119,11 @@ fn a_clustering_column_has_statistics_even_beyond_the_indexed_ones() {
 }
 
 #[test]
+fn an_iceberg_table_with_an_unknown_transform_is_read_and_not_written() {
+    case("unknown_transforms");
+}
+
+#[test]
 fn a_table_with_an_identity_column_is_refreshed_incrementally() {
     case("refreshed_identities");
 }

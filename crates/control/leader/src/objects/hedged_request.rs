@@ -121,6 +121,10 @@ impl HedgedRequest {
         self.refused_by.len() >= REFUSALS_MAX.min(cluster.fleet.live().count())
     }
 
+    pub fn awaits(&self, worker: WorkerId) -> bool {
+        self.asked.contains(&worker)
+    }
+
     /// What went wrong for the last worker that failed.
     pub fn last_error(&self) -> Option<&str> {
         self.last_error.as_deref()

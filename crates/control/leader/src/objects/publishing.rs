@@ -1,6 +1,7 @@
 //! Makes the write to a table that a logged intent names. It asks workers for the same conditional
-//! write until one of them has read who wrote that version. It never reports a failure, because a write
-//! that seemed to fail may have landed, or may land yet. When there is no more hope of an answer, the job
+//! write until one of them has read who wrote that version. A write that seemed to fail may have landed, or
+//! may land yet, so it reports a failure only if a catalog has turned down every write that was asked for.
+//! When there is no more hope of an answer, the job
 //! ends with its outcome unknown.
 
 use std::sync::Arc;
@@ -32,6 +33,8 @@ pub(crate) struct Publishing {
     request: HedgedRequest,
     /// How often the write has been asked for. All that earlier leaders may have asked counts as one.
     requests_sent: u32,
+    /// How many of those a catalog has turned down.
+    requests_refused: u32,
     /// It runs from the first answer that the table does not show the outcome.
     undecided: Option<StallTimer>,
 }
@@ -54,6 +57,7 @@ impl Publishing {
             timer,
             request: HedgedRequest::default(),
             requests_sent: is_inherited.into(),
+            requests_refused: 0,
             undecided: None,
         }
     }
@@ -92,6 +96,13 @@ impl Publishing {
         if subject != Subject::Publication(lost_races) || !self.is_current(cluster.catalog()) {
             return;
         }
+        let answer = match answer {
+            Answer::Storage(StorageResponse::CommitRefused(reason)) => {
+                self.requests_refused += u32::from(self.request.awaits(worker));
+                Answer::Failed { file: None, fault: Fault::StorageRefused(reason) }
+            }
+            answer => answer,
+        };
         if matches!(answer, Answer::Failed { fault: Fault::StorageRefused(_), .. }) {
             turns.step_aside(job);
         }
@@ -113,6 +124,11 @@ impl Publishing {
                 // An answer speaks only for its own request.
                 let may_yet_land = is_reversible && self.requests_sent > 1;
                 cluster.log.must_apply(ObjectCommand::LoseRace { job, lost_races, may_yet_land });
+            }
+            Err(failure) if self.requests_refused == self.requests_sent => {
+                let may_yet_land = false;
+                cluster.log.must_apply(ObjectCommand::LoseRace { job, lost_races, may_yet_land });
+                cluster.log.fail(job, failure);
             }
             // One such answer may come from a worker that met the log while it was being cleaned.
             _ if is_undecided => {

@@ -366,6 +366,28 @@ fn a_job_that_lost_its_race_fails_only_if_no_write_of_it_can_still_land() {
     }
 }
 
+#[test]
+fn a_refused_commit_fails_its_job_only_if_every_write_was_refused() {
+    for is_one_unanswered in [false, true] {
+        let mut script = Script::publishing();
+        script
+            .fail_writes(&Fault::StorageUnavailable("no answer".into()), is_one_unanswered.into());
+        for _ in 0..2 {
+            assert_eq!(script.ending(), None, "another worker may have other credentials");
+            script.work_until(publishes);
+            script.answer_all(
+                publishes,
+                Answer::Storage(StorageResponse::CommitRefused("no".into())),
+            );
+        }
+        match script.ending() {
+            None => assert!(is_one_unanswered),
+            Some((Outcome::Failed(Failure::BadObject { .. }), _)) => assert!(!is_one_unanswered),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
 fn request_of_join(script: &Script) -> JobRequest {
     let request = script.commands().find_map(|command| match command {
         Command::Job(JobCommand::Submit { request, .. }) if request.name == "join" => {

@@ -15,7 +15,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH;
 use iceberg::spec::{
     DataFileBuilder, Datum, FormatVersion, Literal, ManifestContentType, ManifestEntry,
-    ManifestFile, ManifestList, ManifestStatus, PrimitiveType, Snapshot, Struct, Type,
+    ManifestFile, ManifestList, ManifestStatus, PrimitiveType, Snapshot, Struct, Transform, Type,
 };
 use lazyjoin_protocol::Fault;
 use object_store::path::Path;
@@ -328,11 +328,13 @@ pub(super) fn all_columns(metadata: &Metadata) -> ColumnTypes {
     types.chain([(RESERVED_FIELD_ID_DELETE_FILE_PATH, PrimitiveType::String)]).collect()
 }
 
-/// The type of each of a spec's values. It is not known if no schema has the source column any more.
+/// The type of each of a spec's values. It is not known if its transform is not, or if no schema has the
+/// source column any more.
 fn partition_types(metadata: &Metadata, spec: i32) -> Result<Vec<Option<PrimitiveType>>> {
     let types = metadata.spec(spec)?.fields().iter().map(|field| {
         let source = Type::Primitive(metadata.primitive_type(field.source_id)?);
-        field.transform.result_type(&source).ok()?.as_primitive_type().cloned()
+        let transform = Some(field.transform).filter(|it| *it != Transform::Unknown)?;
+        transform.result_type(&source).ok()?.as_primitive_type().cloned()
     });
     Ok(types.collect())
 }

@@ -10,6 +10,7 @@ use iceberg::spec::{
     SchemaRef, SnapshotRef, SnapshotReference, TableMetadata, Type,
 };
 use lazyjoin_model::{Origin, TableIdentity};
+use lazyjoin_predicate::excerpt;
 use lazyjoin_protocol::Fault;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
@@ -18,7 +19,7 @@ use uuid::Uuid;
 use uuid::fmt::Hyphenated;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{file_bytes_max, unreadable, unsupported, void_fields};
+use super::{file_bytes_max, unknown_transforms, unreadable, unsupported, void_fields};
 use crate::Result;
 use crate::schema_size::SchemaSize;
 use crate::steps::hold;
@@ -170,10 +171,7 @@ impl Metadata {
             has_void |= fields.iter().any(|it| it["transform"] == "void");
             let ids = fields.iter().filter_map(|it| it["field-id"].as_i64());
             last_partition_id = ids.fold(last_partition_id, i64::max);
-            match fields.iter().any(|it| it["source-id"].is_null()) {
-                true => Err(unsupported("a partition transform of several columns")),
-                false => Ok(()),
-            }
+            Ok(())
         })?;
         let refs = json.get::<Option<_>>("refs")?.unwrap_or_default();
         let (mut restated, mut named_manifests) = (Vec::new(), HashMap::new());
@@ -190,6 +188,15 @@ impl Metadata {
             restated.push(("partition-specs", specs));
             for name in ["partition-specs", "partition-spec"] {
                 stated_specs.extend(json.get::<Option<Value>>(name)?.map(|it| (name, it)));
+            }
+        }
+        for name in ["partition-specs", "sort-orders"] {
+            let earlier = restated.iter().find(|it| it.0 == name).map(|it| it.1.clone());
+            let mut list = earlier.map_or_else(|| json.get(name), Ok)?;
+            match unknown_transforms::rename(&mut list) {
+                None => {}
+                Some(_) if purpose == Purpose::Scan => restated.push((name, list)),
+                Some(it) => return Err(unsupported(format!("the transform `{}`", excerpt(&it)))),
             }
         }
         // pyiceberg gives defaults to the columns of version 2, which is otherwise read as version 3 is.

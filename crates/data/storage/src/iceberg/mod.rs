@@ -24,6 +24,7 @@ mod ranges;
 mod rest;
 mod restrictions;
 mod table;
+mod unknown_transforms;
 mod values;
 mod void_fields;
 mod write;

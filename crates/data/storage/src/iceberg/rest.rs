@@ -1,8 +1,9 @@
-//! A client for Iceberg's REST catalog protocol. It lives for one request from the leader, so it
-//! never needs to renew a token.
+//! A client for Iceberg's REST catalog protocol. It lives for one request from the leader, and logs in
+//! again if its token expires meanwhile.
 //!
 //! No error from here has a secret in it, nor the catalog's address, which may have a password.
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -20,6 +21,7 @@ use url::form_urlencoded::Serializer;
 
 use super::config::{self, Properties};
 use super::file_bytes_max;
+use crate::answers::{self, Meaning};
 use crate::fault::fault;
 use crate::steps::{hold_fetched, step};
 use crate::{Result, stores};
@@ -33,6 +35,8 @@ pub(super) struct RestCatalog {
     name: String,
     properties: Properties,
     client: HttpClient,
+    /// What the last login has granted.
+    granted: Mutex<Option<String>>,
     /// The credentials and the region, once a request has been signed.
     aws_identity: OnceCell<(AwsCredentialProvider, String)>,
 }
@@ -58,7 +62,7 @@ impl RestCatalog {
         let warehouse =
             catalog.property("warehouse").map(|it| format!("?warehouse={}", escaped(it)));
         let url = format!("{}/config{}", catalog.root(), warehouse.unwrap_or_default());
-        let response = catalog.send(Method::GET, &url, JSON, Vec::new()).await?;
+        let response = catalog.ask(&url, None).await?;
         let ServerConfig { defaults, overrides } = catalog.parsed(response)?;
         let own = std::mem::take(&mut catalog.properties);
         catalog.properties =
@@ -82,10 +86,7 @@ impl RestCatalog {
             levels.join(self.property("namespace-separator").unwrap_or("%1F")),
             table.map(|it| format!("/{}", escaped(it))).unwrap_or_default()
         );
-        let response = match body {
-            Some(body) => self.send(Method::POST, &url, JSON, body.to_string().into()).await,
-            None => self.send(Method::GET, &url, JSON, Vec::new()).await,
-        }?;
+        let response = self.ask(&url, body).await?;
         // A gateway that has no route says so too, but without the protocol's type of error.
         let is_catalogs = || {
             super::metadata::parse_json(&response.body)
@@ -112,11 +113,13 @@ impl RestCatalog {
         let reason =
             self.redacted(said.into_iter().find_map(Value::as_str).unwrap_or("no reason given"));
         let text = format!("the Iceberg catalog `{}` answered {status}: {reason}", self.name);
-        match status.as_u16() {
-            401 | 403 => {
+        // Amazon's services name an error in their own way.
+        let code = body["error"]["type"].as_str().or(body["__type"].as_str());
+        match (answers::of_catalog(status.as_u16(), code), status.as_u16()) {
+            (Meaning::Passing, _) => Fault::StorageUnavailable(text),
+            (_, 401 | 403) => {
                 Fault::StorageRefused(format!("{text}; check its `credential` or `token`"))
             }
-            408 | 409 | 419 | 429 | 500 | 502.. => Fault::StorageUnavailable(text),
             _ => Fault::StorageRefused(text),
         }
     }
@@ -131,11 +134,35 @@ impl RestCatalog {
             .with_no_system_certificates(is_plain)
             .with_timeout(REQUEST_TIME_MAX);
         let client = ReqwestConnector::default().connect(&options).map_err(fault)?;
-        Ok(RestCatalog { name, properties, client, aws_identity: OnceCell::new() })
+        Ok(RestCatalog {
+            name,
+            properties,
+            client,
+            granted: None.into(),
+            aws_identity: OnceCell::new(),
+        })
+    }
+
+    /// A request that is answered with 401 or 419 was not carried out, so even a commit may be repeated.
+    async fn ask(&self, url: &str, body: Option<&Value>) -> Result<Response> {
+        let send = async || match body {
+            Some(body) => self.send(Method::POST, url, JSON, body.to_string().into()).await,
+            None => self.send(Method::GET, url, JSON, Vec::new()).await,
+        };
+        let response = send().await?;
+        if !matches!(response.status.as_u16(), 401 | 419) || self.granted().is_none() {
+            return Ok(response);
+        }
+        self.log_in().await?;
+        send().await
+    }
+
+    fn granted(&self) -> MutexGuard<'_, Option<String>> {
+        self.granted.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// OAuth2's flow for client credentials.
-    async fn log_in(&mut self) -> Result<()> {
+    async fn log_in(&self) -> Result<()> {
         if let Some(kind) = self.property("auth.type").filter(|it| !["noop", "oauth2"].contains(it))
         {
             let name = &self.name;
@@ -166,7 +193,7 @@ impl RestCatalog {
             self.send(Method::POST, url, "application/x-www-form-urlencoded", form.into());
         let granted: Value = self.parsed(response.await?)?;
         let token = granted["access_token"].as_str().unwrap_or_default();
-        self.properties.insert("token".into(), token.into());
+        *self.granted() = Some(token.into());
         Ok(())
     }
 
@@ -174,7 +201,8 @@ impl RestCatalog {
         let name = &self.name;
         let mut request =
             http::Request::builder().method(method).uri(url).header(CONTENT_TYPE, kind);
-        if let Some(token) = self.property("token").filter(|_| kind == JSON) {
+        let token = self.granted().clone().or(self.property("token").map(String::from));
+        if let Some(token) = token.filter(|it| kind == JSON && !it.is_empty()) {
             request = request.header(AUTHORIZATION, format!("Bearer {token}"));
         }
         for (property, value) in &self.properties {
@@ -246,7 +274,9 @@ impl RestCatalog {
         };
         let secrets = self.properties.iter().filter(|(name, _)| is_secret(name));
         let secrets = secrets.flat_map(|(_, value)| value.rsplit([':', ' ']).next());
+        let granted = self.granted().clone();
         let text = secrets
+            .chain(granted.as_deref())
             .filter(|it| !it.is_empty())
             .fold(text.to_owned(), |text, it| text.replace(it, "…"));
         text.chars().take(REASON_CHARS_MAX).collect::<String>().trim_end_matches('.').to_owned()

@@ -56,6 +56,7 @@ pub(crate) async fn publish(
     };
     let (mut metadata, mut failure, mut may_be_under_way) =
         (load_final(buckets, &table).await?, None, false);
+    let mut is_turned_down = false;
     if is_due(metadata.as_ref())? {
         edit.await?;
         let base = decode(&output.base)?;
@@ -75,6 +76,7 @@ pub(crate) async fn publish(
                 let response = catalog.request(namespace, Some(name), Some(&body)).await?;
                 // A gateway may answer for the catalog, with a success or with a timeout.
                 may_be_under_way = response.status != StatusCode::CONFLICT;
+                is_turned_down = response.status.is_client_error();
                 failure = Some(catalog.refusal(&response));
                 let answered = parse(move || parse_loaded(&response.body)).await;
                 if answered.is_ok_and(|it| has_trace(write, &it.table)) {
@@ -94,7 +96,10 @@ pub(crate) async fn publish(
     let failure =
         failure.unwrap_or(Fault::StorageUnavailable("the commit is not visible yet".into()));
     if is_due(metadata.as_ref())? {
-        return Err(failure);
+        return match failure {
+            Fault::StorageRefused(why) if is_turned_down => Ok(StorageResponse::CommitRefused(why)),
+            failure => Err(failure),
+        };
     }
     let is_same_table = |it: &Metadata| !proposal.fails("assert-table-uuid", &it.table);
     let metadata = metadata.filter(is_same_table);
