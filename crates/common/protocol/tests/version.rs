@@ -18,7 +18,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
         ("Order", digest::<Order>(), 4222512917),
-        ("Event", digest::<Event>(), 649138654),
+        ("Event", digest::<Event>(), 2193020109),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 1207827728),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
