@@ -3,7 +3,9 @@
 Each check yields violations, and counts in `judged` how often it had something to decide, so that a run which tested nothing shows it.
 """
 
+import itertools
 import json
+import re
 from collections import Counter, defaultdict
 
 from data import HELD, LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
@@ -18,6 +20,8 @@ OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
 HOLD_WRITES = ("store: late writes", "store: silent")
 LANDING_SECONDS = 5  # How long after a fault a write that it held up may land.
 STARVING_SECONDS = 60
+UNCONFIRMED = "is logged, but cannot be confirmed"
+GRACE_SECONDS = 30  # Beyond its stall timeout, a command may need this long to do what it still can, and to say that it failed.
 SHOWN_AT_MOST = 4
 INSTANT = 1e-5  # Less than any two times in a record differ by.
 
@@ -66,6 +70,11 @@ def outcomes(history, judged):
             yield from submissions(history, job, judged)
 
 
+def arguments(request):
+    """The words that bind a job's id. A priority changes no row, so a repeat may have another."""
+    return re.sub(r" --priority \w+", "", " ".join(request.words))
+
+
 def submissions(history, job, judged):
     """Every submission of a job that committed must agree with that."""
     table = job.submissions[0].table
@@ -76,7 +85,7 @@ def submissions(history, job, judged):
         version, same = versions[0], request.words == versions[0].request.words
         judged["repeated job ids"] += request is not job.submissions[0]
         superseded = any(change is not version and change.begin < request.end and change.end > version.begin for change in history.changes(table))
-        if request.code == 0 and not same and not any(content in history.contents(request, version.submitted) for content in version.contents):
+        if request.code == 0 and arguments(request) != arguments(version.request) and not any(content in history.contents(request, version.submitted) for content in version.contents):
             yield Violation("P23", "A job id was given other arguments, and reported them as committed.", [version.request, request])
         elif same and request.code == 0 and request.reply.get("rows") != version.rows:
             yield Violation("P22", "Two submissions of one job reported different results.", [job.commit.request, request])
@@ -300,13 +309,42 @@ def completion(history, judged):
             yield Violation("P29" if lacked == "a rack" else "P37", f"A request failed, while the cluster lacked {lacked}.", [request])
 
 
+def stall_timeout(request, default):
+    found = re.search(r"--stall-timeout[ =](\d+)s", " ".join(request.words))
+    return int(found[1]) if found else default
+
+
+def lateness(history, judged):
+    """A command's time starts again whenever a fault begins or ends. One that succeeds has a minute at least, or any time if it must share what is scarce."""
+    scarce = [fault for fault in history.faults if fault.kind == "store: rate limit" or len(fault.slow or []) == len(history.settings["racks"])]
+    for request in [request for request in history.requests if request.code is not None and request.end - request.begin > GRACE_SECONDS]:
+        faults = history.faults_during(request.begin, request.end)
+        if request.was_held or any(fault in scarce or request.client in fault.nodes for fault in faults):
+            continue
+        judged["long commands"] += 1
+        edges = sorted([request.begin, request.end, *(time for fault in faults for time in (fault.begin, fault.end) if request.begin < time < request.end)])
+        # While no worker can store a manifest, or too few are witnesses, a job's own wait is followed by its client's for the outcome to be confirmed.
+        all_full = any(fault.kind == "full disk" and set(history.settings["racks"]) <= set(fault.nodes) for fault in faults)
+        waits = 1 + (all_full or (request.code == 3 and UNCONFIRMED in request.reply.get("error", "")))
+        if max(later - earlier for earlier, later in itertools.pairwise(edges)) > max(waits * stall_timeout(request, 30), 60 * (request.code == 0)) + GRACE_SECONDS:
+            yield Violation("P39", "A command outlasted its stall timeout.", [request])
+
+
+def blame(history, judged):
+    for request in history.requests:
+        if request.words[0] in (*SUBMITS, "sql") and request.code == 1 and request.error_kind == "stuck":
+            judged["errors that had to name their cause"] += 1
+            if not re.search(r"\.parq|`segment |\d+\.\d+\.\d+\.\d+|s3://", request.reply["error"]):
+                yield Violation("P40", "A job that lacked something named no file and no machine.", [request])
+
+
 def patience(history, judged):
     """A job or a read that gives up has waited all of its patience. A job that is forgotten when most disks go back cannot be waited for."""
     for request in history.requests:
         if request.command in ("join", "load", *READS) and request.code in (1, 3) and not has_a_reason(history, request):
             judged["waits"] += 1
             forgotten = request.code == 3 and any(fault.kind == "old coordinators" for fault in history.faults_during(request.begin, request.end))
-            if request.end - request.begin < history.settings["patience"] - 1 and not forgotten:
+            if request.end - request.begin < stall_timeout(request, history.settings["patience"]) - 1 and not forgotten:
                 yield Violation("P43", "A command gave up before its patience had run out.", [request])
 
 
@@ -325,6 +363,20 @@ def orphans(history, judged):
         judged["joins that had to go on without their client"] += 1
         if not job.commit:
             yield Violation("P26" if first.killed else "P37", f"A join that had lost its client did not commit, while the cluster lacked {lacked}.", [first, job.outcome.request])
+
+
+def urgency(request):
+    return ["low", "normal", "high"].index(request.words[request.words.index("--priority") + 1]) if "--priority" in request.words else 1
+
+
+def judged_instead(history, request):
+    """A join that says that it was held is excused only if a more urgent one may have been running. Those of the clients then answer for it."""
+    def may_run_until(other):
+        return other.end if other.code in (0, 1, 2) else outcome.end if other.job and (outcome := history.jobs[other.job].outcome) else inf
+
+    rivals = [other for other in history.events["ask"] if other.words[0] in ("join", "sql") and other.begin < request.end] if request.was_held else []
+    urgent = [other for other in rivals if urgency(other) > urgency(request) and may_run_until(other) > request.begin]
+    return [other for other in urgent if other.command == "join" and not other.was_held] if urgent else [request]
 
 
 def carrying_on(history, judged):
@@ -368,6 +420,8 @@ def errands(history, judged):
             judged["requests with a known answer"] += 1
             if request.code != (2 if request.refused else 0):
                 yield Violation(request.promise, "A command should have been refused." if request.refused else "A sound command was refused.", [request])
+    judged["joins through Spark"] += sum(statement.completed for statement in history.events["spark"])
+    judged.update(f"{fault.killed}s killed inside Spark" for fault in history.events["spark fault"])
     for claim in history.events["claim"]:
         judged["claims of errands"] += 1
         if claim.found != claim.truth:
@@ -437,6 +491,12 @@ def recoveries(history, judged):
         for table in request.reply["tables"]:
             if (name := table["renamed_from"]) and not any(version.request.job == table["job"] for version in history.current(name, lost_at, request.end)):
                 yield Violation("P100", f"A version of `{name}` that had been replaced or dropped came back as `{table['name']}`.", [request])
+    # A `recover` that was struck reports nothing, so what it restored shows only in a listing.
+    aliases = {table["name"]: (table["rows"], request) for request in reversed(history.requests) if request.command == "tables" for table in request.reply.get("tables", []) if re.fullmatch(r"\w+\.[^/]+", table["name"])}
+    for alias, (rows, request) in aliases.items():
+        lost_at = max((fault.begin for fault in history.faults_during(0, request.end) if fault.lost), default=None)
+        if not lost_at or not any(version.rows in (rows, None) for version in history.current(alias.partition(".")[0], lost_at, request.end)):
+            yield Violation("P100", f"`{alias}` is no version that a recovery could rightly restore.", [request])
 
 
 def added(found, before):
@@ -600,6 +660,8 @@ def nodes(history, judged):
     for end in history.events["end"]:
         if end.changed_inputs:
             yield Violation("P33", "Input files were written or removed.", [end])
+        if end.panics:
+            yield Violation("P42", f"A node panicked: {end.panics[0]}", [end])
         if end.garbage:
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
@@ -654,6 +716,7 @@ def report(path, show_all=False):
     print(f"{len(history.faults)} faults, of which {len(landed)} began during a job or a read: {tally(Counter(fault.kind for fault in landed))}.")
     print(f"{sum(any(abs(fault.begin - commit) < 0.05 for commit in commits) for fault in history.faults)} faults began within 50 ms of a commit.")
     print(f"{len(commits)} jobs committed, and {sum(any(request.begin < fault.begin < request.end for fault in landed) for request in jobs if request.code == 0)} successful submissions were struck by a fault.")
+    print(f"Reached: {tally(Counter(name for event in history.events['reached'] for name in event.mechanisms))}. Losses of power undid {sum(event.writes for event in history.events['undone'])} writes.")
     print(f"Judged: {tally(judged)}.")
     print(f"Violations: {len(violations) or 'none'}." + " Only the first of each kind are shown above, unless with --all." * (not show_all and len(violations) > 2))
     for promise, rounds in by_promise.items():

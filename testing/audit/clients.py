@@ -22,6 +22,8 @@ from lake import Lake
 HOWS = ["inner", "left", "right", "full", "semi", "anti"]
 TABLES_OF_A_KIND = {"scans": 3, "parcels": 3, "depots": 2, "joined": 4, "rejoined": 3}
 TABLES = [f"{kind}{number}" for kind, count in TABLES_OF_A_KIND.items() for number in range(count)]
+NAMES = ["{}.parquet", "{}.parquet", "{}_0", "more/{}.parq", "more/{}.snappy.parquet"]
+STRAYS = ["_temporary/0/{}.parquet", ".{}.parquet", "{}.parquet.tmp", "{}._COPYING_", "more/{}.inprogress"]  # Each has real rows, which an attach must not take.
 REFRESHED = "joined3"  # Its joins are refreshes, all of one kind.
 
 
@@ -146,9 +148,9 @@ class Client:
         folder, racks = f"night{next(self.load.numbers)}", self.load.settings["racks"]
         meaning["holders"] = holders or rng.choices([pair for pair in itertools.combinations(racks, 2) if racks[pair[0]] != racks[pair[1]]], k=len(paths))
         for path, workers in zip(paths, meaning["holders"]):
-            for worker in workers:
-                copy = Path(worker, "files", folder, Path(path).name)
-                copy.parent.mkdir(exist_ok=True)
+            for worker, name in itertools.product(workers, [rng.choice(NAMES), rng.choice(STRAYS)]):
+                copy = Path(worker, "files", folder, name.format(Path(path).stem))
+                copy.parent.mkdir(parents=True, exist_ok=True)
                 copy.hardlink_to(path)
                 self.load.placed[copy] = path
         return ["attach", table, folder], meaning
@@ -173,6 +175,10 @@ class Client:
             self.read(table)
         return code
 
+    def make(self, tables):
+        for table in tables:
+            self.write("join" if "joined" in table or table in LAKE_TABLES else "attach" if table.endswith("1") or table in STORE_TABLES else "load", table)
+
     def repeat_if_unknown(self, job, overdue=False):
         """Only a repeat looks for the commit of a job that has ended as unknown, or claims an `overdue` one that awaits its command."""
         if self.ask(["job", job], job=job, overdue=overdue)[1].get("state") in ["unknown", *["running"] * overdue]:
@@ -191,11 +197,12 @@ class Client:
             self.ask(words, table=table, left=left, right=right, how="inner", job=job, replace=True, bad_filter=True)
 
     def read(self, table):
-        if self.rng.random() < 0.3:
-            return self.ask(["cat", table, *self.patience], self.look_at_stream, table=table)
-        return self.export(table)
+        return self.cat(table) if self.rng.random() < 0.3 else self.export(table)
 
-    def export(self, table):
+    def cat(self, table, **meaning):
+        return self.ask(["cat", table, *self.patience], self.look_at_stream, table=table, keys="reader", **meaning)
+
+    def export(self, table, **meaning):
         folder = Path(f"export{next(self.load.numbers)}")
         return self.ask(["export", table, str(folder), *self.patience], lambda _: self.look_at_folder(folder, table), table=table)
 

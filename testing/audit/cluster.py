@@ -1,16 +1,16 @@
 """Nodes, their disks and their links, and the record of what happens to them.
 
-This runs as the first process of its own process, mount and network namespaces, in a folder that is a tmpfs.
+This runs as the first process of its own user, process, mount and network namespaces, in a folder that is a tmpfs.
 So however it ends, the kernel removes every node, link and disk.
 """
 
+import ctypes
 import hashlib
 import json
 import os
 import random
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import threading
@@ -21,6 +21,8 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "testbed/checker"))
 from peak_memory import PeakMemory
 
+from disk import SHIM, Disk
+
 PORT = 7400
 DISK = "1g"
 BOUND_BY_MODES = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]  # Else root could open any file.
@@ -28,6 +30,12 @@ BOUND_BY_MODES = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]
 
 def shell(*words, input=None):
     subprocess.run(list(map(str, words)), input=input, text=True, check=True, capture_output=True)
+
+
+def enter_network(name):
+    """Moves the calling thread to this machine."""
+    with open(f"{name}/net") as namespace:
+        assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
 
 
 def fingerprint(path):
@@ -60,7 +68,7 @@ class Recorder:
 
 
 class Cluster:
-    """Node N keeps its data in `N/disk/data`. A worker's input lies in `N/files`, which is mounted on `N/input`. All workers share `lake`.
+    """Node N keeps its data in `N/disk/data`. A worker's input lies in `N/files`, which is mounted on `N/disk/input`. All workers share `lake`.
 
     The spare is an address for a coordinator. It runs nothing until it takes a seat, and the one that it replaced is then the spare.
     The standby is a machine with no address. While it has a node's, the node's name means the process, the link and the disk of the standby.
@@ -74,10 +82,12 @@ class Cluster:
         self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", self.spare, *self.ephemeral], 1)}
         self.peers = {}  # For a node whose command line does not have the present coordinators, those that it has.
         self.stood_in_for, self.blocks, self.store = None, {}, None
+        self.options = settings | {"scrub_interval": "5m", "log": os.environ.get("LAZYJOIN_LOG", "info")}  # A round may change these for a while.
         self.leaving = set()  # Workers that are meant to exit, and so are not restarted.
         self.processes, self.started, self.peaks, self.full, self.lock = {}, {}, {}, set(), threading.RLock()
         shell(binary, "keygen", "keys")
-        shell("cc", "-shared", "-fPIC", "-o", "clock.so", Path(__file__).with_name("clock.c"))
+        shell(binary, "keys", "issue", "reader", "reader", "--role", "reader", "--keys", "keys")
+        shell("cc", "-O2", "-shared", "-fPIC", "-o", "shim.so", SHIM)
         Path("lake").mkdir()
         shell("ip", "link", "add", "name", "switch", "up", "type", "bridge")
         for name in [*self.hosts, "standby"]:
@@ -88,9 +98,9 @@ class Cluster:
         for name in self.hosts:
             self.connect(name)
         for name in [*self.nodes, *self.ephemeral, self.spare, "standby"]:
-            Path(name, "clock").write_bytes(bytes(8))
             Path(name, "disk").mkdir()
             shell("mount", "-t", "tmpfs", "-o", f"size={DISK}", name, f"{name}/disk")
+            self.disk(name).install()
         for name in self.workers:
             Path(name, "files").mkdir()
             Path(name, "files", "README").write_text("Each night has a folder here.\n")
@@ -131,15 +141,14 @@ class Cluster:
         with self.lock:
             self.processes[name], self.started[name], self.peaks[name] = sleeper, started, peak
 
-    def set_clock(self, name, seconds):
-        with open(f"{name}/clock", "r+b") as file:
-            file.write(struct.pack("q", seconds))
+    def disk(self, name):
+        return Disk(Path(name, "disk"))
 
     def address(self, name):
         return f"{self.hosts[name]}:{PORT}"
 
     def flags(self, coordinators=None, keys=None):
-        return ["--keys", keys or "keys", "--coordinators", ",".join(map(self.address, coordinators or self.coordinators))]
+        return [*(["--insecure"] if keys == "none" else ["--keys", keys or "keys"]), "--coordinators", ",".join(map(self.address, coordinators or self.coordinators))]
 
     def reseat(self, old):
         for names in self.coordinators, self.nodes:
@@ -175,14 +184,14 @@ class Cluster:
             words = ["coordinator", "--peers", flags[-1]]
             if is_worker := name in self.workers + self.ephemeral:
                 words = ["worker", "--threads", "2"]
-                words += ["--ephemeral", "--drain-time", "5s", "--machine", name] if name in self.ephemeral else ["--input", f"{name}/input", "--rack", self.settings["racks"][name], "--machine", self.settings["machines"][name]]
-                words += ["--memory", f"{self.settings['memory_mib']}MiB", "--scratch", f"{self.settings['scratch_mib']}MiB", "--shared", Path("lake").resolve()]
-            words += ["--listen", self.address(name), "--data", self.data(name), *flags]
-            clock = ["env", f"LD_PRELOAD={Path('clock.so').resolve()}", f"AUDIT_CLOCK={self.machine(name)}/clock"]
+                words += ["--ephemeral", "--drain-time", "5s", "--machine", name] if name in self.ephemeral else ["--input", Path(name, "disk/input").absolute(), "--rack", self.settings["racks"][name], "--machine", self.settings["machines"][name]]
+                words += ["--memory", f"{self.settings['memory_mib']}MiB", "--scratch", f"{self.options['scratch_mib']}MiB", "--scrub-interval", self.options["scrub_interval"], "--shared", Path("lake").resolve()]
+            words += ["--listen", self.address(name), "--data", self.data(name).absolute(), *flags]
+            shim = ["env", f"LD_PRELOAD={Path('shim.so').resolve()}", f"LAZYJOIN_LOG={self.options['log']}"]
             with self.lock, open(self.logs / f"{name}.log", "a") as log:
                 print(f"--- started at {self.record.now()} on {self.machine(name)}", file=log, flush=True)
                 env = self.store.credentials if self.store and is_worker else None
-                self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *clock, self.binary, *words], env=env, stdout=log, stderr=log, start_new_session=True)
+                self.processes[name] = subprocess.Popen([*self.inside(name), *BOUND_BY_MODES, *shim, self.binary, *words], env=env, stdout=log, stderr=log, start_new_session=True)
                 self.started[name], self.peaks[name] = time.monotonic(), PeakMemory(self.processes[name].pid)
 
     def send(self, names, number):
@@ -232,9 +241,26 @@ class Cluster:
                     self.top_up(name)
 
     def shape(self, name, inbound=1.0, outbound=1.0):
-        mbit = self.settings["worker_mbit"] if name in self.workers + self.ephemeral else 100
+        mbit = self.options["worker_mbit"] if name in self.workers + self.ephemeral else 100
         for prefix, device, share in ([], f"to-{self.machine(name)}", inbound), (self.inside(name), "eth0", outbound):
             shell(*prefix, "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate", f"{mbit * share}mbit", "burst", "32kb", "latency", "100ms")
+
+    @contextmanager
+    def uplinks(self, share):
+        """What each rack sends to the others, and what it receives, shares this part of one link's rate."""
+        racks, steps = self.settings["racks"], [f"qdisc add dev to-{worker} clsact" for worker in self.workers]
+        devices = {f"{hook}-{rack}": (rack, hook, far_end) for rack in set(racks.values()) for hook, far_end in (("ingress", "dst"), ("egress", "src"))}
+        for device, (rack, hook, far_end) in devices.items():
+            shell("ip", "link", "add", "name", device, "txqueuelen", 1000, "up", "type", "ifb")
+            steps.append(f"qdisc replace dev {device} root tbf rate {self.options['worker_mbit'] * share}mbit burst 32kb latency 100ms")
+            pairs = [(own, other) for own in racks for other in racks if racks[own] == rack != racks[other]]
+            steps += [f"filter add dev to-{own} {hook} protocol ip prio 1 u32 match ip {far_end} {self.hosts[other]}/32 action mirred egress redirect dev {device}" for own, other in pairs]
+        shell("tc", "-batch", "-", input="".join(f"{step}\n" for step in steps))
+        yield
+        for worker in self.workers:
+            shell("tc", "qdisc", "delete", "dev", f"to-{worker}", "clsact")
+        for device in devices:
+            shell("ip", "link", "delete", device)
 
     def block(self, label, sources, target, rule):
         hosts = ", ".join(self.hosts[name] for name in sources)
@@ -245,8 +271,8 @@ class Cluster:
         shell(*self.blocks.pop((label, target)), "nft", "delete", "table", "ip", label)
 
     def mount_input(self, name):
-        Path(name, "input").mkdir(exist_ok=True)
-        shell("mount", "--bind", f"{name}/files", f"{name}/input")
+        Path(name, "disk/input").mkdir(exist_ok=True)
+        shell("mount", "--bind", f"{name}/files", f"{name}/disk/input")
 
     def fill(self, name):
         shell("mount", "-o", f"remount,size={shutil.disk_usage(f'{name}/disk').used + 2**24}", f"{name}/disk")
@@ -275,13 +301,17 @@ class Cluster:
         """The copy is what a crash would leave, since the node is stopped while it is taken."""
         running = [name] if name in self.processes else []
         self.send(running, signal.SIGSTOP)
-        time.sleep(0.02)
-        shutil.rmtree(f"{name}/{label}", ignore_errors=True)
-        shell("cp", "-a", self.data(name), f"{name}/{label}")
+        for pause in 0.02, 1, 10:  # Its threads stop soon but not at once, and a file may vanish under the copy.
+            time.sleep(pause)
+            shutil.rmtree(f"{name}/{label}", ignore_errors=True)
+            if not (copy := subprocess.run(["cp", "-a", self.data(name), f"{name}/{label}"])).returncode:
+                break
+        copy.check_returncode()
         self.send(running, signal.SIGCONT)
 
     def replace_disk(self, name, label):
         """With no label, the data folder is left missing."""
         shutil.rmtree(self.data(name), ignore_errors=True)
+        self.disk(self.machine(name)).forget_unsynced()
         if label:
             shell("cp", "-a", f"{name}/{label}", self.data(name))

@@ -3,14 +3,17 @@
 import json
 import re
 import threading
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from deltalake import DeltaTable
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import NoSuchTableError
 from pyiceberg.table import StaticTable
 
 from data import digest
-from store import FOR_DELTA, FOR_ICEBERG, url
+from store import CATALOG, FOR_DELTA, FOR_ICEBERG, url
 
 
 class Lake:
@@ -32,6 +35,9 @@ class Lake:
         return DeltaTable(self.url(table), version=version, storage_options=FOR_DELTA if self.store else None)
 
     def iceberg(self, table):
+        if table.startswith("catalog"):
+            with suppress(NoSuchTableError):
+                return RestCatalog("lake", uri=CATALOG, **FOR_ICEBERG).load_table(f"db.{table}")
         versions = self.numbered(f"{table}/metadata", r"v(\d+)\.metadata\.json")
         return StaticTable.from_metadata(self.url(versions[-1][1]), FOR_ICEBERG) if versions else None
 

@@ -1,8 +1,11 @@
 """Records a cluster under load and faults, and checks the record. Start it through `run`."""
 
 import argparse
+import itertools
 import os
 import random
+import re
+import resource
 import shutil
 import subprocess
 import sys
@@ -11,36 +14,43 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from importlib import import_module
 from pathlib import Path
 
 from clients import TABLES, Client, Workload
 from cluster import Cluster, Recorder, shell
 from data import LAKE_TABLES, STORE_TABLES
-from nemesis import NEED_MANY_WORKERS, NEED_S3, ROUNDS, Nemesis
+from nemesis import NEED_MANY_WORKERS, NEED_S3, ROUNDS, Nemesis, wait_until
 from store import Store
 
+for module_with_rounds in ["disk_rounds", "mechanisms", "races", "shortages", "spark", "strangers"]:
+    import_module(module_with_rounds)
+
+IDLE_BYTES_AT_MOST = 16 << 10
 JOBS_REMEMBERED = 9_000  # The promise is for the last 10,000.
 
 
-def draw_settings(seed, small, s3):
-    rng = random.Random(f"settings {seed}")
-    workers = range(rng.choice([3, 4, 5] if small else [8, 10]))
+def draw_settings(args):
+    seed, small, rng = args.seed, args.small or args.short or args.crowd, random.Random(f"settings {args.seed}")
+    workers = range(rng.choice([40] if args.crowd else [5] if args.short else [3, 4, 5] if small else [8, 10]))
     return {
         "seed": seed,
-        "s3": s3,
+        "s3": args.s3,
+        "short": args.short,
         "coordinators": [f"c{number}" for number in range(3 if seed % 3 else 5)],
         "spare": "c9",
         "ephemeral": ["e0", "e1", "e2"],
         "racks": {f"w{number}": f"rack{number % 4}" for number in workers},
-        "machines": {f"w{number}": f"machine{number % 8}" for number in workers},
+        "machines": {f"w{number}": f"machine{number if args.crowd else number % 8}" for number in workers},
         "clients": [f"client{number}" for number in range(3 if small else 6)],
         "keys": rng.choice([["parcel"], ["label"], ["parcel", "zone"]]),
         "scale": rng.choice([0.1, 0.5] if small else [0.5, 2, 5]),
-        "worker_mbit": rng.choice([10, 40]),
+        "worker_mbit": rng.choice([4] if args.crowd else [10, 40]),
         "memory_mib": rng.choice([16, 32, 128]),
         "scratch_mib": rng.choice([32, 256]),
-        "patience": 20,
-        "settle_seconds": 60,
+        "patience": 60 if args.short or args.crowd else 20,
+        "settle_seconds": 120 if args.short or args.crowd else 60,
         "hang_seconds": 240,
     }
 
@@ -49,12 +59,6 @@ def give_up(failure):
     traceback.print_exception(failure.exc_value)
     print(getattr(failure.exc_value, "stderr", ""), file=sys.stderr)
     os._exit(2)
-
-
-def wait_until(condition, seconds):
-    deadline = time.monotonic() + seconds
-    while not condition() and time.monotonic() < deadline:
-        time.sleep(1)
 
 
 def require_fields(operator):
@@ -87,12 +91,35 @@ def look_at_store(operator):
     return {"leftovers": leftovers(), "leaks": cluster.store.leaks(files)}
 
 
-def record(binary, seed, minutes, out, rounds, small, s3):
-    threading.excepthook = give_up
+def deal(args, rng):
+    """The rounds to play."""
+    rounds = [name for name in args.only if name not in args.skip + NEED_MANY_WORKERS * args.small + NEED_S3 * (not args.s3)]
+    deadline, counts = time.monotonic() + 60 * args.minutes, [max(ROUNDS[name][1], 1) for name in rounds]
+    decks = (name for _ in itertools.count() for name in rng.sample(rounds, counts=counts, k=sum(counts)))
+    return rounds if args.short else itertools.takewhile(lambda _: time.monotonic() < deadline, decks)
+
+
+def garbage(cluster):
+    """The stored files, and all files of a worker whose disk has not shrunk to its own small ones."""
+    def is_large(worker):
+        with suppress(OSError):
+            return sum(path.stat().st_size for path in cluster.files(worker)) > IDLE_BYTES_AT_MOST
+        return True
+
+    return [str(path) for worker in cluster.workers for path in (cluster.files if is_large(worker) else cluster.stored)(worker)]
+
+
+def panics(cluster):
+    return [f"{log.name}: {panic}" for log in cluster.logs.iterdir() for panic in re.findall(r"panicked at.*\n.*", log.read_text(errors="replace"))]
+
+
+def record(args, out):
+    threading.excepthook, s3 = give_up, args.s3
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     shell("mount", "-t", "tmpfs", "-o", "size=4g", "audit", out / "work")
     os.chdir(out / "work")
-    binary = Path(shutil.copy(binary, "lazyjoin")).resolve()  # So that a build in the meantime changes nothing.
-    history, settings = Recorder(out / "history.jsonl"), draw_settings(seed, small, s3)
+    binary = Path(shutil.copy(args.binary, "lazyjoin")).resolve()  # So that a build in the meantime changes nothing.
+    history, settings = Recorder(out / "history.jsonl"), draw_settings(args)
     history.add("begin", settings=settings, clock=time.time())
     cluster = Cluster(binary, settings, history, out / "logs")
     cluster.store = Store(cluster) if s3 else None
@@ -101,22 +128,17 @@ def record(binary, seed, minutes, out, rounds, small, s3):
     operator = nemesis.operator
     cluster.start(*cluster.nodes)
     threading.Thread(target=cluster.supervise, daemon=True).start()
-    shell(*cluster.inside("operator"), binary, "init", *cluster.flags())
+    nemesis.found()
     nemesis.settle()
     require_fields(operator)
-    for table in STORE_TABLES if s3 else []:
-        operator.write("attach", table)
-    for table in [*TABLES, *LAKE_TABLES]:
-        operator.write("join" if "joined" in table or table in LAKE_TABLES else "attach" if table.endswith("1") else "load", table)
+    own_tables = [*(STORE_TABLES if s3 else []), *TABLES]
+    operator.make([*own_tables, *LAKE_TABLES])
 
-    steps = [Client.watch, Client.work, Client.work] if small else [Client.watch] * 2 + [Client.work] * 4
+    steps = itertools.cycle([Client.watch, Client.work, Client.work])
     clients = [threading.Thread(target=Client(name, workload).run, args=[step], daemon=True) for name, step in zip(cluster.clients, steps)]
     for client in clients:
         client.start()
-    deadline, deck, fit = time.monotonic() + 60 * minutes, [], True
-    while fit and time.monotonic() < deadline:
-        deck = deck or nemesis.rng.sample(rounds, counts=(counts := [max(ROUNDS[name][1], 1) for name in rounds]), k=sum(counts))
-        fit = nemesis.play(deck.pop())
+    fit = all(map(nemesis.play, deal(args, nemesis.rng)))
     workload.ending.set()
     for client in clients:
         client.join()
@@ -127,18 +149,18 @@ def record(binary, seed, minutes, out, rounds, small, s3):
             list(pool.map(lambda job: operator.repeat_if_unknown(job, overdue=True), {meaning["job"] for _, meaning in workload.jobs if meaning["table"] in LAKE_TABLES}))
             list(pool.map(lambda job: operator.ask(["job", job], job=job, last=True), set(workload.job_ids[-JOBS_REMEMBERED:])))
         nemesis.read_everything()
-        for table in TABLES:
+        for table in own_tables:
             operator.ask(["drop", table], table=table)
-        for table in operator.ask(["tables"])[1]["tables"]:
+        for table in nemesis.listed().values():
             if "." in table["name"]:  # `recover` restored an older version under this name, and its operator was struck before it could drop that.
                 operator.ask(["drop", table["name"]])
-        wait_until(lambda: not any(map(cluster.stored, cluster.workers)), 120)
+        wait_until(lambda: not garbage(cluster), 120)
     for table in LAKE_TABLES:
         workload.lake.look(table, last=True)
-    garbage = [str(path) for worker in cluster.workers for path in cluster.stored(worker) if fit]
+    left = garbage(cluster) if fit else []
     in_store = look_at_store(operator) if s3 and fit else {}
     cluster.stop(cluster.nodes)
-    history.add("end", garbage=garbage, changed_inputs=workload.changed_inputs(), **in_store)
+    history.add("end", garbage=left, panics=panics(cluster), changed_inputs=workload.changed_inputs(), **in_store)
 
 
 def main():
@@ -150,6 +172,8 @@ def main():
     cli.add_argument("--only", nargs="+", choices=ROUNDS, default=[name for name, (_, weight) in ROUNDS.items() if weight], metavar="ROUND", help=f"play only these of: {', '.join(ROUNDS)}")
     cli.add_argument("--skip", nargs="+", choices=ROUNDS, default=[], metavar="ROUND")
     cli.add_argument("--small", action="store_true", help="three to five workers, three clients and small tables, without the rounds that need more")
+    cli.add_argument("--crowd", action="store_true", help="40 workers on slow links, for the round temporary_replicas")
+    cli.add_argument("--short", action="store_true", help="play each round once and in order, on five workers with a stall timeout of 60 s, and never wait that out")
     cli.add_argument("--s3", action="store_true", help="the Delta and Iceberg results and half of the inputs lie in S3, which has faults and rounds of its own")
     cli.add_argument("--check", metavar="HISTORY", help="check this record, and run nothing")
     cli.add_argument("--all", action="store_true", help="show every violation, and not only the first of each kind")
@@ -158,19 +182,17 @@ def main():
     args = cli.parse_args()
     out = Path(args.out or f"{tempfile.gettempdir()}/lazyjoin-audit-{args.seed}-{time.strftime('%Y%m%d-%H%M%S')}").resolve()
     if args.inside:
-        return record(args.binary, args.seed, args.minutes, out, [name for name in args.only if name not in args.skip + NEED_MANY_WORKERS * args.small + NEED_S3 * (not args.s3)], args.small, args.s3)
+        return record(args, out)
     if args.self_test:
         from selftest import self_test
         return self_test()
     if not args.check:
         if not args.binary or not args.binary.is_file():
             cli.error("name a binary, or give --check or --self-test")
-        if os.geteuid():
-            cli.error("recording needs root")
         print(f"Recording in {out}", flush=True)
         for folder in "logs", "work":
             (out / folder).mkdir(parents=True)
-        namespaces = "setpriv --pdeathsig KILL unshare --mount --net --pid --mount-proc --kill-child".split()
+        namespaces = "setpriv --pdeathsig KILL unshare --map-root-user --mount --net --pid --mount-proc --kill-child".split()
         subprocess.run([*namespaces, sys.executable, __file__, *sys.argv[1:], "--out", out, "--inside"])
         (out / "work").rmdir()
     from check import report

@@ -2,7 +2,7 @@
 
 A fault records the nodes that it troubles: a smallest set without which the rest are healthy. It also records those whose stored
 data it destroys. A round destroys the copies of at most one machine or one rack, and the next round waits until the
-cluster says that it is whole. Only a round that ends with `recover` destroys the leader's log. So no round excuses the loss of a table.
+cluster says that it is whole. Only a round that ends with `recover` destroys the leader's log. So only `two_lost_disks` excuses the loss of a table.
 """
 
 import fcntl
@@ -12,8 +12,9 @@ import resource
 import shutil
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from clients import TABLES, Client
@@ -26,15 +27,24 @@ from queries import statements
 from sharing import a_backfill_among_urgent_joins, appends_that_outlive_their_nodes, ephemeral_workers
 from store_errands import STORE_ERRANDS
 
+Fault = Callable[[list[str]], AbstractContextManager[None]]
+Round = Callable[..., None]
 ROUNDS = dict(CONTESTS)
-NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder"]
-NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands", "throttled_store"]
+NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder", "scarce_uplinks"]
+NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands", "throttled_store", "races_into_delta", "races_into_a_catalog"]
 OUTAGES, FLAWS = ["down", "throttling", "silent", "lost replies"], ["down", "throttling", "lost replies", "late writes", "slow answers", "short bodies", "conflicts"]
 DAMAGES = ["delete", "truncate", "flip bits"]
 
 
-def a_round(weight):
+def a_round(weight: int) -> Callable[[Round], Round]:
     return lambda function: ROUNDS.setdefault(function.__name__, (function, weight))[0]
+
+
+def wait_until(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (holds := condition()) and time.monotonic() < deadline:
+        time.sleep(1)
+    return holds
 
 
 class Nemesis:
@@ -42,6 +52,7 @@ class Nemesis:
         self.load, self.cluster, self.record, self.settings = workload, workload.cluster, workload.record, workload.settings
         self.workers, self.coordinators = self.cluster.workers, self.cluster.coordinators
         self.rng, self.operator, self.leader = random.Random(self.settings["seed"]), Client("operator", workload), None
+        self.longer_patience = ["--stall-timeout", f"{self.settings['patience'] * 3 // 2}s"]
 
     @contextmanager
     def fault(self, kind, nodes, destroys=(), **details):
@@ -56,6 +67,46 @@ class Nemesis:
             self.cluster.stop(nodes, number)
             yield
             self.cluster.start(*nodes)
+
+    @contextmanager
+    def without_power(self, nodes):
+        with self.killed(nodes, "power loss"):
+            self.record.add("undone", writes=sum(self.cluster.disk(node).lose_power() for node in nodes))
+            yield
+
+    @contextmanager
+    def sick(self, nodes, health=None):
+        """Every call on the disks fails, or hangs."""
+        health = health or self.rng.choice(["failing", "hung"])
+        with self.fault(f"{health} disk", nodes):
+            for node in nodes:
+                self.cluster.disk(node).set_health(health)
+            yield
+            for node in nodes:
+                self.cluster.disk(node).set_health("sound")
+
+    @contextmanager
+    def reconfigured(self, **changes):
+        """Every node restarts with other options, and again in the end."""
+        def restart_with(options):
+            with self.killed(self.cluster.nodes):
+                self.cluster.options = options
+                for worker in self.workers:
+                    self.cluster.shape(worker)
+            self.settle()
+
+        before = self.cluster.options
+        restart_with(before | changes)
+        yield
+        restart_with(before)
+
+    @contextmanager
+    def resting(self):
+        """The clients end their steps, and begin no other."""
+        with ExitStack() as turns:
+            with ThreadPoolExecutor(len(self.load.turns)) as pool:
+                list(pool.map(turns.enter_context, self.load.turns.values()))
+            yield
 
     def drained(self, nodes):
         return self.killed(nodes, "drain", signal.SIGTERM)
@@ -120,9 +171,9 @@ class Nemesis:
         how = how or self.rng.choice(["while running", "at a restart", "missing at a restart"])
         with self.fault("unmounted input", nodes, how=how):
             for node in nodes:
-                shell("umount", "--lazy", f"{node}/input")
+                shell("umount", "--lazy", f"{node}/disk/input")
                 if how == "missing at a restart":
-                    Path(node, "input").rmdir()
+                    Path(node, "disk/input").rmdir()
             if how != "while running":
                 self.restart(nodes)
             yield
@@ -168,6 +219,7 @@ class Nemesis:
         """A restore of the backup is left half done, so that a node starts on some old files and some new ones."""
         with self.killed(nodes, "patchwork disk", destroys=nodes):
             for node in nodes:
+                self.cluster.disk(node).forget_unsynced()
                 shutil.copytree(f"{node}/backup", self.cluster.data(node), dirs_exist_ok=True, copy_function=lambda old, new: self.rng.random() < 0.5 and shutil.copy2(old, new))
             yield
 
@@ -225,21 +277,21 @@ class Nemesis:
                     resource.prlimit(process.pid, resource.RLIMIT_NOFILE, limit)
 
     @contextmanager
-    def shifted(self, nodes):
+    def shifted(self, nodes, lengths=(30, 600, 3000)):
         """Wall clocks jump, and jump back in the end. A leap forward counts as a restart, and one back excuses nothing."""
-        jumps = {node: self.rng.choice([-1, 1]) * self.rng.choice([30, 600, 3000]) for node in nodes}
+        jumps = {node: self.rng.choice([-1, 1]) * self.rng.choice(lengths) for node in nodes}
         with self.fault("clock jump", [], jumps=jumps):
             for node, seconds in jumps.items():
-                self.cluster.set_clock(node, seconds)
+                self.cluster.disk(node).set_clock(seconds)
             yield
             for node in nodes:
-                self.cluster.set_clock(node, 0)
+                self.cluster.disk(node).set_clock(0)
 
     @contextmanager
-    def in_store(self, mode, troubled=(), workers=None, share=1):
+    def in_store(self, mode, troubled=(), workers=None, share=1, **details):
         """The store fails this share of the requests, of some workers or of all."""
         with self.fault(f"store: {mode}", troubled, share=share, workers=workers) as line:
-            self.cluster.store.order("begin", label=line, mode=mode, machines=workers, share=share)
+            self.cluster.store.order("begin", label=line, mode=mode, machines=workers, share=share, **details)
             yield line
             self.record.add("struck", fault=line, requests=self.cluster.store.order("end", label=line))
 
@@ -275,7 +327,7 @@ class Nemesis:
         self.cluster.start(*nodes)
 
     def any_fault(self, nodes, may_destroy=True):
-        faults = [self.killed, self.drained, self.paused, self.paused, self.cut, self.cut, self.cut, self.filled]
+        faults = [self.killed, self.drained, self.paused, self.paused, self.cut, self.cut, self.cut, self.filled, self.without_power, self.sick]
         if may_destroy:
             faults += [self.wiped, self.aged] + [self.damaged] * (nodes[0] in self.workers)
         return self.rng.choice(faults)(nodes)
@@ -311,7 +363,33 @@ class Nemesis:
 
     def hold(self, long=0.3):
         """A long hold outlasts the patience, so that waiting for the fault to end does not pass for working round it."""
-        time.sleep(self.settings["patience"] + 12 if self.rng.random() < long else self.rng.uniform(0.2, 8))
+        time.sleep(self.settings["patience"] + 12 if self.rng.random() < long and not self.settings["short"] else self.rng.uniform(0.2, 8))
+
+    def work_through(self):
+        """A fault lasts until a load and a join have ended, and their tables have been read."""
+        self.operator.write("load", "parcels2", read=1)
+        self.operator.write("join", "joined2", inputs=["scans0", "parcels2"], read=1)
+
+    def claim(self, promise, what, found, truth):
+        self.record.add("claim", promise=promise, what=what, found=found, truth=truth)
+
+    def listed(self):
+        answer = wait_until(lambda: "tables" in (reply := self.operator.ask(["tables"])[1]) and reply, self.settings["settle_seconds"])
+        if not answer:
+            self.claim("P37", "whether the tables could be listed", False, True)
+        return {table["name"]: table for table in (answer or {}).get("tables", [])}
+
+    def found(self):
+        """A coordinator is struck just as the quorum first forms."""
+        fault, node = self.rng.choice([self.killed, self.paused, self.without_power, self.wiped, self.cut]), self.rng.choice([self.coordinators[0], *self.coordinators])
+        with ThreadPoolExecutor() as pool:
+            init = pool.submit(self.operator.ask, ["init", "--stall-timeout", "120s"], expected=("P72", [0]))
+            while not init.done() and not any("bootstrapping an epoch" in (self.cluster.logs / f"{name}.log").read_text() for name in self.coordinators):
+                time.sleep(0.002)
+            time.sleep(self.rng.uniform(0, 0.04))
+            with fault([node]):
+                time.sleep(self.rng.uniform(0, 3))
+        init.result()
 
     def await_commit(self, worker):
         """Returns as a job's file or manifest lands on this worker, or just after a client has heard of a commit."""
@@ -348,9 +426,13 @@ class Nemesis:
             if not Path(node, "backup").exists() or self.rng.random() < 0.3:
                 self.cluster.back_up(node, "backup")
         self.record.add("round", name=name, leader=self.find_leader())
+        older = {table["version"] for table in self.listed().values()}
         with self.flawed_store() if self.cluster.store and name not in NEED_S3 and self.rng.random() < 0.4 else ExitStack():
             ROUNDS[name][0](self)
         away, short = self.settle()
+        has_manifest = lambda version: version in older or any((self.cluster.data(worker) / "store" / version / "manifest.json").exists() for worker in self.workers)
+        all_have_one = lambda: all(has_manifest(table["version"]) for table in self.listed().values())
+        self.claim("P76", "whether each new table has a manifest on some worker", wait_until(all_have_one, self.settings["settle_seconds"]), True)
         self.read_everything()
         for table in LAKE_TABLES:
             self.load.lake.look(table)
@@ -409,7 +491,7 @@ class Nemesis:
         """One worker's attached files give way to changed copies with the same sizes and times, until they are put back."""
         (worker,) = self.some(self.workers, 1)
         folders = {folder for latest in list(self.load.attached.values()) for folder in list(latest)}
-        copies = {copy: original for copy, original in list(self.load.placed.items()) if copy.parts[0] == worker and copy.parent.name in folders}
+        copies = {copy: original for copy, original in list(self.load.placed.items()) if copy.parts[0] == worker and copy.parts[2] in folders}
         with self.fault(kind, [worker]):
             for copy, original in copies.items():
                 shutil.copy2(original, "changed")
@@ -555,8 +637,7 @@ class Nemesis:
                 for name in self.coordinators:
                     self.cluster.replace_disk(name, self.rng.choice(disks))
                 self.cluster.start(*self.coordinators)
-                with ThreadPoolExecutor(len(self.load.turns)) as pool:
-                    list(pool.map(resting.enter_context, self.load.turns.values()))
+                resting.enter_context(self.resting())
                 self.recover()
             # The id of a forgotten job starts a new one, as documented, so no client repeats an earlier job.
             self.load.jobs.clear()
@@ -661,9 +742,7 @@ class Nemesis:
     def old_machines(self):
         """The followers and most workers go back to snapshots from just before an attach, while the leader runs on. The clients rest meanwhile,
         so that no stored file is newer than the snapshots."""
-        with ExitStack() as resting:
-            for turn in self.load.turns.values():
-                resting.enter_context(turn)
+        with self.resting():
             if not (leader := self.find_leader()):
                 return
             followers = [name for name in self.coordinators if name != leader]
@@ -714,7 +793,7 @@ class Nemesis:
         """Retires a worker, or calls that off. One that is retired loses its disk at once, and enrols again as a new one."""
         def ask(*flags, **meaning):
             look = lambda _: {"left_with": {file: [other for other in holders if other != worker] for file, holders in self.cluster.holders(held).items()}}
-            return self.operator.ask(["retire", self.cluster.address(worker), *flags, "--stall-timeout", "30s"], look, worker=worker, **meaning)[0]
+            return self.operator.ask(["retire", self.cluster.address(worker), *flags, *self.longer_patience], look, worker=worker, **meaning)[0]
 
         def is_listed():
             return self.cluster.address(worker) in [node["address"] for node in self.operator.ask(["status"])[1].get("workers", [{"address": self.cluster.address(worker)}])]
@@ -806,7 +885,7 @@ class Nemesis:
         after = [new if name == old else name for name in before]
 
         def ask(**meaning):
-            return self.operator.ask(["replace-coordinator", self.cluster.address(old), self.cluster.address(new), "--stall-timeout", "30s"], old=old, new=new, **meaning)[0]
+            return self.operator.ask(["replace-coordinator", self.cluster.address(old), self.cluster.address(new), *self.longer_patience], old=old, new=new, **meaning)[0]
 
         for name in before:
             self.cluster.back_up(name, "backup")
@@ -856,6 +935,23 @@ class Nemesis:
         nodes = self.rng.choice([self.cluster.nodes, self.coordinators, self.workers, self.some(self.cluster.nodes, 9)])
         with self.rng.choice([self.killed, self.paused])(nodes):
             self.hold(long=0.5)
+
+    @a_round(1)
+    def drains(self):
+        for nodes in self.some(self.workers, 2), self.minority(), self.cluster.nodes:
+            with self.drained(nodes):
+                time.sleep(self.rng.uniform(0, 2))
+            self.settle()
+
+    @a_round(1)
+    def leader_out_of_reach(self):
+        with self.cut([self.leader or self.coordinators[0]], "in two", only_from=self.rng.choice([self.workers, self.cluster.clients])):
+            self.hold(long=0)
+
+    @a_round(1)
+    def far_clocks(self):
+        with self.shifted([*self.some(self.workers, 1), *self.minority()], [86_400, 400 * 86_400]):
+            self.work_through()
 
     @a_round(1)
     def slow_links(self):
@@ -1124,9 +1220,7 @@ class Nemesis:
     @a_round(1)
     def last_descriptors(self):
         """Workers have only a few descriptors left as they open a Delta or Iceberg table. The clients rest, so that the number stays the same."""
-        with ExitStack() as resting:
-            for turn in self.load.turns.values():
-                resting.enter_context(turn)
+        with self.resting():
             for table, spare in self.rng.sample([(table, spare) for table in LAKE_TABLES for spare in range(1, 6)], 10):
                 with self.out_of_descriptors(self.workers, spare):
                     self.operator.ask(["attach", "opened", self.load.lake.url(table), "--replace", "--stall-timeout", "3s"], errand="last descriptors", expected=("P42", [0, 1, 3]))

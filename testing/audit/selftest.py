@@ -30,10 +30,10 @@ class Story:
         self.lines.append({"line": len(self.lines) + 1, "time": self.time, "event": event, **fields})
         return self
 
-    def ask(self, command, reply, code=0, error=None, seconds=1, ago=0, seen=None, words=None, **meaning):
+    def ask(self, command, reply, code=0, error=None, seconds=1, ago=0, seen=None, words=None, cause="10.0.0.1", **meaning):
         self.add("ask", time=self.time + 0.1 - ago, client="client0", command=command, words=words or [command, str(meaning)], **meaning)
         self.time += seconds
-        reply = {"error": f"{error} {meaning.get('table')}", "error_kind": error, "state": "failed"} if error else reply
+        reply = {"error": f"{error} {meaning.get('table')} {cause}", "error_kind": error, "state": "failed"} if error else reply
         return self.add("reply", ask=len(self.lines), end=self.time, code=code, json=reply, stderr="", **(seen or {}))
 
     def submit(self, command, job, content, rows=None, replace=True, told=None, **options):
@@ -138,6 +138,7 @@ class Story:
         return self.add("settled", away=away, short=short)
 
 
+URGENT = {"words": ["join", "--priority", "high"]}
 STUCK = {"code": 1, "error": "stuck", "seconds": 21}
 EXISTS = {"code": 2, "error": "table_exists", "replace": False}
 UNKNOWN = {"code": 3, "error": "outcome_unknown", "seconds": 21}
@@ -222,6 +223,12 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P32 a running job is forgotten": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running").job("k", None, code=2, error="no_such_job"),
     "a running job is forgotten when most disks go back": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running").fault("c0", "c1", kind="old coordinators").job("k", None, code=2, error="no_such_job"),
     "P33 an input file is gone": lambda s: s.add("end", changed_inputs=["w0/files/README"]),
+    "P42 a node panics and runs on": lambda s: s.add("end", panics=["w0.log: panicked at"]),
+    "P39 a join takes minutes with no fault": lambda s: s.join("k", RESULT, seconds=91),
+    "P39 a doomed join fails late": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, words=["join", "--stall-timeout", "20s"], **STUCK | {"seconds": 51}),
+    "a client waits for an outcome to be confirmed": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, cause=UNCONFIRMED, **UNKNOWN | {"seconds": 61}),
+    "P39 a client waits twice for a quorum": lambda s: s.fault("c0", "c1", seconds=99).join("k", RESULT, **UNKNOWN | {"seconds": 61}),
+    "P40 a doomed join names nothing": lambda s: s.fault("w0", "w1").join("k", RESULT, cause="", **STUCK),
     "P36 garbage stays": lambda s: s.add("end", garbage=["0.parquet"]),
     "P37 a join fails without one worker and one coordinator": lambda s: s.fault("w0", "c0").join("k", RESULT, **STUCK),
     "P37 an attach is refused by a healthy cluster": lambda s: s.attach("b", **STUCK),

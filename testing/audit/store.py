@@ -22,12 +22,17 @@ from data import FILES_OF_A_KIND, STORE_TABLES
 
 PORT, BUCKET, REGION = 9000, "lake", "us-east-1"
 ENDPOINT = f"http://127.0.0.1:{PORT}"
+CATALOG = f"{ENDPOINT}/catalog"
 FOR_DELTA = {"endpoint_url": ENDPOINT, "aws_access_key_id": "auditor", "aws_secret_access_key": "-", "region": REGION, "allow_http": "true"}
 FOR_ICEBERG = {"s3.endpoint": ENDPOINT, "s3.access-key-id": "auditor", "s3.secret-access-key": "-", "s3.region": REGION}
 
 
 def url(key):
     return f"s3://{BUCKET}/{key}"
+
+
+def client():
+    return boto3.client("s3", region_name=REGION, endpoint_url=ENDPOINT, aws_access_key_id="auditor", aws_secret_access_key="-")
 
 
 class Store:
@@ -38,14 +43,14 @@ class Store:
         for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
             del os.environ[name]
         os.environ.update(AWS_ENDPOINT_URL=ENDPOINT, AWS_REGION=REGION, AWS_ACCESS_KEY_ID="stranger", AWS_SECRET_ACCESS_KEY="-", AWS_EC2_METADATA_DISABLED="true")
-        self.secrets = {"AWS_SECRET_ACCESS_KEY": secrets.token_hex(20), "AWS_SESSION_TOKEN": secrets.token_hex(20)}
-        self.credentials = os.environ | self.secrets | {"AWS_ACCESS_KEY_ID": "worker"}
+        self.secrets = {"AWS_SECRET_ACCESS_KEY": secrets.token_hex(20), "AWS_SESSION_TOKEN": secrets.token_hex(20), "PYICEBERG_CATALOG__LAKE__TOKEN": f"=worker/{secrets.token_hex(20)}"}
+        self.credentials = os.environ | self.secrets | {"AWS_ACCESS_KEY_ID": "worker", "PYICEBERG_CATALOG__LAKE__URI": CATALOG}
         for prefix in [], cluster.inside("standby"):
             shell(*prefix, "ip", "link", "set", "lo", "up")
         words = [sys.executable, Path(__file__).with_name("store_server.py"), str(PORT), str(cluster.record.began), *cluster.hosts, "standby"]
         self.server = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=open(cluster.logs / "store.log", "w"), text=True)
         self.order("written")
-        self.s3 = boto3.client("s3", region_name=REGION, endpoint_url=ENDPOINT, aws_access_key_id="auditor", aws_secret_access_key="-")
+        self.s3 = client()
         self.s3.create_bucket(Bucket=BUCKET)
 
     def order(self, order, **details):

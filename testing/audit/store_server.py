@@ -1,10 +1,9 @@
-"""moto's S3 server behind a layer of faults. `store.py` starts it and gives it orders, as lines of JSON.
+"""moto's S3 server and an Iceberg REST catalog, behind a layer of faults. `store.py` starts it and gives it orders, as lines of JSON.
 
 It listens on the loopback interface of each machine, so it knows who calls, and a worker that is cut off from the cluster can still write.
 The auditor's own requests meet no fault. Every other write and delete is logged on stderr.
 """
 
-import ctypes
 import json
 import logging
 import random
@@ -14,28 +13,40 @@ import sys
 import threading
 import time
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from io import BytesIO
+from pathlib import Path
+from urllib.parse import unquote
 
 from moto.server import create_backend_app
 from werkzeug.serving import make_server
 
+from cluster import enter_network
+from store import BUCKET, ENDPOINT, client
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "testbed/s3"))
+from catalog import Catalog
+
 PORT, BEGAN, MACHINES = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3:]
-COMMIT = re.compile(r"/(delta0/_delta_log/\d{20}\.json|iceberg0/metadata/v\d+\.metadata\.json)$")
+COMMIT = r"^PUT \S*/(delta0/_delta_log/\d{20}\.json|iceberg0/metadata/v\d+\.metadata\.json)\?"
 MOTO, ATOMIC = create_backend_app("s3"), threading.Lock()  # moto checks a condition and writes in two steps.
 FAULTS, WRITTEN = {}, {}
+CATALOG = Catalog(client(), BUCKET, ENDPOINT, "auditor")
+AS_AUDITOR = ThreadPoolExecutor(1)  # Its thread stays on the auditor's machine, so the catalog's own writes meet no fault.
 READS_A_SECOND, WRITES_A_SECOND = 40, 10  # Under a rate limit.
 
 
 class Fault:
-    def __init__(self, mode, machines, share):
+    def __init__(self, mode, machines, share, pattern=COMMIT):
+        self.pattern = pattern
         self.mode, self.machines, self.share, self.over, self.struck, self.caller = mode, machines, share, threading.Event(), 0, None
         self.accepted = {True: deque([0] * READS_A_SECOND, READS_A_SECOND), False: deque([0] * WRITES_A_SECOND, WRITES_A_SECOND)}
 
     def strikes(self, machine, request):
         method = request["REQUEST_METHOD"]
         if self.mode.endswith("commit"):
-            return method == "PUT" and COMMIT.search(request["PATH_INFO"]) and not self.struck
+            return re.search(self.pattern, unquote(f"{method} {request['PATH_INFO']}?{request['QUERY_STRING']}")) and not self.struck
         if self.mode == "rate limit":
             accepted = self.accepted[method in ("GET", "HEAD")]
             return time.monotonic() < accepted[0] + 1 or accepted.append(time.monotonic())
@@ -45,6 +56,9 @@ class Fault:
 
 def carry_out(machine, request, note=""):
     head, method, path = [], request["REQUEST_METHOD"], request["PATH_INFO"]
+    if path.startswith("/catalog/"):
+        status, document = AS_AUDITOR.submit(CATALOG.answer, path, request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))).result()
+        return f"{status} -", [("Content-Type", "application/json")], json.dumps(document).encode()
     with ATOMIC:
         body = b"".join(MOTO(request, lambda *parts: head.extend(parts[:2])))
         if method not in ("GET", "HEAD") and machine != "auditor":
@@ -137,10 +151,9 @@ def obey(order, label=None, **details):
 
 
 logging.getLogger("werkzeug").setLevel(logging.CRITICAL)
-listen("auditor")
+AS_AUDITOR.submit(listen, "auditor").result()
 for name in MACHINES:
-    with open(f"{name}/net") as namespace:
-        assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+    enter_network(name)
     listen(name)
 for line in sys.stdin:
     print(json.dumps(obey(**json.loads(line))), flush=True)

@@ -6,7 +6,7 @@
 // device of the given speed would need for it if there were no page cache.
 //
 // HOME/faults is a `struct faults`, which makes the files under HOME fail or hang, and moves the wall clock.
-// With that file, the node also keeps an undo log, so that the chaos run can imitate a power loss.
+// With that file, the node also keeps an undo log, so that the audit can imitate a power loss.
 // Before each write, what it overwrites goes to HOME/unsynced/INODE, and a sync deletes that file.
 // For a directory, that file lists its new names. Undoing all that these files hold is a power loss.
 

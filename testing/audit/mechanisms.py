@@ -1,0 +1,210 @@
+"""Joins that need the engine's special mechanisms, and faults that are aimed at those.
+
+No other module knows the wording of the logs. They only aim faults and count, and never judge.
+"""
+
+import re
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+
+from clients import HOWS
+from errands import Errand
+from nemesis import Fault, Nemesis, a_round
+
+# The keys of row `i` of `n` scans, and of `m` parcels, and how many scans there are to a parcel.
+SHAPES = {
+    "uniform": ("hash(i) % m", "i", 4),
+    "zipf": ("pow(m, hash(i) % 10000 / 10000)", "i", 4),
+    "hot": ("if(i % 3 = 0, 7, hash(i) % m)", "i", 4),
+    "hot on both sides": ("if(i % 500 = 0, 7, hash(i) % m)", "if(i % 2000 = 0, 7, i)", 4),
+    "nulls": ("if(i % 3 = 0, NULL, hash(i) % m)", "if(i % 5 = 0, NULL, i)", 4),
+    "few matches": ("hash(i) % (50 * m)", "i", 10),
+    "tiny right": ("if(i % 3 = 0, 7, hash(i) % (2 * m))", "i", 500),
+}
+PREDICATES = {
+    "scans": ["scan % 4 <> 1", "weight > 2 OR scan_note < 'a'", "hour(scanned) < 6"],
+    "parcels": ["service <> 'ground'", "NOT (price > 50)", "parcel % 16 = 0"],
+}
+COLUMNS = {"scans": ["scan_note", "scan"], "parcels": ["parcel_note", "price"]}
+Story = Callable[[Errand], None]
+
+
+def shaped_joins(
+    it: Errand, shape: str, megabytes: int, files: int = 16, is_loaded: bool = False
+) -> None:
+    """Two joins. The second has predicates, and chooses its columns."""
+    scan_key, parcel_key, ratio = SHAPES[shape]
+    n = megabytes * 18_000
+    rows = f"FROM (SELECT range AS i, {n // ratio} AS m FROM range({{}}))".format
+    scans = f"SELECT ({scan_key})::BIGINT AS id, i AS scan, md5(i::TEXT) AS scan_note, nullif(i % 7, 0) AS weight, make_timestamp(i * 60000000) AS scanned {rows(n)}"
+    parcels = f"SELECT ({parcel_key})::BIGINT AS id, i AS parcel, md5((-i)::TEXT) AS parcel_note, nullif(i % 97, 0) AS price, ['air', 'ground'][1 + i % 3] AS service {rows(n // ratio)}"
+    tables = {"scans": it.sql(scans), "parcels": it.sql(parcels)}
+    for name, table in tables.items():
+        for part in range(files):
+            share = table[part * len(table) // files : (part + 1) * len(table) // files]
+            it.save(f"{name}/{part}.parquet", share)
+        if is_loaded:
+            it.ask("P13", "load", it.table(name), it.folder / name)
+        else:
+            it.spread(list((it.folder / name).iterdir()))
+            it.ask("P106", "attach", it.table(name), f"{it.name}/{name}", "--min-copies", 2)
+    for is_narrowed in False, True:
+        sides, how = it.rng.sample(list(tables), 2), it.rng.choice(HOWS[: 6 if is_narrowed else 4])
+        words, wheres, columns = [*map(it.table, sides), "--on=id", "--how", how], ["true"] * 2, "*"
+        if is_narrowed:
+            wheres = [it.rng.choice(PREDICATES[side]) for side in sides]
+            shown = reversed(sides[: 1 if how in ("semi", "anti") else 2])
+            columns = ",".join([*(name for side in shown for name in COLUMNS[side]), "id"])
+            words += ["--left-where", wheres[0], "--right-where", wheres[1], "--select", columns]
+        left, right = (f"(FROM {side} WHERE {wheres[at]})" for at, side in enumerate(sides))
+        truth = it.sql(f"SELECT {columns} FROM {left} l {how} JOIN {right} r USING (id)", **tables)
+        words = ["join", *words, "--into", it.table("joined"), "--replace"]
+        told = it.ask("P5", *words)
+        if is_loaded:
+            version = it.ask("P186", "describe", it.table("joined"))["version"]
+            too_many = [f"--min-rows={len(truth) + 1}", *it.client.patience]
+            it.client.ask([*words, *too_many], errand=it.name, expected=("P186", [1, 3]))
+            now = it.ask("P186", "describe", it.table("joined"))["version"]
+            it.claim("P186", "the version after a check has failed", now, version)
+        found = it.export("P5", it.table("joined"))
+        it.claim("P7" if is_narrowed else "P5", f"a join of keys that are {shape}", found, truth)
+        it.claim("P1", "the rows in its summary", told["rows"], len(truth))
+        scanned = sum(worker["scanned_bytes"] for worker in told.get("workers", []))
+        signs = {
+            "passes": "--scratch is short" in str(told["warnings"]),
+            "a task joined twice": told.get("recomputed_bytes"),
+            "a small shuffle": not is_narrowed and told.get("shuffled_bytes", 0) < scanned / 4,
+        }
+        it.load.record.add("reached", mechanisms=[name for name, sign in signs.items() if sign])
+
+
+class Logs:
+    """Follows the coordinators' logs."""
+
+    def __init__(self, it: Nemesis) -> None:
+        self.cluster, self.offsets = it.cluster, Counter[str]()
+        self.names = {it.cluster.address(worker): worker for worker in it.workers}
+        self.workers: dict[str, str | None] = {}
+
+    def news(self) -> Iterator[dict[str, str | None]]:
+        """For each new temporary replica or piece of a hot key, the nodes by their roles in it."""
+        for leader in self.cluster.coordinators:
+            with open(self.cluster.logs / f"{leader}.log", "rb") as log:
+                log.seek(self.offsets[leader])
+                text = log.read().rpartition(b"\n")[0]
+            self.offsets[leader] += len(text)
+            for line in text.decode(errors="replace").splitlines():
+                if found := re.search(r"a worker has started worker=w(\d+) address=(\S+)", line):
+                    self.workers[found[1]] = self.names.get(found[2])
+                elif found := re.search(r"is replicated.*?WorkerId\((\d+).*holder=w(\d+)", line):
+                    source, holder = map(self.workers.get, found.groups())
+                    yield {"source": source, "holder": holder, "leader": leader}
+                elif (found := re.search(PIECE, line)) and is_hot(*map(int, found.groups()[1:])):
+                    yield {"receiver": self.workers.get(found[1])}
+
+
+PIECE = r"WorkerId\((\d+)\).*Task\(.*cover: p(\d+)\.\.(\d+) l(\d+)\S+ r(\d+).*?bytes: (\d+)"
+
+
+def is_hot(first: int, end: int, left_split: int, right_split: int, size: int) -> bool:
+    """A large task over some splits of one partition. Null keys are cut too, but are far fewer."""
+    return end == first + 1 and left_split + right_split > 0 and size >= 100_000
+
+
+def aim(it: Nemesis, stories: list[Story], role: str, fault: Fault, is_brief: bool) -> None:
+    """Strikes the first node that gets this role: at once until the joins end, or soon and briefly."""
+    logs, victim = Logs(it), None
+    list(logs.news())
+    with ThreadPoolExecutor() as pool, ExitStack() as struck:
+        errands = pool.submit(it.run_errands, stories)
+        while not errands.done() and not victim:
+            victim = next((roles[role] for roles in list(logs.news()) if role in roles), None)
+            time.sleep(0.005)
+        if victim:
+            it.record.add("reached", mechanisms=[f"a struck {role}"])
+            time.sleep(it.rng.choice([0, it.rng.uniform(0, 3.5)]) * is_brief)
+            struck.enter_context(fault([victim]))
+            if is_brief:
+                time.sleep(it.rng.choice([0, it.rng.uniform(0.5, 6)]))
+                struck.close()
+        errands.result()
+
+
+def large_joins(it: Nemesis, *shapes: str) -> list[Story]:
+    """The leader treats popular keys apart only with over 4 MiB for each worker."""
+    shapes = shapes or tuple(it.rng.sample(list(SHAPES), 2))
+    return [partial(shaped_joins, shape=shape, megabytes=6 * len(it.workers)) for shape in shapes]
+
+
+@a_round(2)
+def skewed_keys(it: Nemesis) -> None:
+    with it.reconfigured(worker_mbit=48):
+        it.errands(large_joins(it))
+
+
+@a_round(1)
+def predicates(it: Nemesis) -> None:
+    shapes = it.rng.sample(list(SHAPES), 3)
+    it.errands(
+        [partial(shaped_joins, shape=shape, megabytes=2, is_loaded=True) for shape in shapes]
+    )
+
+
+@a_round(1)
+def hot_receiver(it: Nemesis) -> None:
+    with it.reconfigured(worker_mbit=48, log="info,lazyjoin_leader::join=trace"):
+        faults: list[Fault] = [it.killed, it.wiped]
+        aim(
+            it,
+            large_joins(it, "hot", "hot"),
+            "receiver",
+            it.rng.choice(faults),
+            it.rng.random() < 0.5,
+        )
+
+
+@a_round(1)
+def short_scratch(it: Nemesis) -> None:
+    with it.reconfigured(worker_mbit=48, scratch_mib=2), ThreadPoolExecutor() as pool:
+        errands, peak = pool.submit(it.errands, large_joins(it)), 0
+        while not errands.done():
+            peak = max(peak, *(it.cluster.disk(worker).scratch_bytes() for worker in it.workers))
+            time.sleep(0.05)
+        errands.result()
+    it.claim("P45", f"whether a peak of {peak} bytes is within --scratch", peak <= 2 << 20, True)
+
+
+@a_round(1)
+def scarce_uplinks(it: Nemesis) -> None:
+    """Tasks are then joined twice, in two racks, and one rack fails meanwhile."""
+    story = partial(shaped_joins, shape="uniform", megabytes=len(it.workers) * 2)
+    with it.reconfigured(worker_mbit=32), it.cluster.uplinks(0.6), ThreadPoolExecutor() as pool:
+        errands = pool.submit(it.run_errands, [story] * 2)
+        time.sleep(it.rng.uniform(8, 20))
+        with it.any_fault(it.sharing("racks")):
+            it.hold(long=0)
+        errands.result()
+
+
+@a_round(0)
+def temporary_replicas(it: Nemesis) -> None:
+    """A fifth of the workers crawl, so the files that only they hold are replicated for the join."""
+    shape = it.rng.choice(["uniform", "zipf", "nulls"])
+    stories: list[Story] = [partial(shaped_joins, shape=shape, megabytes=12, files=160)] * 2
+    faults: list[Fault] = [
+        it.killed,
+        it.paused,
+        partial(it.cut, kind="in two"),
+        it.without_power,
+        it.wiped,
+    ]
+    roles = it.rng.sample(["holder", "source", "leader"], 2)
+    drawn = [(role, it.rng.choice(faults), it.rng.random() < 0.6) for role in roles]
+    for strike in ("holder", it.killed, False), *drawn:
+        with it.resting(), it.slowed(it.rng.sample(it.workers, len(it.workers) // 5), (1, 0.04)):
+            aim(it, stories, *strike)
+        it.settle()
