@@ -3,25 +3,24 @@
 Each check yields violations, and counts in `judged` how often it had something to decide, so that a run which tested nothing shows it.
 """
 
-import itertools
 import json
 import re
 from collections import Counter, defaultdict
 
-from data import HELD, LAKE_TABLES, STORE, STORE_TABLES, Joined, Oracle
+from answers import exit_codes, listings
+from data import HELD, LAKE_TABLES, STORE_TABLES, Joined, Oracle
 from deaths import censuses
-from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_be_unchecked, may_lack_witnesses, seconds_unheld, stopped_unasked, stopped_unwitnessed
-from history import READS, RECOVERY_SECONDS, SUBMITS, UNCONFIRMED, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open
+from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_be_unchecked, may_lack_witnesses, seconds_unheld
+from failures import blame, enough, lateness
+from history import OPERATIONS, READS, SUBMITS, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open, stall_timeout
 from order import ABSENT, misfits
+from reasons import hardship, has_a_reason, lost_to_an_append
 from rival_checks import bouts
 
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
-OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
 HOLD_WRITES = ("store: late writes", "store: silent")
 LANDING_SECONDS = 5  # How long after a fault a write that it held up may land.
 STARVING_SECONDS = 60
-UNCONFIRMED = "is logged, but cannot be confirmed"
-GRACE_SECONDS = 30  # Beyond its stall timeout, a command may need this long to do what it still can, and to say that it failed.
 SHOWN_AT_MOST = 4
 INSTANT = 1e-5  # Less than any two times in a record differ by.
 
@@ -188,7 +187,9 @@ def one_order(history, judged):
 def copies(history, judged):
     """A stored table that is read while no lost copy awaits repair must have each file on two machines, and in two racks."""
     reported, in_one_rack = set(), {}
-    for read in history.requests:
+    # Reading may make the cluster notice a missing copy and repair it, so the disks are also searched first.
+    before = [Event(**vars(read) | {"begin": read.searched, "copies": read.copies_before}) for read in history.requests if read.copies_before]
+    for read in history.requests + before:
         if read.code != 0 or not read.copies or history.changed_during(read.table, read.begin, read.counted):
             continue
         current = history.current(read.table, read.begin, read.counted)
@@ -211,78 +212,6 @@ def copies(history, judged):
                 yield Violation("P89", f"A job settled for one rack while the others were troubled: {read.copies}.", [current[-1].request, read])
     for version, read in list(in_one_rack.items())[:1]:
         yield Violation("P29", f"{len(in_one_rack)} tables had a file in one rack only, though two racks were healthy. The first: {read.copies}.", [version.request, read])
-
-
-def needs_the_store(history, request, begin):
-    """Whether the faults of the store since `begin` concern this request. One that holds up a commit concerns only the joins that commit there."""
-    if all(fault.kind.endswith("commit") for fault in history.faults_during(begin - RECOVERY_SECONDS, request.end) if STORE in fault.nodes):
-        return request.command == "join" and request.table in LAKE_TABLES
-    tables = {request.table, request.left, request.right} if request.command in (*SUBMITS, "dry run") else set()
-    return history.settings.get("s3") and tables & {*LAKE_TABLES, *STORE_TABLES}
-
-
-def hardship(history, request, begin, versions):
-    """How much the cluster lacked at its worst, from `begin` until the request ended: nothing, a machine, a rack, or too much."""
-    settings, worst, attaches = history.settings, 0, [version for version in versions if version.request.command == "attach" and version.request.table not in STORE_TABLES]
-    unlisted = {version: history.unlisted(version, request.end) for version in attaches}
-    for nodes in history.troubles(begin, request.end):
-        workers, nodes = nodes & set(settings["racks"]), nodes if needs_the_store(history, request, begin) else nodes - {STORE}
-        if STORE in nodes or request.client in nodes or 2 * len(nodes & history.coordinators) > len(settings["coordinators"]):
-            return "too much"
-        if any(set(holders) <= workers | unlisted[version] for version in attaches for holders in version.request.holders):
-            return "too much"
-        worst = max(worst, 3 if len(history.places("racks", workers)) > 1 else 2 if len(history.places("machines", workers)) > 1 else 1 if nodes else 0)
-    stalled = any(begin < stall.time < request.end + stall.seconds for stall in history.events["stall"])
-    return "too much" if stalled else ["nothing", "a machine", "a rack", "too much"][worst]
-
-
-def was_publishing(history, job, cancel):
-    """A job cannot be cancelled while it writes to a table's log, and then only that log ends it: it commits, or another writer wins.
-    Nor can it while a quorum that was formed again looks for its commit there."""
-    if not any(submission.table in LAKE_TABLES for submission in job.submissions):
-        return False
-    if any(set(fault.nodes) & history.coordinators for fault in history.faults_during(job.submissions[0].begin, cancel.end)):
-        return True
-    return not job.outcome or job.outcome.state == "committed" or job.outcome.request.error_kind in ("forestalled", "table_exists")
-
-
-def was_given_up(history, request):
-    """Whether a forced cancel had ended a job that writes to a table's log, and no other outcome had been seen before the request."""
-    job = history.jobs[request.job]
-    forced = any(other.force and other.job == request.job and other.code == 3 and other.begin < request.end for other in history.events["ask"])
-    is_known = any(sighting.state in ("committed", "failed", "cancelled") and sighting.end < request.begin for sighting in job.sightings)
-    return forced and any(submission.table in LAKE_TABLES for submission in job.submissions) and not is_known
-
-
-def lost_to_an_append(history, request, begin, end):
-    return request.replace and any(not change.request.replace and change.begin < end and change.end > begin for change in history.changes(request.table))
-
-
-def has_a_reason(history, request):
-    """Whether a request failed for a reason other than faults. `one_order`, `outcomes` and `errands` check that those reasons are true."""
-    if request.error_kind in ("table_exists", "no_such_table", "no_such_job") or request.reply.get("state") == "committed":
-        return True
-    if (request.bad_filter or request.promise) and request.code == 2:
-        return True
-    if request.error_kind == "forestalled" and request.replace and request.table in LAKE_TABLES:
-        return lost_to_an_append(history, request, history.failed_since(request), request.end)
-    if request.code == 3 and request.command in ("join", "cancel") and (was_given_up(history, request) or stopped_unasked(history, request)):
-        return True
-    if request.code == 3 and request.command in (*SUBMITS, "cancel") and stopped_unwitnessed(history, request):
-        return True
-    if request.error_kind == "too_late":
-        return was_publishing(history, history.jobs[request.job], request)
-    if request.watches and request.error_kind == "withdrawn":
-        return any(night.errand == request.errand and night.began < request.end and night.time > request.begin for night in history.events["night"])
-    if request.command in READS:
-        return history.changed_during(request.table, request.begin, request.end) and request.error_kind == "withdrawn"
-    if request.command in SUBMITS:
-        job = history.jobs[request.job]
-        cancelled = request.reply.get("state") == "cancelled" and any(other.command == "cancel" and other.job == request.job for other in history.events["ask"])
-        return cancelled or request is not job.submissions[0] or any(other.words != request.words and other.begin < request.end for other in job.submissions)
-    if request.command == "cancel" and UNCONFIRMED in request.reply.get("error", ""):
-        return False
-    return request.code == 3 and any(set(fault.nodes) & history.coordinators for fault in history.faults_during(request.begin, request.end))
 
 
 def completion(history, judged):
@@ -309,42 +238,13 @@ def completion(history, judged):
             yield Violation("P29" if lacked == "a rack" else "P37", f"A request failed, while the cluster lacked {lacked}.", [request])
 
 
-def stall_timeout(request, default):
-    found = re.search(r"--stall-timeout[ =](\d+)s", " ".join(request.words))
-    return int(found[1]) if found else default
-
-
-def lateness(history, judged):
-    """A command's time starts again whenever a fault begins or ends. One that succeeds has a minute at least, or any time if it must share what is scarce."""
-    scarce = [fault for fault in history.faults if fault.kind == "store: rate limit" or len(fault.slow or []) == len(history.settings["racks"])]
-    for request in [request for request in history.requests if request.code is not None and request.end - request.begin > GRACE_SECONDS]:
-        faults = history.faults_during(request.begin, request.end)
-        if request.was_held or any(fault in scarce or request.client in fault.nodes for fault in faults):
-            continue
-        judged["long commands"] += 1
-        edges = sorted([request.begin, request.end, *(time for fault in faults for time in (fault.begin, fault.end) if request.begin < time < request.end)])
-        # While no worker can store a manifest, or too few are witnesses, a job's own wait is followed by its client's for the outcome to be confirmed.
-        all_full = any(fault.kind == "full disk" and set(history.settings["racks"]) <= set(fault.nodes) for fault in faults)
-        waits = 1 + (all_full or (request.code == 3 and UNCONFIRMED in request.reply.get("error", "")))
-        if max(later - earlier for earlier, later in itertools.pairwise(edges)) > max(waits * stall_timeout(request, 30), 60 * (request.code == 0)) + GRACE_SECONDS:
-            yield Violation("P39", "A command outlasted its stall timeout.", [request])
-
-
-def blame(history, judged):
-    for request in history.requests:
-        if request.words[0] in (*SUBMITS, "sql") and request.code == 1 and request.error_kind == "stuck":
-            judged["errors that had to name their cause"] += 1
-            if not re.search(r"\.parq|`segment |\d+\.\d+\.\d+\.\d+|s3://", request.reply["error"]):
-                yield Violation("P40", "A job that lacked something named no file and no machine.", [request])
-
-
 def patience(history, judged):
     """A job or a read that gives up has waited all of its patience. A job that is forgotten when most disks go back cannot be waited for."""
     for request in history.requests:
-        if request.command in ("join", "load", *READS) and request.code in (1, 3) and not has_a_reason(history, request):
+        if (request.command in ("join", "load", *READS) or request.command == "attach" and request.error_kind == "stuck") and request.code in (1, 3) and not has_a_reason(history, request):
             judged["waits"] += 1
             forgotten = request.code == 3 and any(fault.kind == "old coordinators" for fault in history.faults_during(request.begin, request.end))
-            if request.end - request.begin < stall_timeout(request, history.settings["patience"]) - 1 and not forgotten:
+            if request.end - request.begin < stall_timeout(request, history.settings["patience"]) - (request.command in READS) and not forgotten:
                 yield Violation("P43", "A command gave up before its patience had run out.", [request])
 
 
@@ -363,20 +263,6 @@ def orphans(history, judged):
         judged["joins that had to go on without their client"] += 1
         if not job.commit:
             yield Violation("P26" if first.killed else "P37", f"A join that had lost its client did not commit, while the cluster lacked {lacked}.", [first, job.outcome.request])
-
-
-def urgency(request):
-    return ["low", "normal", "high"].index(request.words[request.words.index("--priority") + 1]) if "--priority" in request.words else 1
-
-
-def judged_instead(history, request):
-    """A join that says that it was held is excused only if a more urgent one may have been running. Those of the clients then answer for it."""
-    def may_run_until(other):
-        return other.end if other.code in (0, 1, 2) else outcome.end if other.job and (outcome := history.jobs[other.job].outcome) else inf
-
-    rivals = [other for other in history.events["ask"] if other.words[0] in ("join", "sql") and other.begin < request.end] if request.was_held else []
-    urgent = [other for other in rivals if urgency(other) > urgency(request) and may_run_until(other) > request.begin]
-    return [other for other in urgent if other.command == "join" and not other.was_held] if urgent else [request]
 
 
 def carrying_on(history, judged):
@@ -420,8 +306,6 @@ def errands(history, judged):
             judged["requests with a known answer"] += 1
             if request.code != (2 if request.refused else 0):
                 yield Violation(request.promise, "A command should have been refused." if request.refused else "A sound command was refused.", [request])
-    judged["joins through Spark"] += sum(statement.completed for statement in history.events["spark"])
-    judged.update(f"{fault.killed}s killed inside Spark" for fault in history.events["spark fault"])
     for claim in history.events["claim"]:
         judged["claims of errands"] += 1
         if claim.found != claim.truth:
@@ -473,7 +357,7 @@ def summaries(history, judged):
     for table in list(filter(None, history.on_table)):
         for version in [change for change in history.changes(table) if change.heard and change.certain and change.request.command != "attach"]:
             request = next(request for request in version.job.submissions if request.code == 0 and request.words == version.request.words)
-            if table not in LAKE_TABLES and request.reply.get("redundancy") != f"two_{request.across or 'racks'}":
+            if table not in LAKE_TABLES and request.reply.get("redundancy") != f"two_{request.across or ('machines' if history.settings.get('no_racks') else 'racks')}":
                 yield Violation("P90", f"A summary gives the rule for copies as {request.reply.get('redundancy')}.", [request])
             if request.words[0] == "join" and request.reply.get("refresh", "full") == "full" and UNKNOWN not in version.contents:
                 judged["counts of matches against DuckDB"] += 1
@@ -618,11 +502,16 @@ def replacements(history, judged):
         judged["requests to a replaced majority"] += bool(request.haunted)
         if request.haunted and (request.code == 0 or request.error_kind == "no_such_table"):
             yield Violation("P54", "A replaced coordinator made a majority with a minority of the others.", [request])
-        for address in [request.reply.get("leader"), *(node["address"] for node in request.reply.get("coordinators", []) if node["voting"])] if request.command == "status" else []:
+        for address in [request.reply.get("leader"), *(node["address"] for node in request.reply.get("coordinators", []))] if request.command == "status" else []:
             if (last := replaced.get(address)) and last.end < request.begin and last not in reported:
                 if not any(other.new == last.old and last.end < other.begin < request.end for other in history.events["ask"]):
                     reported.add(last)
-                    yield Violation("P54", "A replaced coordinator still leads or votes.", [last, request])
+                    yield Violation("P54", "A replaced coordinator still leads or is listed.", [last, request])
+        for last in replaced.values() if request.command == "status" and request.code == 0 else []:
+            is_due = last.end < request.begin and not any(other.old == last.new and last.end < other.begin < request.end for other in history.events["ask"])
+            if is_due and last not in reported and last.words[2] not in [node["address"] for node in request.reply["coordinators"]]:
+                reported.add(last)
+                yield Violation("P54", "A coordinator that has taken another's seat is not listed.", [last, request])
 
 
 def given_up(history, time):
@@ -631,19 +520,20 @@ def given_up(history, time):
     return {version.request.table for version in history.attached(time, time) for holders in version.request.holders if set(holders) & forced(version) and set(holders) <= history.unlisted(version, time)}
 
 
-def may_stop_a_node(fault):
-    """The round `rot` is on record as a pulled disk with a `how`. A worker must outlive damage to single files."""
-    return fault.kind in ("full disk", "unmounted input", "foreign disk") or (fault.kind == "pulled disk" and not fault.how)
+def may_stop_a_node(fault, exit):
+    """The round `rot` is on record as a pulled disk with a `how`. A worker must outlive damage to single files, and a disk that fills up after it has started."""
+    return (fault.kind == "pulled disk" and not fault.how) or (fault.kind == "full disk" and exit.time - (exit.age or 0) > fault.begin - 0.1)
 
 
 def nodes(history, judged):
     settings, reported = history.settings, set()
     for exit in history.events["exit"]:
         judged["lives of nodes"] += 1
-        own_disk = any(exit.node in fault.nodes and may_stop_a_node(fault) for fault in history.faults_during(exit.time - 2, exit.time))
+        own_disk = any(exit.node in fault.nodes and may_stop_a_node(fault, exit) for fault in history.faults_during(exit.time - 2, exit.time))
         if exit.node in [*settings["racks"], *settings.get("ephemeral", [])] and exit.peak_kib > (settings["memory_mib"] + 64) * 1024:
             yield Violation("P44", f"A worker with --memory {settings['memory_mib']}MiB reached {exit.peak_kib // 1024} MiB.", [exit])
-        if exit.sent == "SIGTERM" and exit.age > 5 and (exit.code != 0 or exit.seconds > 35):
+        was_seen_up = exit.sent == "SIGTERM" and any(0 < exit.time - exit.seconds - settled.time < exit.age for settled in history.events["settled"])
+        if exit.sent == "SIGTERM" and (exit.age > 5 or was_seen_up) and (exit.code != 0 or exit.seconds > 35):
             yield Violation("P46", "A node did not exit with 0 in time after SIGTERM.", [exit])
         if not exit.sent and not (own_disk and exit.code in (1, 2)) and (key := (exit.node, history.calm_after(exit.time))) not in reported:
             reported.add(key)
@@ -654,6 +544,8 @@ def nodes(history, judged):
         faults = history.faults_during(settled.time - settings["settle_seconds"] - 20, settled.time)
         if settled.away:
             yield Violation("P41", "Nodes did not come back after every fault had ended.", [*faults, settled])
+        elif settled.strangers:
+            yield Violation("P41", "Workers that do not run are shown as up.", [*faults, settled])
         elif set(settled.short) - given_up(history, settled.time):
             rack_lost = any(len(history.places("machines", fault.destroys)) > 1 for fault in faults)
             yield Violation("P29" if rack_lost else "P30", "Tables stayed short of copies after every fault had ended.", [*faults, settled])
@@ -666,12 +558,15 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, copies, completion, patience, orphans, carrying_on, in_vain, expectations, errands, bouts, censuses, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, listings, copies, completion, blame, lateness, patience, orphans, carrying_on, in_vain, expectations, errands, bouts, censuses, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
 
 
 def check(history):
+    """One bug is one violation, so the two widest checks report only requests that no other has."""
     judged = Counter()
-    return [violation for one in CHECKS for violation in one(history, judged)], judged
+    violations = [violation for one in CHECKS for violation in one(history, judged)]
+    reported = {event for violation in violations for event in violation.events}
+    return violations + [violation for one in (exit_codes, enough) for violation in one(history, judged) if violation.events[0] not in reported], judged
 
 
 def describe(event):

@@ -45,6 +45,7 @@ class Workload:
         self.cluster, self.settings, self.record = cluster, cluster.settings, cluster.record
         self.numbers, self.jobs, self.job_ids, self.running, self.placed = itertools.count(), [], [], {}, {}
         self.attached = defaultdict(lambda: deque(maxlen=5))  # The latest folders of each table.
+        self.orphans = set()  # Joins into the cluster whose clients have not seen them end.
         self.turns = {name: threading.Lock() for name in cluster.clients}
         self.confirmed, self.ending = threading.Event(), threading.Event()
         self.db, self.lake = duckdb.connect(config={"threads": 1}), Lake(self)
@@ -92,6 +93,8 @@ class Client:
             (out, err), code = process.communicate(), None
         end = self.record.now()
         del self.load.running[line]
+        if code not in (0, 1, 2) and command == "join" and meaning["table"] not in LAKE_TABLES:
+            self.load.orphans.add(meaning["job"])
         if code == 0 and command in ("load", "join"):
             self.load.confirmed.set()
         if code == 0 and command == "attach":
@@ -121,7 +124,7 @@ class Client:
         statement = f"FROM (FROM {left} WHERE {where or 'true'} {once(left)}) l {how} JOIN (FROM {right} {once(right)}) r USING ({keys})"
         return ["sql", statement, *self.rng.choice([[], ["--lookup-size", "0"]]), *priority]
 
-    def plan(self, command, table, holders=None, inputs=None):
+    def plan(self, command, table, holders=None, inputs=None, files=None):
         """A job's own words, and what they mean. Unless `holders` says otherwise, an attached file lies in two racks."""
         kind, rng = table.rstrip("0123456789"), self.rng
         if table in LAKE_TABLES:
@@ -140,7 +143,7 @@ class Client:
         if table in STORE_TABLES:
             url, numbers = self.cluster.store.source(table, rng.randrange(3))
             return ["attach", table, url], {"table": table, "kind": kind, "numbers": numbers, "holders": [[STORE]] * len(numbers)}
-        numbers = sorted(rng.sample(range(FILES_OF_A_KIND), len(holders) if holders else rng.choice([1, 3, 6, 10] if command == "load" else [6, 12])))
+        numbers = sorted(rng.sample(range(FILES_OF_A_KIND), len(holders) if holders else files or rng.choice([1, 3, 6, 10] if command == "load" else [6, 12])))
         turn = int(table[len(kind) :]) % TABLES_OF_A_KIND[kind]
         paths, meaning = [f"pool/{kind}{turn}-{number}.parquet" for number in numbers], {"table": table, "kind": kind, "numbers": numbers}
         if command == "load":
@@ -153,25 +156,32 @@ class Client:
                 copy.parent.mkdir(parents=True, exist_ok=True)
                 copy.hardlink_to(path)
                 self.load.placed[copy] = path
+        note = Path(meaning["holders"][0][0], "files", folder, "README")
+        note.write_text("This is not Parquet, and so is left out.")
+        self.load.placed[note] = None
         return ["attach", table, folder], meaning
 
-    def write(self, command, table, replace=True, job=None, read=0.7, across=None, flags=(), expected=None, **options):
+    def prepare(self, command, table, replace=True, job=None, across=None, flags=(), **options):
+        """All the words of a job, and what they mean."""
         words, meaning = self.plan(command, table, **options)
         replace = replace or "--refresh" in words  # It would replace an earlier refresh either way.
         if table in LAKE_TABLES:
-            flags, read = ["--append"] * (not replace), 0
-        elif command != "attach" and (across := across or self.rng.choice([None, None, "racks"])):
+            flags = ["--append"] * (not replace)
+        elif command != "attach" and (across := across or self.rng.choice([None, None, "machines" if self.load.settings["no_racks"] else "racks"])):
             flags, meaning = ["--copies-across", across], meaning | {"across": across}
         job = job or f"job{next(self.load.numbers)}"
-        words, meaning = [*words, *flags, "--job-id", job, *self.patience, *(["--replace"] if replace else [])], meaning | {"job": job, "replace": replace}
+        return [*words, *flags, "--job-id", job, *self.patience, *(["--replace"] if replace else [])], meaning | {"job": job, "replace": replace}
+
+    def write(self, command, table, replace=True, job=None, read=0.7, expected=None, **options):
+        words, meaning = self.prepare(command, table, replace, job, **options)
         if not expected:
             self.load.jobs.append((words, meaning))
         code, _ = self.ask(words, **meaning, expected=expected)
         if code not in (0, 1, 2) and self.rng.random() < 0.7:
             code, _ = self.ask(words, **meaning)
         if code not in (0, 1, 2):
-            self.ask(["job", job], job=job)
-        if code == 0 and self.rng.random() < read and table not in STORE_TABLES:
+            self.ask(["job", meaning["job"]], job=meaning["job"])
+        if code == 0 and self.rng.random() < read and table not in (*LAKE_TABLES, *STORE_TABLES):
             self.read(table)
         return code
 
@@ -202,9 +212,10 @@ class Client:
     def cat(self, table, **meaning):
         return self.ask(["cat", table, *self.patience], self.look_at_stream, table=table, keys="reader", **meaning)
 
-    def export(self, table, **meaning):
+    def export(self, table, before=None, **meaning):
+        """`before` is a time, and what the workers stored just after it."""
         folder = Path(f"export{next(self.load.numbers)}")
-        return self.ask(["export", table, str(folder), *self.patience], lambda _: self.look_at_folder(folder, table), table=table)
+        return self.ask(["export", table, str(folder), *self.patience], lambda _: self.look_at_folder(folder, table, before), table=table, **meaning)
 
     def look_at_stream(self, out):
         try:
@@ -212,7 +223,7 @@ class Client:
         except (pa.ArrowException, OSError) as error:
             return {"unreadable": str(error)[:200]}
 
-    def look_at_folder(self, folder, table):
+    def look_at_folder(self, folder, table, before):
         if not folder.exists():
             return {}
         files = sorted(folder.glob("*.parquet"))
@@ -220,6 +231,8 @@ class Client:
         if table == REFRESHED and any(holders.values()):  # A file that the export has written anew can equal one of another table.
             holders = self.cluster.holders(list(holders), self.ask(["describe", table])[1].get("version", "none"))
         seen = {"fingerprints": list(holders), "copies": list(holders.values()), "counted": self.record.now()}
+        if before and table != REFRESHED:
+            seen |= {"searched": before[0], "copies_before": list(self.cluster.holders(holders, held=before[1]).values())}
         try:
             seen["found"] = digest(self.load.db.cursor().read_parquet(list(map(str, files))))
         except duckdb.Error as error:

@@ -79,10 +79,10 @@ class Cluster:
         self.binary, self.settings, self.record, self.logs = binary, settings, record, logs
         self.coordinators, self.workers, self.clients = list(settings["coordinators"]), list(settings["racks"]), settings["clients"]
         self.nodes, self.spare, self.ephemeral = self.coordinators + self.workers, settings["spare"], settings["ephemeral"]
-        self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", self.spare, *self.ephemeral], 1)}
+        self.hosts = {name: f"192.168.77.{number}" for number, name in enumerate(self.nodes + self.clients + ["operator", "stranger", self.spare, *self.ephemeral], 1)}
         self.peers = {}  # For a node whose command line does not have the present coordinators, those that it has.
         self.stood_in_for, self.blocks, self.store = None, {}, None
-        self.options = settings | {"scrub_interval": "5m", "log": os.environ.get("LAZYJOIN_LOG", "info")}  # A round may change these for a while.
+        self.options = settings | {"scrub_interval": "10s" if settings["short"] else "5m", "log": os.environ.get("LAZYJOIN_LOG", "info")}  # A round may change these for a while.
         self.leaving = set()  # Workers that are meant to exit, and so are not restarted.
         self.processes, self.started, self.peaks, self.full, self.lock = {}, {}, {}, set(), threading.RLock()
         shell(binary, "keygen", "keys")
@@ -118,6 +118,11 @@ class Cluster:
         steps = ["address flush dev eth0", f"link set eth0 address 02:00:00:00:00:{int(host.split('.')[-1]):02x}", f"address add {host}/24 dev eth0", "link set eth0 up", "link set lo up"]
         shell(*self.inside(name), "ip", "-batch", "-", input="".join(f"{step}\n" for step in steps))
         self.shape(name)
+
+    def move(self, name):
+        """Gives a machine an address that none has had."""
+        self.hosts[name] = f"192.168.77.{max(int(host.split('.')[-1]) for host in self.hosts.values()) + 1}"
+        self.connect(name)
 
     @contextmanager
     def standby(self, name, label, paused):
@@ -172,10 +177,12 @@ class Cluster:
                     found.add(fingerprint(path))
         return found
 
-    def holders(self, fingerprints, version=None):
+    def held(self, sizes=None, version=None):
+        return {worker: self.fingerprints(worker, sizes, version) for worker in self.workers}
+
+    def holders(self, fingerprints, version=None, held=None):
         """For each of these files, the workers that store the same bytes and can open them."""
-        sizes = {int(wanted.partition("-")[0]) for wanted in fingerprints}
-        held = {worker: self.fingerprints(worker, sizes, version) for worker in self.workers}
+        held = held or self.held({int(wanted.partition("-")[0]) for wanted in fingerprints}, version)
         return {wanted: [worker for worker in self.workers if wanted in held[worker]] for wanted in fingerprints}
 
     def start(self, *names):
@@ -184,7 +191,8 @@ class Cluster:
             words = ["coordinator", "--peers", flags[-1]]
             if is_worker := name in self.workers + self.ephemeral:
                 words = ["worker", "--threads", "2"]
-                words += ["--ephemeral", "--drain-time", "5s", "--machine", name] if name in self.ephemeral else ["--input", Path(name, "disk/input").absolute(), "--rack", self.settings["racks"][name], "--machine", self.settings["machines"][name]]
+                words += ["--ephemeral", "--drain-time", "5s", "--machine", name] if name in self.ephemeral else ["--input", Path(name, "disk/input").absolute(), "--machine", self.settings["machines"][name]]
+                words += [] if name in self.ephemeral or self.settings["no_racks"] else ["--rack", self.settings["racks"][name]]
                 words += ["--memory", f"{self.settings['memory_mib']}MiB", "--scratch", f"{self.options['scratch_mib']}MiB", "--scrub-interval", self.options["scrub_interval"], "--shared", Path("lake").resolve()]
             words += ["--listen", self.address(name), "--data", self.data(name).absolute(), *flags]
             shim = ["env", f"LD_PRELOAD={Path('shim.so').resolve()}", f"LAZYJOIN_LOG={self.options['log']}"]
@@ -235,7 +243,7 @@ class Cluster:
                     if name in self.leaving:
                         continue
                     if process.poll() is not None:
-                        self.ended(name, process.returncode, sent=None, log=(self.logs / f"{name}.log").read_text(errors="replace")[-600:])
+                        self.ended(name, process.returncode, sent=None, age=round(time.monotonic() - self.started[name], 1), log=(self.logs / f"{name}.log").read_text(errors="replace")[-600:])
                         self.start(name)
                 for name in self.full:
                     self.top_up(name)

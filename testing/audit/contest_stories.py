@@ -227,7 +227,7 @@ def excuse_stories(scans: Any, result: Any) -> dict[str, Tell]:
         "P39 it does so with no log to write": lambda s: overdue(
             orphan(s, "joined0").fault("c0", "c1")
         ),
-        "P39 it does so though it was repeated": lambda s: overdue(
+        "P37 P39 it does so though it was repeated": lambda s: overdue(
             orphan(s)
             .fault("c0", "c1")
             .wait(60)

@@ -1,13 +1,21 @@
-"""Rounds in which disks lose power, fail, hang, rot unseen, or are lost for good."""
+"""Rounds in which disks lose power, rot unseen, or are lost for good."""
 
 import os
 import shutil
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
+from threading import Event
 
 from clients import TABLES
-from nemesis import Nemesis, a_round, wait_until
+from nemesis import NEED_MANY_WORKERS, Nemesis, a_round, wait_until
+from scripts import ATTACHED
+from shortages import impatient
+
+NEED_MANY_WORKERS.extend(["new_machine", "two_lost_disks"])
 
 
 @a_round(3)
@@ -22,15 +30,6 @@ def power_loss(it: Nemesis) -> None:
         time.sleep(it.rng.uniform(0, 2))
 
 
-@a_round(2)
-def sick_disks(it: Nemesis) -> None:
-    for health in "failing", "hung":
-        it.find_leader()
-        with it.sick(it.rng.choice([it.sharing("machines"), it.minority()]), health):
-            it.work_through()
-        it.settle()
-
-
 def flip_silently(it: Nemesis, path: Path) -> None:
     with suppress(OSError, ValueError):  # The file may be gone, or empty.
         before = path.stat()
@@ -38,23 +37,32 @@ def flip_silently(it: Nemesis, path: Path) -> None:
         os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-@a_round(2)
-def flipped_bits(it: Nemesis) -> None:
-    """Bits flip in any file of a running node, which then restarts on that disk and keeps it."""
-    nodes = it.rng.choice([it.some(it.workers, 1), it.minority()[:1]])
-    with it.fault("flipped bits", nodes, destroys=nodes):
-        for _ in range(it.rng.randrange(5, 60)):
-            flip_silently(it, it.rng.choice(it.cluster.files(nodes[0])))
-            time.sleep(0.1)
-        it.read_everything()
-        it.restart(nodes)
+@contextmanager
+def flipped_bits(it: Nemesis, nodes: list[str]) -> Iterator[None]:
+    """Bits flip in any file of a running node, which keeps that disk. A coordinator may read its files only when it starts."""
+    over = Event()
+
+    def flip() -> None:
+        while not over.wait(0.1):
+            flip_silently(it, path := it.rng.choice(it.cluster.files(nodes[0])))
+            with suppress(OSError):
+                if path.suffix == ".parquet":
+                    it.flipped.add((path, path.stat().st_ino))
+
+    with it.fault("flipped bits", nodes, destroys=nodes), ThreadPoolExecutor() as pool:
+        flipping = pool.submit(flip)
+        yield
+        over.set()
+        flipping.result()
+        if nodes[0] in it.coordinators or it.rng.random() < 0.5:
+            it.restart(nodes)
 
 
 @a_round(1)
 def quick_scrub(it: Nemesis) -> None:
     """Nobody reads the damaged table and no worker restarts, so only the scrub can find out."""
     with it.reconfigured(scrub_interval="10s"):
-        it.operator.write("load", "scans10", read=0, holders=[[]] * 12)
+        it.operator.write("load", "scans10", read=0, files=12)
         folder = Path("store", it.listed()["scans10"]["version"])
 
         def held() -> list[set[bytes]]:
@@ -92,7 +100,7 @@ def contents_of(folder: Path) -> set[bytes]:
 @a_round(1)
 def lost_machine(it: Nemesis) -> None:
     """A machine stays away until its copies have been made again. Another may then fail."""
-    it.operator.write("load", "scans10", read=0, holders=[[]] * 12)
+    it.operator.write("load", "scans10", read=0, files=12)
     lost = it.sharing("machines")
 
     def is_made_good() -> bool:
@@ -110,13 +118,51 @@ def lost_machine(it: Nemesis) -> None:
 
 
 @a_round(1)
+def new_machine(it: Nemesis) -> None:
+    """A machine is lost, and its input moves to a worker that arrives at a new address. The lost one is retired only later."""
+    cluster, (worker, other, *rest) = it.cluster, it.rng.sample(it.workers, len(it.workers))
+    lost = cluster.address(worker)
+
+    def attach(*flags: str) -> None:
+        holders, words = [rest[:2], rest[-2:]], ["--min-copies", "2", *flags]
+        it.operator.write("attach", "depots10", holders=holders, flags=words, expected=("P106", [0]))
+
+    with it.fault("retirement", [worker], destroys=[worker], dead=True, force=True):
+        cluster.stop([worker])
+        cluster.replace_disk(worker, None)
+        shutil.rmtree(f"{worker}/backup")
+        cluster.move(worker)
+        it.work_through()
+        with ThreadPoolExecutor() as pool:
+            joining = pool.submit(it.work_through)
+            time.sleep(it.rng.uniform(0, 2))
+            cluster.start(worker)
+        joining.result()
+        attach("--accept-input", cluster.address(worker))
+        with it.killed([other]):
+            attach("--allow-absent-workers")
+        words = ["retire", lost, "--force", *it.longer_patience]
+        has_ended = wait_until(lambda: it.operator.ask(words, errand="new machine", expected=("P69", [0, 1, 2, 3]))[0] == 0, 120)
+        it.claim("P69", "whether a lost machine was retired within two minutes", has_ended, True)
+    it.results.append("depots10")
+
+
+@a_round(1)
 def two_lost_disks(it: Nemesis) -> None:
-    """Files are lost for good, which must never give a wrong row. The operator then starts afresh."""
+    """Stored files are lost for good, which must never give a wrong row, nor fail a join of attached tables. The operator then starts afresh."""
     pair = [it.workers[0], it.rng.choice(it.workers[1:4])]  # They are in two racks.
-    with it.fault("lost files", pair, destroys=pair):
+    it.operator.make(ATTACHED)
+    it.results += [*ATTACHED, "joined10"]
+    join = partial(it.operator.write, "join", "joined10", inputs=ATTACHED, expected=("P37", [0]))
+    with it.fault("lost files", pair, destroys=pair), ThreadPoolExecutor() as pool:
+        joining = pool.submit(join, read=0)
+        time.sleep(it.rng.uniform(0, 1))
         with it.wiped(pair):
-            pass
-        it.read_everything()
+            time.sleep(it.rng.uniform(0.5, 6))
+        joining.result()
+        join(read=0)
+        it.operator.export("joined10", expected=("P28", [0]))
+        it.read_everything(impatient(it))
         with it.resting():
             for table in TABLES:
                 it.operator.ask(["drop", table], table=table)

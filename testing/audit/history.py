@@ -1,6 +1,7 @@
 """A record, read back: its requests, faults and jobs, and the versions that each table can have had."""
 
 import itertools
+import re
 from collections import defaultdict
 from functools import cache
 from math import inf
@@ -10,6 +11,7 @@ from typing import NamedTuple
 from data import LAKE_TABLES, Files, Joined
 
 SUBMITS, READS = ("load", "attach", "join"), ("export", "cat")
+OPERATIONS = ("retire", "replace-coordinator", "init", "recover")
 RECOVERY_SECONDS = 5  # A node counts as troubled for this long after its fault has ended.
 UNASKED = "this run has added nothing"  # In the error of a job that ended before its Delta or Iceberg table had answered.
 UNWITNESSED = "too few workers have recorded"  # In the error of a job whose failure is not yet final.
@@ -43,6 +45,11 @@ def left_its_id_open(request):
     """Whether a run has stalled before its table answered, so that the next command with its id starts another."""
     error = request.reply.get("error") or ""
     return request.error_kind == "table_unasked" or (request.code == 3 and "no progress" in error and UNASKED in error)
+
+
+def stall_timeout(request, default):
+    found = re.search(r"--stall-timeout[ =](\d+)s", " ".join(request.words))
+    return int(found[1]) if found else default
 
 
 def leaps(jump):
@@ -192,9 +199,9 @@ class History:
     def changed_during(self, table, begin, end):
         return any(change.begin < end and change.end > begin for change in self.changes(table))
 
-    def troubled(self, time):
+    def troubled(self, time, recovery=RECOVERY_SECONDS):
         """The nodes that are under a fault, or whose lost data has not yet been made good."""
-        nodes = {node for fault in self.faults if fault.begin <= time <= fault.end + RECOVERY_SECONDS for node in fault.nodes}
+        nodes = {node for fault in self.faults if fault.begin <= time <= fault.end + recovery for node in fault.nodes}
         return nodes | {node for fault in self.faults if fault.begin <= time <= fault.mended for node in fault.destroys}
 
     def troubles(self, begin, end):

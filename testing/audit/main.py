@@ -1,6 +1,7 @@
 """Records a cluster under load and faults, and checks the record. Start it through `run`."""
 
 import argparse
+import fnmatch
 import itertools
 import os
 import random
@@ -21,10 +22,10 @@ from pathlib import Path
 from clients import TABLES, Client, Workload
 from cluster import Cluster, Recorder, shell
 from data import LAKE_TABLES, STORE_TABLES
-from nemesis import NEED_MANY_WORKERS, NEED_S3, ROUNDS, Nemesis, wait_until
+from nemesis import NEED_MANY_WORKERS, NEED_RACKS, NEED_S3, ROUNDS, Nemesis, wait_until
 from store import Store
 
-for module_with_rounds in ["disk_rounds", "mechanisms", "races", "shortages", "spark", "strangers"]:
+for module_with_rounds in ["disk_rounds", "mechanisms", "mixtures", "races", "rollbacks", "shortages"]:
     import_module(module_with_rounds)
 
 IDLE_BYTES_AT_MOST = 16 << 10
@@ -34,6 +35,7 @@ JOBS_REMEMBERED = 9_000  # The promise is for the last 10,000.
 def draw_settings(args):
     seed, small, rng = args.seed, args.small or args.short or args.crowd, random.Random(f"settings {args.seed}")
     workers = range(rng.choice([40] if args.crowd else [5] if args.short else [3, 4, 5] if small else [8, 10]))
+    machines = {f"w{number}": f"machine{number if args.crowd else number % 8}" for number in workers}
     return {
         "seed": seed,
         "s3": args.s3,
@@ -41,13 +43,14 @@ def draw_settings(args):
         "coordinators": [f"c{number}" for number in range(3 if seed % 3 else 5)],
         "spare": "c9",
         "ephemeral": ["e0", "e1", "e2"],
-        "racks": {f"w{number}": f"rack{number % 4}" for number in workers},
-        "machines": {f"w{number}": f"machine{number if args.crowd else number % 8}" for number in workers},
+        "no_racks": args.no_racks,
+        "racks": machines if args.no_racks else {f"w{number}": f"rack{number % 4}" for number in workers},
+        "machines": machines,
         "clients": [f"client{number}" for number in range(3 if small else 6)],
         "keys": rng.choice([["parcel"], ["label"], ["parcel", "zone"]]),
-        "scale": rng.choice([0.1, 0.5] if small else [0.5, 2, 5]),
-        "worker_mbit": rng.choice([4] if args.crowd else [10, 40]),
-        "memory_mib": rng.choice([16, 32, 128]),
+        "scale": rng.choice([0.5] if args.short else [0.1, 0.5] if small else [0.5, 2, 5]),
+        "worker_mbit": rng.choice([4] if args.crowd else [16] if args.short else [10, 40]),
+        "memory_mib": rng.choice([16, 32] if args.short else [16, 32, 128]),
         "scratch_mib": rng.choice([32, 256]),
         "patience": 60 if args.short or args.crowd else 20,
         "settle_seconds": 120 if args.short or args.crowd else 60,
@@ -93,10 +96,17 @@ def look_at_store(operator):
 
 def deal(args, rng):
     """The rounds to play."""
-    rounds = [name for name in args.only if name not in args.skip + NEED_MANY_WORKERS * args.small + NEED_S3 * (not args.s3)]
+    unsuited = sum(args.skip, []) + NEED_MANY_WORKERS * args.small + NEED_RACKS * args.no_racks + NEED_S3 * (not args.s3)
+    rounds = [name for name in sum(args.only, []) if name not in unsuited]
     deadline, counts = time.monotonic() + 60 * args.minutes, [max(ROUNDS[name][1], 1) for name in rounds]
     decks = (name for _ in itertools.count() for name in rng.sample(rounds, counts=counts, k=sum(counts)))
     return rounds if args.short else itertools.takewhile(lambda _: time.monotonic() < deadline, decks)
+
+
+def rounds_like(pattern):
+    if not (names := fnmatch.filter(ROUNDS, pattern)):
+        raise argparse.ArgumentTypeError(f"no round is named like `{pattern}`")
+    return names
 
 
 def garbage(cluster):
@@ -144,10 +154,12 @@ def record(args, out):
         client.join()
 
     if fit:
-        wait_until(lambda: not operator.ask(["status"])[1].get("jobs"), 6 * settings["patience"])
+        wait_until(lambda: not operator.ask(["status"])[1].get("jobs"), 120)
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda job: operator.repeat_if_unknown(job, overdue=True), {meaning["job"] for _, meaning in workload.jobs if meaning["table"] in LAKE_TABLES}))
             list(pool.map(lambda job: operator.ask(["job", job], job=job, last=True), set(workload.job_ids[-JOBS_REMEMBERED:])))
+        nemesis.read_everything()
+        nemesis.lose_coordinators_at_rest()
         nemesis.read_everything()
         for table in own_tables:
             operator.ask(["drop", table], table=table)
@@ -159,6 +171,7 @@ def record(args, out):
         workload.lake.look(table, last=True)
     left = garbage(cluster) if fit else []
     in_store = look_at_store(operator) if s3 and fit else {}
+    nemesis.stop_the_spare()
     cluster.stop(cluster.nodes)
     history.add("end", garbage=left, panics=panics(cluster), changed_inputs=workload.changed_inputs(), **in_store)
 
@@ -169,11 +182,12 @@ def main():
     cli.add_argument("--seed", type=int, default=1)
     cli.add_argument("--minutes", type=float, default=10)
     cli.add_argument("--out", metavar="DIR", help="a new folder for history.jsonl and the nodes' logs [default: a new one in $TMPDIR]")
-    cli.add_argument("--only", nargs="+", choices=ROUNDS, default=[name for name, (_, weight) in ROUNDS.items() if weight], metavar="ROUND", help=f"play only these of: {', '.join(ROUNDS)}")
-    cli.add_argument("--skip", nargs="+", choices=ROUNDS, default=[], metavar="ROUND")
+    cli.add_argument("--only", nargs="+", type=rounds_like, default=[[name for name, (_, weight) in ROUNDS.items() if weight]], metavar="ROUND", help=f"play only these, in which * stands for any text, of: {', '.join(ROUNDS)}")
+    cli.add_argument("--skip", nargs="+", type=rounds_like, default=[], metavar="ROUND")
     cli.add_argument("--small", action="store_true", help="three to five workers, three clients and small tables, without the rounds that need more")
     cli.add_argument("--crowd", action="store_true", help="40 workers on slow links, for the round temporary_replicas")
     cli.add_argument("--short", action="store_true", help="play each round once and in order, on five workers with a stall timeout of 60 s, and never wait that out")
+    cli.add_argument("--no-racks", action="store_true", help="the workers name no racks, so copies go to two machines")
     cli.add_argument("--s3", action="store_true", help="the Delta and Iceberg results and half of the inputs lie in S3, which has faults and rounds of its own")
     cli.add_argument("--check", metavar="HISTORY", help="check this record, and run nothing")
     cli.add_argument("--all", action="store_true", help="show every violation, and not only the first of each kind")

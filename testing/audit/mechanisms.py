@@ -7,12 +7,14 @@ import re
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
+from threading import Event, get_ident
+from typing import Any
 
 from clients import HOWS
 from errands import Errand
+from mixtures import mixture
 from nemesis import Fault, Nemesis, a_round
 
 # The keys of row `i` of `n` scans, and of `m` parcels, and how many scans there are to a parcel.
@@ -30,13 +32,14 @@ PREDICATES = {
     "parcels": ["service <> 'ground'", "NOT (price > 50)", "parcel % 16 = 0"],
 }
 COLUMNS = {"scans": ["scan_note", "scan"], "parcels": ["parcel_note", "price"]}
+LOADED = ["zipf", "nulls", "hot on both sides"]  # The others are attached.
 Story = Callable[[Errand], None]
 
 
 def shaped_joins(
-    it: Errand, shape: str, megabytes: int, files: int = 16, is_loaded: bool = False
+    it: Errand, shape: str, megabytes: int, files: int = 16, is_loaded: bool = False, begin: Callable[[], object] = lambda: None
 ) -> None:
-    """Two joins. The second has predicates, and chooses its columns."""
+    """Two joins, which call `begin` first. One has predicates, and chooses its columns."""
     scan_key, parcel_key, ratio = SHAPES[shape]
     n = megabytes * 18_000
     rows = f"FROM (SELECT range AS i, {n // ratio} AS m FROM range({{}}))".format
@@ -52,8 +55,8 @@ def shaped_joins(
         else:
             it.spread(list((it.folder / name).iterdir()))
             it.ask("P106", "attach", it.table(name), f"{it.name}/{name}", "--min-copies", 2)
-    for is_narrowed in False, True:
-        sides, how = it.rng.sample(list(tables), 2), it.rng.choice(HOWS[: 6 if is_narrowed else 4])
+    for is_narrowed in it.rng.sample([False, True], 2):
+        sides, how = it.rng.sample(list(tables), 2), it.rng.choice(HOWS)
         words, wheres, columns = [*map(it.table, sides), "--on=id", "--how", how], ["true"] * 2, "*"
         if is_narrowed:
             wheres = [it.rng.choice(PREDICATES[side]) for side in sides]
@@ -63,13 +66,9 @@ def shaped_joins(
         left, right = (f"(FROM {side} WHERE {wheres[at]})" for at, side in enumerate(sides))
         truth = it.sql(f"SELECT {columns} FROM {left} l {how} JOIN {right} r USING (id)", **tables)
         words = ["join", *words, "--into", it.table("joined"), "--replace"]
+        words += ["--placement", it.rng.choice(["lazy"] * 6 + ["weighted", "even"] * (files < 100))]
+        begin()
         told = it.ask("P5", *words)
-        if is_loaded:
-            version = it.ask("P186", "describe", it.table("joined"))["version"]
-            too_many = [f"--min-rows={len(truth) + 1}", *it.client.patience]
-            it.client.ask([*words, *too_many], errand=it.name, expected=("P186", [1, 3]))
-            now = it.ask("P186", "describe", it.table("joined"))["version"]
-            it.claim("P186", "the version after a check has failed", now, version)
         found = it.export("P5", it.table("joined"))
         it.claim("P7" if is_narrowed else "P5", f"a join of keys that are {shape}", found, truth)
         it.claim("P1", "the rows in its summary", told["rows"], len(truth))
@@ -116,42 +115,58 @@ def is_hot(first: int, end: int, left_split: int, right_split: int, size: int) -
 
 
 def aim(it: Nemesis, stories: list[Story], role: str, fault: Fault, is_brief: bool) -> None:
-    """Strikes the first node that gets this role: at once until the joins end, or soon and briefly."""
-    logs, victim = Logs(it), None
+    """Strikes a node as it gets this role: at once and until the joins end, or soon and briefly.
+
+    A brief fault that keeps the disk strikes up to three times."""
+    logs, left = Logs(it), 3 if is_brief and fault != it.wiped else 1
     list(logs.news())
-    with ThreadPoolExecutor() as pool, ExitStack() as struck:
+    with ThreadPoolExecutor() as pool:
         errands = pool.submit(it.run_errands, stories)
-        while not errands.done() and not victim:
-            victim = next((roles[role] for roles in list(logs.news()) if role in roles), None)
-            time.sleep(0.005)
-        if victim:
-            it.record.add("reached", mechanisms=[f"a struck {role}"])
-            time.sleep(it.rng.choice([0, it.rng.uniform(0, 3.5)]) * is_brief)
-            struck.enter_context(fault([victim]))
-            if is_brief:
-                time.sleep(it.rng.choice([0, it.rng.uniform(0.5, 6)]))
-                struck.close()
+        while left and not wait([errands], 0.005).done:
+            if victim := next((roles[role] for roles in list(logs.news()) if role in roles), None):
+                it.record.add("reached", mechanisms=[f"a struck {role}"])
+                may_wait = is_brief and role != "receiver"  # So that some replicas have arrived.
+                time.sleep(it.rng.choice([0, it.rng.uniform(0, 3.5)]) * may_wait)
+                with fault([victim]):
+                    wait([errands], it.rng.choice([0, it.rng.uniform(0.5, 6)]) if is_brief else None)
+                left -= 1
+                list(logs.news())
         errands.result()
 
 
-def large_joins(it: Nemesis, *shapes: str) -> list[Story]:
-    """The leader treats popular keys apart only with over 4 MiB for each worker."""
-    shapes = shapes or tuple(it.rng.sample(list(SHAPES), 2))
-    return [partial(shaped_joins, shape=shape, megabytes=6 * len(it.workers)) for shape in shapes]
+def joins(it: Nemesis, shapes: list[str], megabytes: int = 0, **options: Any) -> list[Story]:
+    """By default they have over 4 MiB for each worker, since only then does the leader treat popular keys apart."""
+    size = megabytes or 6 * len(it.workers)
+    return [partial(shaped_joins, shape=shape, megabytes=size, is_loaded=shape in LOADED, **options) for shape in shapes]
+
+
+def under_a_mixture(it: Nemesis, count: int, megabytes: int = 0) -> None:
+    """The faults begin once the inputs of every join are there."""
+
+    def work(it: Nemesis, begin: Callable[[], None]) -> None:
+        ready, all_ready = set(), Event()
+
+        def arrive() -> None:
+            ready.add(get_ident())
+            if len(ready) == count:
+                begin()
+                all_ready.set()
+            all_ready.wait(120)
+
+        it.run_errands(joins(it, it.rng.sample(list(SHAPES), count), megabytes, begin=arrive))
+
+    mixture(it, work=work)
+
+
+@a_round(3)
+def skewed_keys(it: Nemesis) -> None:
+    with it.reconfigured(worker_mbit=48):
+        under_a_mixture(it, 3)
 
 
 @a_round(2)
-def skewed_keys(it: Nemesis) -> None:
-    with it.reconfigured(worker_mbit=48):
-        it.errands(large_joins(it))
-
-
-@a_round(1)
 def predicates(it: Nemesis) -> None:
-    shapes = it.rng.sample(list(SHAPES), 3)
-    it.errands(
-        [partial(shaped_joins, shape=shape, megabytes=2, is_loaded=True) for shape in shapes]
-    )
+    under_a_mixture(it, 3, megabytes=3)
 
 
 @a_round(1)
@@ -160,7 +175,7 @@ def hot_receiver(it: Nemesis) -> None:
         faults: list[Fault] = [it.killed, it.wiped]
         aim(
             it,
-            large_joins(it, "hot", "hot"),
+            joins(it, ["hot", "hot"]),
             "receiver",
             it.rng.choice(faults),
             it.rng.random() < 0.5,
@@ -170,7 +185,7 @@ def hot_receiver(it: Nemesis) -> None:
 @a_round(1)
 def short_scratch(it: Nemesis) -> None:
     with it.reconfigured(worker_mbit=48, scratch_mib=2), ThreadPoolExecutor() as pool:
-        errands, peak = pool.submit(it.errands, large_joins(it)), 0
+        errands, peak = pool.submit(under_a_mixture, it, 3), 0
         while not errands.done():
             peak = max(peak, *(it.cluster.disk(worker).scratch_bytes() for worker in it.workers))
             time.sleep(0.05)
@@ -181,20 +196,20 @@ def short_scratch(it: Nemesis) -> None:
 @a_round(1)
 def scarce_uplinks(it: Nemesis) -> None:
     """Tasks are then joined twice, in two racks, and one rack fails meanwhile."""
-    story = partial(shaped_joins, shape="uniform", megabytes=len(it.workers) * 2)
-    with it.reconfigured(worker_mbit=32), it.cluster.uplinks(0.6), ThreadPoolExecutor() as pool:
-        errands = pool.submit(it.run_errands, [story] * 2)
-        time.sleep(it.rng.uniform(8, 20))
-        with it.any_fault(it.sharing("racks")):
-            it.hold(long=0)
-        errands.result()
+    first = it.rng.choice(["empty_disk", "kill", "cut_from_nodes", "power_loss", "pause"]), "rack"
+
+    def work(it: Nemesis, begin: Callable[[], None]) -> None:
+        it.run_errands(joins(it, ["uniform"] * 2, len(it.workers) * 2, begin=begin))
+
+    with it.reconfigured(worker_mbit=32), it.cluster.uplinks(0.6):
+        mixture(it, first, work)
 
 
 @a_round(0)
 def temporary_replicas(it: Nemesis) -> None:
     """A fifth of the workers crawl, so the files that only they hold are replicated for the join."""
     shape = it.rng.choice(["uniform", "zipf", "nulls"])
-    stories: list[Story] = [partial(shaped_joins, shape=shape, megabytes=12, files=160)] * 2
+    stories = joins(it, [shape] * 2, 12, files=160)
     faults: list[Fault] = [
         it.killed,
         it.paused,
@@ -205,6 +220,7 @@ def temporary_replicas(it: Nemesis) -> None:
     roles = it.rng.sample(["holder", "source", "leader"], 2)
     drawn = [(role, it.rng.choice(faults), it.rng.random() < 0.6) for role in roles]
     for strike in ("holder", it.killed, False), *drawn:
-        with it.resting(), it.slowed(it.rng.sample(it.workers, len(it.workers) // 5), (1, 0.04)):
+        slow, inbound = it.rng.sample(it.workers, len(it.workers) // 5), it.rng.choice([1, 0.04])
+        with it.resting(), it.slowed(slow, (inbound, 0.04)):
             aim(it, stories, *strike)
         it.settle()

@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from clients import TABLES, Client
+from clients import REFRESHED, TABLES, Client
 from cluster import PORT, fingerprint, shell
 from contests import CONTESTS
 from data import LAKE_TABLES, ROWS_AT_MOST, STORE
@@ -32,6 +32,7 @@ Round = Callable[..., None]
 ROUNDS = dict(CONTESTS)
 NEED_MANY_WORKERS = ["one_rack_left", "few_witnesses", "two_retirements", "retirement", "retirement_beside_damage", "retirement_of_a_last_holder", "scarce_uplinks"]
 NEED_S3 = ["store_outage", "store_out_of_reach", "flaky_store", "at_the_stores_commit", "store_errands", "throttled_store", "races_into_delta", "races_into_a_catalog"]
+NEED_RACKS = ["one_rack_left", "scarce_uplinks"]
 OUTAGES, FLAWS = ["down", "throttling", "silent", "lost replies"], ["down", "throttling", "lost replies", "late writes", "slow answers", "short bodies", "conflicts"]
 DAMAGES = ["delete", "truncate", "flip bits"]
 
@@ -53,6 +54,8 @@ class Nemesis:
         self.workers, self.coordinators = self.cluster.workers, self.cluster.coordinators
         self.rng, self.operator, self.leader = random.Random(self.settings["seed"]), Client("operator", workload), None
         self.longer_patience = ["--stall-timeout", f"{self.settings['patience'] * 3 // 2}s"]
+        self.results = []  # Tables of the present round's own, which are read and dropped once the cluster is whole again.
+        self.flipped = set()  # The paths and inodes of stored files in which this round has flipped bits.
 
     @contextmanager
     def fault(self, kind, nodes, destroys=(), **details):
@@ -89,6 +92,8 @@ class Nemesis:
     def reconfigured(self, **changes):
         """Every node restarts with other options, and again in the end."""
         def restart_with(options):
+            if options == self.cluster.options:
+                return
             with self.killed(self.cluster.nodes):
                 self.cluster.options = options
                 for worker in self.workers:
@@ -167,19 +172,19 @@ class Nemesis:
                 self.cluster.make_room(node)
 
     @contextmanager
-    def unmounted(self, nodes, how=None):
+    def unmounted(self, nodes, how=None, restarts=True):
         how = how or self.rng.choice(["while running", "at a restart", "missing at a restart"])
         with self.fault("unmounted input", nodes, how=how):
             for node in nodes:
                 shell("umount", "--lazy", f"{node}/disk/input")
-                if how == "missing at a restart":
+                if how.startswith("missing"):
                     Path(node, "disk/input").rmdir()
-            if how != "while running":
+            if how.endswith("at a restart"):
                 self.restart(nodes)
             yield
             for node in nodes:
                 self.cluster.mount_input(node)
-            self.restart(nodes)
+            self.restart(nodes * restarts)
 
     @contextmanager
     def damaged(self, nodes):
@@ -399,9 +404,10 @@ class Nemesis:
         while time.monotonic() < deadline and not (any(path.suffix == suffix for path in set(self.cluster.files(worker)) - before) if suffix else self.load.confirmed.is_set()):
             time.sleep(0.002)
 
-    def read_everything(self):
+    def read_everything(self, client=None):
+        before = self.record.now(), self.cluster.held()
         with ThreadPoolExecutor(5) as pool:
-            list(pool.map(self.operator.export, TABLES))
+            list(pool.map(lambda table: (client or self.operator).export(table, before), TABLES + self.results))
 
     def attach(self, **options):
         self.operator.write("attach", self.operator.table(*ROWS_AT_MOST, to_change=True), **options)
@@ -416,9 +422,34 @@ class Nemesis:
             back = [node["address"] for node in status.get("workers", []) if node["state"] == "up"] + [node["address"] for node in status.get("coordinators", []) if node["voting"]]
             away = [node for node in self.cluster.nodes if self.cluster.address(node) not in back]
             short = [table["name"] for table in listing.get("tables", []) if table["files_short"] or table["files_unavailable"]]
-            good = 0 if away or short or "tables" not in listing else good + 1
-        self.record.add("settled", away=away, short=short)
+            strangers = sorted({node["address"] for node in status.get("workers", []) if node["state"] == "up"} - set(map(self.cluster.address, self.workers + self.cluster.ephemeral)))
+            good = 0 if away or short or strangers or "tables" not in listing else good + 1
+        self.record.add("settled", away=away, short=short, strangers=strangers)
         return away, short
+
+    def await_orphans(self):
+        """A join ends though its client has gone."""
+        for job in [self.load.orphans.pop() for _ in range(len(self.load.orphans))]:
+            has_ended = wait_until(lambda: (answer := self.operator.ask(["job", job], job=job))[0] in (0, 2) and answer[1].get("state") != "running", 120)
+            self.claim("P39", f"whether {job} ended within two minutes of the faults", has_ended, True)
+
+    def await_manifests(self, older):
+        def has_manifest(version):
+            return version in older or any((self.cluster.data(worker) / "store" / version / "manifest.json").exists() for worker in self.workers)
+
+        all_have_one = wait_until(lambda: all(has_manifest(table["version"]) for table in self.listed().values()), self.settings["settle_seconds"])
+        self.claim("P76", "whether each new table has a manifest on some worker", all_have_one, True)
+
+    def scrub_flipped_files(self):
+        """The cluster rightly calls itself whole until it has read them."""
+        def is_there(path, inode):
+            with suppress(OSError):
+                return path.stat().st_ino == inode
+
+        if self.flipped:
+            self.operator.ask(["scrub"])
+            wait_until(lambda: not any(is_there(*file) for file in self.flipped), 120)
+            self.flipped.clear()
 
     def play(self, name):
         """Returns whether the cluster is fit for another round."""
@@ -429,11 +460,18 @@ class Nemesis:
         older = {table["version"] for table in self.listed().values()}
         with self.flawed_store() if self.cluster.store and name not in NEED_S3 and self.rng.random() < 0.4 else ExitStack():
             ROUNDS[name][0](self)
+        self.await_orphans()
+        self.scrub_flipped_files()
         away, short = self.settle()
-        has_manifest = lambda version: version in older or any((self.cluster.data(worker) / "store" / version / "manifest.json").exists() for worker in self.workers)
-        all_have_one = lambda: all(has_manifest(table["version"]) for table in self.listed().values())
-        self.claim("P76", "whether each new table has a manifest on some worker", wait_until(all_have_one, self.settings["settle_seconds"]), True)
-        self.read_everything()
+        self.await_manifests(older)
+        if away or short or not self.settings["short"]:
+            self.read_everything()
+        if not away and not short:
+            with self.killed(self.sharing("racks")):
+                self.read_everything()
+            away, short = self.settle()
+        while self.results:
+            self.operator.ask(["drop", table := self.results.pop()], table=table)
         for table in LAKE_TABLES:
             self.load.lake.look(table)
         if short and not away:
@@ -491,7 +529,7 @@ class Nemesis:
         """One worker's attached files give way to changed copies with the same sizes and times, until they are put back."""
         (worker,) = self.some(self.workers, 1)
         folders = {folder for latest in list(self.load.attached.values()) for folder in list(latest)}
-        copies = {copy: original for copy, original in list(self.load.placed.items()) if copy.parts[0] == worker and copy.parts[2] in folders}
+        copies = {copy: original for copy, original in list(self.load.placed.items()) if original and copy.parts[0] == worker and copy.parts[2] in folders}
         with self.fault(kind, [worker]):
             for copy, original in copies.items():
                 shutil.copy2(original, "changed")
@@ -630,6 +668,7 @@ class Nemesis:
         disks = self.rng.choice([[None], ["backup"], [None, "backup"]])
         with ExitStack() as resting:
             with self.fault("old coordinators", self.coordinators, self.coordinators, lost=True):
+                self.stop_the_spare()
                 self.cluster.stop(self.coordinators)
                 meanwhile()
                 self.restart(self.rng.choice([[], self.some(self.workers, 4)]))
@@ -643,10 +682,31 @@ class Nemesis:
             self.load.jobs.clear()
             self.operator.write("load", self.operator.table(*ROWS_AT_MOST, to_change=True))
 
-    def recover(self):
+    def lose_coordinators_at_rest(self):
+        """Ends a run, whose faults the manifests and the records of drops have met. The same versions must come back."""
+        def garbage():
+            return sorted({path.name for worker in self.workers for path in self.cluster.data(worker).glob("store/*")} - set(before.values()))
+
+        versions = lambda: {name: table["version"] for name, table in self.listed().items()}
+        self.operator.ask(["drop", REFRESHED], table=REFRESHED)  # It has files beside those of its version.
+        self.operator.write("load", "depots0")  # Only a commit makes the backups old.
+        before, disk = versions(), self.rng.choice([None, "backup"])
+        wait_until(lambda: not garbage(), 120)
+        self.claim("P36", "the stored versions that are no table's", garbage(), [])
+        self.stop_the_spare()
+        with self.fault("old coordinators", self.coordinators, self.coordinators, lost=True):
+            self.cluster.stop(self.coordinators)
+            for name in self.coordinators:
+                self.cluster.replace_disk(name, disk)
+            self.cluster.start(*self.coordinators)
+            self.recover(mishaps=[None])
+        self.claim("P99", "the versions after a recovery", versions(), before)
+        self.settle()
+
+    def recover(self, mishaps=(None, "absent worker", "struck")):
         """The command may first miss a worker, or be struck. Afterwards the operator deletes what it lists as files of no table."""
         ask = lambda *flags, **meaning: self.operator.ask(["recover", *flags, *self.operator.patience], **meaning)
-        report, mishap = ask("--dry-run", expected=("P99", [0]))[1], self.rng.choice([None, "absent worker", "struck"])
+        report, mishap = ask("--dry-run", expected=("P99", [0]))[1], self.rng.choice(mishaps)
         if mishap == "absent worker":
             with self.killed(self.some(self.workers, 1)):
                 ask(expected=("P101", [3]))
@@ -790,7 +850,7 @@ class Nemesis:
         return self.rng.choice([self.killed, self.paused, self.cut])(nodes)
 
     def retire(self, worker, force=False, dead=False, meanwhile=None):
-        """Retires a worker, or calls that off. One that is retired loses its disk at once, and enrols again as a new one."""
+        """Retires a worker and returns True, or calls that off. One that is retired loses its disk at once, and enrols again as a new one."""
         def ask(*flags, **meaning):
             look = lambda _: {"left_with": {file: [other for other in holders if other != worker] for file, holders in self.cluster.holders(held).items()}}
             return self.operator.ask(["retire", self.cluster.address(worker), *flags, *self.longer_patience], look, worker=worker, **meaning)[0]
@@ -830,6 +890,7 @@ class Nemesis:
             shutil.rmtree(f"{worker}/backup")
             self.read_everything()
             self.cluster.start(worker)
+        return True
 
     @a_round(3)
     def retirement(self):
@@ -877,40 +938,67 @@ class Nemesis:
             self.retire(worker)
         self.operator.ask(["drop", "depots10"], table="depots10")
 
-    @a_round(3)
-    def replacement(self):
-        """A coordinator's seat goes to the spare, while the old one may be out, and another may be struck. Then the old one may haunt the rest."""
+    def stop_the_spare(self):
+        """A coordinator that was replaced may still be running."""
+        self.cluster.stop([self.cluster.spare] * (self.cluster.spare in self.cluster.processes))
+        self.cluster.peers.clear()
+
+    def replace(self, old, outage, meanwhile=None, is_interrupted=False):
+        """Gives a coordinator's seat to the spare, and returns the exit code. The old one is out meanwhile, and then runs on with its disk.
+
+        `meanwhile` is given the new seats, while the command runs. If it `is_interrupted`, a first command is killed midway.
+        """
+        self.stop_the_spare()
+        shutil.rmtree(f"{self.cluster.spare}/backup", ignore_errors=True)
         before, new = list(self.coordinators), self.cluster.spare
-        old = self.rng.choice([self.leader or before[0], self.rng.choice(before)])
         after = [new if name == old else name for name in before]
 
         def ask(**meaning):
             return self.operator.ask(["replace-coordinator", self.cluster.address(old), self.cluster.address(new), *self.longer_patience], old=old, new=new, **meaning)[0]
 
-        for name in before:
+        for name in before if meanwhile else []:
             self.cluster.back_up(name, "backup")
         self.cluster.peers |= {old: before, new: after}
-        with self.fault("replacement", [old], new=new), self.interruption([old]) if self.rng.random() < 0.6 else ExitStack():
+        with self.fault("replacement", [old], new=new), outage([old]) if outage else ExitStack():
             self.cluster.replace_disk(new, None)
             self.cluster.start(new)
+            if is_interrupted:
+                ask(meanwhile=self.killer(self.rng.uniform(0, 1.5)))
             with ThreadPoolExecutor() as pool:
-                first = pool.submit(ask)
-                if self.rng.random() < 0.6:
-                    time.sleep(self.rng.uniform(0, 1))
-                    struck = self.rng.choice(after)
-                    with self.interruption([struck]):
-                        time.sleep(self.rng.uniform(0, 4))
+                first = pool.submit(ask, expected=None if meanwhile else ("P71", [0]))
+                meanwhile and meanwhile(after)
             code = first.result()
         if code != 0:
             time.sleep(6)
             code = ask(last=True)
         if code == 0:
             self.cluster.reseat(old)
+        return code
+
+    def killer(self, seconds):
+        """A client's `meanwhile`, which kills it if it still runs after so long."""
+        def kill(line, process):
+            time.sleep(seconds)
+            if process.returncode is None:
+                with self.fault("kill a client", [], ask=line):
+                    process.kill()
+
+        return kill
+
+    @a_round(3)
+    def replacement(self):
+        """A coordinator's seat goes to the spare, while the old one may be out, and another may be struck. Then the old one may haunt the rest."""
+        def strike(after):
             if self.rng.random() < 0.6:
-                self.haunt(old, before)
-        self.cluster.stop([self.cluster.spare])
-        shutil.rmtree(f"{self.cluster.spare}/backup", ignore_errors=True)
-        self.cluster.peers.clear()
+                time.sleep(self.rng.uniform(0, 1))
+                with self.interruption([self.rng.choice(after)]):
+                    time.sleep(self.rng.uniform(0, 4))
+
+        before = list(self.coordinators)
+        old = self.rng.choice([self.leader or before[0], self.rng.choice(before)])
+        if self.replace(old, self.rng.random() < 0.6 and self.interruption, strike) == 0 and self.rng.random() < 0.6:
+            self.haunt(old, before)
+        self.stop_the_spare()
 
     def haunt(self, old, before):
         """The replaced coordinator is cut off with enough others, on disks from before, to make a majority of the old seats."""
@@ -935,23 +1023,6 @@ class Nemesis:
         nodes = self.rng.choice([self.cluster.nodes, self.coordinators, self.workers, self.some(self.cluster.nodes, 9)])
         with self.rng.choice([self.killed, self.paused])(nodes):
             self.hold(long=0.5)
-
-    @a_round(1)
-    def drains(self):
-        for nodes in self.some(self.workers, 2), self.minority(), self.cluster.nodes:
-            with self.drained(nodes):
-                time.sleep(self.rng.uniform(0, 2))
-            self.settle()
-
-    @a_round(1)
-    def leader_out_of_reach(self):
-        with self.cut([self.leader or self.coordinators[0]], "in two", only_from=self.rng.choice([self.workers, self.cluster.clients])):
-            self.hold(long=0)
-
-    @a_round(1)
-    def far_clocks(self):
-        with self.shifted([*self.some(self.workers, 1), *self.minority()], [86_400, 400 * 86_400]):
-            self.work_through()
 
     @a_round(1)
     def slow_links(self):

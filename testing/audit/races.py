@@ -10,17 +10,21 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from clients import HOWS
 from deltalake import write_deltalake
-from deltalake.exceptions import DeltaError
+from deltalake.exceptions import DeltaError, SchemaMismatchError
 from errands import Errand
+from history import UNCHECKED, UNWITNESSED
 from nemesis import Nemesis, a_round, wait_until
 from places import an_input
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import CommitFailedException, ValidationException
-from store import FOR_DELTA, url
+from store import CATALOG, FOR_DELTA, FOR_ICEBERG, url
 
 MISHAPS = ["kill the leader", "cancel", "another writer", "pause the leader", "wipe the leader"]
-MISHAPS += ["kill workers", "pause workers", "down", "throttling"]
+MISHAPS += ["kill workers", "pause workers", "down", "throttling", "some throttling"]
+# The other writer may lose the race, or find other columns. It has then written nothing.
+LOST_RACES = DeltaError, SchemaMismatchError, CommitFailedException, ValidationException, ValueError
+MISFITS = ["--overwrite-schema", "not in the table", "no column"]
 COMMIT = r"^(PUT \S+/{0}/_delta_log/\d+\.json|POST /catalog/\S+/{0})\?"
 # How the store treats the first request that fits the pattern.
 GATES = {
@@ -29,6 +33,8 @@ GATES = {
     "inspection": ("held commit", r"^GET \S+\?\S*{0}/lazyjoin-"),
     "upload": ("held commit", r"^(PUT|POST) \S+/{0}/\S*lazyjoin-\S+(parquet|pack)"),
 }
+
+Play = tuple[str, list[str]]
 
 
 @dataclass
@@ -39,14 +45,17 @@ class Join:
     code: int | None = None
     outcome: dict[str, Any] = field(default_factory=dict)
     cancel_code: int | None = None
+    was_stopped: bool = False  # By a cancel, before it had asked its table.
     first_unseen: int | None = None  # This version and the later ones came after the job began.
 
 
 class Race:
-    def __init__(self, nemesis: Nemesis, it: Errand, kind: str) -> None:
+    def __init__(self, nemesis: Nemesis, it: Errand, kind: str, is_partitioned: bool) -> None:
         self.nemesis, self.it, self.lake = nemesis, it, it.load.lake
         self.table, self.is_delta = f"{kind}_{it.name}", kind == "delta"
-        self.partition_by = it.rng.choice([[], ["day"]])
+        self.partition_by = ["day"] * is_partitioned
+        # An anti join has other columns, which only the replacement of a Delta table can give it.
+        self.changes_columns = self.is_delta and not is_partitioned
         inputs = [an_input(it, "scans", it.scans), an_input(it, "parcels", it.parcels)]
         into = url(self.table) if self.is_delta else f"iceberg:lake.db.{self.table}"
         self.words = ["join", *inputs, "--on=id", "--into", into, "--stall-timeout=90s"]
@@ -65,36 +74,48 @@ class Race:
     def join(self, name: str, how: str) -> None:
         join = self.joins[name]
         flags = ["--how", how, "--job-id", name, "--append" if join.appends else "--replace"]
-        join.code = self.ask([0, 1, 3], *self.words, *flags)[0]
+        join.code = self.ask([0, 1, 2, 3], *self.words, *flags)[0]
 
         def has_ended() -> bool:
-            code, join.outcome = self.ask([0, 1, 3], "job", name)
-            return bool(code == 0 and join.outcome["state"] != "running")
+            code, join.outcome = self.ask([0, 1, 2, 3], "job", name)
+            is_open = any(it in join.outcome.get("error", "") for it in (UNWITNESSED, UNCHECKED))
+            return bool(code == 0 and join.outcome["state"] != "running" and not is_open)
 
         wait_until(has_ended, 240)
+        ending = join.outcome.get("state"), join.outcome.get("error_kind")
+        if ending == ("unknown", "cancelled"):
+            join.was_stopped = True
+            self.ask([0, 1, 2, 3], *self.words, *flags)
+            wait_until(has_ended, 240)
 
     def cancel(self, name: str) -> None:
         self.joins[name].cancel_code = self.ask([0, 1, 2, 3], "cancel", name)[0]
 
     def write_as_another(self) -> None:
+        """A table that it creates has other columns than any join's result."""
         mode = self.it.rng.choice(["append", "overwrite"])
-        with suppress(DeltaError, CommitFailedException, ValidationException):  # It lost the race.
+        rows = self.it.parcels[:10] if self.history()[:1] in ([], [None]) else self.theirs
+        with suppress(*LOST_RACES):
             if self.is_delta:
-                options = {"partition_by": self.partition_by or None, "storage_options": FOR_DELTA}
-                write_deltalake(url(self.table), self.theirs, mode=mode, **options)
+                columns = self.partition_by if rows is self.theirs else None
+                options = {"partition_by": columns or None, "storage_options": FOR_DELTA}
+                write_deltalake(url(self.table), rows, mode=mode, **options)
             elif table := self.lake.iceberg(self.table):
-                getattr(table, mode)(self.theirs)
+                getattr(table, mode)(rows)
             else:
-                return
+                catalog = RestCatalog("lake", uri=CATALOG, **FOR_ICEBERG)
+                with catalog.create_table_transaction(f"db.{self.table}", rows.schema) as created:
+                    created.append(rows)
             self.other_writes += 1
 
     def play(self, gate: str, mishaps: list[str]) -> None:
         it, nemesis, before = self.it, self.nemesis, self.history()
         leader = [nemesis.find_leader() or nemesis.coordinators[0]]
-        hows = {f"{it.name}-{next(it.load.numbers)}": it.rng.choice(HOWS[:4]) for _ in range(2)}
+        kinds = ["inner", "left", "full", "anti" if self.changes_columns else "right"]
+        hows = {f"{it.name}-{next(it.load.numbers)}": it.rng.choice(kinds) for _ in range(2)}
         for name, how in hows.items():
             truth = it.sql(f"FROM scans {how} JOIN parcels USING (id)")
-            self.joins[name] = Join(name, it.rng.random() < 0.5, truth)
+            self.joins[name] = Join(name, it.rng.random() < 0.5 and not self.changes_columns, truth)
         workers = nemesis.some(nemesis.workers, len(nemesis.workers))
         faults = {
             "kill the leader": nemesis.killed(leader),
@@ -102,10 +123,12 @@ class Race:
             "wipe the leader": nemesis.wiped(leader),
             "kill workers": nemesis.killed(workers),
             "pause workers": nemesis.paused(workers),
+            "some throttling": nemesis.in_store("throttling", share=0.3),
         }
         with ThreadPoolExecutor() as pool, ExitStack() as struck:
             mode, pattern = GATES[gate]
-            with nemesis.in_store(mode, pattern=pattern.format(self.table)) as line:
+            with ExitStack() as held:
+                line = held.enter_context(nemesis.in_store(mode, pattern=pattern.format(self.table)))
                 runs = [pool.submit(self.join, *each) for each in hows.items()]
                 caller = partial(it.cluster.store.order, "caller", label=line)
                 while not caller() and not all(run.done() for run in runs):
@@ -116,6 +139,10 @@ class Race:
                 }
                 for name in [name for name in hows if phases[name] not in (None, "waiting")]:
                     self.joins[name].first_unseen = len(self.history())
+                # What follows an inspection takes milliseconds, so a fault may as well come just after it.
+                if gate == "inspection" and it.rng.random() < 0.5:
+                    held.close()
+                    time.sleep(it.rng.uniform(0, 0.03))
                 # Two mishaps with one last word would strike the same nodes.
                 for mishap in {name.split()[-1]: name for name in reversed(mishaps)}.values():
                     if mishap == "cancel":
@@ -132,12 +159,13 @@ class Race:
         nemesis.settle()
 
     def judge_rows(self) -> None:
-        before = self.theirs[:0]
+        before = None
         for number, job, read in self.lake.versions(self.table):
             found = read()
             if join := self.joins.get(job()):
-                kept = before if join.appends else before[:0]
-                truth = self.it.sql("FROM new UNION ALL FROM kept", new=join.truth, kept=kept)
+                truth = join.truth
+                if join.appends and before is not None:
+                    truth = self.it.sql("FROM new UNION ALL FROM kept", new=truth, kept=before)
                 self.it.claim("P68", f"version {number} of {self.table}", found, truth)
             before = found
 
@@ -157,17 +185,20 @@ class Race:
                 history[join.first_unseen : own[0]] if own and join.first_unseen is not None else []
             )
             may_lose = self.other_writes or (rival.appends and rival.name in history)
-            may_lose = history[:1] == [None] if join.appends else may_lose
+            is_foreign = history[:1] == [None]
+            may_lose = is_foreign if join.appends else may_lose
+            is_refused = is_foreign and any(it in outcome.get("error", "") for it in MISFITS)
             lost_fairly = may_lose and outcome.get("error_kind") == "forestalled"
             rules = {
                 "it is in the log once, exactly if it committed": len(own) == committed,
                 "it names its version": told == [numbers[at] for at in own],
-                "its client was told the same": join.code in (3, 0 if committed else 1),
+                "its client was told the same": join.code in (3, 0 if committed else 1) or (join.code == 2 and is_refused),
                 "it spares rows that came meanwhile": join.appends or set(unseen) <= replacements,
                 "it knows its own write": "an earlier run" not in str(outcome.get("warnings")),
                 "a cancel that was accepted holds": not (committed and join.cancel_code == 0),
                 "it is cancelled only if asked": not cancelled or join.cancel_code is not None,
-                "it fails only for a reason": committed or cancelled or lost_fairly,
+                "it fails only for a reason": committed or cancelled or lost_fairly or is_refused,
+                "a repeat does not undo its cancel": cancelled or not join.was_stopped,
             }
             broken = [rule for rule, holds in rules.items() if not holds]
             self.it.claim(
@@ -175,22 +206,32 @@ class Race:
             )
 
 
-def races(nemesis: Nemesis, kind: str, it: Errand) -> None:
-    race, rng = Race(nemesis, it, kind), it.rng
-    plays = [("answer", ["kill the leader"]), ("commit", ["cancel"])]
-    plays += [(gate, rng.sample(MISHAPS, rng.randint(1, 3))) for gate in GATES]
-    for gate, mishaps in rng.sample(plays, len(plays)):
+def race_into_one_table(
+    nemesis: Nemesis, kind: str, is_partitioned: bool, plays: list[Play], it: Errand
+) -> None:
+    race = Race(nemesis, it, kind, is_partitioned)
+    for gate, mishaps in plays:
         race.play(gate, mishaps)
     race.judge_jobs()
     race.judge_rows()
     it.cluster.store.delete(f"{race.table}/")
 
 
+def races(nemesis: Nemesis, kind: str) -> None:
+    """Two tables meet four races each. Each gate is met twice."""
+    rng = nemesis.rng
+    plays: list[Play] = [("answer", ["kill the leader"]), ("commit", ["cancel"])]
+    plays += [(gate, rng.sample(MISHAPS, rng.randint(1, 3))) for gate in [*GATES, "inspection", "upload"]]
+    rng.shuffle(plays)
+    for is_partitioned, own in (False, plays[:4]), (True, plays[4:]):
+        nemesis.run_errands([partial(race_into_one_table, nemesis, kind, is_partitioned, own)])
+
+
 @a_round(2)
 def races_into_delta(nemesis: Nemesis) -> None:
-    nemesis.run_errands([partial(races, nemesis, "delta")])
+    races(nemesis, "delta")
 
 
 @a_round(2)
 def races_into_a_catalog(nemesis: Nemesis) -> None:
-    nemesis.run_errands([partial(races, nemesis, "catalog")])
+    races(nemesis, "catalog")

@@ -9,7 +9,7 @@ import re
 from check import check
 from contest_stories import CONTEST_STORIES, excuse_stories
 from data import Files, Joined, Oracle
-from history import History
+from history import UNCONFIRMED, History
 
 SETTINGS = {"seed": 1, "coordinators": ["c0", "c1", "c2"], "spare": "c9", "hang_seconds": 240, "racks": {f"w{n}": f"rack{n % 4}" for n in range(9)}, "keys": ["parcel"], "scale": 0.5, "memory_mib": 16, "patience": 20, "settle_seconds": 60}
 SETTINGS["machines"] = {f"w{n}": f"machine{n % 8}" for n in range(9)}
@@ -62,8 +62,8 @@ class Story:
         written = self.wait(1).time
         return self.wait(200).add("end", leftovers={"delta0/lazyjoin-1/0.parquet": [written, "w0"]})
 
-    def read(self, content, command="export", table="joined0", copies=(("w0", "w1"),), changed=None, **options):
-        seen = content and {"found": ORACLE.digest(content) | (changed or {})} | ({"folder": True, "fingerprints": [table], "copies": copies, "counted": self.time + 1} if command == "export" else {})
+    def read(self, content, command="export", table="joined0", copies=(("w0", "w1"),), changed=None, before=None, **options):
+        seen = content and {"found": ORACLE.digest(content) | (changed or {})} | ({"folder": True, "fingerprints": [table], "copies": copies, "counted": self.time + 1, "searched": self.time + 0.05, "copies_before": before} if command == "export" else {})
         return self.ask(command, {"state": "read"}, table=table, seen=seen, **options)
 
     def job(self, job, state, **options):
@@ -72,9 +72,9 @@ class Story:
     def drop(self, **options):
         return self.ask("drop", {"state": "dropped"}, table="joined0", **options)
 
-    def tables(self, **contents):
+    def tables(self, version=None, **contents):
         contents = {"scans0": SCANS, "parcels0": PARCELS, "joined0": RESULT} | contents
-        return self.ask("tables", {"tables": [{"name": name, "rows": ORACLE.digest(content)["rows"]} for name, content in contents.items() if content]})
+        return self.ask("tables", {"tables": [{"name": name, "rows": ORACLE.digest(content)["rows"], **({"version": version} if version and name == "joined0" else {})} for name, content in contents.items() if content]})
 
     def retire(self, worker, left_with=("w1", "w2"), **options):
         self.fault(worker, kind="retirement", seconds=2, force=options.get("force"))
@@ -133,9 +133,9 @@ class Story:
         self.add("fault", kind=kind, nodes=list(nodes), destroys=nodes if kind in ("wipe", "unnoticed damage", "rewritten files") else [], **details)
         return self.add("healed", fault=len(self.lines), time=self.time + seconds)
 
-    def settled(self, away=(), short=()):
+    def settled(self, away=(), short=(), strangers=()):
         self.time += 50
-        return self.add("settled", away=away, short=short)
+        return self.add("settled", away=away, short=short, strangers=strangers)
 
 
 URGENT = {"words": ["join", "--priority", "high"]}
@@ -171,7 +171,7 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P19 an export is told that there is no such table": lambda s: s.read(None, code=2, error="no_such_table"),
     "P19 a dropped table is listed": lambda s: s.drop().tables(),
     "P19 a drop that failed took effect": lambda s: s.fault("c0", "c1").drop(**STUCK).tables(joined0=None),
-    "a drop whose outcome was unknown took effect": lambda s: s.fault("c0").drop(**UNKNOWN).tables().tables(joined0=None),
+    "a drop whose outcome was unknown took effect": lambda s: s.fault("c0", "c1").drop(**UNKNOWN).tables().tables(joined0=None),
     "P19 two drops of one table succeed": lambda s: s.drop().drop(),
     "P19 during one load, the new version is seen and then the old": lambda s: s.tables(scans0=NEW_SCANS).tables().load("m", NEW_SCANS, ago=2.05),
     "during one load, the old version is seen and then the new": lambda s: s.tables().tables(scans0=NEW_SCANS).load("m", NEW_SCANS, ago=2.05),
@@ -192,7 +192,7 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P21 a job with no log to write is unknown, and then committed": lambda s: s.lose_track().job("k", "unknown").join("k", RESULT),
     "P22 a repeat gives another result": lambda s: s.join("j", RESULT, rows=5),
     "P22 a repeat is refused": lambda s: s.join("j", RESULT, code=2, error="job_name_taken"),
-    "a repeat is refused once its table is gone": lambda s: s.drop().join("j", RESULT, code=2, error="table_gone"),
+    "a repeat is refused once its table is gone": lambda s: s.drop().join("j", RESULT, **OUTDATED),
     "a refusal is the first word of a commit whose table is gone": lambda s: s.lose_track().drop().join("k", RESULT, **OUTDATED).job("k", "committed"),
     "P22 such a refusal comes though the table was never changed": lambda s: s.lose_track().join("k", RESULT, **OUTDATED).job("k", "committed"),
     "P22 such a refusal comes though the drop was before the commit": lambda s: s.lose_track().drop().tables(joined0=None).tables().join("k", RESULT, **OUTDATED).job("k", "committed"),
@@ -226,7 +226,7 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P42 a node panics and runs on": lambda s: s.add("end", panics=["w0.log: panicked at"]),
     "P39 a join takes minutes with no fault": lambda s: s.join("k", RESULT, seconds=91),
     "P39 a doomed join fails late": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, words=["join", "--stall-timeout", "20s"], **STUCK | {"seconds": 51}),
-    "a client waits for an outcome to be confirmed": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, cause=UNCONFIRMED, **UNKNOWN | {"seconds": 61}),
+    "a client waits for an outcome to be confirmed": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, cause=f"10.0.0.1 {UNCONFIRMED}", **UNKNOWN | {"seconds": 61}),
     "P39 a client waits twice for a quorum": lambda s: s.fault("c0", "c1", seconds=99).join("k", RESULT, **UNKNOWN | {"seconds": 61}),
     "P40 a doomed join names nothing": lambda s: s.fault("w0", "w1").join("k", RESULT, cause="", **STUCK),
     "P36 garbage stays": lambda s: s.add("end", garbage=["0.parquet"]),
@@ -235,6 +235,33 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "an attach is refused while a worker is away": lambda s: s.fault("w7").attach("b", **STUCK),
     "P38 joins wait for a dead worker": lambda s: s.fault("w7").join("k", RESULT, seconds=45),
     "P38 one join of two waits for a dead worker": lambda s: s.fault("w7").load("m", SCANS).join("k", RESULT, seconds=45),
+    "P37 a join fails for a brief lack": lambda s: s.wait(1).fault("w0", "w1", seconds=4).join("k", RESULT, **STUCK),
+    "a join fails for a lack of over a quarter of its stall timeout": lambda s: s.wait(1).fault("w0", "w1", seconds=6).join("k", RESULT, **STUCK),
+    "P37 a join exits with 2 while too much is out": lambda s: s.fault("w0", "w1").join("k", RESULT, **STUCK | {"code": 2}),
+    "P37 a join exits with 3 beside a quorum": lambda s: s.fault("w0", "w1").join("k", RESULT, **UNKNOWN),
+    "P37 a repeat fails for no reason": lambda s: s.join("k", RESULT, code=-9).kill_the_client().join("k", RESULT, **STUCK),
+    "P37 a read fails for a brief lack": lambda s: s.wait(1).fault("w0", "w1", seconds=4).read(None, **STUCK),
+    "P37 a drop is left unknown by one coordinator": lambda s: s.fault("c0").drop(**UNKNOWN),
+    "P37 a status fails for lack of workers": lambda s: s.fault("w0", "w1").ask("status", None, **STUCK),
+    "a status fails for lack of workers after the quorum has restarted": lambda s: s.fault("w0", "w1").fault("c0", "c1", seconds=1).wait(9).ask("status", None, **STUCK),
+    "P40 a failure of another kind names nothing": lambda s: s.fault("w0", "w1").join("k", RESULT, cause="", **STUCK | {"error": "io"}),
+    "P39 a status takes over a minute": lambda s: s.ask("status", {"leader": "c0", "workers": []}, seconds=61),
+    "P39 a read waits twice on full disks": lambda s: s.fault(*SETTINGS["racks"], kind="full disk", seconds=199).read(None, **STUCK | {"seconds": 65}),
+    "P43 an attach gives up early": lambda s: s.fault("w0", "w1").attach("b", **STUCK | {"seconds": 19.5}),
+    "P21 a job is cancelled unasked": lambda s: s.lose_track().job("k", "cancelled"),
+    "P21 a job runs on after its cancel": lambda s: s.lose_track().ask("cancel", {"state": "running"}, job="k"),
+    "P24 a job runs after exit code 1": lambda s: s.fault("w0", "w1").join("k", RESULT, **STUCK).job("k", "running"),
+    "P24 a repeat commits after exit code 1": lambda s: s.fault("w0", "w1").join("k", RESULT, **STUCK).wait(30).join("k", RESULT),
+    "P16 a table that nobody made is listed": lambda s: s.tables(nobodys=SCANS),
+    "P19 a table has another version for no reason": lambda s: s.tables("a").tables("b"),
+    "a replacement has another version": lambda s: s.tables("a").join("k", RESULT).tables("b"),
+    "P19 a replaced version with as many rows returns": lambda s: s.tables("a").tables("b").tables("a").join("k", RESULT, ago=2.05),
+    "P27 a read has repaired a file that had one copy": lambda s: s.read(RESULT, before=[["w0"]]),
+    "P41 a worker that does not run is up": lambda s: s.settled(strangers=["10.0.0.9"]),
+    "P42 a node ends as its disk fills up": lambda s: s.fault("w0", kind="full disk").wait(5).add("exit", node="w0", code=1, peak_kib=0, age=60),
+    "P42 a node panics and runs on": lambda s: s.add("end", panics=["w0.log: panicked at"]),
+    "P46 a young node that was up dies of SIGTERM": lambda s: s.settled().wait(1).add("exit", node="w0", code=-15, peak_kib=0, sent="SIGTERM", age=3, seconds=0),
+    "P54 a new coordinator is not listed": lambda s: s.replace("c2", "c9").status("c0", "c1"),
     "P39 a join hangs": lambda s: s.join("k", RESULT, code=None, seconds=240),
     "P39 a failure has no error": lambda s: s.fault("c0", "c1").ask("status", {"state": "failed"}, code=1),
     "P39 a job never ends": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running", last=True),
@@ -257,7 +284,7 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "an attached table is lost by a forced retirement": lambda s: s.retire("w0").retire("w1", ["w2", "w3"], force=True).settled(short=["parcels0"]),
     "P30 an attached table is lost by two retirements": lambda s: s.retire("w0").retire("w1", ["w2", "w3"]).settled(short=["parcels0"]),
     "P54 a replaced coordinator votes": lambda s: s.replace("c2", "c9").status("c0", "c2"),
-    "a replaced coordinator takes a seat again": lambda s: s.replace("c2", "c9").status("c0", "c9").replace("c1", "c2").status("c0", "c2"),
+    "a replaced coordinator takes a seat again": lambda s: s.replace("c2", "c9").status("c0", "c9").replace("c1", "c2").status("c0", "c2", "c9"),
     "P54 a replaced majority confirms a drop": lambda s: s.replace("c2", "c9").fault("c1", "client0").drop(haunted=True),
     "P69 a retirement is refused for no reason": lambda s: s.retire("w0", code=2, error="cannot_retire"),
     "a retirement is refused for the last listed holder": lambda s: s.retire("w0").wait(10).retire("w1", code=2, error="cannot_retire"),

@@ -5,13 +5,13 @@ import random
 import resource
 import socket
 import subprocess
-import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from threading import Event
 
 from cluster import PORT, enter_network, shell
-from nemesis import Nemesis, a_round
+from nemesis import Nemesis
 
 IDLE_IN_ALL = min(12_000, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 2)
 # Huge lengths: plain prefixes in either byte order, a varint, a TLS record and a TLS handshake.
@@ -36,40 +36,35 @@ def pester(host: str, how: str, idle_at_most: int, over: Event) -> int:
     return made
 
 
-@a_round(1)
-def bad_traffic(it: Nemesis) -> None:
+@contextmanager
+def bad_traffic(how: str, it: Nemesis, nodes: list[str]) -> Iterator[None]:
     """It excuses nothing."""
-    hosts = [it.cluster.hosts[node] for node in it.cluster.nodes]
-    with ThreadPoolExecutor(len(hosts), "", enter_network, (it.cluster.spare,)) as pool:
-        for how in "random bytes", "huge lengths", "idle":
-            with it.fault("bad traffic", [], how=how):
-                over = Event()
-                calls = [
-                    pool.submit(pester, host, how, IDLE_IN_ALL // len(hosts), over)
-                    for host in hosts
-                ]
-                time.sleep(it.rng.uniform(2, 6))
-                over.set()
-                made = sum(call.result() for call in calls)
-                it.claim("P60", f"whether the stranger connected, {made} times", made > 0, True)
+    hosts, over = [it.cluster.hosts[node] for node in nodes], Event()
+    pool = ThreadPoolExecutor(len(hosts), "", enter_network, ("stranger",))
+    with it.fault("bad traffic", [], how=how), pool:
+        calls = [pool.submit(pester, host, how, IDLE_IN_ALL // len(hosts), over) for host in hosts]
+        yield
+        over.set()
+    it.record.add("reached", mechanisms=["a stranger's call"] * any(it.result() for it in calls))
 
 
-@a_round(1)
-def wrong_keys(it: Nemesis) -> None:
+@contextmanager
+def wrong_keys(it: Nemesis, _: list[str]) -> Iterator[None]:
+    """A client lists and drops tables with other keys and with none, and a worker with those keys tries to join."""
     cluster, keys = it.cluster, f"other{next(it.load.numbers)}"
     shell(cluster.binary, "keygen", keys)
-    address, flags = cluster.address(cluster.spare), cluster.flags(keys=keys)
+    address, flags = cluster.address("stranger"), cluster.flags(keys=keys)
     words = [cluster.binary, "worker", "--listen", address, "--data", f"{keys}-data", *flags]
 
     def intrude(words: list[str], keys: str) -> None:
         it.operator.ask(words, keys=keys, errand="wrong keys", expected=("P60", [1, 2, 3]))
 
     with it.fault("wrong keys", []), ThreadPoolExecutor() as pool:
-        command = [*cluster.inside(cluster.spare), *words]
-        worker = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        worker = subprocess.Popen([*cluster.inside("stranger"), *words], stderr=subprocess.DEVNULL)
         drop = ["drop", "scans0"]
-        list(pool.map(intrude, [["tables"], drop, drop], [keys, keys, "none"]))
-        time.sleep(2)
+        attempts = pool.map(intrude, [["tables"], drop, drop], [keys, keys, "none"])
+        yield
+        list(attempts)
         listed = [node["address"] for node in it.operator.ask(["status"])[1].get("workers", [])]
         worker.kill()
         worker.wait()
