@@ -16,8 +16,8 @@ the result is wrong: it has 6000 rows, not 10551
 stack backtrace:
 {NOISE}
 """
-CHAOS = f"""thread 'a_short_run' (7) panicked at tests/short.rs:53:5:
-"chaos" "run" "--seed" "1" failed:
+SHORT_RUN = f"""thread 'a_short_run' (7) panicked at tests/short.rs:53:5:
+"testbed" "run" "--seed" "1" failed:
 {NOISE}cluster 3: promise 8: the join never ended
 {NOISE}
 """
@@ -40,7 +40,7 @@ def summary(*logs):
 
 class Summary(unittest.TestCase):
     def test_each_failure_keeps_its_name_seed_message_and_violations(self):
-        text = summary(report(("random_joins::agrees", RANDOM_JOIN), ("a_short_run", CHAOS + NOISE), ("the_python_package", PYTEST)), NOISE + "error: could not compile")
+        text = summary(report(("random_joins::agrees", RANDOM_JOIN), ("a_short_run", SHORT_RUN + NOISE), ("the_python_package", PYTEST)), NOISE + "error: could not compile")
         for words in ["random_joins::agrees", "SEED=42", "6000 rows", "a_short_run", 'seed" "1', "promise 8", "test_retry", "2 == 3", "could not compile"]:
             self.assertIn(words, text)
         self.assertLess(len(text), 2500)
@@ -51,7 +51,7 @@ class Summary(unittest.TestCase):
         self.assertIn("overflowed its stack", text)
 
     def test_many_failures_stay_within_the_bound(self):
-        text = summary(report(*[("a_short_run", CHAOS)] * 50))
+        text = summary(report(*[("a_short_run", SHORT_RUN)] * 50))
         self.assertIn("50 failures", text)
         self.assertLess(len(text), 2500)
 

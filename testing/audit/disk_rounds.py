@@ -125,7 +125,9 @@ def new_machine(it: Nemesis) -> None:
 
     def attach(*flags: str) -> None:
         holders, words = [rest[:2], rest[-2:]], ["--min-copies", "2", *flags]
-        it.operator.write("attach", "depots10", holders=holders, flags=words, expected=("P106", [0]))
+        it.operator.write(
+            "attach", "depots10", holders=holders, flags=words, expected=("P106", [0])
+        )
 
     with it.fault("retirement", [worker], destroys=[worker], dead=True, force=True):
         cluster.stop([worker])
@@ -142,7 +144,12 @@ def new_machine(it: Nemesis) -> None:
         with it.killed([other]):
             attach("--allow-absent-workers")
         words = ["retire", lost, "--force", *it.longer_patience]
-        has_ended = wait_until(lambda: it.operator.ask(words, errand="new machine", expected=("P69", [0, 1, 2, 3]))[0] == 0, 120)
+        has_ended = wait_until(
+            lambda: (
+                it.operator.ask(words, errand="new machine", expected=("P69", [0, 1, 2, 3]))[0] == 0
+            ),
+            120,
+        )
         it.claim("P69", "whether a lost machine was retired within two minutes", has_ended, True)
     it.results.append("depots10")
 

@@ -37,7 +37,12 @@ Story = Callable[[Errand], None]
 
 
 def shaped_joins(
-    it: Errand, shape: str, megabytes: int, files: int = 16, is_loaded: bool = False, begin: Callable[[], object] = lambda: None
+    it: Errand,
+    shape: str,
+    megabytes: int,
+    files: int = 16,
+    is_loaded: bool = False,
+    begin: Callable[[], object] = lambda: None,
 ) -> None:
     """Two joins, which call `begin` first. One has predicates, and chooses its columns."""
     scan_key, parcel_key, ratio = SHAPES[shape]
@@ -128,7 +133,9 @@ def aim(it: Nemesis, stories: list[Story], role: str, fault: Fault, is_brief: bo
                 may_wait = is_brief and role != "receiver"  # So that some replicas have arrived.
                 time.sleep(it.rng.choice([0, it.rng.uniform(0, 3.5)]) * may_wait)
                 with fault([victim]):
-                    wait([errands], it.rng.choice([0, it.rng.uniform(0.5, 6)]) if is_brief else None)
+                    wait(
+                        [errands], it.rng.choice([0, it.rng.uniform(0.5, 6)]) if is_brief else None
+                    )
                 left -= 1
                 list(logs.news())
         errands.result()
@@ -137,7 +144,10 @@ def aim(it: Nemesis, stories: list[Story], role: str, fault: Fault, is_brief: bo
 def joins(it: Nemesis, shapes: list[str], megabytes: int = 0, **options: Any) -> list[Story]:
     """By default they have over 4 MiB for each worker, since only then does the leader treat popular keys apart."""
     size = megabytes or 6 * len(it.workers)
-    return [partial(shaped_joins, shape=shape, megabytes=size, is_loaded=shape in LOADED, **options) for shape in shapes]
+    return [
+        partial(shaped_joins, shape=shape, megabytes=size, is_loaded=shape in LOADED, **options)
+        for shape in shapes
+    ]
 
 
 def under_a_mixture(it: Nemesis, count: int, megabytes: int = 0) -> None:

@@ -98,7 +98,9 @@ DEPARTURES = {
     "retire": Action(partial(retired, dead=False), "worker", destroys=True),
     "retire_dead": Action(partial(retired, dead=True), "worker", destroys=True),
     "replace": Action(replaced, "leader follower", False, destroys=True),
-    "replace_dead": Action(partial(replaced, outage=Nemesis.killed), "leader follower", False, True),
+    "replace_dead": Action(
+        partial(replaced, outage=Nemesis.killed), "leader follower", False, True
+    ),
     "replace_paused": Action(
         partial(replaced, outage=Nemesis.paused), "leader follower", False, True
     ),

@@ -128,7 +128,9 @@ class Race:
         with ThreadPoolExecutor() as pool, ExitStack() as struck:
             mode, pattern = GATES[gate]
             with ExitStack() as held:
-                line = held.enter_context(nemesis.in_store(mode, pattern=pattern.format(self.table)))
+                line = held.enter_context(
+                    nemesis.in_store(mode, pattern=pattern.format(self.table))
+                )
                 runs = [pool.submit(self.join, *each) for each in hows.items()]
                 caller = partial(it.cluster.store.order, "caller", label=line)
                 while not caller() and not all(run.done() for run in runs):
@@ -192,7 +194,8 @@ class Race:
             rules = {
                 "it is in the log once, exactly if it committed": len(own) == committed,
                 "it names its version": told == [numbers[at] for at in own],
-                "its client was told the same": join.code in (3, 0 if committed else 1) or (join.code == 2 and is_refused),
+                "its client was told the same": join.code in (3, 0 if committed else 1)
+                or (join.code == 2 and is_refused),
                 "it spares rows that came meanwhile": join.appends or set(unseen) <= replacements,
                 "it knows its own write": "an earlier run" not in str(outcome.get("warnings")),
                 "a cancel that was accepted holds": not (committed and join.cancel_code == 0),
@@ -221,7 +224,9 @@ def races(nemesis: Nemesis, kind: str) -> None:
     """Two tables meet four races each. Each gate is met twice."""
     rng = nemesis.rng
     plays: list[Play] = [("answer", ["kill the leader"]), ("commit", ["cancel"])]
-    plays += [(gate, rng.sample(MISHAPS, rng.randint(1, 3))) for gate in [*GATES, "inspection", "upload"]]
+    plays += [
+        (gate, rng.sample(MISHAPS, rng.randint(1, 3))) for gate in [*GATES, "inspection", "upload"]
+    ]
     rng.shuffle(plays)
     for is_partitioned, own in (False, plays[:4]), (True, plays[4:]):
         nemesis.run_errands([partial(race_into_one_table, nemesis, kind, is_partitioned, own)])

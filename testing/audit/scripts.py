@@ -75,7 +75,9 @@ class Script:
         self.submit(self.first if self.coin else self.second)
 
     def kill_the_client(self) -> None:
-        self.submit(self.first, meanwhile=self.it.killer(self.soon if self.coin else self.later / 2))
+        self.submit(
+            self.first, meanwhile=self.it.killer(self.soon if self.coin else self.later / 2)
+        )
         self.submit(self.second if self.coin else self.first)
 
     def drop_while_read(self) -> None:

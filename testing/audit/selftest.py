@@ -223,7 +223,6 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P32 a running job is forgotten": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running").job("k", None, code=2, error="no_such_job"),
     "a running job is forgotten when most disks go back": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running").fault("c0", "c1", kind="old coordinators").job("k", None, code=2, error="no_such_job"),
     "P33 an input file is gone": lambda s: s.add("end", changed_inputs=["w0/files/README"]),
-    "P42 a node panics and runs on": lambda s: s.add("end", panics=["w0.log: panicked at"]),
     "P39 a join takes minutes with no fault": lambda s: s.join("k", RESULT, seconds=91),
     "P39 a doomed join fails late": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, words=["join", "--stall-timeout", "20s"], **STUCK | {"seconds": 51}),
     "a client waits for an outcome to be confirmed": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, cause=f"10.0.0.1 {UNCONFIRMED}", **UNKNOWN | {"seconds": 61}),

@@ -72,7 +72,9 @@ def unmounted_holders(it: Nemesis) -> None:
         impatient(it).write("attach", "depots10", holders=[pair, others], flags=flags)
 
     for nodes in pair[:1], pair:
-        how = it.rng.choice(["while running", "missing while running", "at a restart", "missing at a restart"])
+        how = it.rng.choice(
+            ["while running", "missing while running", "at a restart", "missing at a restart"]
+        )
         with it.unmounted(nodes, how, restarts=False), ThreadPoolExecutor() as pool:
             attaches = pool.map(attach, [[], ["--min-copies", "2"]])
             if nodes != pair:

@@ -1,32 +1,28 @@
-//! Full, failing and hung disks under real nodes, by the chaos run's preloaded library.
+//! Full, failing and hung disks under real nodes, by the testbed's preloaded library.
 #![cfg(target_os = "linux")]
 
-use lazyjoin_chaos::run::disk::{Disk, Health};
 use lazyjoin_testbed::data::{Keys, Nightly};
+use lazyjoin_testbed::shim::{self, Health};
 use lazyjoin_testbed::{Cluster, ClusterSpec, NaiveJoin, Node};
 
-use crate::harness::{Shell, spec, wait_until};
+use crate::harness::{Shell, copy_folder, spec, wait_until};
 use crate::returning::position_of;
 use crate::samples;
 
 pub fn start(spec: ClusterSpec) -> (Cluster, Shell) {
     let shell = Shell::new();
-    let shim = lazyjoin_testbed::shim::build(&shell.path("")).unwrap();
+    let shim = shim::build(&shell.path("")).unwrap();
     let cluster = Cluster::prepare(spec.with_env("LD_PRELOAD", shim.display())).unwrap();
     for node in cluster.workers().chain(cluster.coordinators()) {
-        disk(&cluster, node).install().unwrap();
+        shim::allow_faults(&cluster.data_dir(node)).unwrap();
     }
     let cluster = cluster.launch().unwrap();
     let shell = shell.on(&cluster);
     (cluster, shell)
 }
 
-fn disk(cluster: &Cluster, node: Node) -> Disk {
-    Disk::around(&cluster.data_dir(node))
-}
-
 pub fn set_health(cluster: &Cluster, nodes: impl IntoIterator<Item = Node>, health: Health) {
-    nodes.into_iter().for_each(|node| disk(cluster, node).set_health(health).unwrap());
+    nodes.into_iter().for_each(|node| shim::set_health(&cluster.data_dir(node), health).unwrap());
 }
 
 /// Waits until every worker has the spare files with which a full disk records a drop.
@@ -65,7 +61,7 @@ fn a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks() {
     set_health(&cluster, cluster.workers(), Health::Full);
     for &node in &followers {
         cluster.kill(node);
-        disk(&cluster, node).back_up().unwrap();
+        copy_folder(&cluster.data_dir(node), &shell.path(&format!("backup/{node}")));
         cluster.start_node(node).unwrap();
         wait_until(|| !shell.json("status")["coordinators"].to_string().contains("false"));
     }
@@ -81,7 +77,7 @@ fn a_commit_on_full_disks_survives_coordinators_that_return_from_old_disks() {
     assert_ne!(positions(), before, "no full disk has recorded the commit");
     for &node in &followers {
         cluster.wipe(node).unwrap();
-        disk(&cluster, node).restore().unwrap();
+        copy_folder(&shell.path(&format!("backup/{node}")), &cluster.data_dir(node));
     }
     // It takes all three workers to vouch for a log, so the one that had room returns too, but knows nothing.
     if let Some((last, first)) = position_of(&cluster, keeper).zip(keepers_first) {

@@ -4,8 +4,8 @@
 use std::io::PipeWriter;
 use std::process::Command;
 
-use lazyjoin_chaos::run::disk::Health;
 use lazyjoin_testbed::data::{Dataset, Keys, Nightly};
+use lazyjoin_testbed::shim::Health;
 use lazyjoin_testbed::{ClusterSpec, NaiveJoin, Node};
 use serde_json::Value;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 #[cfg(target_os = "linux")]
-use lazyjoin_chaos::run::disk::Health;
+use lazyjoin_testbed::shim::Health;
 use lazyjoin_testbed::{Cluster, Node};
 use serde_json::{Value, json};
 

@@ -2,11 +2,12 @@
 //! client reads them.
 #![cfg(target_os = "linux")]
 
+use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use lazyjoin_chaos::run::disk::{Health, contents_under};
+use lazyjoin_testbed::shim::Health;
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::harness::{JOIN, Shell, entries, parquet_files, spec, wait_until};
@@ -96,6 +97,12 @@ fn a_scrub_can_be_asked_for() {
         flip_silently(&files[1]);
         assert_eq!(shell.json("scrub")["workers"], 2);
     });
+}
+
+/// The contents of the files at any depth. Those that vanish meanwhile are left out.
+fn contents_under(path: &Path) -> HashSet<Vec<u8>> {
+    let inner = fs::read_dir(path).into_iter().flatten().flatten();
+    inner.flat_map(|entry| contents_under(&entry.path())).chain(fs::read(path)).collect()
 }
 
 #[test]

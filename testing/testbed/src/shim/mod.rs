@@ -1,6 +1,6 @@
 //! A library, preloaded into nodes, that counts and limits their disk calls without any privileges.
 //!
-//! The chaos run uses the same library to make disks fail and clocks jump. `shim.c` describes both of its control files.
+//! It also makes disks fail and clocks jump. `shim.c` describes both of its control files.
 //! It sees only the calls that a dynamically linked program makes through the C library.
 
 use std::fs::{self, File};
@@ -23,6 +23,34 @@ pub fn build(dir: &Path) -> Result<PathBuf> {
     cc.args(["-x", "c", "-", "-ldl", "-pthread"]);
     run_tool(cc, |_| Ok(include_str!("shim.c").into()))?;
     Ok(library)
+}
+
+/// How a disk answers calls. The variants are in the order of `enum health` in `shim.c`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Health {
+    Sound,
+    Full,
+    Failing,
+    Hung,
+    /// Only reads of files in the scratch folder hang.
+    ScratchReadsHung,
+    /// Reads, writes and syncs fail, while names are still served from the kernel's cache.
+    FailingBehindCache,
+}
+
+/// The size of `struct faults` in `shim.c`, whose first word is the health.
+const FAULTS_WORDS: usize = 3;
+
+/// Lets [`set_health`] reach the node that has this `--data`, from the next time that it starts.
+pub fn allow_faults(data_dir: &Path) -> Result<()> {
+    create_dir(&data_dir.with_file_name("unsynced"))?;
+    fs::write(data_dir.with_file_name("faults"), [0; 8 * FAULTS_WORDS]).doing("allow disk faults")
+}
+
+pub fn set_health(data_dir: &Path, health: Health) -> Result<()> {
+    let faults = File::options().write(true).open(data_dir.with_file_name("faults"));
+    (faults.and_then(|it| it.write_all_at(&(health as i64).to_ne_bytes(), 0)))
+        .doing("set a disk's health")
 }
 
 /// One node's disk, as the library meters it. The counters survive a restart of the node.

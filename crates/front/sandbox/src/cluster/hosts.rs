@@ -13,7 +13,7 @@ use crate::network::{Host, Links, Network};
 /// Below the ephemeral range, so that no outgoing connection takes it while its node is down.
 const PORT: u16 = 7400;
 const LOOPBACK_BLOCK_ADDRESSES: u32 = 1 << 11;
-/// `testing/cases` has the addresses from `127.100.0.0` on, and reserves them in another way.
+/// The end-to-end cases have the addresses from `127.100.0.0` on, and reserve them in another way.
 const LOOPBACK_ADDRESSES: u32 = 100 << 16;
 
 pub enum Hosts {

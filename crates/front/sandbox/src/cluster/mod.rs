@@ -1,5 +1,5 @@
 //! A whole cluster of real processes on this machine, on shaped links or on loopback. The testbed's
-//! scenarios and trials, the chaos run, the rehearsal, the demo and the tests of the binary all
+//! scenarios and trials, the rehearsal, the demo and the tests of the binary all
 //! start their clusters with it.
 //!
 //! Every method takes `&self`, so clients and faults can run from several threads at once. Dropping

@@ -13,7 +13,7 @@ from cases_admitted import Port
 from cases_control import reroute, settle
 from rig import PATIENTLY, Nodes, case, cluster, must, run, until, write
 
-CLOCK_SOURCE = Path(__file__).resolve().parent.parent / "audit" / "clock.c"
+CLOCK_SOURCE = Path(__file__).resolve().with_name("clock.c")
 SLOW_SYNCS = """#include <sys/syscall.h>
 #include <unistd.h>
 int fsync(int fd) { usleep(50000); return syscall(SYS_fsync, fd); }

@@ -1,0 +1,276 @@
+//! Every case, under the number of the bug that it shows. The journal has a file for each bug.
+
+cases! {
+    // L1
+    a_coordinator_that_was_away_since_init_does_not_roll_the_cluster_back,
+    an_emptied_worker_does_not_vouch_for_an_old_log,
+    // L2
+    a_slow_start_does_not_count_as_listening_to_the_workers,
+    // L3
+    restoring_a_cluster_never_deletes_a_committed_delta_table,
+    // L4
+    a_coordinator_of_three_never_leads_alone,
+    replacing_a_coordinator_never_takes_one_from_another_cluster,
+    one_coordinator_with_a_foreign_disk_never_replaces_the_cluster,
+    one_coordinator_with_a_foreign_disk_does_not_stop_the_other_two,
+    // L5
+    retire_never_lets_the_last_copy_of_an_attached_file_go,
+    retire_refuses_to_give_up_the_last_copy_of_an_attached_file,
+    a_forced_retirement_still_copies_what_it_can,
+    a_forced_retirement_copies_what_it_can_and_ends,
+    a_manifest_stays_beside_its_data_when_workers_retire,
+    // L6
+    a_repaired_copy_counts_only_once_it_is_synced,
+    a_cluster_that_has_grown_keeps_its_copies_on_two_machines,
+    // L7
+    copies_that_a_worker_cannot_open_are_made_again,
+    copies_that_a_worker_cannot_list_are_made_again,
+    the_copies_of_a_worker_that_cannot_list_its_store_are_made_again,
+    a_lost_copy_is_made_again_while_another_table_cannot_be_repaired,
+    // L8
+    an_answer_that_is_no_log_entry_never_deletes_a_committed_result,
+    a_job_is_not_committed_into_a_version_that_was_cleaned_away,
+    a_job_past_its_intent_ends_though_older_versions_were_cleaned_away,
+    a_job_whose_write_landed_ends_though_that_version_was_cleaned_away,
+    // L9
+    replacing_a_delta_table_by_a_join_of_itself_loses_no_append,
+    a_result_is_never_hidden_inside_another_delta_table,
+    // L10
+    a_join_that_was_refused_never_commits_later,
+    a_join_that_exits_with_1_has_not_replaced_its_folder,
+    // W2
+    an_empty_parquet_object_fails_the_join_as_an_empty_file_does,
+    a_listing_that_breaks_off_never_gives_fewer_rows,
+    // W3
+    a_load_takes_a_linked_file_as_attach_does,
+    a_linked_folder_gives_attach_and_load_the_same_rows,
+    a_link_on_one_worker_does_not_double_a_table,
+    a_load_never_merges_folders_whose_names_are_not_utf8,
+    // W4
+    a_delta_table_that_is_joined_to_itself_is_one_version,
+    the_folders_of_a_delta_table_add_no_column,
+    the_files_of_a_delta_result_have_the_types_that_its_log_names,
+    // W5
+    a_key_is_the_column_that_was_named,
+    // W6
+    equal_int96_keys_match_whoever_wrote_them,
+    an_int96_key_keeps_the_precision_of_both_sides,
+    // W7
+    a_stream_keeps_int96_timestamps_of_any_year,
+    a_stream_keeps_the_months_of_an_interval,
+    // W8
+    an_enum_that_gained_a_category_loses_no_value,
+    an_enum_key_keeps_the_values_of_both_sides,
+    periods_of_different_frequencies_are_never_confused,
+    // W9
+    a_string_of_digits_is_not_a_time_of_day,
+    trim_removes_the_spaces_that_duckdb_removes,
+    // C1
+    a_short_filter_is_refused_in_time,
+    // C2
+    two_small_files_do_not_kill_every_leader_in_turn,
+    an_attach_too_large_for_the_log_kills_no_coordinator,
+    long_suffixes_do_not_kill_the_leader,
+    a_join_with_an_enormous_result_schema_kills_no_coordinator,
+    // C5
+    workers_whose_input_hangs_do_not_silence_the_coordinators,
+    // C7
+    a_small_file_does_not_take_a_worker_past_its_memory,
+    a_large_footer_does_not_take_a_worker_past_its_memory,
+    a_file_of_many_row_groups_is_joined_within_memory,
+    a_table_of_ten_thousand_columns_is_joined_within_memory,
+    rows_with_long_lists_are_joined_within_memory,
+    large_pages_at_a_high_zstd_level_are_joined_within_memory,
+    a_worker_keeps_its_memory_bound_with_long_rows,
+    a_worker_keeps_its_memory_bound_with_a_large_dictionary_and_short_scratch,
+    // C8
+    a_long_delta_log_is_read_within_the_memory,
+    a_long_listing_is_read_within_the_memory,
+    a_stream_stays_small_when_the_long_values_come_late,
+    // F1
+    a_healthy_join_whose_bytes_keep_arriving_is_not_failed_as_stuck,
+    a_slow_upload_to_s3_is_progress,
+    a_result_goes_up_a_steady_uplink_of_six_megabits,
+    a_load_waits_its_patience_at_every_step,
+    // F2
+    a_join_completes_with_two_coordinators_of_which_one_cannot_be_called,
+    // F3
+    an_attach_that_has_ended_holds_no_worker_up,
+    throttling_is_ridden_out_whatever_the_table_is_called,
+    // N6
+    a_lone_coordinator_that_slept_listens_to_the_workers_before_it_answers,
+    a_lone_coordinator_that_slept_while_a_standby_had_its_address_does_not_answer_from_the_old_state,
+    a_lone_coordinator_on_loopback_that_slept_behind_a_relay_it_was_not_told_of_does_not_answer_from_the_old_state,
+    a_lone_coordinator_that_ran_on_while_a_standby_had_its_address_commits_nothing_with_the_standbys_workers,
+    a_lone_coordinator_that_ran_on_while_a_standby_had_its_address_does_not_answer_from_the_old_state,
+    a_lone_coordinator_on_loopback_that_slept_while_its_cluster_moved_does_not_answer_from_the_old_state,
+    // K11
+    a_lone_coordinator_without_its_workers_gives_its_status_and_lets_an_operator_go_on,
+    // K3
+    a_witness_that_lost_its_promise_does_not_revive_a_replaced_coordinator,
+    // K2
+    a_worker_whose_clock_has_leapt_vouches_like_one_that_has_restarted,
+    coordinators_whose_clocks_have_leapt_need_the_workers_as_after_a_restart,
+    // B145
+    a_lone_coordinator_without_its_workers_says_why_they_cannot_retire,
+    // B156
+    a_witness_that_lost_its_promise_answers_no_roll_call_before_it_is_doubted,
+    // B103
+    foreign_disks_on_two_machines_of_three_do_not_replace_the_cluster_that_ran_on,
+    // N7
+    of_several_drops_of_one_table_only_one_succeeds,
+    // L3
+    a_cluster_that_wakes_keeps_the_iceberg_table_that_its_restored_copy_committed_in_namespaces,
+    // Guards, which held on release 0.1 too.
+    a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
+    a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
+    a_race_for_a_version_loses_nobodys_commit,
+    a_delta_input_is_its_latest_version_or_is_refused,
+    a_replace_leaves_no_old_row_and_takes_nothing_from_the_table,
+    a_folder_in_s3_is_exactly_its_objects_as_they_were_listed,
+}
+
+by_hand! {
+    // These race a short --stall-timeout, or assert a time.
+    // L9
+    a_job_id_commits_once_with_no_cluster: [
+        "a_retry_with_no_cluster_finds_its_commit_in_the_table",
+    ],
+    // C1
+    a_readers_dry_run_does_not_freeze_the_leader: [
+        "a_predicate_that_would_cost_too_much_is_refused_and_a_heavy_one_stays_within_memory",
+        "the_leader_works_on_while_a_join_is_analyzed_and_plans_it_for_the_table_as_it_then_is",
+    ],
+    // C1
+    a_filter_on_many_labels_does_not_freeze_the_leader: [
+        "a_predicate_that_would_cost_too_much_is_refused_and_a_heavy_one_stays_within_memory",
+        "the_leader_works_on_while_a_join_is_analyzed_and_plans_it_for_the_table_as_it_then_is",
+    ],
+    // C5
+    an_attach_that_hangs_fails_after_its_patience: [
+        "an_attach_fails_and_names_the_worker_whose_input_hangs",
+    ],
+    // C5
+    an_attach_ends_in_time_when_an_input_disk_hangs: [
+        "an_attach_fails_and_names_the_worker_whose_input_hangs",
+    ],
+    // C6
+    a_load_whose_client_died_ends_though_someone_asks_after_it: [
+        "only_the_client_that_uploads_keeps_a_load_alive",
+    ],
+    // C6
+    a_reader_does_not_keep_a_dead_load_running: [
+        "only_the_client_that_uploads_keeps_a_load_alive",
+    ],
+    // F1
+    a_long_join_goes_on_though_its_worker_restarts_once: [
+        "long-scan-redone-after-a-restart",
+    ],
+    // F1
+    a_join_ends_where_each_look_at_a_stored_file_takes_a_second: [
+        "a_slow_call_on_one_file_holds_up_no_other_file",
+    ],
+    // F1
+    a_join_keeps_its_patience_behind_an_attach_that_advances: [
+        "a_join_waits_behind_reading_that_is_for_no_job_while_that_advances",
+    ],
+    // F1
+    an_export_waits_its_patience_once_the_holders_are_out: [
+        "an_export_waits_its_whole_stall_timeout_from_the_last_byte",
+    ],
+    // F6
+    a_waiting_client_follows_the_cluster_when_all_three_coordinators_are_replaced: [
+        "a_waiting_client_outlasts_every_coordinator_of_its_command_line",
+    ],
+    // A guard
+    a_join_that_cannot_finish_fails_within_a_few_patiences: [
+        "scans_that_hang_fail_the_job",
+        "a_join_without_workers_fails_once_its_stall_timeout_ends",
+    ],
+
+    // These race an election, a lease, or the time for which coordinators listen to the workers.
+    // L1
+    a_confirmed_table_survives_the_loss_of_one_coordinators_disk: [
+        "a_table_outlasts_an_empty_disk_beside_the_half_of_the_cluster_that_missed_it",
+    ],
+    // L2
+    two_machines_that_go_back_do_not_outvote_the_one_that_has_the_commit: [
+        "old_coordinators_and_old_workers_do_not_outvote_a_leader_that_still_runs",
+    ],
+    // L4
+    init_never_forms_a_new_cluster_over_running_workers: [
+        "init_waits_for_the_next_call_of_a_running_worker",
+    ],
+    // F2
+    a_majority_with_intact_disks_leads_again_though_most_workers_are_dead: [
+        "a_coordinator_restarts_while_another_and_most_workers_are_dead",
+    ],
+    // N6
+    a_coordinator_that_slept_while_a_standby_had_its_address_makes_no_majority_for_an_old_log: [
+        "a_coordinator_backs_a_log_from_memory_only_if_that_log_has_it_as_a_voter",
+    ],
+    // N6
+    a_coordinator_that_slept_while_a_standby_had_its_vote_does_not_back_an_old_log: [
+        "a_coordinator_backs_a_log_from_memory_only_if_that_log_has_it_as_a_voter",
+    ],
+    // N6
+    a_worker_that_slept_while_a_standby_had_its_address_does_not_vouch_for_an_old_log: [
+        "a_standby_takes_one_more_witness_to_confirm_a_commit_under_any_leader",
+    ],
+    // N6
+    a_worker_that_slept_does_not_vouch_for_a_log_in_which_a_standby_had_its_address: [
+        "nothing_confirmed_is_lost_when_a_worker_sleeps_while_a_standby_has_its_address",
+    ],
+    // N6
+    coordinators_that_slept_while_a_standby_founded_an_era_leave_the_old_one_when_workers_call: [
+        "a_bare_majority_that_slept_confirms_nothing_until_it_has_heard_the_workers",
+    ],
+    // N6
+    coordinators_that_slept_while_a_standby_founded_an_era_do_not_answer_from_the_old_one: [
+        "a_bare_majority_that_slept_confirms_nothing_until_it_has_heard_the_workers",
+        "no_node_is_sure_once_a_standby_may_have_bootstrapped_an_epoch",
+    ],
+    // N6
+    coordinators_that_slept_while_they_founded_an_era_hear_the_workers_again: [
+        "a_bare_majority_that_sleeps_while_it_enters_an_epoch_is_in_doubt",
+    ],
+    // N6
+    a_lone_coordinator_that_only_slept_goes_on_in_its_era_with_most_of_its_workers: [
+        "a_lone_coordinator_listens_after_a_pause_and_goes_on_only_if_the_witnesses_vouch",
+    ],
+    // N6
+    a_commit_of_a_coordinator_that_ran_on_is_recovered_when_the_workers_return_to_its_standby: [
+        "a_standby_does_not_go_on_without_a_commit_that_the_original_confirmed_after_the_workers_vouched",
+    ],
+
+    // These must strike before a job or a handshake ends. The last also needs network namespaces.
+    // C4
+    a_readers_unfinished_requests_do_not_take_a_worker_past_its_memory: [
+        "a_worker_holds_few_and_small_unfinished_requests_of_readers_and_clients",
+    ],
+    // C4
+    a_stranger_who_overheard_a_connection_does_not_take_a_worker_past_its_memory: [
+        "only_the_beginning_of_a_long_greeting_is_read",
+    ],
+    // F4
+    a_join_completes_when_a_worker_moves_to_the_machine_of_another: [
+        "a_segment_needs_another_copy_once_its_holders_are_on_one_machine",
+    ],
+    // L3
+    a_cluster_that_wakes_keeps_the_delta_table_that_its_restored_copy_committed: [
+        "a_job_that_fails_keeps_the_files_that_a_restored_copy_of_its_cluster_has_committed",
+    ],
+
+    // This samples a coordinator's memory, which depends on when it last took a snapshot.
+    // C8
+    a_coordinator_does_not_grow_with_the_number_of_jobs: [
+        "the_catalog_does_not_grow_with_jobs_whose_names_nobody_chose",
+    ],
+
+    // This takes minutes on several cores.
+    // C8
+    a_table_of_many_files_is_joined_within_memory: [
+        "a_folder_with_megabytes_of_names_is_attached_within_memory",
+        "scanned_splits_take_memory_from_the_runs_until_they_are_forgotten",
+    ],
+}
