@@ -472,7 +472,7 @@ The auditor wrote none of the engine. Each run was made once, and each `chaos` i
 | `delta`, 128 rounds | 911 | 256 | 206 | | | 0 |
 
 The seeds are new, but for 1, 77, 103, 205, 407 and 701, which had failed on earlier commits. 1,462 faults of 88 kinds were in force during a join, and 26 foundings were struck.
-Of 676 streams, 559 were whole and 117 ended in an error. These joins reached each [mechanism](../testing/chaos/README.md#what-the-joins-reach), with those under a fault in brackets:
+Of 676 streams, 559 were whole and 117 ended in an error. These joins reached each mechanism, with those under a fault in brackets:
 LocalHotPartitions 173 (145), Broadcast 58 (50), Filter 68 (63), Passes 375 (336), HotKeyCut 690 (625), Resumed 577 (570), Choke 171 (171), TemporaryReplica 191 (191).
 
 | Check | Result |
@@ -507,6 +507,6 @@ Since the audit, only tests and documents have changed.
 
 ### Still unchecked
 
-Everything [listed below](../testing/chaos/README.md#promises-that-it-does-not-check). This audit did not run `./test`, and took no timings. No fault test has more than 100 workers, or a crowd with short scratch. Only the outside audit has five coordinators.
+Everything that the chaos run listed as [not checked](one-rig.md#the-promises-that-the-chaos-run-listed-and-did-not-check). This audit did not run `./test`, and took no timings. No fault test has more than 100 workers, or a crowd with short scratch. Only the outside audit has five coordinators.
 Crowds meet no drain and no retirement. No log line shows the gate on small answers, a join that gives way, or a task that is raced for waiting across a cut, so no run counts them.
 No fault of the chaos run holds an upload back on purpose.

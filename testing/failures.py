@@ -11,7 +11,7 @@ from xml.etree import ElementTree
 CHARACTERS_MAX = 2400
 FAILURES_MAX = 12
 SEED = re.compile(r"(?i)\b(?:\w+_)?seed\W{1,4}\d+|^cc [0-9a-f]{64}", re.M)
-VIOLATION = re.compile(r"^(?:cluster \d+: |seed \d+: |minimal failing input).*", re.M)
+VIOLATION = re.compile(r"^(?:P\d+, |seed \d+: |minimal failing input).*", re.M)
 
 
 def rust_details(output):

@@ -685,7 +685,8 @@ class Nemesis:
     def lose_coordinators_at_rest(self):
         """Ends a run, whose faults the manifests and the records of drops have met. The same versions must come back."""
         def garbage():
-            return sorted({path.name for worker in self.workers for path in self.cluster.data(worker).glob("store/*")} - set(before.values()))
+            folders = [folder for worker in self.workers for folder in self.cluster.data(worker).glob("store/*") if folder.name not in before.values()]
+            return sorted(str(path) for folder in folders for path in [folder, *folder.glob("*")])
 
         versions = lambda: {name: table["version"] for name, table in self.listed().items()}
         self.operator.ask(["drop", REFRESHED], table=REFRESHED)  # It has files beside those of its version.

@@ -26,14 +26,14 @@ MISHAPS += ["kill workers", "pause workers", "down", "throttling", "some throttl
 LOST_RACES = DeltaError, SchemaMismatchError, CommitFailedException, ValidationException, ValueError
 MISFITS = ["--overwrite-schema", "not in the table", "no column"]
 COMMIT = r"^(PUT \S+/{0}/_delta_log/\d+\.json|POST /catalog/\S+/{0})\?"
-# How the store treats the first request that fits the pattern.
+UPLOAD = r"^(PUT|POST) \S+/{0}/\S*lazyjoin-\S+(parquet|pack)"
+# How the store holds the requests that fit the pattern.
 GATES = {
     "answer": ("unanswered commit", COMMIT),
     "commit": ("held commit", COMMIT),
-    "inspection": ("held commit", r"^GET \S+\?\S*{0}/lazyjoin-"),
-    "upload": ("held commit", r"^(PUT|POST) \S+/{0}/\S*lazyjoin-\S+(parquet|pack)"),
+    "inspection": ("held commit", r"^GET \S+\?\S*{0}/\S*lazyjoin-"),
+    "upload": ("held commit", UPLOAD),
 }
-
 Play = tuple[str, list[str]]
 
 
@@ -108,6 +108,13 @@ class Race:
                     created.append(rows)
             self.other_writes += 1
 
+    def gate(self, name: str) -> Any:
+        """An inspection lists the uploads before the commit. Only one is held, since a clean-up looks the same."""
+        mode, pattern = GATES[name]
+        after = UPLOAD.format(self.table) if name == "inspection" else None
+        pattern = pattern.format(self.table)
+        return self.nemesis.in_store(mode, pattern=pattern, once=bool(after), after=after)
+
     def play(self, gate: str, mishaps: list[str]) -> None:
         it, nemesis, before = self.it, self.nemesis, self.history()
         leader = [nemesis.find_leader() or nemesis.coordinators[0]]
@@ -126,11 +133,8 @@ class Race:
             "some throttling": nemesis.in_store("throttling", share=0.3),
         }
         with ThreadPoolExecutor() as pool, ExitStack() as struck:
-            mode, pattern = GATES[gate]
             with ExitStack() as held:
-                line = held.enter_context(
-                    nemesis.in_store(mode, pattern=pattern.format(self.table))
-                )
+                line = held.enter_context(self.gate(gate))
                 runs = [pool.submit(self.join, *each) for each in hows.items()]
                 caller = partial(it.cluster.store.order, "caller", label=line)
                 while not caller() and not all(run.done() for run in runs):
@@ -221,7 +225,7 @@ def race_into_one_table(
 
 
 def races(nemesis: Nemesis, kind: str) -> None:
-    """Two tables meet four races each. Each gate is met twice."""
+    """Two tables meet four races each, and each gate is met twice."""
     rng = nemesis.rng
     plays: list[Play] = [("answer", ["kill the leader"]), ("commit", ["cancel"])]
     plays += [

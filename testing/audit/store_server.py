@@ -38,15 +38,18 @@ READS_A_SECOND, WRITES_A_SECOND = 40, 10  # Under a rate limit.
 
 
 class Fault:
-    def __init__(self, mode, machines, share, pattern=COMMIT):
-        self.pattern = pattern
+    def __init__(self, mode, machines, share, pattern=COMMIT, once=True, after=None):
+        """A fault of commits strikes the requests that fit `pattern`, or only the first. It may wait until one has fitted `after`."""
+        self.pattern, self.once, self.after = pattern, once, after
         self.mode, self.machines, self.share, self.over, self.struck, self.caller = mode, machines, share, threading.Event(), 0, None
         self.accepted = {True: deque([0] * READS_A_SECOND, READS_A_SECOND), False: deque([0] * WRITES_A_SECOND, WRITES_A_SECOND)}
 
     def strikes(self, machine, request):
         method = request["REQUEST_METHOD"]
         if self.mode.endswith("commit"):
-            return re.search(self.pattern, unquote(f"{method} {request['PATH_INFO']}?{request['QUERY_STRING']}")) and not self.struck
+            line = unquote(f"{method} {request['PATH_INFO']}?{request['QUERY_STRING']}")
+            self.after = None if self.after and re.search(self.after, line) else self.after
+            return re.search(self.pattern, line) and not self.after and not (self.once and self.struck)
         if self.mode == "rate limit":
             accepted = self.accepted[method in ("GET", "HEAD")]
             return time.monotonic() < accepted[0] + 1 or accepted.append(time.monotonic())
