@@ -1,71 +1,151 @@
-# Towards one rig for faults
+# One rig for real processes
 
-**Both rigs remain.** The audit now has nearly all of the chaos run's faults and checks, but `./test` would check less if it ran the audit instead.
-[The deletion](runs/delete-the-chaos-run.patch) is ready, and waits for the open points of the review below.
+Three rigs broke real clusters: [the chaos run](chaos.md), in 6,200 lines of Rust, [the audit](../testing/audit/README.md), in Python, and [the cases](cases-in-the-suite.md), with a runner of their own.
+The chaos run numbered 76 promises and the audit 186. Every new feature went only into the audit, which needed root and which `./test` never ran. So no refresh or statement had ever met a loss of power.
 
-Two rigs ran real processes under faults and judged what clients saw: [the chaos run](chaos.md), in 6,200 lines of Rust, and [the audit](../testing/audit/README.md), in Python.
-Each had its own list of promises, record and checker. Every new feature went only into the audit, which `./test` never ran. So no refresh or statement had ever met a loss of power.
+Now the audit is the only rig that injects faults under load, and [its list](../testing/audit/promises.md) is the only numbered one. The chaos run is deleted; commit c19fc0fc has it. Each case is a test of the end-to-end suite.
 
-## Which to keep
+## Options
 
-| | Only the chaos run | Only the audit |
+| Option | For | Against |
 |---|---|---|
-| Faults | power loss; failing and hung disks; silent flips in any file; a machine or two disks lost for good; clocks off by a year; strangers; a fault during `init`; faults aimed at a hot key's receiver or a temporary replica; a held upload or listing in S3 | standbys; cloned, swapped, half-restored and pulled disks; no descriptors or inodes; changed and hanging inputs; lossy links; sleeping clients; late writes, lost replies and rate limits in S3; revocations; recoveries under load |
-| Clusters | 40 workers; 2 MiB of scratch; scarce uplinks; an Iceberg catalog; no need for root | five coordinators; ephemeral workers; shared machines |
-| Work | seven shapes of keys, at sizes that need the special mechanisms; stray files among attached ones; another writer at the commit | SQL, refreshes, priorities, Python, and some thirty errands |
-| Checks | manifests; scratch; panics; an idle disk's size; how late a command may end; that every failure names its cause; that a job knows its own write | a list of 185 promises, of which it checked over half |
+| Keep the chaos run | It needed no root, and was in `./test`. | It lacked standbys, SQL, refreshes, a store with faults, thirty errands and much else: thousands of lines to port. Each change to it costs a build. |
+| Keep the audit, as [the work that was set aside](work-set-aside.md) left it | It was written already, and caught the six planted bugs. | Its review found it looser than the chaos run in four ways, which are marked † below. It also had only single faults where the chaos run mixed them, and no cluster without racks. |
+| **Keep the audit, and port each fault and check one by one** | Nothing is lost, and the stricter checks also judge the audit's older rounds. | About 2,000 lines. |
+| Write the cases again in Rust | The suite would have one way to start a cluster. | 3,500 lines of translation, each a chance to loosen a test unseen, and many cases need `deltalake`, pyarrow or moto in their own process. |
 
-The audit is the one to keep, since the left column took about 900 lines, and the right one would have taken thousands. It also shares no code with the engine, and needs no build.
-It now preloads the testbed's library in place of its own for clocks, and runs in a user namespace. Power loss and sick disks joined its general pool of faults, so the older rounds and the errands have them too.
+## Where each fault of the chaos run lives
 
-| The chaos run's | Is now |
+A name of the form `action:target` is a round of `mixtures.py`. As in the chaos run, it adds up to two more faults and perhaps a slow link, each brief or lasting, with the same rule for clashes. *Any* stands for `worker` and `leader`.
+
+| The chaos run's | The audit's round |
 |---|---|
-| `PowerLoss`, `Disk`, `FlipBits`, `Rot` | `power_loss`, `sick_disks` and `full_disks`, `flipped_bits`, `quick_scrub` |
-| `Lose`, `Arrive`, `EmptyDisk` of two workers | `lost_machine`, the new worker that ends `retirement`, `two_lost_disks` |
-| `HalvesSwap`, `OldBesideLeader`, `FullThenOldDisks`, `ForeignDisk` | `forgetful_witness` and `forgetful_majority`, `old_machines`, `no_witnesses`, `foreign_disk`, which it had |
-| Faults that last, that are fatal, or that take a rack | `lasting_faults`, `too_little`, `sleeping_holders`, `unmounted_holders`, `a_rack` |
-| `HostileTraffic`, `WrongKeys`, `ClockJump`, `Drain`, cuts of the leader | `bad_traffic`, `wrong_keys`, `far_clocks`, `drains`, `leader_out_of_reach` |
-| Large tables, predicates, racks' uplinks, 40 workers | `skewed_keys`, `hot_receiver`, `short_scratch`, `predicates`, `scarce_uplinks`, `temporary_replicas` |
-| `chaos delta` | `races_into_delta`, `races_into_a_catalog` |
+| `Kill`, `Pause` of any node, a follower or a rack | `kill:*`, `pause:*` |
+| `Restart` of any node or all | `restart:*` |
+| `PowerLoss` of any node, a rack or all | `power_loss:*`; `power_loss` aims it at commits. `disk.py` applies the same undo log. |
+| `EmptyDisk` of any node, a follower or a rack | `empty_disk:*` |
+| `EmptyDisk` of two workers, while attached tables are joined | `two_lost_disks` |
+| `OldDisk` of any node, a follower or two coordinators | `old_disk:*` |
+| `Lose` of any node | `lose:*`; `lost_machine` waits for the repair without it |
+| A lost worker's input moves to a spare, `Arrive`, and attaches with `--min-copies 2`, `--accept-input` and `--allow-absent-workers` | `new_machine` |
+| `FlipBits` of any node or a follower | `flip_bits:*` |
+| `ClockJump` of any node, by 45 s to 400 days | `clock_jump:*` |
+| `SlowLink` | `slow_link:worker` |
+| `Disk(Full)`, `Disk(Failing)`, `Disk(Hung)` of any node | `full_disk:*`, on a tmpfs that is really full, `failing_disk:*`, `hung_disk:*` |
+| `CutFull`, `CutOneWay`, `CutPair`, `CutPort` | `cut_off:*`, `cut_one_way:*`, `cut_from_some:*`, `cut_port:*` |
+| `CutMinority` of the leader and a worker, or a rack | `cut_from_nodes:*` |
+| `CutFromWorkers`, `CutFromClients` | `cut_from_workers:leader`, `cut_from_clients:leader` |
+| `HostileTraffic`: random bytes, oversized frames, an idle flood | `random_bytes:everyone`, `huge_lengths:everyone`, `idle_flood:everyone` |
+| `WrongKeys` | `wrong_keys:everyone` |
+| `FullThenOldDisks`, `HalvesSwap`, `OldBesideLeader`, `ForeignDisk` | `full_then_old_disks`, `halves_swap`, `old_beside_the_leader`, `younger_clusters_disk`, step for step |
+| `Rot` | `quick_scrub` |
+| `Kill` of the quorum or of all workers but one, before or during a join | `too_little` |
+| `Pause` of both holders of an input | `sleeping_holders` |
+| `Unmount` of one holder or both, with or without a folder and a restart | `unmounted_holders` |
+| `Drain` of any node, two workers or all | `drain:*` |
+| `Retire`, `RetireDead` | `retire:worker`, `retire_dead:worker` |
+| `ChangeMembership` of a running, dead or paused leader or follower, with a first command that is killed, and an old coordinator that runs on | `replace:*`, `replace_dead:*`, `replace_paused:*`. The old one runs until the next replacement or recovery, since there is one spare address. |
+| A fault as the quorum first forms | the start of every run |
+| `Kill`, `Restart`, `EmptyDisk` of a hot key's receiver, up to three times | `hot_receiver` |
+| `VerySlowLink` among 40 workers, and six faults on the source, holder or leader of a temporary replica | `temporary_replicas`, with `--crowd` |
+| `OneMachineDown`, `OneRackDown` while every result is read | the end of every round |
+| `AllEmptyDisks`, `AllOldDisks`, and then `recover` | the end of every run |
+| In S3, the gates `Inspection`, `Commit`, `Answer` and `Upload` | `GATES` in `races.py`, for `races_into_delta` and `races_into_a_catalog` |
+| In S3, `KillLeader`, `PauseLeader`, `WipeLeader`, `KillWorkers`, `PauseWorkers`, `Cancel`, `Outage`, `Throttle` of all or some requests, and `OtherWriter`, who may create the table with other columns | `MISHAPS` in `races.py`, one to three at a time |
 
-Not carried over: a stable worker that arrives at a new address, another writer that creates the table with other columns, and the counts of joins that were broadcast, resumed or choked, which judged nothing.
+## Its clusters and workloads
 
-## Is it as strict?
+| The chaos run's | The audit's |
+|---|---|
+| Three coordinators and five workers at 16 Mbit/s, with 16 or 32 MiB, a scrub of 10 s and a stall timeout of 60 s | `--short` |
+| Workers that name no racks, or do | `--no-racks`, or not |
+| Racks behind scarce uplinks | `scarce_uplinks` |
+| Eight scripts, of which four run at once: join and read, submit twice, race for a table, replace while read, cancel, kill the client, drop while read, change an input | `scripts.py`, beside the audit's own clients |
+| An operator who polls `status`, `job` and `tables` | `Client.watch` |
+| A reader who streams all the while, with a reader's keys | `four_scripts`, and every `cat` |
+| Six kinds of join, three placements, either order, attached and loaded tables | `Client.plan` |
+| Uniform, Zipf, hot, doubly hot and null keys | `predicates`, at 3 MB. The clients' own tables mix uniform, Zipf, hot and null keys. |
+| Six predicates and a selection | `shaped_joins`, in one join of two |
+| 32 MB with hot keys, few matches or a tiny right table, at 48 Mbit/s | `skewed_keys`, at 6 MB for each worker and under a mixture |
+| The same with 2 MiB of scratch | `short_scratch` |
+| Four styles of name, five kinds of stray file and a `README` in attached folders | every attach of `Client.plan` |
+| Two racing joins that append or replace, partitioned or not, into Delta or an Iceberg catalog | `races.py` |
+| Counts of the mechanisms that joins reached | "Reached" in the report, for passes, small shuffles, tasks joined twice, and each aimed fault. The counts of local hot partitions, broadcasts, resumed joins and choked links are gone. They judged nothing. |
 
-Six planted bugs had the chaos run as their check. Each was built and given to the audit once, with seed 1.
+## Its checks
 
-| Planted bug | Round | Violations |
+*New* marks a check that the audit lacked, or had in a looser form.
+
+| Its promise | Is now | Checked by |
 |---|---|---|
-| `acknowledge-before-the-sync` | `power_loss` | P27, P28, P30 |
-| `attach-without-two-inputs` | `unmounted_holders` | P11 |
-| `cancel-after-the-intent` | `races_into_delta` | P65 |
-| `disown-a-delta-commit` | `races_into_delta` | P65, P87 |
-| `end-a-short-stream-well` | `sleeping_holders` | P18 |
-| `never-end-a-temporary-replica` | `temporary_replicas` | P37 |
+| 1, 36: exact results and counts | P1, P2, P5, P7 | `rows`; the claims of `shaped_joins` |
+| 2, 55: whole exports and streams | P17, P18 | `rows` |
+| 3: no job runs or commits after exit code 1 or 2 | P24 | `submissions`; `answers.refusals`, new |
+| 4: one outcome; cancelled only if asked; not running after a cancel | P21, P32 | `outcomes`; `answers.exit_codes`, new |
+| 5: one order, with stable versions and no table that nobody made | P16, P19, P20 | `one_order`; `answers.listings`, new |
+| 6: two copies, counted before the read can repair them | P27 | `copies`. The earlier count is new. |
+| 7: readable | P28, P29 | `completion`, and the new read with a rack down |
+| 8: with enough, a job completes. Only a lack of over a quarter of the stall timeout excuses, and none excuses exit code 2 †. Exit code 3 needs more than lost workers. Repeats are judged too. | P37 | `failures.enough`, new, besides `completion` |
+| 8: an attach is confirmed with one disk that has room | P98 | `full_then_old_disks` |
+| 9: no failure before the stall timeout | P43 | `patience`, now also for attaches, and with no second of slack for jobs |
+| 9: every failure names a file or a machine † | P40 | `failures.blame`, new. It also takes a segment's name, or a store's URL. |
+| 9: no success with too little | P39 | `doomed` in `shortages.py` |
+| 10: a call ends within its stall timeout and 30 s † | P39 | `failures.lateness`, new. Only a job that fails on full disks or for lack of witnesses waits twice, which for the chaos run's 10 s is the same bound. |
+| 10: every job ends within 120 s | P39 | `await_orphans` after each round, new; `outcomes` at the end |
+| 11: questions are answered whenever there is a quorum | P37 | `failures.enough`, new |
+| 12: nodes come back, and only those that run are up | P41 | `settle` and `nodes`. The second half is new. |
+| 13: copies are rebuilt | P30 | `settle`, `nodes` and `copies` |
+| 14: garbage goes, down to 16 KiB | P36 | `garbage` in `main.py`, and `lose_coordinators_at_rest`, both new |
+| 15, 38: no crash or panic, and exit code 0 on SIGTERM | P42, P46, P24 | `nodes` and `replies`. Panics are new. An unmounted input, a foreign disk, and a disk that fills under a running node no longer excuse an exit. |
+| 16: memory | P44 | `nodes` |
+| 17: strangers | P60 | `wrong_keys`; bad traffic excuses nothing |
+| 18: JSON last | P25 | `replies` |
+| 28: manifests | P76 | `await_manifests`, new |
+| 29: scratch | P45 | `short_scratch` |
+| 37, 60: attaches leave no file out, and take no stray one | P10, P11, P106 | `rows`; `failures.enough` |
+| 39: a retirement ends, and the worker exits with 0 | P69, P70 | `retired` in `mixtures.py`; `retirements` |
+| 40 to 44: the commits in S3 | P65, P68, P85, P125, P133 | `judge_jobs` and `judge_rows` in `races.py` |
+| 54: the old coordinator is never listed, and the new one is | P54, P71 | `replacements`. It used to look only at voters, and only for the old one. |
+| 59, 61: all of these in a crowd, and during `init` | all; P72 | the same checks |
+| 62: rot is repaired in 120 s | P31 | `quick_scrub` |
+| 63: `recover` gives the same versions | P99 | `lose_coordinators_at_rest`, new |
+| `tests/doctored.rs` | | `selftest.py`, with 35 more records |
+| The tests of `disk.rs` | | `test_disk.py`. The test of a flipped file's hash went with that helper. |
 
-**An independent review, by reading, found it not yet as strict.** These are open:
+Three differences remain, and each follows from what the audit does besides.
 
-- `./test` would play fewer kinds of fault, as described below.
-- One instant in which too much was lacking excuses any failure in the next stall timeout. The chaos run wanted a quarter of the stall timeout, and never excused exit code 2.
-- Only a job that fails as `stuck` must name a file or a machine.
-- The second stall timeout under full disks goes to every command that overlaps the fault.
+- The chaos run counted a copy with a flipped bit as found, and then dropped the table. The audit counts no copies until the round's damage is repaired, and then demands two sound ones.
+- The audit's joins have priorities, and one that says that it is held has no bound on its time. P184 judges it instead.
+- If the audit's own process stands still for over 2 s, those seconds count as a lack.
 
-The first run of the union found a bug that neither rig could: an attach with `--min-copies 2` exited with 2 and blamed a sound file, because one worker's disk failed for 3 s.
+### The promises that the chaos run listed and did not check
 
-## The short form
+| Its | Here | Its | Here | Its | Here |
+|---|---|---|---|---|---|
+| 19 | P47 | 35 | P32 | 64 | P24 |
+| 20 | P75 | 45, 70 | P43 | 65 | P1 |
+| 21 | P4, P6 | 47 | P82, P105 | 66 | P160, P172 |
+| 22 | P8, P24 | 48 | P8, P10, P15, P81 | 67 | P22, P74 |
+| 23 | P14, P58 | 49 | P64, P66, P67, P86 | 68 | P18, P39 |
+| 24 | P33, P62 | 50 | P65, P86 | 69 | P59, P77 |
+| 25, 33 | P27, P82 | 51 | P87 | 71 | P84 |
+| 26 | P60, P72 | 52 | P46, P83 | 72, 75 | P69, P78 |
+| 27 | P161, P171 | 53 | P53, P69, P70 | 73 | P67, P68, P85 |
+| 30 | P12 | 56 | P61 | 76 | P7, P8 |
+| 31, 46 | P74 | 57 | P52, P55 | 32 | P39 |
+| 34 | P5, P44 | 58, 74 | P56, P57, P63 | | |
 
-The short form plays each of 19 rounds once, on five clusters. Its stall timeout is 60 s and it allows two minutes to recover, as the chaos run did. The long form keeps its 20 s and one minute.
-It holds no fault until a stall timeout has passed. A fault that must be worked round lasts until a load and a join have ended instead.
+## The cases
 
-The five ran 37 times under a load of 50 to 120. The first two, with nine rounds, never failed, nor in 14 more runs on f3c47f83. The other three failed 7 times in 111, all by the mistakes below: three by the bound on time, two by P23, and one each by the aliases and `quick_scrub`. The bound on time and P23 were relaxed, and only the first of those changes has been reviewed.
-New mistakes were still turning up at the end, so the patch has `./test` run only the first two. A last soak, of 24 clusters beside 27 others, exhausted the machine's threads and showed nothing, except that the rig can then hang.
+All 123 moved to `testing/end-to-end/tests/binary/cases`, with their bodies unchanged but for the paths of two files.
 
-These checks were wrong at first.
+| Before | Now |
+|---|---|
+| 91 cases that `./test` ran in a step of their own, with a runner of their own | the tests `cases::list::*`, in the one queue |
+| 32 cases in `by-hand.txt` | ignored tests, under `by_hand!` in `list.rs`, with the same reasons |
+| `bugs.txt` | the comments of `list.rs` |
+| The check that each list names real cases | `every_case_is_a_test`, which also finds a case that is not listed |
+| The check that the covering tests exist | `the_tests_that_cover_for_ignored_cases_exist` |
+| A folder and a process group for each, 1,200 s at most, and no verdict as a failure | `run` in `mod.rs` |
 
-- The bound on a command's time failed in three of nine short runs. With every disk full, a join waited 60 s to fail, and its client 60 s more for that to be confirmed, as the guarantees say.
-  The chaos run never kept disks full for so long. The first mending went by the error's words, and missed a client whose confirmation came after 50 s. A command now has a second stall timeout while every disk is full.
-- The bound on an idle disk counted the manifests of inputs in S3, which the audit had never dropped.
-- The check of aliases after a recovery took any name with a dot for one. `tables` can briefly show the internal table with which a repeated attach lists a store again.
-- `quick_scrub` took a damaged file that had been replaced elsewhere for one to be repaired. It now notes the sound files once, before any damage.
-- P23 took another `--priority` for other arguments, if an input had changed too. A priority changes no row, and does not bind a job's id.
-- An error may name a lost file as a segment.
+They still start their nodes with 180 lines of Python, and not with the testbed.
