@@ -268,6 +268,9 @@ fn kernel_fault(error: KernelError) -> Fault {
         KernelError::IOError(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
             Fault::StorageUnavailable(error.to_string())
         }
+        error if lazyjoin_protocol::is_lack_of_descriptors(&error.to_string()) => {
+            Fault::StorageUnavailable(error.to_string())
+        }
         KernelError::ObjectStore(error) if fault_in_text(&error.to_string()).is_some() => {
             fault(error)
         }
@@ -277,4 +280,17 @@ fn kernel_fault(error: KernelError) -> Fault {
 
 pub(super) fn unreadable(why: impl std::fmt::Display) -> Fault {
     Fault::Unreadable(format!("its Delta log cannot be read: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_that_lacks_descriptors_does_not_make_a_log_unreadable() {
+        let source = "Unable to walk dir: Too many open files (os error 24)".into();
+        let error = object_store::Error::Generic { store: "LocalFileSystem", source };
+        let fault = kernel_fault(KernelError::ObjectStore(error));
+        assert!(matches!(fault, Fault::StorageUnavailable(_)), "{fault}");
+    }
 }
