@@ -282,8 +282,12 @@ class Cluster:
         Path(name, "disk/input").mkdir(exist_ok=True)
         shell("mount", "--bind", f"{name}/files", f"{name}/disk/input")
 
+    def remount(self, name, option):
+        """The disk's present options name its owner as the machine outside knows it, which a user other than root cannot give again."""
+        shell("mount", "--options-mode", "ignore", "-o", f"remount,{option}", f"{name}/disk")
+
     def fill(self, name):
-        shell("mount", "-o", f"remount,size={shutil.disk_usage(f'{name}/disk').used + 2**24}", f"{name}/disk")
+        self.remount(name, f"size={shutil.disk_usage(f'{name}/disk').used + 2**24}")
         with self.lock:
             self.full.add(name)
             self.top_up(name)
@@ -297,12 +301,12 @@ class Cluster:
         with self.lock:
             self.full.remove(name)
         Path(name, "disk", "filler").unlink()
-        shell("mount", "-o", f"remount,size={DISK}", f"{name}/disk")
+        self.remount(name, f"size={DISK}")
 
     def limit_inodes(self, name, exhausted):
         disk = os.statvfs(f"{name}/disk")
         with suppress(subprocess.CalledProcessError):  # The node has just made another file.
-            return shell("mount", "-o", f"remount,nr_inodes={disk.f_files - disk.f_ffree if exhausted else 2**20}", f"{name}/disk")
+            return self.remount(name, f"nr_inodes={disk.f_files - disk.f_ffree if exhausted else 2**20}")
         self.limit_inodes(name, exhausted)
 
     def back_up(self, name, label):

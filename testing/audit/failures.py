@@ -48,10 +48,11 @@ def for_faults(history: History) -> Iterator[Any]:
     for request in history.requests:
         if request.killed or request.code not in (1, 2, 3) or request.command in OPERATIONS:
             continue
-        if request.expected and request.command not in SUBMITS and request.error_kind != "stuck":
+        # An errand that expects a failure has its own cause for it, which is not on record.
+        if request.expected and request.command not in SUBMITS:
             continue
         # A job that was stopped for lack of witnesses had still to fail for some cause.
-        is_stuck = lacks_witnesses(request) and "no progress" in request.reply["error"]
+        is_stuck = lacks_witnesses(request) and "no progress" in request.reply.get("error", "")
         if (own_reason(history, request) and not is_stuck) or request.error_kind == "job_outdated":
             continue
         earlier = attempts(history, request)[:-1]
@@ -93,7 +94,10 @@ def is_excused(history: History, request: Any) -> bool:
     versions = [it for name in tables if name for it in history.current(name, begin, request.end)]
     lacking = seconds_lacking(history, request, begin, versions)
     if word not in (*JOBS, *READS):
-        needs_workers = word in ("drop", "cancel") or may_be_unanswered(history, request, begin)
+        awaits_witnesses = word in ("drop", "cancel") or UNCONFIRMED in request.reply.get(
+            "error", ""
+        )
+        needs_workers = awaits_witnesses or may_be_unanswered(history, request, begin)
         return had_no_quorum(history, request) or (needs_workers and lacking > QUESTION_SECONDS / 4)
     if request.code == 2:
         return False
@@ -125,12 +129,16 @@ def enough(history: History, judged: Counter[str]) -> Iterator[Violation]:
 
 def blame(history: History, judged: Counter[str]) -> Iterator[Violation]:
     """A job whose client was cut off lacked that client."""
-    for request in for_faults(history):
+    expected = [it for it in history.requests if it.expected and it.error_kind == "stuck"]
+    for request in dict.fromkeys([*for_faults(history), *expected]):
         if request.words[0] in JOBS and (request.code == 1 or lacks_witnesses(request)):
             troubled = set().union(*history.troubles(request.begin, request.end))
             judged["errors that had to name their cause"] += 1
             names = r"\.parq|`segment |\d+\.\d+\.\d+\.\d+|(s3|file)://"
-            if not re.search(names, request.reply["error"]) and request.client not in troubled:
+            if (
+                not re.search(names, request.reply.get("error", ""))
+                and request.client not in troubled
+            ):
                 sentence = "A job that lacked something named no file and no machine."
                 yield Violation("P40", sentence, [request])
 
