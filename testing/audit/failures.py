@@ -134,7 +134,7 @@ def blame(history: History, judged: Counter[str]) -> Iterator[Violation]:
         if request.words[0] in JOBS and (request.code == 1 or lacks_witnesses(request)):
             troubled = set().union(*history.troubles(request.begin, request.end))
             judged["errors that had to name their cause"] += 1
-            names = r"\.parq|`segment |\d+\.\d+\.\d+\.\d+|(s3|file)://"
+            names = r"\.parq|`segment |`night\d+/[^`]|\d+\.\d+\.\d+\.\d+|(s3|file)://"
             if (
                 not re.search(names, request.reply.get("error", ""))
                 and request.client not in troubled
