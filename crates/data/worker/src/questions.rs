@@ -85,7 +85,7 @@ pub async fn answer(
         Question::Manifests => {
             let manifests = file_ops.run(move || shared.store.manifests.list_checked()).await;
             manifests
-                .map(|(intact, damaged)| Answer::Manifests(intact, damaged))
+                .map(|[intact, damaged, absent]| Answer::Manifests(intact, damaged, absent))
                 .map_err(read_fault)
         }
         Question::StorageRequest(request) => {

@@ -212,7 +212,7 @@ impl StandIn {
                 let ids = copies.into_iter().map(|(id, _)| id);
                 Answer::MissingCopies(ids.filter(|id| !self.store.contains_key(id)).collect())
             }
-            Question::Manifests => Answer::Manifests(Vec::new(), Vec::new()),
+            Question::Manifests => Answer::Manifests(Vec::new(), Vec::new(), Vec::new()),
             _ => Answer::Synced,
         }
     }

@@ -96,9 +96,11 @@ pub fn answer(
             hardware.disk.manifests.insert(job);
             Answer::Synced
         }),
-        Question::Manifests => {
-            Ok(Answer::Manifests(hardware.disk.manifests.iter().copied().collect(), Vec::new()))
-        }
+        Question::Manifests => Ok(Answer::Manifests(
+            hardware.disk.manifests.iter().copied().collect(),
+            Vec::new(),
+            Vec::new(),
+        )),
     };
     answer.unwrap_or_else(|fault| Answer::Failed { file: None, fault })
 }

@@ -102,8 +102,9 @@ pub enum Answer {
     Synced,
     /// The worker is ready for the next piece of a manifest, and keeps nothing yet.
     Appended,
-    /// The jobs whose manifests are intact, and those whose manifests are damaged or cannot be read.
-    Manifests(Vec<JobId>, Vec<JobId>),
+    /// Every job that has a folder in the store: those whose manifests are intact, those whose
+    /// manifests are damaged or cannot be read, and those that have none.
+    Manifests(Vec<JobId>, Vec<JobId>, Vec<JobId>),
 
     // Object storage
     Storage(StorageResponse),

@@ -66,16 +66,18 @@ impl Keepers {
         outbox.ask(worker, Question::Manifests, Topic::Manifests);
     }
 
-    /// Takes a worker's list of manifests, and deletes those with tombstones. A keeper may have no
-    /// other file of the table, so the listing of its store would not reveal them.
+    /// Takes a worker's list of manifests, and deletes each of its folders that has a tombstone.
+    /// A folder may have no sound copy of a file, so the listing of its store would not reveal it.
     pub fn listed(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
-        let Answer::Manifests(jobs, damaged) = answer else {
+        let Answer::Manifests(jobs, damaged, absent) = answer else {
             self.stored.remove(&worker);
             return drop(self.kept.remove(&worker));
         };
+        let folders = BTreeSet::from_iter(jobs.iter().chain(&damaged).chain(&absent).copied());
         self.damaged.insert(worker, BTreeSet::from_iter(damaged));
         let jobs = BTreeSet::from_iter(jobs);
-        let tombstoned = cluster.catalog().tables().tombstones().filter(|job| jobs.contains(job));
+        let tombstoned =
+            cluster.catalog().tables().tombstones().filter(|job| folders.contains(job));
         for job in Vec::from_iter(tombstoned) {
             cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
         }

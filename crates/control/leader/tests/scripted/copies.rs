@@ -31,8 +31,10 @@ pub fn settle(script: &mut Script) {
         wait(script);
         script.witness_and_confirm();
         script.answer_all(keeps, Answer::Synced);
-        script
-            .answer_all(|it| *it == Question::Manifests, Answer::Manifests(vec![job], Vec::new()));
+        script.answer_all(
+            |it| *it == Question::Manifests,
+            Answer::Manifests(vec![job], Vec::new(), Vec::new()),
+        );
     }
 }
 
@@ -128,7 +130,7 @@ fn a_retirement_ends_though_the_manifests_take_long_to_read_every_time() {
         }
         script.answer_all(
             |it| *it == Question::Manifests,
-            Answer::Manifests(vec![segment.job], Vec::new()),
+            Answer::Manifests(vec![segment.job], Vec::new(), Vec::new()),
         );
         wait(&mut script);
         script.commands().any(|it| matches!(it, Command::Worker(WorkerCommand::Retire(_))))
@@ -347,7 +349,11 @@ fn a_table_gets_another_keeper_though_a_worker_never_lists_its_manifests() {
     script.answer_all(keeps, Answer::Synced);
     script.witness_and_confirm();
     script.connect(2, RetainedWork::default());
-    script.answer(2, |it| *it == Question::Manifests, Answer::Manifests(Vec::new(), Vec::new()));
+    script.answer(
+        2,
+        |it| *it == Question::Manifests,
+        Answer::Manifests(Vec::new(), Vec::new(), Vec::new()),
+    );
     script.witness_and_confirm();
     script.read_slowly(3, 20);
     assert_eq!(script.asked_of(keeps), None);

@@ -139,7 +139,7 @@ fn a_listed_manifest_of_a_job_that_outlasted_an_epoch_is_stored_again() {
             script.leader.begin_in_epoch(1);
         }
         let list = |script: &mut Script| {
-            let listed = Answer::Manifests(vec![segment.job], Vec::new());
+            let listed = Answer::Manifests(vec![segment.job], Vec::new(), Vec::new());
             script.answer_all(|it| *it == Question::Manifests, listed);
         };
         script.answer_all(confirms, Answer::MissingCopies(vec![]));

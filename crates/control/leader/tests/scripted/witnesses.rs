@@ -399,7 +399,7 @@ fn a_commit_waits_for_room_for_its_manifest_and_a_drop_or_a_cancel_can_make_that
             script = script.with_next_leader();
             script.answer_all(
                 |it| *it == Question::Manifests,
-                Answer::Manifests(vec![first, other], Vec::new()),
+                Answer::Manifests(vec![first, other], Vec::new(), Vec::new()),
             );
             pass_on_full_disks(&mut script, 5);
         }
@@ -453,7 +453,7 @@ fn a_drop_can_make_room_for_a_manifest_after_the_quorum_has_restarted() {
     script.leader.begin_in_epoch(1);
     script.answer_all(
         |it| *it == Question::Manifests,
-        Answer::Manifests(vec![first, other], Vec::new()),
+        Answer::Manifests(vec![first, other], Vec::new(), Vec::new()),
     );
     let look_up = |script: &mut Script, name: &str| match script
         .reply_without_witnesses(Request::Table(name.into()))

@@ -61,13 +61,16 @@ impl Manifests {
         Ok(jobs)
     }
 
-    /// Reads every manifest, and returns the jobs of those that are intact and synced, and those of
-    /// the others. The scrub watches them from now on.
-    pub fn list_checked(&self) -> io::Result<(Vec<JobId>, Vec<JobId>)> {
-        let (mut intact, mut damaged) = (Vec::new(), Vec::new());
+    /// Reads every manifest, and returns the jobs of those that are intact and synced, those of the
+    /// others, and those that have a folder but no manifest. The scrub watches the manifests from now on.
+    pub fn list_checked(&self) -> io::Result<[Vec<JobId>; 3]> {
+        let (mut intact, mut damaged, mut absent) = (Vec::new(), Vec::new(), Vec::new());
         for job in names::jobs(&self.disk.data)? {
             let is_intact = match unless_absent(self.verify(job)) {
-                Ok(None) => continue,
+                Ok(None) => {
+                    absent.push(job);
+                    continue;
+                }
                 Ok(Some(is_intact)) => is_intact,
                 Err(error) if is_transient_process_error(&error) => return Err(error),
                 Err(_) => false,
@@ -77,7 +80,7 @@ impl Manifests {
                 if is_intact { intact.push(job) } else { damaged.push(job) }
             }
         }
-        Ok((intact, damaged))
+        Ok([intact, damaged, absent])
     }
 
     fn verify(&self, job: JobId) -> io::Result<bool> {

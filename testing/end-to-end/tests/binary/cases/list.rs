@@ -121,6 +121,8 @@ cases! {
     of_several_drops_of_one_table_only_one_succeeds,
     // L3
     a_cluster_that_wakes_keeps_the_iceberg_table_that_its_restored_copy_committed_in_namespaces,
+    // B240
+    a_folder_with_no_sound_file_goes_with_its_table_though_its_worker_was_away,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
