@@ -145,6 +145,9 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [What a build costs, false dependencies, and the scheduler's layers](build-time.md)
 - [Which cases `./test` runs](cases-in-the-suite.md)
 - [The chaos run](chaos.md)
+- [One rig for real processes](one-rig.md)
+- [B241: a lack of descriptors made a Delta log unreadable](bug-b241-a-listing-without-descriptors.md)
+- [B240: a worker kept the folder of a dropped table for good](bug-b240-folders-that-no-listing-names.md)
 - [Power loss on separate machines](power-loss.md)
 - [First runs on separate machines](fleet.md)
 - [Benchmarks from d6c88c6 to c19fc0fc](benchmarks-until-c19fc0fc.md)

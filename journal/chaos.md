@@ -1,5 +1,7 @@
 # The chaos run
 
+The chaos run is gone. [The audit has its faults and checks](one-rig.md), and commit c19fc0fc has its code.
+
 The audit had to judge the engine from its documents and its binary alone. `docs/audit.md` has the list of promises.
 
 ## Rounds, and not one long stream of faults

@@ -149,3 +149,41 @@ All 123 moved to `testing/end-to-end/tests/binary/cases`, with their bodies unch
 | A folder and a process group for each, 1,200 s at most, and no verdict as a failure | `run` in `mod.rs` |
 
 They still start their nodes with 180 lines of Python, and not with the testbed.
+
+## The planted bugs
+
+One scratch build had all six, and an environment variable chose among them. Each ran once, with seed 1 and the arguments in its patch.
+
+| Planted bug | Round | Violations |
+|---|---|---|
+| `acknowledge-before-the-sync` | `power_loss` | P27 and P28, among others |
+| `attach-without-two-inputs` | `unmounted_holders` | P11 |
+| `cancel-after-the-intent` | `races_into_delta` | P65: a cancelled job is in the log |
+| `disown-a-delta-commit` | `races_into_delta` | P65, P87 |
+| `end-a-short-stream-well` | `sleeping_holders` | P18 |
+| `never-end-a-temporary-replica` | `temporary_replicas` | P37 |
+
+`cancel-after-the-intent` showed in only one of the three races that had a cancel, so another seed or timing could miss it. `testing/planted/run` itself, which builds each bug in turn, was not run.
+
+## The short runs
+
+`audit.rs` has ten runs of four rounds, or of eight races. They begin with every kind of fault that the chaos run's eleven short tests fired, and add a loss of power and sleeping holders. A slow link comes only as one of a round's further faults.
+With a debug build and a load of 170 to 280 on 32 cores, each took 140 to 175 s and about as many seconds of CPU.
+
+## What it found
+
+- [B240](bug-b240-folders-that-no-listing-names.md): a folder outlived its table. The chaos run had this check, but it dropped tables only while every worker was up.
+- [B241](bug-b241-a-listing-without-descriptors.md): a lack of descriptors made a Delta log unreadable.
+- As a user other than root, no disk could be filled. `mount` repeats a tmpfs's options, and those name an owner that the namespace cannot map. Running as root inside a user namespace had hidden that.
+
+These new checks were wrong at first.
+
+| The mistake | The mending |
+|---|---|
+| `tables` shows the engine's own table for an input in S3, which was taken for one that nobody made. | Only plain names are judged. |
+| `job` failed on full disks, since the outcome could not be confirmed. The chaos run killed such questions after 10 s, and so never judged them. | A question that says so is excused by a lasting lack of workers. |
+| An errand that destroys every copy of a file expects its read to fail, and records no fault. | `enough` leaves out the requests whose answer an errand knows. |
+| An error named the file `depots1-13_0`, which has no suffix. | `blame` takes any file of an attached folder. |
+
+One older check became narrower. P23 took another `--priority` for other arguments, if an input had changed too. A priority changes no row, and does not bind a job's id.
+Five doctored records changed, since the stricter checks rightly reject them as they were: a drop left unknown by one coordinator, a repeat refused with an invented kind of error, two that omitted a machine or a new coordinator, and a repeat that exits with 3 in a healthy cluster.
