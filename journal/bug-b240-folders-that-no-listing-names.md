@@ -14,7 +14,7 @@ The leader orders a deletion on every worker that is in session. A worker that w
 
 | Option | Verdict |
 |---|---|
-| The worker removes empty folders as it lists its store. | Written first, on the guess that the folder was empty: the first record had only its name. It needed a lock against writers. A second record then showed a folder with three files. |
+| The worker removes empty folders as it lists its store. | Written first, on the guess that the folder was empty: the first record had only its name. It needed a lock against writers. A record of a build with a planted bug then showed a folder with three truncated files. |
 | The leader repeats its last 32 deletions to each returning worker, as it does for failed loads. | It misses a longer absence. |
 | The worker deletes such a folder if it has a record of the drop. | A record may be false (B100), and failed jobs have none. |
 | **The list of manifests also names the folders that have none.** | Chosen. The worker already visits each folder for that list. |

@@ -109,7 +109,7 @@ A name of the form `action:target` is a round of `mixtures.py`. As in the chaos 
 | 59, 61: all of these in a crowd, and during `init` | all; P72 | the same checks |
 | 62: rot is repaired in 120 s | P31 | `quick_scrub` |
 | 63: `recover` gives the same versions | P99 | `lose_coordinators_at_rest`, new |
-| `tests/doctored.rs` | | `selftest.py`, with 35 more records |
+| `tests/doctored.rs` | | `selftest.py`, with 32 more records |
 | The tests of `disk.rs` | | `test_disk.py`. The test of a flipped file's hash went with that helper. |
 
 Three differences remain, and each follows from what the audit does besides.

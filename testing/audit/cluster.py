@@ -83,6 +83,7 @@ class Cluster:
         self.peers = {}  # For a node whose command line does not have the present coordinators, those that it has.
         self.stood_in_for, self.blocks, self.store = None, {}, None
         self.options = settings | {"scrub_interval": "10s" if settings["short"] else "5m", "log": os.environ.get("LAZYJOIN_LOG", "info")}  # A round may change these for a while.
+        self.gone = set()  # The addresses of machines that are lost for good.
         self.leaving = set()  # Workers that are meant to exit, and so are not restarted.
         self.processes, self.started, self.peaks, self.full, self.lock = {}, {}, {}, set(), threading.RLock()
         shell(binary, "keygen", "keys")
@@ -121,6 +122,7 @@ class Cluster:
 
     def move(self, name):
         """Gives a machine an address that none has had."""
+        self.gone.add(self.address(name))
         self.hosts[name] = f"192.168.77.{max(int(host.split('.')[-1]) for host in self.hosts.values()) + 1}"
         self.connect(name)
 

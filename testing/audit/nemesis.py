@@ -55,6 +55,7 @@ class Nemesis:
         self.rng, self.operator, self.leader = random.Random(self.settings["seed"]), Client("operator", workload), None
         self.longer_patience = ["--stall-timeout", f"{self.settings['patience'] * 3 // 2}s"]
         self.results = []  # Tables of the present round's own, which are read and dropped once the cluster is whole again.
+        self.lost_disks = []  # The workers that have lost their disks together with the coordinators.
         self.flipped = set()  # The paths and inodes of stored files in which this round has flipped bits.
 
     @contextmanager
@@ -700,14 +701,37 @@ class Nemesis:
             for name in self.coordinators:
                 self.cluster.replace_disk(name, disk)
             self.cluster.start(*self.coordinators)
-            self.recover(mishaps=[None])
+            self.recover(is_at_rest=True)
         self.claim("P99", "the versions after a recovery", versions(), before)
         self.settle()
 
-    def recover(self, mishaps=(None, "absent worker", "struck")):
+    def ask_to_recover(self, *flags, is_at_rest=False):
+        """Answers what `recover` asks, as an operator who knows which disks were lost and wants the latest versions. Returns its last answer.
+
+        Exit code 3 counts as 0 if it has missed only machines that are gone for good. It waits for those in vain, and so has less time.
+        """
+        patience = ["--stall-timeout", "20s"] if self.cluster.gone else self.operator.patience
+        for _ in range(3):
+            code, reply = self.operator.ask(["recover", *flags, *patience])
+            if reply.get("error_kind") != "choice_needed":
+                break
+            blank = [disk["address"] for disk in reply["changed_disks"]]
+            latest = [dispute["versions"][0]["version"] for dispute in reply["disputes"]]
+            self.claim("P99", "the disks that `recover` asks about, though they were not lost", sorted(set(blank) - set(map(self.cluster.address, self.lost_disks))), [])
+            self.claim("P99", "the versions that `recover` asks about, though no change was under way", latest * is_at_rest, [])
+            flags += (*(f"--accept-lost-disk={address}" for address in blank), *(f"--choose={version}" for version in latest))
+        absent = {worker["address"] for worker in reply.get("absent_workers", [])}
+        return 0 if code == 3 and absent and absent <= self.cluster.gone and reply.get("error_kind") != "choice_needed" else code, reply
+
+    def recover(self, is_at_rest=False):
         """The command may first miss a worker, or be struck. Afterwards the operator deletes what it lists as files of no table."""
-        ask = lambda *flags, **meaning: self.operator.ask(["recover", *flags, *self.operator.patience], **meaning)
-        report, mishap = ask("--dry-run", expected=("P99", [0]))[1], self.rng.choice(mishaps)
+        def ask(*flags, expected=None):
+            code, reply = self.ask_to_recover(*flags, is_at_rest=is_at_rest)
+            if expected:
+                self.claim(expected[0], f"whether `recover` exited with one of {expected[1]}: {code}, {reply.get('error')}", code in expected[1], True)
+            return code, reply
+
+        report, mishap = ask("--dry-run", expected=("P99", [0]))[1], None if is_at_rest else self.rng.choice([None, "absent worker", "struck"])
         if mishap == "absent worker":
             with self.killed(self.some(self.workers, 1)):
                 ask(expected=("P101", [3]))
@@ -1218,11 +1242,13 @@ class Nemesis:
     def lost_with_a_worker(self):
         """Every coordinator's disk is lost or old, and so is one worker's."""
         def lose_a_worker():
-            with self.rng.choice([self.wiped, self.aged, self.patched])(self.some(self.workers, 1)):
+            self.lost_disks = self.some(self.workers, 1)
+            with self.rng.choice([self.wiped, self.aged, self.patched])(self.lost_disks):
                 pass
 
         if self.operator.write("load", self.operator.table(*ROWS_AT_MOST, to_change=True)) == 0:
             self.lose_coordinators(lose_a_worker)
+        self.lost_disks = []
 
     @a_round(2)
     def rot(self):
