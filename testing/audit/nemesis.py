@@ -746,6 +746,8 @@ class Nemesis:
                     time.sleep(self.rng.uniform(0, 2))
         code, reply = ask(expected=("P99", [0, 2] if mishap == "struck" else [0]))
         report = reply if code == 0 else report
+        for address in self.cluster.gone:  # A manifest that names such a machine puts it on the roster again.
+            self.operator.ask(["retire", address, "--force", *self.longer_patience], errand="a lost machine", expected=("P69", [0, 2]))
         for table in report.get("tables", []):
             if table["renamed_from"]:
                 self.operator.ask(["drop", table["name"]])
