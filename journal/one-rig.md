@@ -167,7 +167,7 @@ One scratch build had all six, and an environment variable chose among them. Eac
 
 ## The short runs
 
-`audit.rs` has ten runs of four rounds, or of eight races. They begin with every kind of fault that the chaos run's eleven short tests fired, and add a loss of power and sleeping holders. A slow link comes only as one of a round's further faults.
+`audit.rs` has eleven runs, of up to four rounds or of eight races. They begin with every kind of fault that the chaos run's eleven short tests fired, and add a loss of power and sleeping holders. A slow link comes only as one of a round's further faults.
 With a debug build and a load of 170 to 280 on 32 cores, each took 140 to 175 s and about as many seconds of CPU.
 
 ## What it found

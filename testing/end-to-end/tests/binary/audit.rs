@@ -84,10 +84,13 @@ fn promises_hold_while_nodes_retire_and_are_replaced_in_namespaces() {
 }
 
 #[test]
-fn promises_hold_while_racks_and_machines_are_lost_in_namespaces() {
-    keeps_every_promise(
-        "--seed 10 --only empty_disk:rack kill:rack cut_from_nodes:rack new_machine",
-    );
+fn promises_hold_while_racks_are_lost_in_namespaces() {
+    keeps_every_promise("--seed 10 --only empty_disk:rack kill:rack cut_from_nodes:rack");
+}
+
+#[test]
+fn promises_hold_while_a_new_machine_replaces_a_lost_one_in_namespaces() {
+    keeps_every_promise("--seed 16 --no-racks --only new_machine");
 }
 
 #[test]
