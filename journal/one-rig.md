@@ -109,7 +109,7 @@ A name of the form `action:target` is a round of `mixtures.py`. As in the chaos 
 | 59, 61: all of these in a crowd, and during `init` | all; P72 | the same checks |
 | 62: rot is repaired in 120 s | P31 | `quick_scrub` |
 | 63: `recover` gives the same versions | P99 | `lose_coordinators_at_rest`, new |
-| `tests/doctored.rs` | | `selftest.py`, with 32 more records |
+| `tests/doctored.rs` | | `selftest.py`, with 34 more records |
 | The tests of `disk.rs` | | `test_disk.py`. The test of a flipped file's hash went with that helper. |
 
 Three differences remain, and each follows from what the audit does besides.
@@ -184,6 +184,8 @@ These new checks were wrong at first.
 | `job` failed on full disks, since the outcome could not be confirmed. The chaos run killed such questions after 10 s, and so never judged them. | A question that says so is excused by a lasting lack of workers. |
 | An errand that destroys every copy of a file expects its read to fail, and records no fault. | `enough` leaves out the requests whose answer an errand knows. |
 | An error named the file `depots1-13_0`, which has no suffix. | `blame` takes any file of an attached folder. |
+
+A failure that is not final [now exits with 3](true-outcomes.md). So a round that expects exit code 1 takes 3 too, but only if the error says that witnesses are lacking and the faults can explain that.
 
 One older check became narrower. P23 took another `--priority` for other arguments, if an input had changed too. A priority changes no row, and does not bind a job's id.
 Five doctored records changed, since the stricter checks rightly reject them as they were: a drop left unknown by one coordinator, a repeat refused with an invented kind of error, two that omitted a machine or a new coordinator, and a repeat that exits with 3 in a healthy cluster.

@@ -17,8 +17,8 @@ stack backtrace:
 {NOISE}
 """
 SHORT_RUN = f"""thread 'a_short_run' (7) panicked at tests/short.rs:53:5:
-"testbed" "run" "--seed" "1" failed:
-{NOISE}cluster 3: promise 8: the join never ended
+"audit/run" "--seed" "1" failed:
+{NOISE}P39, in kill:worker: A job never ended.
 {NOISE}
 """
 PYTEST = "____ test_retry ____\n\n>   assert rows == 3\nE   assert 2 == 3\n\n==== short test summary info ====\n"
@@ -41,7 +41,7 @@ def summary(*logs):
 class Summary(unittest.TestCase):
     def test_each_failure_keeps_its_name_seed_message_and_violations(self):
         text = summary(report(("random_joins::agrees", RANDOM_JOIN), ("a_short_run", SHORT_RUN + NOISE), ("the_python_package", PYTEST)), NOISE + "error: could not compile")
-        for words in ["random_joins::agrees", "SEED=42", "6000 rows", "a_short_run", 'seed" "1', "promise 8", "test_retry", "2 == 3", "could not compile"]:
+        for words in ["random_joins::agrees", "SEED=42", "6000 rows", "a_short_run", 'seed" "1', "P39", "test_retry", "2 == 3", "could not compile"]:
             self.assertIn(words, text)
         self.assertLess(len(text), 2500)
 

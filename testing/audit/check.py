@@ -291,11 +291,12 @@ def in_vain(history, judged):
 
 
 def expectations(history, judged):
-    """The requests for which a round has arranged that only some exit codes are right."""
+    """The requests for which a round has arranged that only some exit codes are right. A failure that may lack its witnesses counts as exit code 1."""
     for request in history.requests:
         if request.expected and not request.killed:
             judged["requests with a known answer"] += 1
-            if request.code not in request.expected[1]:
+            is_unwitnessed = request.code == 3 and UNWITNESSED in request.reply.get("error", "") and may_lack_witnesses(history, request)
+            if request.code not in request.expected[1] and not (is_unwitnessed and 1 in request.expected[1]):
                 yield Violation(request.expected[0], f"A command should have exited with one of {request.expected[1]}.", [request])
 
 

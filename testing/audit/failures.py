@@ -15,6 +15,7 @@ from history import (
     READS,
     RECOVERY_SECONDS,
     SUBMITS,
+    UNCHECKED,
     UNCONFIRMED,
     UNWITNESSED,
     History,
@@ -35,6 +36,12 @@ def lacks_witnesses(request: Any) -> bool:
     return request.code == 3 and (UNWITNESSED in error or UNCONFIRMED in error)
 
 
+def is_not_final(request: Any) -> bool:
+    """Whether a job has failed, and exits with 3 since too few workers know that or its table has not answered."""
+    is_unchecked = request.code == 3 and UNCHECKED in request.reply.get("error", "")
+    return lacks_witnesses(request) or is_unchecked
+
+
 def attempts(history: History, request: Any) -> list[Any]:
     """The commands that have asked for this same job, until this one."""
     if "--job-id" not in request.words:
@@ -51,8 +58,8 @@ def for_faults(history: History) -> Iterator[Any]:
         # An errand that expects a failure has its own cause for it, which is not on record.
         if request.expected and request.command not in SUBMITS:
             continue
-        # A job that was stopped for lack of witnesses had still to fail for some cause.
-        is_stuck = lacks_witnesses(request) and "no progress" in request.reply.get("error", "")
+        # A failure that is not final must have had its cause all the same.
+        is_stuck = is_not_final(request) and "no progress" in request.reply.get("error", "")
         if (own_reason(history, request) and not is_stuck) or request.error_kind == "job_outdated":
             continue
         earlier = attempts(history, request)[:-1]
@@ -106,7 +113,8 @@ def is_excused(history: History, request: Any) -> bool:
     leaps = [it for it in faults if it.kind == "clock leap"]
     if any(is_a_majority(history, set(it.nodes)) for it in leaps):
         return True
-    if word in JOBS and request.code == 3 and not lacks_witnesses(request):
+    is_explained = lacks_witnesses(request) or own_reason(history, request)
+    if word in JOBS and request.code == 3 and not is_explained:
         if not may_be_unanswered(history, request, begin):
             return False
         # A job that is forgotten when most disks go back cannot be waited for.
@@ -131,7 +139,7 @@ def blame(history: History, judged: Counter[str]) -> Iterator[Violation]:
     """A job whose client was cut off lacked that client."""
     expected = [it for it in history.requests if it.expected and it.error_kind == "stuck"]
     for request in dict.fromkeys([*for_faults(history), *expected]):
-        if request.words[0] in JOBS and (request.code == 1 or lacks_witnesses(request)):
+        if request.words[0] in JOBS and (request.code == 1 or is_not_final(request)):
             troubled = set().union(*history.troubles(request.begin, request.end))
             judged["errors that had to name their cause"] += 1
             names = r"\.parq|`segment |`night\d+/[^`]|\d+\.\d+\.\d+\.\d+|(s3|file)://"

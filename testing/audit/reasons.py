@@ -4,7 +4,7 @@ import itertools
 from typing import Any
 
 from data import LAKE_TABLES, STORE, STORE_TABLES
-from excuses import stopped_unasked, stopped_unwitnessed
+from excuses import may_be_unchecked, stopped_unasked, stopped_unwitnessed
 from history import READS, RECOVERY_SECONDS, SUBMITS, UNCONFIRMED, History
 
 HARDSHIPS = ["nothing", "a machine", "a rack", "too much"]
@@ -130,7 +130,11 @@ def own_reason(history: History, request: Any) -> bool | None:
         may_be_given_up = request.command in ("join", "cancel") and (
             was_given_up(history, request) or stopped_unasked(history, request)
         )
-        if may_be_given_up or stopped_unwitnessed(history, request):
+        if (
+            may_be_given_up
+            or stopped_unwitnessed(history, request)
+            or may_be_unchecked(history, request)
+        ):
             return True
     if kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)

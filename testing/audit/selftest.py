@@ -9,7 +9,7 @@ import re
 from check import check
 from contest_stories import CONTEST_STORIES, excuse_stories
 from data import Files, Joined, Oracle
-from history import UNCONFIRMED, History
+from history import UNCONFIRMED, UNWITNESSED, History
 
 SETTINGS = {"seed": 1, "coordinators": ["c0", "c1", "c2"], "spare": "c9", "hang_seconds": 240, "racks": {f"w{n}": f"rack{n % 4}" for n in range(9)}, "keys": ["parcel"], "scale": 0.5, "memory_mib": 16, "patience": 20, "settle_seconds": 60}
 SETTINGS["machines"] = {f"w{n}": f"machine{n % 8}" for n in range(9)}
@@ -261,6 +261,8 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P42 a node panics and runs on": lambda s: s.add("end", panics=["w0.log: panicked at"]),
     "P46 a young node that was up dies of SIGTERM": lambda s: s.settled().wait(1).add("exit", node="w0", code=-15, peak_kib=0, sent="SIGTERM", age=3, seconds=0),
     "P54 a new coordinator is not listed": lambda s: s.replace("c2", "c9").status("c0", "c1"),
+    "a join that must fail lacks witnesses": lambda s: s.fault("w0", "w1").join("k", RESULT, expected=["P39", [1]], cause=f"no progress 10.0.0.1 {UNWITNESSED}", **UNKNOWN),
+    "P21 P39 it says so though they are there": lambda s: s.fault("w0").join("k", RESULT, expected=["P39", [1]], cause=f"no progress 10.0.0.1 {UNWITNESSED}", **UNKNOWN),
     "P39 a join hangs": lambda s: s.join("k", RESULT, code=None, seconds=240),
     "P39 a failure has no error": lambda s: s.fault("c0", "c1").ask("status", {"state": "failed"}, code=1),
     "P39 a job never ends": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running", last=True),
