@@ -142,5 +142,18 @@ def test_a_statement_runs_with_and_without_a_cluster(client: Client, tmp_path: P
     tables = {"t": "sql_input", "u": "sql_input"}
     assert client.dry_run_sql(statement, tables=tables, into="sql_totals")["stages"]
     assert client.sql(statement, tables=tables, into="sql_totals", lookup_size="0").rows == 1
-    with pytest.raises(BadInputError, match="ROLLUP"):
-        client.sql("SELECT k FROM sql_input GROUP BY ROLLUP (k)", into="sql_refused")
+    with pytest.raises(BadInputError, match="RECURSIVE"):
+        client.sql("WITH RECURSIVE r AS (FROM sql_input) FROM r", into="sql_refused")
+
+
+def test_a_query_returns_its_rows_in_order(client: Client, tmp_path: Path) -> None:
+    table = tmp_path / "t.parquet"
+    write(table, pa.table({"k": [2, None, 3, 2]}))
+    client.load("query_input", table)
+    statement = "SELECT k, count(*) AS n FROM t GROUP BY k ORDER BY k DESC"
+    expected = {"k": [3, 2, None], "n": [1, 2, 1]}
+    assert lazyjoin.query(statement, tables={"t": table}, threads=1).to_pydict() == expected
+    assert client.query(statement, tables={"t": "query_input"}).to_pydict() == expected
+    assert client.query("FROM query_input WHERE k > 9").to_pydict() == {"k": []}
+    with pytest.raises(BadInputError, match="no column"):
+        client.query("SELECT j FROM query_input")

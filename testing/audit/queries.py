@@ -44,7 +44,7 @@ def statements(it: Errand) -> None:
             "P177", "the rows that a statement and its repeat report", counts, [len(truth)] * 2
         )
     place = Place(it, "cluster")
-    it.ask("P176", "sql", "SELECT median(scan) FROM scans", *flags, *place.words, refused=True)
+    it.ask("P176", "sql", "SELECT entropy(scan) FROM scans", *flags, *place.words, refused=True)
     late = "SELECT max(scan_note)::INTEGER AS bad FROM scans JOIN parcels USING (id) GROUP BY day"
     it.ask("P177", "sql", late, *flags, *place.words, refused=True)
     it.ask("P177", "describe", place.name, refused=True)

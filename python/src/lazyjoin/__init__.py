@@ -14,9 +14,12 @@ from lazyjoin._client import (
     JobOptions,
     JoinOptions,
     LocalJoinOptions,
+    LocalRowsOptions,
     LocalSqlOptions,
+    RowsOptions,
     SqlOptions,
     join,
+    query,
     sql,
 )
 from lazyjoin._errors import BadInputError, FailedError, LazyjoinError, OutcomeUnknownError
@@ -33,10 +36,12 @@ __all__ = [
     "JoinOptions",
     "LazyjoinError",
     "LocalJoinOptions",
+    "LocalRowsOptions",
     "LocalSqlOptions",
     "MatchCounts",
     "OutcomeUnknownError",
     "Progress",
+    "RowsOptions",
     "SlowLink",
     "SqlOptions",
     "Summary",
@@ -44,6 +49,7 @@ __all__ = [
     "TableDescription",
     "TableStatus",
     "join",
+    "query",
     "spark",
     "sql",
 ]

@@ -6,10 +6,13 @@ Each call runs the `lazyjoin` command once, so the package needs no protocol cod
 import os
 import re
 import secrets
+import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from numbers import Real
 from typing import Any, Literal, TypedDict, Unpack
+
+import pyarrow as pa
 
 from lazyjoin._command import Json, Run
 from lazyjoin._errors import BadInputError
@@ -97,6 +100,15 @@ class StatementOptions(QueryOptions, total=False):
     """Such as `64MiB`. Smaller tables go whole to every worker, and are joined with no shuffle."""
 
 
+class RowsOptions(TypedDict, total=False):
+    """What a statement takes whose rows are returned. Each is as for one that makes a table."""
+
+    tables: Mapping[str, Path]
+    lookup_size: str
+    stall_timeout: Duration
+    plain_parquet: bool
+
+
 class SqlOptions(StatementOptions, LoadOptions, total=False):
     """What a statement on a cluster takes."""
 
@@ -121,6 +133,10 @@ class LocalSqlOptions(StatementOptions, Resources, total=False):
     """What a statement with no cluster takes."""
 
 
+class LocalRowsOptions(RowsOptions, Resources, total=False):
+    """The same with no cluster."""
+
+
 def join(
     left: Path, right: Path, *, on: Keys, into: Path, **options: Unpack[LocalJoinOptions]
 ) -> Summary:
@@ -138,6 +154,11 @@ def sql(statement: str, *, into: Path, **options: Unpack[LocalSqlOptions]) -> Su
     """Runs a `SELECT` in DuckDB's dialect into the folder `into`, as `join` runs a join."""
     flags = {"coordinators": "", "into": into, **options}
     return _run_job(["sql"], [statement], flags, _job_id(flags))
+
+
+def query(statement: str, **options: Unpack[LocalRowsOptions]) -> pa.Table:
+    """Runs a `SELECT` on this machine, and returns its rows, as `Client.query` does."""
+    return _query(["sql"], statement, {"coordinators": "", **options})
 
 
 class Client:
@@ -188,6 +209,13 @@ class Client:
     def sql(self, statement: str, *, into: str, **options: Unpack[SqlOptions]) -> Summary:
         """Runs a `SELECT` in DuckDB's dialect into a table, as `join` runs a join."""
         return self._run_job("sql", [statement], {"into": into, **options})
+
+    def query(self, statement: str, **options: Unpack[RowsOptions]) -> pa.Table:
+        """Runs a `SELECT`, and returns its rows in the order of its `ORDER BY`.
+
+        It refuses more than a million rows. `sql` makes a table of any size.
+        """
+        return _query(["sql", *self._cluster], statement, options)
 
     def dry_run_sql(
         self, statement: str, *, into: str, **options: Unpack[SqlOptions]
@@ -327,6 +355,15 @@ def _run_job(command: list[str], words: list[str], options: dict[str, Any], job_
     if progress is True:
         display.warn(summary.warnings)
     return summary
+
+
+def _query(command: list[str], statement: str, options: Mapping[str, object]) -> pa.Table:
+    # The command tells its progress while nothing reads that, so its rows go to a file.
+    with tempfile.TemporaryFile() as stream:
+        with Run([*command, "--arrow", *_flags(options), "--", statement], output=stream) as run:
+            run.finish()
+        stream.seek(0)
+        return pa.ipc.open_stream(stream).read_all()
 
 
 def _flags(options: Mapping[str, object]) -> list[str]:

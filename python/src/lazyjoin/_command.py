@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
-from typing import Any, Self
+from typing import IO, Any, Self
 
 from lazyjoin._errors import BadInputError, FailedError, OutcomeUnknownError
 
@@ -63,12 +63,18 @@ def _command_line(arguments: list[str]) -> Iterator[tuple[list[str], list[int]]]
 
 
 class Run:
-    def __init__(self, arguments: Sequence[str], *, keep_output: bool = False) -> None:
+    def __init__(
+        self,
+        arguments: Sequence[str],
+        *,
+        keep_output: bool = False,
+        output: IO[bytes] | None = None,
+    ) -> None:
         with _command_line(["--events", *arguments]) as (words, descriptors):
             self._process = subprocess.Popen(
                 [binary(), *words],
                 stdin=subprocess.DEVNULL,
-                stdout=subprocess.PIPE if keep_output else subprocess.DEVNULL,
+                stdout=subprocess.PIPE if keep_output else output or subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
                 pass_fds=descriptors,
             )

@@ -92,8 +92,21 @@ impl JobRequest {
         }
     }
 
-    /// If it is a [listing](JobRequest::listing), what it has in common with the others for the same job.
+    /// The temporary table for the rows of a job of this generated name, which its client prints and then drops.
+    pub fn printed_table(name: &str) -> String {
+        format!("rows-of-{name}")
+    }
+
+    pub fn is_printed(&self) -> bool {
+        self.is_name_generated && self.into == JobRequest::printed_table(&self.name)
+    }
+
+    /// If its table is temporary, what it has in common with the other [listings](JobRequest::listing) for the same
+    /// job.
     pub fn listing_owner(&self) -> Option<&str> {
+        if self.is_printed() {
+            return Some(&self.name);
+        }
         let is_listing = self.is_name_generated
             && self.name.starts_with(LISTING_PREFIX)
             && matches!(self.work, Work::Attach { .. });

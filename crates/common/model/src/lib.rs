@@ -54,6 +54,7 @@ mod table;
 mod timestamp;
 mod units;
 mod url;
+mod window;
 mod witnesses;
 mod workers;
 
@@ -101,8 +102,8 @@ pub use partners::Partners;
 pub use plan::{LocalHotPartitions, Plan, Split};
 pub use priority::Priority;
 pub use query::{
-    Aggregate, AggregateCall, AggregateMode, Firsts, Lookup, Named, Nearest, Query, QueryStage,
-    SortKey, Step, Steps,
+    Aggregate, AggregateCall, AggregateMode, Firsts, GroupingSets, Lookup, Named, Nearest, Query,
+    QueryStage, SortKey, Step, Steps,
 };
 pub use racks::{RackId, Racks};
 pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name};
@@ -131,5 +132,6 @@ pub use table::{
 pub use timestamp::Timestamp;
 pub use units::{GIB, KIB, MIB};
 pub use url::{ICEBERG_PREFIX, StoreKind, Url};
+pub use window::{Frame, FrameEdge, Window, WindowCall, WindowFunction};
 pub use witnesses::{Moves, Vouching, WitnessCounts, WitnessSets, witnesses_needed};
 pub use workers::{Direction, WorkerState};

@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checks, JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides, UniqueKeys};
+use crate::{
+    Checks, JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides, UniqueKeys, Window,
+};
 
 /// What a job reads and does before its own join. For `lazyjoin join` it has only checks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,6 +73,11 @@ pub enum Step {
     Lookup(Lookup),
     Aggregate(Aggregate),
     Firsts(Firsts),
+    Window(Window),
+    Sets(GroupingSets),
+    /// Yields each row once for each element of a list, with that appended. The expression is a name, without
+    /// quotes. A `BIGINT` stands for the numbers from zero that are below it.
+    Unnest(Named),
 }
 
 /// A column. If its expression is only the name of another, it keeps that one's stored type.
@@ -141,6 +148,25 @@ pub struct AggregateCall {
     pub from_state: bool,
     #[serde(default)]
     pub to_state: bool,
+}
+
+/// Yields each row once for each of the `sets`, with the `columns` and then the set appended. An aggregate by
+/// those is then a `GROUP BY GROUPING SETS`.
+///
+/// A set that lacks all columns has a group even if there are no rows. So each task also yields a *blank* row for
+/// it, which is null but for the set, and which the aggregate must not count.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GroupingSets {
+    /// Each expression is a name, without quotes.
+    pub columns: Vec<Named>,
+    /// A bit for each column, from the lowest, which is set if the column is null. Higher bits tell repeats apart.
+    pub sets: Vec<u64>,
+    /// That of the column with the set.
+    pub name: String,
+}
+
+impl GroupingSets {
+    pub const COLUMNS_MAX: usize = 48;
 }
 
 /// Keeps the first rows of each group, as `row_number() OVER (...) <= rows` does.

@@ -97,9 +97,11 @@ impl Dialect for BoundedDialect {
     /// DuckDB has PostgreSQL's precedences for these.
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         Some(Ok(match &parser.peek_token_ref().token {
-            Token::StringConcat | Token::Ampersand | Token::Pipe => {
-                self.prec_value(Precedence::PlusMinus) - 1
-            }
+            Token::StringConcat
+            | Token::Ampersand
+            | Token::Pipe
+            | Token::Arrow
+            | Token::LongArrow => self.prec_value(Precedence::PlusMinus) - 1,
             Token::Caret => self.power_precedence(),
             token if is_null_test(token) => self.prec_value(Precedence::Is),
             _ => return None,
@@ -139,6 +141,10 @@ impl Dialect for BoundedDialect {
     }
 
     fn supports_select_wildcard_rename(&self) -> bool {
+        true
+    }
+
+    fn supports_window_function_null_treatment_arg(&self) -> bool {
         true
     }
 

@@ -55,7 +55,7 @@ pub use dialect::BoundedDialect;
 pub use evaluate::rows_where;
 pub use expression::Expression;
 pub use fold::{Fold, Folding};
-pub use functions::Zone;
+pub use functions::{INTERPOLATED, Zone};
 pub use key::KeyExpression;
 pub use names::{Columns, Names, Unresolved};
 pub use parse::is_comparison;
@@ -199,7 +199,10 @@ impl From<Predicate> for Expression {
 
 fn field_advice(existing: &[String]) -> String {
     match existing {
-        [] => "it is not a struct whose fields can be read".into(),
+        // A planner gives a list one field, which cannot be named.
+        _ if existing.iter().all(|it| it == "\0") => {
+            "it is not a struct whose fields can be read".into()
+        }
         _ => format!("use one of {}", existing.join(", ")),
     }
 }

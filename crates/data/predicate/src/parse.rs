@@ -93,6 +93,15 @@ fn reduce(tree: &Expr, depth: usize) -> Result<Term> {
             let terms = chain(tree, op).into_iter().map(term).collect::<Result<_>>()?;
             Term::Call(if *op == BinaryOperator::And { Op::And } else { Op::Or }, terms)
         }
+        Expr::BinaryOp { left, op: BinaryOperator::LongArrow, right } => {
+            // In DuckDB, `->` binds loosely anywhere but in such a chain.
+            let mut keys = chain(left, &BinaryOperator::Arrow).into_iter();
+            let mut document = term(keys.next().expect("a chain has an operand"))?;
+            for (at, key) in keys.enumerate() {
+                document = function("json_extract", vec![document, reduce(key, depth + 1 + at)?])?;
+            }
+            function("json_extract_string", vec![document, term(right)?])?
+        }
         Expr::BinaryOp { left, op, right } => {
             binary(op, term(left)?, term(right)?).ok_or_else(|| unsupported(op))?
         }

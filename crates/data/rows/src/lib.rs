@@ -119,8 +119,8 @@ pub use schema::{
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use steps::{
-    LookupRows, ResolvedLookup, aggregate_types, column_types, is_aggregate, project_schema,
-    types_that_hide_nanoseconds,
+    LookupRows, ResolvedLookup, aggregate_types, column_types, element_type, is_aggregate,
+    list_type, project_schema, types_that_hide_nanoseconds,
 };
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 

@@ -188,7 +188,7 @@ pub enum Command {
     /// Join two tables into a third, and wait for the commit
     #[command(after_help = JOIN_EXAMPLES)]
     Join(JoinArgs),
-    /// Run a SELECT into a table, and wait for the commit
+    /// Run a SELECT, and print its rows or make a table of them
     #[command(after_help = SQL_EXAMPLES)]
     Sql(SqlArgs),
     /// Write a table as DIR/*.parquet: all of it, or an error and no DIR
@@ -439,6 +439,7 @@ pub struct LoadArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("into", |it| it.required(true)), mut_arg("arrow", |it| it.hide(true)))]
 pub struct JoinArgs {
     /// The left table, or s3://BUCKET/FOLDER/. Either one may be the larger. FOLDER@v3 is version 3 of a Delta table.
     /// An Iceberg table is the path of a *.metadata.json, or iceberg:CATALOG.NAMESPACE.TABLE, with @SNAPSHOT, @TAG or @BRANCH if wanted.
@@ -474,7 +475,7 @@ pub struct JoinArgs {
 
 #[derive(clap::Args)]
 pub struct SqlArgs {
-    /// One SELECT, in DuckDB's dialect. The rows of its result have no order
+    /// One SELECT, in DuckDB's dialect. With no --into its rows are printed, in the order of its ORDER BY
     #[arg(required_unless_present = "file", conflicts_with = "file")]
     pub statement: Option<String>,
     /// Read the statement from this file
@@ -497,7 +498,10 @@ pub struct SqlArgs {
 pub struct RunArgs {
     /// The table to make, or s3://BUCKET/FOLDER/ for a Delta table there
     #[arg(long, value_name = "TABLE")]
-    pub into: String,
+    pub into: Option<String>,
+    /// For `sql` with no --into: write the rows as an Arrow stream, and not as text
+    #[arg(long, conflicts_with_all = ["into", "dry_run"])]
+    pub arrow: bool,
     /// `all` adds BYTE_STREAM_SPLIT, which makes floats smaller, but which Spark cannot read by default
     #[arg(long, default_value = "portable", value_parser = PossibleValuesParser::new(Encodings::ALL.map(Encodings::name)).try_map(|name| name.parse::<Encodings>()))]
     pub encodings: Encodings,

@@ -39,12 +39,12 @@ pub fn join(
              give them to `lazyjoin worker`",
         ));
     }
-    for name in [&join.tables.left, &join.tables.right, &args.into] {
+    for name in [&join.tables.left, &join.tables.right].into_iter().chain(&args.into) {
         source(name)?;
     }
     let (is_query, lists) = (join.is_query(), FileLists::of(&join)?);
-    let request = request(&args.job, &args.into, Work::Join(join));
-    let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&args.into)?);
+    let request = join_request(args, join);
+    let (copies_across, write) = (args.copies.copies_across, args.write.on_cluster(&request.into)?);
     let request = JobRequest {
         copies_across,
         write,
@@ -74,8 +74,25 @@ pub fn join(
             let patience = if signal.is_cancelled() { CANCEL_TIME } else { request.stall_timeout };
             timeout(patience, query.drop_temporary_tables()).await.ok();
         }
-        outcome.map_err(file_lists::reword)
+        let outcome = outcome.map_err(file_lists::reword);
+        if !request.is_printed() || args.dry_run {
+            return outcome;
+        }
+        outcome?;
+        let rows =
+            crate::printing::report(&client, &request.into, request.stall_timeout, args.arrow);
+        let report = signal.run_until_cancelled(rows).await;
+        // If this fails, the leader drops the table later.
+        timeout(CANCEL_TIME, client.drop_table(&request.into)).await.ok();
+        report.unwrap_or_else(|| Err(CliError::interrupted()))
     })
+}
+
+/// With no `--into`, its table is the temporary one for rows that are printed.
+pub fn join_request(args: &RunArgs, join: JoinRequest) -> JobRequest {
+    let request = request(&args.job, "", Work::Join(join));
+    let into = args.into.clone().unwrap_or_else(|| JobRequest::printed_table(&request.name));
+    JobRequest { into, ..request }
 }
 
 pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {

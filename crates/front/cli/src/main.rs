@@ -31,6 +31,7 @@ mod local;
 mod membership;
 mod node;
 mod outcome;
+mod printing;
 mod process;
 mod progress;
 mod reading;
@@ -69,7 +70,9 @@ fn main() -> ExitCode {
         console::start_events();
     }
     // `cat` writes binary data with no final newline, and the JSON must start on a line of its own.
-    let line_end = if matches!(args.command, Command::Cat(_)) { "\n" } else { "" };
+    let is_binary = matches!(&args.command, Command::Cat(_))
+        || matches!(&args.command, Command::Sql(it) if it.run.arrow);
+    let line_end = if is_binary { "\n" } else { "" };
     match refuse_secrets_in(&args.words).and_then(|()| run(args.command, &args.cluster)) {
         Ok(report) => {
             console::event("done", || report.json.clone());
@@ -133,6 +136,7 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
             join(args.request(), None, &args.run, cluster)
         }
         Command::Sql(args) => {
+            printing::check(&args)?;
             join(sql::request(&args)?, args.lookup_size, &args.run, cluster).map_err(sql::reword)
         }
         Command::Export(args) => cluster.run_read(args.stall_timeout.given, async |client| {

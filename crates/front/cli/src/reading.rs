@@ -110,42 +110,48 @@ pub async fn head(client: &Client, args: &HeadArgs) -> CliResult {
     let collect_rows = async {
         let mut rows = Vec::new();
         while let Some(batch) = batches.recv().await {
-            rows.extend(cells(&batch)?);
+            rows.extend(cells(&batch, "leave it out with --column, or use `lazyjoin cat`")?);
         }
         Ok::<_, CliError>(rows)
     };
     let ((), rows) = tokio::try_join!(async { Ok(reader.read(sender).await?) }, collect_rows)?;
 
-    let schema = reader.schema();
-    let fields = schema.fields();
-    let names = fields.iter().map(|field| shorten(field.name())).collect();
-    let types = fields.iter().map(|field| shorten(&field.data_type().to_string())).collect();
-    let cell = |value: &Option<String>| value.as_deref().map_or("null".into(), shorten);
-    let mut grid = vec![names, types];
-    grid.extend(rows.iter().map(|row| row.iter().map(cell).collect()));
-    let text = console::grid(&grid, |column| !fields[column].data_type().is_numeric());
+    let text = grid(&reader.schema(), &rows, shorten);
     let text = format!("{text}({} of {})", rows.len(), count(reader.table_rows(), "row"));
-
-    let columns = fields
-        .iter()
-        .map(|field| json!({ "name": field.name(), "type": field.data_type().to_string() }));
     let json = json!({
         "table": args.read.table,
         "table_rows": reader.table_rows(),
-        "columns": columns.collect::<Value>(),
+        "columns": columns(&reader.schema()),
         "head": rows,
     });
     Ok(Report { text, json })
 }
 
+/// The rows under their columns' names and types, with each cell as `shown` makes it.
+pub fn grid(schema: &Schema, rows: &[Vec<Option<String>>], shown: fn(&str) -> String) -> String {
+    let fields = schema.fields();
+    let names = fields.iter().map(|field| shown(field.name())).collect();
+    let types = fields.iter().map(|field| shorten(&field.data_type().to_string())).collect();
+    let cell = |value: &Option<String>| value.as_deref().map_or("null".into(), shown);
+    let mut grid = vec![names, types];
+    grid.extend(rows.iter().map(|row| row.iter().map(cell).collect()));
+    console::grid(&grid, |column| !fields[column].data_type().is_numeric())
+}
+
+pub fn columns(schema: &Schema) -> Value {
+    let fields = schema.fields().iter();
+    fields
+        .map(|field| json!({ "name": field.name(), "type": field.data_type().to_string() }))
+        .collect()
+}
+
 /// Formats each value as text, which unlike a JSON number is exact for every type.
-fn cells(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>, CliError> {
+pub fn cells(batch: &RecordBatch, advice: &str) -> Result<Vec<Vec<Option<String>>>, CliError> {
     let mut rows = vec![Vec::new(); batch.num_rows()];
     for (field, column) in batch.schema().fields().iter().zip(batch.columns()) {
         let texts = texts(column).map_err(|error| {
             CliError::bad_input(format!(
-                "column `{}` has a value that cannot be shown as text ({error}); leave it out \
-                 with --column, or use `lazyjoin cat`",
+                "column `{}` has a value that cannot be shown as text ({error}); {advice}",
                 field.name()
             ))
         })?;
@@ -169,12 +175,17 @@ fn texts(column: &dyn Array) -> Result<Vec<Option<String>>, ArrowError> {
     (0..column.len()).map(|index| is_valid(index).then(|| text(index)).transpose()).collect()
 }
 
-/// Truncates a cell, and replaces control characters so that data cannot drive the terminal.
+/// Replaces control characters, so that data cannot drive the terminal.
+pub fn printable(text: &str) -> String {
+    text.replace(char::is_control, "·")
+}
+
+/// Also truncates the cell.
 fn shorten(text: &str) -> String {
-    let mut characters = text.chars().map(|c| if c.is_control() { '·' } else { c });
+    let mut characters = text.chars();
     let mut cell: String = characters.by_ref().take(CELL_CHARACTERS_MAX).collect();
     cell.extend(characters.next().map(|_| '…'));
-    cell
+    printable(&cell)
 }
 
 pub async fn cat(client: &Client, args: &CatArgs) -> CliResult {
@@ -185,12 +196,13 @@ pub async fn cat(client: &Client, args: &CatArgs) -> CliResult {
     }
     let reader = args.read.open(client, args.rows).await?;
     let (schema, rows) = (reader.schema(), reader.rows());
-    let (sender, batches) = mpsc::channel(1);
+    let (sender, mut batches) = mpsc::channel(1);
+    let batches = std::iter::from_fn(move || batches.blocking_recv());
     let writing = spawn_blocking(move || write_stream(&schema, rows, batches));
     let read = reader.read(sender).await;
     let written = writing.await.expect("a panic aborts");
     read?;
-    written.map_err(|error| CliError::failed(format!("cannot write the stream: {error}")))?;
+    written.map_err(unwritten)?;
     let json = json!({
         "table": args.read.table,
         "state": "read",
@@ -203,16 +215,20 @@ pub async fn cat(client: &Client, args: &CatArgs) -> CliResult {
     Ok(Report { text: String::new(), json })
 }
 
+pub fn unwritten(error: ArrowError) -> CliError {
+    CliError::failed(format!("cannot write the stream: {error}"))
+}
+
 /// Writes the batches to stdout. The stream gets its end marker only if it has all `rows` rows.
-fn write_stream(
+pub fn write_stream(
     schema: &Schema,
     rows: u64,
-    mut batches: mpsc::Receiver<RecordBatch>,
+    batches: impl IntoIterator<Item = RecordBatch>,
 ) -> Result<(), ArrowError> {
     // `io::stdout()` is line-buffered, and would search every batch for newlines.
     let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let (mut stream, mut rows_written) = (ArrowStream::begin(out, schema)?, 0);
-    while let Some(batch) = batches.blocking_recv() {
+    for batch in batches {
         stream.write(&batch)?;
         rows_written += batch.num_rows() as u64;
     }

@@ -119,7 +119,10 @@ impl<'a> Compilation<'a> {
         self.forget_withdrawn().await.map_err(&explain)?;
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
         let checks = written.query.checks;
-        let mut setting = Setting { tables: BTreeMap::new(), lookup_bytes_max, now, checks };
+        // One more row shows that there are too many.
+        let numbered_rows_max = self.job.is_printed().then_some(crate::printing::ROWS_MAX + 1);
+        let mut setting =
+            Setting { tables: BTreeMap::new(), lookup_bytes_max, now, checks, numbered_rows_max };
         loop {
             let named = self
                 .inputs

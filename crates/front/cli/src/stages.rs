@@ -1,7 +1,8 @@
 //! Describes the stages of a query for `--dry-run`.
 
 use lazyjoin_model::{
-    Aggregate, AggregateMode, Firsts, JoinRequest, KeyPair, Named, QueryStage, Step,
+    Aggregate, AggregateMode, Firsts, JoinRequest, KeyPair, Named, QueryStage, SortKey, Step,
+    Window,
 };
 use serde_json::{Value, json};
 
@@ -59,6 +60,12 @@ fn lines(stage: &QueryStage) -> Vec<(&'static str, String)> {
         Step::Project(all) => ("project", columns(all)),
         Step::Aggregate(it) => ("aggregate", aggregate(it)),
         Step::Firsts(it) => firsts(it),
+        Step::Window(it) => ("window", window(it)),
+        Step::Unnest(it) => ("unnest", format!("{} AS {}", it.expression, it.name)),
+        Step::Sets(it) => {
+            let columns = list(&it.columns, |it| it.expression.clone());
+            ("repeat", format!("for {} grouping set(s) of ({columns})", it.sets.len()))
+        }
         Step::Lookup(it) => {
             let (name, filter) =
                 (&stage.lookups[it.table as usize], clause("where", &it.predicate));
@@ -80,21 +87,23 @@ fn columns(all: &[Named]) -> String {
 }
 
 fn firsts(firsts: &Firsts) -> (&'static str, String) {
-    let mut text = if firsts.rows == u64::MAX {
-        "all rows".into()
-    } else {
-        format!("the first {}", firsts.rows)
+    let rows = match firsts.rows {
+        u64::MAX => "all rows".into(),
+        rows => format!("the first {rows}"),
     };
-    if !firsts.within.is_empty() {
-        text += &format!(" of each {}", firsts.within.join(", "));
-    }
-    if !firsts.order.is_empty() {
-        let order = list(&firsts.order, |it| {
-            it.column.clone() + if it.is_descending { " DESC" } else { "" }
-        });
-        text += &format!(" by {order}");
-    }
-    (if firsts.number.is_some() { "number" } else { "keep" }, text)
+    let step = if firsts.number.is_some() { "number" } else { "keep" };
+    (step, rows + &groups_in_order(&firsts.within, &firsts.order))
+}
+
+fn window(Window { within, order, values }: &Window) -> String {
+    let values = list(values, |it| it.name.clone());
+    format!("{values} over all rows{}", groups_in_order(within, order))
+}
+
+fn groups_in_order(within: &[String], order: &[SortKey]) -> String {
+    let order = list(order, |it| it.column.clone() + if it.is_descending { " DESC" } else { "" });
+    let parts = [("of each", within.join(", ")), ("by", order)];
+    parts.iter().filter(|it| !it.1.is_empty()).map(|(words, it)| format!(" {words} {it}")).collect()
 }
 
 fn aggregate(Aggregate { mode, groups, values }: &Aggregate) -> String {

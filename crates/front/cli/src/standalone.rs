@@ -36,7 +36,7 @@ use crate::outcome::{CliError, CliResult, Report};
 use crate::progress::ProgressDisplay;
 use crate::sql::{Compilation, Source};
 use crate::write_args::{LocalOutput, local_url};
-use crate::{delta, dry_run, jobs, process, summary};
+use crate::{delta, dry_run, jobs, printing, process, summary};
 
 const ANY_PORT: &str = "127.0.0.1:0";
 const UNCOMPARED: &str =
@@ -51,14 +51,14 @@ pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> Cli
     }
     let paths = join.inputs().filter(|_| !join.is_query());
     let inputs = paths.map(|path| Input::find(path)).collect::<CliResult<Vec<_>>>()?;
-    let out = Path::new(&args.into);
-    let output = args.write.with_no_cluster(&args.into, args.refresh)?;
+    let request = jobs::join_request(args, join.clone());
+    let out = &PathBuf::from(&request.into);
+    let output = args.write.with_no_cluster(&request.into, args.refresh)?;
     let replaces = (args.job.replace || args.refresh) && matches!(output, LocalOutput::Folder(_));
     let replaced = replaces.then(|| out.to_owned());
     inputs.iter().try_for_each(|input| input.refuse_to_replace(replaced.as_deref()))?;
     process::start_logging(Level::ERROR, process::LogFormat::Text)?;
     let resources = WorkerResources::of(args.resources, 1);
-    let request = jobs::request(&args.job, &args.into, Work::Join(join.clone()));
     let request = JobRequest {
         deadline: args.deadline,
         is_sole_writer: args.sole_writer,
@@ -80,9 +80,16 @@ pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> Cli
         fingerprint,
     };
     match output {
+        _ if standalone.request.is_printed() => standalone.print(args.arrow),
         LocalOutput::Table(table, write) => standalone.join_into_table(&table, write),
         LocalOutput::Folder(write) => standalone.join_into_folder(out, write),
     }
+}
+
+fn temporary_workspace() -> Result<tempfile::TempDir, Error> {
+    let private = std::fs::Permissions::from_mode(0o700);
+    let workspace = tempfile::Builder::new().prefix("lazyjoin-").permissions(private).tempdir();
+    workspace.map_err(|cause| Error::Write { path: std::env::temp_dir(), cause })
 }
 
 struct Standalone {
@@ -268,10 +275,7 @@ impl Standalone {
     /// the table records it.
     fn join_into_table(&self, table: &Url, write: WriteOptions) -> CliResult {
         let request = JobRequest { into: table.to_string(), write, ..self.request.clone() };
-        let private = std::fs::Permissions::from_mode(0o700);
-        let workspace = tempfile::Builder::new().prefix("lazyjoin-").permissions(private).tempdir();
-        let workspace =
-            workspace.map_err(|cause| Error::Write { path: std::env::temp_dir(), cause })?;
+        let workspace = temporary_workspace()?;
         self.resources.run(async |signal| {
             let work = async |client: &Client| {
                 let jobs = async {
@@ -302,6 +306,25 @@ impl Standalone {
             let watched = async |client: &Client| writing.around(work(client)).await;
             let outcome = with_nodes(workspace.path(), &self.resources, watched).await;
             outcome.map_err(|error| writing.explain(&request.name, table, error))
+        })
+    }
+
+    /// Runs a statement into a table of the worker's, and reads that.
+    fn print(&self, as_arrow: bool) -> CliResult {
+        let workspace = temporary_workspace()?;
+        self.resources.run(async |signal| {
+            let work = async |client: &Client| {
+                let job = self.inner_job(RESULT_TABLE, self.compile(client).await?.0);
+                match self.run(client, &job).await? {
+                    Ended::Forecast(report) => Ok(report),
+                    Ended::Committed(_) => {
+                        printing::report(client, RESULT_TABLE, job.stall_timeout, as_arrow).await
+                    }
+                }
+            };
+            let report =
+                signal.run_until_cancelled(with_nodes(workspace.path(), &self.resources, work));
+            report.await.unwrap_or_else(|| Err(CliError::interrupted()))
         })
     }
 

@@ -34,6 +34,9 @@ pub struct Setting {
     /// The value of `now()`, as `2027-01-01T06:00:00.000000Z`.
     pub now: String,
     pub checks: Checks,
+    /// If the rows are to be shown, the result has at most so many, and a last column that numbers them from 1 in
+    /// the order of the statement's `ORDER BY`.
+    pub numbered_rows_max: Option<u64>,
 }
 
 /// A table as a statement writes it.

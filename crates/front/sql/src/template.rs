@@ -6,13 +6,15 @@
 use std::hash::Hash;
 
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_model::JoinType;
-use lazyjoin_predicate::{HUGEINT, PredicateError, UUID, decimal};
+use lazyjoin_model::{Frame, JoinType, WindowFunction};
+use lazyjoin_predicate::{HUGEINT, PredicateError, UUID, decimal, opaque};
 use xxhash_rust::xxh3::Xxh3;
 
 /// A hole is the operand's position between two of these, which no statement may contain.
 pub const HOLE: char = '\0';
 const IN_PLACE: char = '!';
+/// Planning takes this function for an aggregate, and computes it from the grouping set.
+pub const GROUPING: &str = "grouping";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Template {
@@ -38,8 +40,13 @@ pub enum Kind {
     Fence,
     /// A group that every `GROUP BY` gets, and that is never computed. Since it is never selected either,
     /// DataFusion finds no unique key, from which it would add groups of its own to a later `GROUP BY`.
-    NoGroup,
+    /// It has the grouping sets, if there are any.
+    NoGroup(Vec<u64>),
     Aggregate(Aggregation),
+    /// Its operands are the arguments, any filter, and the bounds of its frame.
+    Window(Windowing),
+    /// DataFusion takes it for a window function.
+    Unnest,
     /// Its last operand is the subquery. The number tells subqueries apart.
     Subquery {
         kind: Use,
@@ -66,13 +73,39 @@ pub struct Equality {
     pub is_alike: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Aggregation {
     pub function: String,
     pub is_distinct: bool,
     /// The filter is then the last operand.
     pub has_filter: bool,
     pub state_columns: usize,
+    /// The keys of its order then follow the one argument.
+    pub sorting: Option<Sorting>,
+}
+
+/// What an `any_value` reads, if it needs the rows of each group in order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Sorting {
+    /// For each key, whether it descends, and whether nulls come first.
+    pub order: Vec<(bool, bool)>,
+    pub value: Sorted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Sorted {
+    /// The argument in the row that passes this test of its number, and of the count of arguments that are not null.
+    Picked(Box<Template>),
+    /// All arguments, as text with this separator, or else as a list.
+    Collected(Option<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Windowing {
+    pub function: WindowFunction,
+    pub is_distinct: bool,
+    pub has_filter: bool,
+    pub frame: Frame,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -89,6 +122,12 @@ pub struct AsOf {
     pub is_below: bool,
     pub may_equal: bool,
     pub equalities: Vec<Template>,
+}
+
+impl Windowing {
+    pub fn of(function: WindowFunction) -> Windowing {
+        Windowing { function, is_distinct: false, has_filter: false, frame: Frame::WHOLE }
+    }
 }
 
 impl Template {
@@ -118,8 +157,13 @@ impl Template {
         let (stored, state_columns) =
             lazyjoin_rows::aggregate_types(function, &Vec::from_iter(stored))?;
         let is_integer = stored == decimal(0) && !matches!(arguments[0], DataType::Decimal128(..));
-        let aggregation =
-            Aggregation { function: function.into(), is_distinct, has_filter, state_columns };
+        let aggregation = Aggregation {
+            function: function.into(),
+            is_distinct,
+            has_filter,
+            state_columns,
+            sorting: None,
+        };
         Ok(Template::new("", if is_integer { HUGEINT } else { stored })
             .of_kind(Kind::Aggregate(aggregation)))
     }
@@ -205,6 +249,11 @@ pub fn stored_type(data_type: &DataType) -> DataType {
         &HUGEINT => decimal(0),
         other => other.clone(),
     }
+}
+
+/// The type without that of a list's elements, which only `unnest` needs.
+pub fn without_element(data_type: &DataType) -> DataType {
+    lazyjoin_rows::element_type(data_type).map_or(data_type.clone(), |_| opaque())
 }
 
 pub fn hole(position: usize) -> String {

@@ -61,6 +61,7 @@ fn setting() -> Setting {
     };
     let tables = [("a", 10), ("b", 1000)].map(table).into();
     Setting {
+        numbered_rows_max: None,
         tables,
         lookup_bytes_max: 100,
         now: "2027-01-01T06:00:00.000000Z".into(),

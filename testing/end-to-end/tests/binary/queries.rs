@@ -143,9 +143,36 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("SELECT 1 + frobnicate(k) FROM a", "frobnicate"),
         ("SELECT random() FROM a", "not deterministic"),
         ("SELECT d * t FROM a", "`d * t`"),
-        ("SELECT lag(k) OVER (ORDER BY id) FROM a", "lag(k) OVER"),
-        ("SELECT string_agg(t, ',') FROM a", "string_agg"),
-        ("SELECT j FROM a GROUP BY ROLLUP (j)", "ROLLUP"),
+        ("SELECT lag(k, j) OVER (ORDER BY id) FROM a", "`j` in place of a number in `lag`"),
+        ("SELECT ntile(0) OVER (ORDER BY id) FROM a", "at least 1"),
+        ("SELECT sum(k) OVER (ORDER BY id ROWS j PRECEDING) FROM a", "ROWS BETWEEN j PRECEDING"),
+        ("SELECT sum(k) OVER (ORDER BY id RANGE -1 PRECEDING) FROM a", "the frame"),
+        ("SELECT sum(k) OVER (ORDER BY j, id RANGE 1 PRECEDING) FROM a", "one key in ORDER BY"),
+        ("SELECT sum(k) OVER (ORDER BY id ROWS 1 FOLLOWING) FROM a", "ends before it starts"),
+        ("SELECT sum(k) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE TIES) FROM a", "EXCLUDE"),
+        ("SELECT count(DISTINCT k) OVER (ORDER BY id ROWS 1 PRECEDING) FROM a", "DISTINCT in"),
+        ("SELECT sum(lag(k) OVER ()) OVER () FROM a", "cannot contain a window function"),
+        ("SELECT lag(k) OVER () FROM (FROM a ORDER BY id)", "takes its order"),
+        ("SELECT sum(k) OVER w FROM a WINDOW w AS (w)", "there is no window `w`"),
+        ("SELECT string_agg(t, t) FROM a", "string_agg"),
+        ("SELECT list(t) OVER () FROM a", "list(t) OVER"),
+        ("SELECT list(t) FROM (FROM a ORDER BY id)", "takes its order"),
+        ("SELECT median(d) FROM a", "of other than numbers"),
+        ("SELECT quantile_cont(f, 1.5) FROM a", "from 0 to 1"),
+        ("SELECT approx_count_distinct(k) FROM a", "approx_count_distinct"),
+        ("SELECT unnest(place) FROM odd", "no column of lists"),
+        ("SELECT unnest(tags), rank() OVER () FROM odd", "beside a window function"),
+        ("SELECT tags.x FROM odd", "not a struct"),
+        ("FROM c, range(1, 5, 0)", "division by zero"),
+        ("FROM c, range(DATE '2027-01-31', DATE '2028-01-01', INTERVAL 1 MONTH)", "the 28th"),
+        ("SELECT d AT TIME ZONE 'Mars/Olympus' FROM a", "is no time zone"),
+        ("SELECT d AT TIME ZONE t FROM a", "is no time zone"),
+        ("SELECT t ->> '$.x[*]' FROM a", "$.x[*]"),
+        ("SELECT t ->> 'x' FROM a", "not JSON"),
+        ("SELECT j, grouping(k) FROM a GROUP BY ROLLUP (j)", "must be in GROUP BY"),
+        ("SELECT 5 AS c FROM a GROUP BY ROLLUP (c)", "a constant in grouping sets"),
+        ("SELECT 1 FROM a GROUP BY CUBE (k, j, t, f, d, n, id), CUBE (k, j, t, f, d, n)", "4096"),
+        ("FROM a WHERE j IN (SELECT j FROM b WHERE b.k = a.k GROUP BY CUBE (j))", "grouping sets"),
         ("WITH RECURSIVE r AS (FROM a) FROM r", "RECURSIVE"),
         ("FROM a EXCEPT ALL FROM b", "EXCEPT ALL"),
         ("FROM a TABLESAMPLE (10)", "TABLESAMPLE"),
@@ -191,6 +218,9 @@ fn a_plan_reads_and_shuffles_no_more_than_it_must() {
     let latest = "FROM b JOIN (SELECT DISTINCT ON (k) k, t FROM a ORDER BY d DESC) USING (k)";
     has(latest, large, &[&["keep the first 1", "join inner"]]);
     has("SELECT k, sum(a.f) FROM a JOIN b USING (k) GROUP BY k", large, &[&["aggregate sum"]]);
+    let dwell = "SELECT lag(a.d) OVER w, sum(a.f) OVER (PARTITION BY k, b.j) FROM a JOIN b USING (k) \
+                 WINDOW w AS (PARTITION BY k ORDER BY a.id)";
+    has(dwell, large, &[&["join inner", "of each k by id", "of each k, j"]]);
     let totals = "SELECT b.j, count(DISTINCT k), count(*) FROM a JOIN b USING (k) GROUP BY ALL";
     has(totals, large, &[&["join inner", "aggregate partial"], &["aggregate final"]]);
     let ranges = "SELECT count(*) FROM b LEFT JOIN a ON b.f BETWEEN a.f AND a.f + 1";
@@ -271,6 +301,93 @@ fn a_hot_key_is_spread_when_its_rows_are_numbered_in_narrower_groups() {
     shell.check_queries(&[(query, "--lookup-size 0")], &["a", "b"]);
     let summary = shell.json(&format!("sql `{query}` --lookup-size 0 --into spread"));
     assert_eq!(summary["matches"]["right"], Value::Null, "some rows of b were shipped twice");
+}
+
+#[test]
+fn a_statement_with_no_table_prints_its_rows_in_order() {
+    let ((cluster, _), here) = (cluster(3), dialect_tables());
+    let there = dialect_tables().on(&cluster);
+    ["a", "e"].iter().for_each(|it| drop(there.ok(&format!("load {it} {it}"))));
+    let queries = [
+        "SELECT id, k AS row FROM a WHERE k > 0 ORDER BY j DESC NULLS FIRST, f, id",
+        "SELECT id FROM a ORDER BY t DESC, id LIMIT 40 OFFSET 7",
+        "SELECT DISTINCT ON (j) id FROM a ORDER BY j DESC, id",
+        "SELECT j FROM a WHERE j > 0 GROUP BY j ORDER BY count(*), j",
+        "SELECT k FROM a WHERE k > 9 UNION SELECT id FROM e ORDER BY 1 DESC",
+        "SELECT count(*) FROM a",
+        "SELECT id FROM e ORDER BY id",
+    ];
+    for shell in [&here, &there] {
+        for query in queries {
+            let expected = here
+                .sql(&format!("WITH a AS (FROM 'a/*.parquet'), e AS (FROM 'e/*.parquet') {query}"));
+            assert_eq!(
+                shell.json(&format!("sql `{query}`"))["values"],
+                serde_json::json!(expected),
+                "{query}"
+            );
+        }
+        shell.fails(
+            "sql `SELECT x.id FROM a x, a y WHERE y.id < 400`",
+            2,
+            &["more than 1000000 rows"],
+        );
+        shell.fails("sql `FROM a` --replace", 2, &["need --into"]);
+        shell.fails("join a e --on k", 2, &["--into"]);
+    }
+    assert_eq!(here.names(), DIALECT_TABLES);
+    assert_eq!(there.tables(), ["a", "e"]);
+}
+
+/// Every zone that both know, around each change of its clocks in some years, and in distant ones.
+#[test]
+fn every_time_zone_has_duckdbs_rules() {
+    let shell = Shell::empty();
+    let years = "[1850, 1944, 1975, 1996, 2011, 2024, 2026, 2027, 2900]";
+    shell.write_query_table(
+        "times",
+        &format!(
+            "WITH days AS (SELECT name, make_timestamp(year, 1, 1, 0, 0, 0) + to_days(day::INTEGER) AS day
+               FROM pg_timezone_names(), unnest({years}) AS y(year), range(365) AS r(day)
+               WHERE name NOT LIKE 'SystemV/%' AND name NOT IN ('Canada/East-Saskatchewan', 'US/Pacific-New')),
+             changes AS (FROM days WHERE dayofyear(day) = 1
+               OR timezone(name, day + INTERVAL 25 HOUR) - timezone(name, day - INTERVAL 1 HOUR) <> INTERVAL 26 HOUR)
+             SELECT name, day + to_minutes(30 * half) AS t FROM changes, range(48) AS r(half)"
+        ),
+    );
+    let query = "SELECT name, t, timezone(name, t) AS instant, t::TIMESTAMPTZ AT TIME ZONE name AS clock FROM times";
+    shell.check_queries(&[(query, "")], &["times"]);
+}
+
+#[test]
+fn lists_of_any_shape_and_length_are_made_and_taken_apart() {
+    let shell = Shell::empty();
+    let rows = "SELECT i, if(i % 7 > 0, [if(x % 5 > 0, {'n': nullif(x, 3), 'in': if(x % 4 > 0, range(x % 3), NULL), 'm': MAP {x::TEXT: 0.5}}, NULL) \
+                FOR x IN range(i * i % 11 + 3000 * (i = 5)::INTEGER)], NULL) AS l, [range(i * 90), NULL, []] AS ll, [i % 2 = 0, NULL] AS b FROM range(30) AS r(i)";
+    shell.write_query_table("t", rows);
+    let queries = [
+        "SELECT i, unnest(l) AS e FROM t",
+        "SELECT i, e.n, truth FROM t CROSS JOIN unnest(l) AS u(e), unnest(b) AS truth WHERE i > 3 AND e.n < 9",
+        "SELECT i, inner_list, x FROM t, unnest(ll) AS u(inner_list), unnest(inner_list) AS v(x) WHERE x % 500 = 0",
+        "SELECT i % 3 AS g, list(l ORDER BY i) AS l, list(ll ORDER BY i DESC) AS ll FROM t GROUP BY g",
+        "SELECT i, list(e ORDER BY e.n, e IS NULL) AS l FROM (SELECT i, unnest(l) AS e FROM t) GROUP BY i",
+        // A list that is made equals one that is stored, in every byte of its packed entries.
+        "SELECT i FROM (SELECT i, list(x ORDER BY x) AS made FROM t, unnest(ll) AS u(l1), unnest(l1) AS v(x) GROUP BY i) \
+         WHERE EXISTS (FROM (SELECT unnest(ll) AS stored FROM t) WHERE stored = made)",
+    ];
+    shell.check_queries(&with_flags(&queries, ""), &["t"]);
+}
+
+#[test]
+fn a_group_too_long_for_one_value_is_refused_with_the_memory_that_it_needs() {
+    let shell = Shell::empty();
+    shell.write_query_table("t", "SELECT i % 2 AS k, i FROM range(20000) AS r(i)");
+    let query =
+        "SELECT k, md5(string_agg(rpad(i::TEXT, 1000, '-') ORDER BY i)) AS t FROM t GROUP BY k";
+    let refused = shell.spawn(&format!("sql `{query}` --into out --memory 16MiB")).wait();
+    assert_eq!(refused.code, Some(2), "{}", refused.stderr);
+    let (_, advice) = refused.stderr.split_once("which needs ").unwrap();
+    shell.check_queries(&[(query, advice.split_inclusive("MiB").next().unwrap())], &["t"]);
 }
 
 /// The text of each stage of a dry run, without quotes around names.

@@ -184,3 +184,69 @@ SELECT x.id FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) AS x,
 SELECT id, z FROM (SELECT *, 12 // j AS z FROM b) WHERE k IN (SELECT k FROM a) AND j * 2 > 0 AND z > 3
 SELECT id FROM b WHERE k IN (SELECT k FROM a) AND j * 2 > 0 AND EXISTS (FROM c WHERE c.j = 12 // b.j)
 WITH t AS (SELECT j, max(s::INTEGER) AS z FROM (SELECT id, j, k, if(j = 3, k::TEXT, 'none') AS s FROM a) GROUP BY j) SELECT z FROM t WHERE j = 3 UNION ALL SELECT z FROM t WHERE j::TEXT LIKE '3' AND z > 0
+
+-- A key that every branch of an OR has.
+SELECT id, (SELECT count(*) FROM b WHERE (b.k = c.k AND (b.j < 9 OR b.f > 3)) OR (b.t LIKE 'x%' AND b.k = c.k)) AS n, (SELECT max(j) FROM b WHERE b.k = c.k OR (b.k = c.k AND j = 1)) AS m FROM c
+
+-- Windows.
+SELECT id, row_number() OVER (PARTITION BY j ORDER BY id) AS r, row_number() OVER (ORDER BY j, id) AS o FROM a QUALIFY r = 1
+SELECT id, row_number() OVER (PARTITION BY j ORDER BY id) AS r, row_number() OVER (ORDER BY j, id) AS o FROM a QUALIFY o <= 200 AND r <= 3
+SELECT count(*) AS n FROM (SELECT id, row_number() OVER w AS r, first_value(id) OVER w AS f FROM a WINDOW w AS (PARTITION BY k ORDER BY j)) WHERE r = 1 AND id <> f
+SELECT count(*) OVER () AS n FROM b
+SELECT k, sum(j) OVER () AS s, lag(t) OVER (ORDER BY id) AS t FROM e
+SELECT j, count(*) AS n, count(*) / sum(count(*)) OVER () AS share, avg(count(*)) OVER (ORDER BY j ROWS 6 PRECEDING) AS mean FROM a GROUP BY j
+SELECT id, sum(j) OVER v AS s, sum(j) OVER (w ORDER BY id DESC) AS r FROM b WINDOW w AS (PARTITION BY d), v AS (w ORDER BY id)
+SELECT mixed, lag(place) OVER w AS p, lead(tags, 2) OVER w AS t, count(place) OVER w AS n, max(mixed) OVER (PARTITION BY place, tags) AS m FROM odd WINDOW w AS (ORDER BY mixed)
+SELECT id, first(j) OVER w AS a, last(j) OVER w AS b, any_value(j) OVER w AS c, first(j IGNORE NULLS) OVER w AS d, lag(j RESPECT NULLS) OVER w AS e FROM b WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)
+SELECT id, lag(j, 1, 1.7) OVER w AS a, lead(n, 2, 100) OVER w AS b, lag(j, 1, id) OVER w AS c, lag(j, -1, '7') OVER w AS d, lag(5, 1, NULL) OVER w AS e FROM c WINDOW w AS (ORDER BY id)
+SELECT id, count(*) OVER (ORDER BY d + INTERVAL 68 DAY + to_hours(id % 24) + INTERVAL 12 DAY RANGE INTERVAL 1 MONTH PRECEDING) AS n FROM b
+SELECT id, sum(x) OVER (ORDER BY id ROWS 1 PRECEDING) AS s FROM (SELECT id, CASE id WHEN 3 THEN 1e300 WHEN 9 THEN 'nan'::DOUBLE WHEN 15 THEN 'inf'::DOUBLE ELSE 0.5 END AS x FROM c)
+SELECT id, sum(n) OVER (ORDER BY n RANGE BETWEEN 1 PRECEDING AND 0.5 FOLLOWING) AS s, bit_and(id::UBIGINT) OVER (PARTITION BY k) AS b FROM b
+SELECT id, count(*) OVER (ORDER BY id ROWS BETWEEN 9223372036854775 PRECEDING AND 9223372036854775 FOLLOWING) AS n, lead(id, 9223372036854775) OVER (ORDER BY id) AS l FROM c
+SELECT DISTINCT j, max(k) OVER (PARTITION BY j) AS k FROM a
+SELECT id FROM b ORDER BY sum(f) OVER (PARTITION BY j), id LIMIT 9
+SELECT id, (SELECT max(s) FROM (SELECT sum(j) OVER (ORDER BY id ROWS 1 PRECEDING) AS s FROM a WHERE a.k = c.k)) AS s FROM c
+WITH r AS (SELECT id, k, rank() OVER (PARTITION BY k ORDER BY j) AS r FROM b) SELECT x.id, y.id AS other FROM r x JOIN r y ON x.k = y.k AND x.r = y.r + 1
+
+-- Grouping sets.
+SELECT j, k, count(*) AS n, sum(f) AS f, first(t) AS t, grouping_id(k, j) AS g FROM e GROUP BY CUBE (j, k)
+SELECT e.j, count(*) AS n FROM a JOIN e USING (k) GROUP BY ROLLUP (e.j)
+SELECT j FROM e GROUP BY ROLLUP (j)
+SELECT count(*) AS n FROM a GROUP BY ()
+SELECT j, grouping(j) AS g FROM a GROUP BY (), j
+SELECT j + 1 AS next, j, sum(j) AS s FROM c GROUP BY GROUPING SETS ((j + 1), (j))
+SELECT place, tags, count(*) AS n FROM odd GROUP BY ROLLUP (place, tags)
+SELECT x, y, count(*) AS n FROM (SELECT j AS x, j AS y FROM c) GROUP BY CUBE (x, y)
+SELECT j, count(*) AS n FROM a GROUP BY ROLLUP (j) ORDER BY grouping(j) DESC, j LIMIT 3
+SELECT r.j, r.n, id FROM (SELECT j, count(*) AS n FROM a WHERE j < 9 GROUP BY ROLLUP (j)) r JOIN c ON r.j IS NOT DISTINCT FROM c.j
+SELECT n, count(*) AS sets FROM (SELECT count(*) AS n FROM c GROUP BY j, ROLLUP (k, k)) GROUP BY n
+
+-- Aggregates that sort.
+SELECT median(j) AS m, string_agg(t) AS s, list(t) AS l, count(*) AS n FROM e
+SELECT j, median(f::FLOAT) AS a, quantile_cont((f / 7)::FLOAT, 0.3) AS b, quantile_cont(n, 0.95) AS c, quantile_cont(-n, 0.07) AS d, median(k::UBIGINT) AS e, quantile(id, 0) AS f, median(k > 9) AS g FROM a GROUP BY j
+SELECT j, (quantile_cont(f / 7, 0.123) * 2 ^ 50)::HUGEINT::TEXT AS exact FROM a GROUP BY j
+SELECT quantile_cont(x, 0.1) AS a, quantile_cont(x, 0.5) AS b, quantile_cont(x, 1) AS c FROM (SELECT CASE WHEN id < 3 THEN '-inf' WHEN id < 14 THEN '1' WHEN id < 29 THEN 'inf' ELSE 'nan' END::DOUBLE AS x FROM c)
+SELECT j, string_agg('', 'x') AS a, string_agg(id, ', ' ORDER BY id) FILTER (k > 300) AS b, group_concat(NULL) AS c, listagg(d, '' ORDER BY id) AS d FROM b GROUP BY j
+SELECT j, count(DISTINCT k) AS a, count(DISTINCT t) AS b, median(k) AS c FROM a GROUP BY j HAVING median(f) > 5
+SELECT id, (SELECT median(j) FROM a WHERE a.k = c.k) AS m, (SELECT string_agg(t ORDER BY id) FROM b WHERE b.k = c.k) AS s FROM c
+SELECT j, median(k) AS m, list(k) AS l FROM e GROUP BY ROLLUP (j)
+
+-- Generated rows.
+SELECT unnest(tags), unnest(tags) + 1 AS next FROM odd
+SELECT tag, count(*) AS n FROM a JOIN (SELECT mixed AS j, unnest(tags) AS tag FROM odd) USING (j) GROUP BY tag
+FROM odd, unnest(tags) WHERE mixed < 4
+SELECT mixed, x, c.t FROM odd, unnest(tags) AS u(x) LEFT JOIN c ON c.id = x * 40
+SELECT tags FROM odd UNION ALL SELECT list(j) FROM c GROUP BY id
+SELECT j, unnest(list(k)) AS k FROM c GROUP BY j
+FROM c, generate_series(2), range(1, 10, 4), generate_series(5, 1, -2) g WHERE id < 2
+SELECT id, i FROM c LEFT JOIN range(5, 1) AS r(i) ON true LEFT JOIN generate_series(1, NULL) ON true
+SELECT i FROM generate_series(9223372036854775800, 9223372036854775807, 3) AS s(i) WHERE i > (SELECT max(id) FROM c)
+SELECT day::DATE AS day, count(id) AS n FROM generate_series((SELECT min(d) FROM c), (SELECT max(d) FROM c), INTERVAL 1 DAY) AS s(day) LEFT JOIN c ON d = day GROUP BY ALL
+SELECT m FROM range(TIMESTAMPTZ '2027-03-28 10:00:00', '2025-03-28 10:00:00', -INTERVAL 3 MONTH) AS s(m) WHERE EXISTS (FROM c)
+SELECT sum(i) AS s, count(DISTINCT i % 1000) AS n FROM range(1000000) AS r(i) ANTI JOIN c ON i = id
+FROM (VALUES (1, 'a', DATE '2020-01-01'), (2.5, NULL, '2020-01-02')) WHERE col0 < (SELECT count(*) FROM c)
+SELECT id FROM c WHERE j IN (VALUES (1), (2), (30)) UNION ALL VALUES (3000000000)
+
+-- JSON.
+SELECT doc ->> '$' AS a, doc ->> '$[1]' AS b, doc ->> -1 AS c, doc ->> '$[#-2]' AS d, doc ->> 99 AS e, doc ->> '0' AS f, json_extract(doc, '$[#-1]') AS g FROM (SELECT '[1e21, 1e20,1.5E21,1e-6,1e-7,-0.0,1e999,18446744073709551616,0.10000000000000000001,1e-999,123456789012345678901234.5,' || id || ',[ ],{ },true,false,null,-0,"\u007f\u001f\b\f\n\r\t\"\\\/\ud83d\ude00"]' AS doc FROM c)
+SELECT doc ->> 'a.b' AS a, doc ->> '$."a.b"' AS b, doc ->> 'k' AS c, doc ->> '$.c[0]' AS d, doc ->> '$.o.é' AS e, doc ->> 'n' IS NULL AS f, json_extract(doc, 'n') AS g, doc ->> 'k' || 'x' = '1x' AS h, doc -> 'o' ->> 'l' AS i, (doc ->> 'c')::INTEGER + 1 AS j FROM (SELECT ' {"a.b": "\\", "k" : 1 , "k": 2, "c": ' || j || ', "n": null, "o": {"l": ["]", {"}": 1}], "\u00e9": "x"}} ' AS doc FROM c)

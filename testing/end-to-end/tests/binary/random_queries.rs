@@ -6,28 +6,79 @@ use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
 use crate::harness::{Shell, assert_within_memory, spec, wait_until};
 use crate::random_joins::seeds;
-use crate::random_statements::NAMES;
+use crate::random_statements::{Body, NAMES, Writer};
 
 /// So many results are on disk at a time.
 const BATCH: usize = 200;
 
 #[test]
 fn random_queries_agree_with_duckdb() {
+    check_on_a_cluster(seeds(0, 24), Writer::relational_statement);
+}
+
+#[test]
+fn random_queries_with_no_cluster_agree_with_duckdb() {
+    check_with_no_cluster(seeds(200, 120), Writer::relational_statement);
+}
+
+#[test]
+fn random_queries_agree_with_duckdb_when_nodes_crash() {
+    check_with_crashes(seeds(100, 3), Writer::relational_statement, |query| {
+        format!(
+            "SELECT j, count(DISTINCT k) AS keys, count(*) AS n, max(t) AS t FROM ({query}) GROUP BY j"
+        )
+    });
+}
+
+#[test]
+fn random_analytics_agree_with_duckdb() {
+    check_on_a_cluster(seeds(1000, 24), Writer::analytic_statement);
+}
+
+#[test]
+fn random_analytics_with_no_cluster_agree_with_duckdb() {
+    check_with_no_cluster(seeds(1200, 120), Writer::analytic_statement);
+}
+
+#[test]
+fn random_analytics_agree_with_duckdb_when_nodes_crash() {
+    check_with_crashes(seeds(1100, 3), Writer::analytic_statement, str::to_owned);
+}
+
+/// A step has about 3 MiB here, and the rows of the hot key alone take several times that.
+#[test]
+fn random_analytics_of_far_more_rows_than_memory_agree_with_duckdb() {
+    let cluster = Cluster::start(ClusterSpec { memory_bytes: 16 << 20, ..spec(3) }).unwrap();
+    let shell = Shell::empty().on(&cluster);
+    shell.write_random_tables();
+    let rows = "SELECT if(id % 2 = 0, 7, k) AS k, j, t || repeat('-', 60) || i AS t, f + i AS f, m, d \
+                FROM 'a/*.parquet', range(40) AS r(i)";
+    shell.write_query_table("large", rows);
+    shell.ok("load large large");
+    let cases =
+        shell.random_statements(&Vec::from_iter(seeds(1500, 8)), |it| it.analysis_of("large"));
+    for (query, flags) in &cases {
+        shell.check_queries(&[(query, flags)], &["large"]);
+    }
+    cluster.ensure_none_ended().unwrap();
+    assert_within_memory(&cluster);
+}
+
+fn check_on_a_cluster(seeds: impl Iterator<Item = u64>, body: Body) {
     let (cluster, shell) = cluster_with_tables(3);
-    let cases = shell.random_statements(&Vec::from_iter(seeds(0, 24)));
+    let cases = shell.random_statements(&Vec::from_iter(seeds), body);
     shell.check_queries(&Vec::from_iter(cases.iter().map(|it| (&*it.0, it.1))), &NAMES);
     cluster.ensure_none_ended().unwrap();
     assert_within_memory(&cluster);
 }
 
 /// It reports as it goes, and goes on after a difference, so that it also serves for long runs.
-#[test]
-fn random_queries_with_no_cluster_agree_with_duckdb() {
+fn check_with_no_cluster(seeds: impl Iterator<Item = u64>, body: Body) {
     let (mut done, mut differing) = (0, 0);
-    for batch in Vec::from_iter(seeds(200, 120)).chunks(BATCH) {
+    for batch in Vec::from_iter(seeds).chunks(BATCH) {
         let shell = Shell::empty();
         shell.write_random_tables();
-        let cases = shell.random_statements(batch);
+        let cases = shell.random_statements(batch, body);
         let faults =
             shell.faults_of_queries(&Vec::from_iter(cases.iter().map(|it| (&*it.0, it.1))), &NAMES);
         faults.iter().for_each(|it| println!("{it}"));
@@ -38,15 +89,12 @@ fn random_queries_with_no_cluster_agree_with_duckdb() {
 }
 
 /// The seed says after how many stages the fault strikes.
-#[test]
-fn random_queries_agree_with_duckdb_when_nodes_crash() {
+fn check_with_crashes(seeds: impl Iterator<Item = u64>, body: Body, around: fn(&str) -> String) {
     let (cluster, shell) = cluster_with_tables(4);
-    for seed in seeds(100, 3) {
+    for seed in seeds {
         let ((query, flags), job) =
-            (shell.random_statements(&[seed]).remove(0), format!("out{seed}"));
-        let query = format!(
-            "SELECT j, count(DISTINCT k) AS keys, count(*) AS n, max(t) AS t FROM ({query}) GROUP BY j"
-        );
+            (shell.random_statements(&[seed], body).remove(0), format!("out{seed}"));
+        let query = around(&query);
         let running = shell.spawn_job(&format!("sql `{query}` --into {job} {flags}"), &job);
         wait_until(|| {
             let status = shell.json(&format!("job {job}"));

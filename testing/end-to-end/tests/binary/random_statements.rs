@@ -37,10 +37,10 @@ impl Shell {
     }
 
     /// A statement and its flags for each seed. One that has too large a join is drawn again.
-    pub fn random_statements(&self, seeds: &[u64]) -> Vec<(String, &'static str)> {
+    pub fn random_statements(&self, seeds: &[u64], body: Body) -> Vec<(String, &'static str)> {
         let views = NAMES.map(|it| format!("CREATE TABLE {it} AS FROM '{it}/*.parquet';")).concat();
         let mut writers = Vec::from_iter(seeds.iter().map(|&seed| Writer::new(seed)));
-        let mut drawn = Vec::from_iter(writers.iter_mut().map(Writer::statement));
+        let mut drawn = Vec::from_iter(writers.iter_mut().map(|it| it.statement(body)));
         // Starting DuckDB takes longer than a probe, so each round has one of every statement.
         while writers.iter().any(|it| !it.unsized_joins.is_empty()) {
             let open = writers.iter_mut().zip(&mut drawn);
@@ -52,7 +52,7 @@ impl Shell {
             let answers = CHECKER.try_each(&self.path(""), &probes).unwrap();
             for ((writer, statement), answer) in open.into_iter().zip(&answers[1..]) {
                 if answer.is_empty() {
-                    *statement = writer.statement();
+                    *statement = writer.statement(body);
                 }
             }
         }
@@ -60,11 +60,14 @@ impl Shell {
     }
 }
 
+/// Writes one kind of statement, without its `WITH`.
+pub type Body = fn(&mut Writer) -> String;
+
 /// Every query has the columns `k` and `j`, which are integers, the text `t`, the float `f`, a number `m` of any
 /// type, and a date or timestamp `d`.
-struct Writer {
+pub struct Writer {
     seed: u64,
-    rng: StdRng,
+    pub rng: StdRng,
     /// The `WITH` that defines `w`, or nothing.
     with: String,
     /// For each join, from the innermost, a query that has a row unless it is too large.
@@ -89,10 +92,18 @@ impl Writer {
         }
     }
 
-    fn statement(&mut self) -> (String, &'static str) {
+    fn statement(&mut self, body: Body) -> (String, &'static str) {
         (self.with, self.unsized_joins) = Default::default();
+        let body = body(self);
+        (
+            format!("/* LAZYJOIN_SEED={} */ {} {body}", self.seed, self.with),
+            self.pick(&["", "--lookup-size 0", "--lookup-size 20KiB"]),
+        )
+    }
+
+    pub fn relational_statement(&mut self) -> String {
         let (kind, depth) = (self.rng.random_range(0..10), self.rng.random_range(0..3));
-        let body = match kind {
+        match kind {
             // Whichever rows `w` has, two copies of a query must agree with each other.
             0 => {
                 self.with = format!("WITH w AS MATERIALIZED ({})", self.pick(&OPEN));
@@ -112,11 +123,7 @@ impl Writer {
                 self.query(depth / 2).0
             ),
             _ => self.query(depth).0,
-        };
-        (
-            format!("/* LAZYJOIN_SEED={} */ {} {body}", self.seed, self.with),
-            self.pick(&["", "--lookup-size 0", "--lookup-size 20KiB"]),
-        )
+        }
     }
 
     fn reader_of_with(&mut self, depth: u32) -> String {
@@ -145,7 +152,7 @@ impl Writer {
     }
 
     /// Also returns whether it [is wide](Alias::is_wide).
-    fn query(&mut self, depth: u32) -> (String, bool) {
+    pub fn query(&mut self, depth: u32) -> (String, bool) {
         let (from, aliases) = self.from(depth);
         let [k, j] = [(); 2].map(|()| self.integer(&aliases));
         let f = self.column(&aliases, &["@.f", "@.f", "@.f * 2", "coalesce(@.f, 0)"]);
@@ -419,7 +426,7 @@ impl Writer {
         self.pick(expressions).replace('@', aliases.choose(&mut self.rng).unwrap().name)
     }
 
-    fn pick(&mut self, choices: &[&'static str]) -> &'static str {
+    pub fn pick(&mut self, choices: &[&'static str]) -> &'static str {
         choices.choose(&mut self.rng).unwrap()
     }
 }

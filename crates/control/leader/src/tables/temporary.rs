@@ -2,12 +2,13 @@
 //!
 //! A client needs such a table while it lists its job's other inputs, and then until it has submitted the job,
 //! which it tries for one stall timeout. A client that was only paused is refused, and lists its inputs again.
+//! A statement whose rows are printed has one too, which its client reads as soon as the job has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::TableCommand;
-use lazyjoin_model::JobId;
+use lazyjoin_model::{JobId, JobRequest};
 use rand::Rng;
 
 use crate::cluster::views::Decider;
@@ -31,7 +32,10 @@ impl TemporaryTables {
         let busy = catalog.jobs().submitted().filter_map(|job| job.request.listing_owner());
         let (busy, mut known) = (BTreeSet::from_iter(busy), std::mem::take(&mut self.0));
         let mut expired = Vec::new();
-        for (name, version) in catalog.tables().all_named().filter(|(_, it)| !it.is_stored()) {
+        let (named, printed) = (catalog.tables().all_named(), JobRequest::printed_table(""));
+        for (name, version) in
+            named.filter(|(name, it)| !it.is_stored() || name.starts_with(&printed))
+        {
             let id = version.table.job;
             let mut lease = known.remove(&id).unwrap_or_else(|| {
                 let request = &catalog.jobs().ended(id)?.job.request;

@@ -101,7 +101,6 @@ pub fn binding(name: &str, count: usize) -> Option<Binding> {
                 intervals::nearest(it.doubles(0).value(row) * 1e6)
             })
         },
-        ("timezone", 2) => timezone,
         ("dayname", 1) => |it| strftime(finite_date(only(it))?, "%A"),
         ("monthname", 1) => |it| strftime(finite_date(only(it))?, "%B"),
         ("strftime", 2) => |mut it| {
@@ -227,7 +226,7 @@ impl Part {
 }
 
 /// Requires a date or a timestamp.
-fn dated(operand: Expr) -> Result<Expr> {
+pub(super) fn dated(operand: Expr) -> Result<Expr> {
     if let Date32 | Timestamp(..) = operand.data_type {
         Ok(operand)
     } else {
@@ -458,19 +457,6 @@ fn time_bucket(mut operands: Vec<Expr>) -> Result<Expr> {
         };
         start.ticks(&to)
     })
-}
-
-/// `AT TIME ZONE` gives a timestamp a zone, or takes it away.
-fn timezone(mut operands: Vec<Expr>) -> Result<Expr> {
-    if !operands.remove(0).constant_text("the zone")?.eq_ignore_ascii_case("UTC") {
-        return Err(PredicateError::Types("the only time zone is 'UTC'".into()));
-    }
-    let operand = dated(only(operands))?;
-    match operand.data_type {
-        Timestamp(unit, Some(_)) => convert(operand, &Timestamp(unit, None)),
-        Timestamp(unit, None) => convert(operand, &instant(unit)),
-        _ => convert(operand, &instant(Microsecond)),
-    }
 }
 
 fn strftime(operand: Expr, format: &str) -> Result<Expr> {

@@ -3,9 +3,11 @@
 
 mod dates;
 pub mod intervals;
+mod json;
 mod library;
 mod numbers;
 mod patterns;
+mod quantiles;
 mod strings;
 mod zones;
 
@@ -22,6 +24,7 @@ use datafusion_expr::ScalarUDF;
 use datafusion_functions::core;
 pub use dates::Part;
 pub use numbers::with_one_nan;
+pub use quantiles::INTERPOLATED;
 pub use zones::Zone;
 
 use crate::coerce::{expect_all, unify};
@@ -79,6 +82,8 @@ pub fn binding(name: &str, count: usize) -> Option<Binding> {
         patterns::binding,
         dates::binding,
         zones::binding,
+        json::binding,
+        quantiles::binding,
     ];
     families.iter().find_map(|family| family(name, count)).or(intervals::binding(name, count))
 }

@@ -17,4 +17,4 @@ pub(crate) use firsts::{FirstRows, FirstsBuffer};
 pub(crate) use order::{Order, Term};
 pub(crate) use spill::{ChunkFile, SortedRuns};
 pub(crate) use table::GroupTable;
-pub(crate) use view::{Value, View};
+pub(crate) use view::{HasValues, Value, View};

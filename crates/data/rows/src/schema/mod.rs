@@ -22,6 +22,7 @@ pub(crate) mod hint;
 mod int128;
 mod key;
 mod leaf;
+mod lists;
 mod mapping;
 mod metadata;
 mod nested_key;
@@ -58,6 +59,7 @@ pub(crate) use key::{
     Cast, DAY_NANOS, Unjoinable, common_key, is_stored_unaltered, key_source, unit_nanos,
 };
 pub(crate) use leaf::{Leaf, Number, Physical};
+pub(crate) use lists::{Elements, ListLeaf};
 pub use mapping::{DeclaredColumn, StoredAs, declare};
 pub(crate) use mapping::{LeafDefault, LeafMapping, ValueSource};
 use metadata::{Documents, Metadata};

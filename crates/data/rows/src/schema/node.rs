@@ -237,7 +237,7 @@ fn legacy_elements(element: &Type, depth: usize) -> Result<TypePtr> {
     repeated_group("list", vec![normalise_as(element, "element", Repetition::REQUIRED, depth + 2)?])
 }
 
-fn repeated_group(name: &str, children: Vec<TypePtr>) -> Result<TypePtr> {
+pub fn repeated_group(name: &str, children: Vec<TypePtr>) -> Result<TypePtr> {
     let builder = Type::group_type_builder(name).with_repetition(Repetition::REPEATED);
     builder.with_fields(children).build().map(Arc::new)
 }

@@ -8,7 +8,7 @@ use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use arrow_schema::DataType;
 use lazyjoin_model::{Named, Schema};
 use lazyjoin_predicate::{
-    Expression, Predicate, PredicateError, Syntax, TextNeed, excerpt, rows_where,
+    Expression, Predicate, PredicateError, Syntax, TextNeed, excerpt, rows_where, without_marks,
 };
 
 use super::{Project, ResolvedStep, Rows};
@@ -21,6 +21,7 @@ use crate::{AnalysisError, ExecContext, JoinError, SchemaError};
 const EVALUATED_ROWS_MAX: usize = 4096;
 /// The widest value that is not text is a decimal.
 const VALUE_BYTES: usize = 16;
+const ELEMENT: &str = "\0";
 
 pub(crate) struct RowScope<'a> {
     pub(super) scope: Scope<'a>,
@@ -47,9 +48,27 @@ pub(crate) struct RowCondition(RowExpression);
 
 /// The name of each column, and the type that it has in expressions.
 pub fn column_types(schema: &Schema) -> Result<Vec<(String, DataType)>, SchemaError> {
-    let type_of = |it: &Field| if it.is_untyped() { DataType::Null } else { Operand::type_of(it) };
     let typed = |field: &Field| (field.name().to_owned(), type_of(field));
     Ok(schema::decode(schema)?.iter().map(typed).collect())
+}
+
+/// As [`column_types`] gives it: a struct, whose one field no statement can name.
+pub fn list_type(element: &DataType) -> DataType {
+    DataType::Struct(vec![arrow_schema::Field::new(ELEMENT, element.clone(), true)].into())
+}
+
+/// The inverse of [`list_type`].
+pub fn element_type(list: &DataType) -> Option<DataType> {
+    let DataType::Struct(fields) = list else { return None };
+    fields.find(ELEMENT).map(|(_, it)| it.data_type().clone())
+}
+
+fn type_of(field: &Field) -> DataType {
+    match field.element() {
+        Some(element) => list_type(&without_marks(&type_of(&element))),
+        None if field.is_untyped() => DataType::Null,
+        None => Operand::type_of(field),
+    }
 }
 
 /// The types of the columns in which an INT96 may have digits below the microseconds that an expression sees.

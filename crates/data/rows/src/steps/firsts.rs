@@ -73,6 +73,22 @@ pub fn ordering(field: &Field) -> Result<Collation, AnalysisError> {
     })
 }
 
+/// Copies the rows into the buffer. A column that they lack is null.
+pub fn take_in(
+    rows: &Rows<'_>,
+    buffer: &mut FirstsBuffer<'_>,
+    context: ExecContext<'_>,
+) -> Result<(), JoinError> {
+    for part in rows.chunks(context.memory_bytes / INTAKE_DIVISOR / (rows.row_bytes_max() + 64)) {
+        context.check()?;
+        for (at, column) in buffer.batch.columns.iter_mut().enumerate() {
+            View::gather(part.leaves.get(at).copied().flatten(), part.count).append_to(column);
+        }
+        buffer.settle()?;
+    }
+    Ok(())
+}
+
 /// Yields the `count` rows of a batch, which may have no columns.
 pub fn pass_on(
     (batch, count): (&Batch, usize),
@@ -109,15 +125,7 @@ impl ResolvedStep for FirstsStep {
 
 impl Operator for Choosing<'_> {
     fn push(&mut self, rows: &Rows<'_>, _: &mut Next<'_>) -> Result<(), JoinError> {
-        let exec = self.context.exec;
-        for part in rows.chunks(exec.memory_bytes / INTAKE_DIVISOR / (rows.row_bytes_max() + 64)) {
-            exec.check()?;
-            for (at, column) in self.buffer.batch.columns.iter_mut().enumerate() {
-                View::gather(part.leaves.get(at).copied().flatten(), part.count).append_to(column);
-            }
-            self.buffer.settle()?;
-        }
-        Ok(())
+        take_in(rows, &mut self.buffer, self.context.exec)
     }
 
     fn end_partition(&mut self, next: &mut Next<'_>) -> Result<(), JoinError> {

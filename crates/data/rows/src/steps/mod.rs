@@ -17,6 +17,9 @@ mod pipeline;
 mod project;
 mod repeats;
 mod rows;
+mod sets;
+mod unnest;
+mod window;
 
 use std::fmt::Debug;
 
@@ -28,7 +31,9 @@ use crate::{AnalysisError, ExecContext, JoinError};
 use aggregate::Aggregate;
 pub use aggregate::{aggregate_types, is_aggregate};
 pub(crate) use bridge::{RowCondition, RowExpression, RowScope};
-pub use bridge::{column_types, project_schema, types_that_hide_nanoseconds};
+pub use bridge::{
+    column_types, element_type, list_type, project_schema, types_that_hide_nanoseconds,
+};
 use filter::Filter;
 use firsts::FirstsStep;
 pub(crate) use firsts::resolve_firsts;
@@ -37,6 +42,9 @@ pub(crate) use pipeline::{Pipeline, memory_bytes};
 use project::Project;
 pub(crate) use repeats::Repeats;
 pub(crate) use rows::Rows;
+use sets::Sets;
+use unnest::Unnest;
+use window::Window;
 
 /// Where an [`Operator`] sends the rows that it yields.
 pub(crate) type Next<'n> = dyn FnMut(&Rows<'_>) -> Result<(), JoinError> + 'n;
@@ -112,5 +120,8 @@ pub(crate) fn resolve(
         Step::Project(columns) => Box::new(Project::resolve(columns, input)?),
         Step::Aggregate(aggregate) => Box::new(Aggregate::resolve(aggregate, input)?),
         Step::Firsts(firsts) => Box::new(FirstsStep::resolve(firsts, input)?),
+        Step::Window(window) => Box::new(Window::resolve(window, input)?),
+        Step::Sets(sets) => Box::new(Sets::resolve(sets, input)?),
+        Step::Unnest(named) => Box::new(Unnest::resolve(named, input)?),
     })
 }

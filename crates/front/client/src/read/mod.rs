@@ -13,6 +13,7 @@ mod batches;
 mod chunks;
 mod decode;
 mod holders;
+mod numbered;
 mod vectors;
 
 use std::ops::RangeInclusive;
@@ -30,6 +31,7 @@ use tokio::task::spawn_blocking;
 use crate::{Client, Error};
 use chunks::ChunkedFile;
 use holders::{Holders, Source};
+pub use numbered::in_numbered_order;
 use vectors::Vectors;
 
 /// Enough to keep a link busy while some files are being decoded.

@@ -13,8 +13,8 @@ use lazyjoin_predicate::without_marks;
 use lazyjoin_rows::ResolvedJoin;
 
 use super::scalar::all_of;
-use super::{Column, Firsts, Flow, Key, Operation, Scalar, Start, Value};
-use crate::template::{identifier, is_word, stored_type};
+use super::{Column, Firsts, Flow, Key, Operation, Scalar, Sets, SortKey, Start, Value, Window};
+use crate::template::{identifier, is_word, stored_type, without_element};
 use crate::{Result, SqlError, quote};
 
 /// Columns, under the names that a stage's result gives them.
@@ -151,6 +151,19 @@ impl Emitter {
                     Step::Filter(test.text())
                 }
                 Operation::Firsts(it) => Step::Firsts(firsts(it, &mut needed)),
+                Operation::Window(it) if !it.calls.iter().any(|it| needed.contains(&it.column)) => {
+                    continue;
+                }
+                Operation::Window(it) => window(it, &mut needed),
+                Operation::Unnest(element, source) => {
+                    needed.remove(element);
+                    needed.insert(source.clone());
+                    Step::Unnest(Named {
+                        name: element.name.clone(),
+                        expression: source.name.clone(),
+                    })
+                }
+                Operation::Sets(it) => sets(it, &mut needed),
                 Operation::Aggregate(mode, groups, values) => {
                     aggregate(*mode, groups, values, &mut needed)
                 }
@@ -281,7 +294,7 @@ fn check_types(wanted: &Wanted, schema: &Schema) -> Result<()> {
     for ((name, column), (_, found)) in wanted.iter().zip(found) {
         // The planner knows no type for a bare `NULL`, or for the state of an aggregate.
         let [planned, found] =
-            [&column.data_type, &found].map(|it| without_marks(&stored_type(it)));
+            [&column.data_type, &found].map(|it| without_element(&without_marks(&stored_type(it))));
         if !column.data_type.is_null() && planned != found {
             let why = format!("{}, which would change from {planned} to {found},", quote(name));
             return Err(SqlError::Unsupported(why));
@@ -354,17 +367,60 @@ fn projection(mut columns: Vec<(String, Scalar)>) -> Step {
 fn firsts(firsts: &Firsts, needed: &mut BTreeSet<Column>) -> model::Firsts {
     let number = firsts.number.as_ref().filter(|&it| needed.remove(it)).map(|it| it.name.clone());
     needed.extend(firsts.within.iter().chain(firsts.order.iter().map(|it| &it.column)).cloned());
-    let order = firsts.order.iter().map(|it| model::SortKey {
-        column: it.column.name.clone(),
-        is_descending: it.is_descending,
-        nulls_first: it.nulls_first,
+    let (within, order) = (names(&firsts.within), sort_keys(&firsts.order));
+    model::Firsts { within, order, rows: firsts.rows, number }
+}
+
+fn window(Window { within, order, calls }: &Window, needed: &mut BTreeSet<Column>) -> Step {
+    let kept = Vec::from_iter(calls.iter().filter(|it| needed.remove(&it.column)));
+    needed.extend(within.iter().chain(order.iter().map(|it| &it.column)).cloned());
+    let values = kept.into_iter().map(|call| {
+        needed.extend(call.arguments.iter().chain(&call.filter).chain(&call.bounds).cloned());
+        model::WindowCall {
+            name: call.column.name.clone(),
+            function: call.function.clone(),
+            arguments: match &call.function {
+                model::WindowFunction::Aggregate(function) => arguments(function, &call.arguments),
+                _ => names(&call.arguments),
+            },
+            filter: call.filter.as_ref().map(|it| it.name.clone()),
+            frame: call.frame,
+            bounds: names(&call.bounds),
+        }
     });
-    model::Firsts {
-        within: names(&firsts.within),
-        order: order.collect(),
-        rows: firsts.rows,
-        number,
-    }
+    Step::Window(model::Window {
+        values: values.collect(),
+        within: names(within),
+        order: sort_keys(order),
+    })
+}
+
+fn sets(Sets { copies, sets, column }: &Sets, needed: &mut BTreeSet<Column>) -> Step {
+    needed.remove(column);
+    let columns = copies.iter().map(|(copy, original)| {
+        needed.remove(copy);
+        needed.insert(original.clone());
+        Named { name: copy.name.clone(), expression: original.name.clone() }
+    });
+    Step::Sets(model::GroupingSets {
+        columns: columns.collect(),
+        sets: sets.clone(),
+        name: column.name.clone(),
+    })
+}
+
+fn sort_keys(order: &[SortKey]) -> Vec<model::SortKey> {
+    let key = |&SortKey { ref column, is_descending, nulls_first }| model::SortKey {
+        column: column.name.clone(),
+        is_descending,
+        nulls_first,
+    };
+    order.iter().map(key).collect()
+}
+
+/// The others of `count(DISTINCT (a, b))` have only told the rows apart.
+fn arguments(function: &str, columns: &[Column]) -> Vec<String> {
+    names(if function == "count" { columns.get(..1).unwrap_or_default() } else { columns })
 }
 
 fn aggregate(
@@ -388,11 +444,7 @@ fn aggregate(
         model::AggregateCall {
             name: value.column.name.clone(),
             function: value.function.clone(),
-            // The others of `count(DISTINCT (a, b))` have only told the rows apart.
-            arguments: match &*value.function {
-                "count" => names(value.arguments.get(..1).unwrap_or_default()),
-                _ => names(&value.arguments),
-            },
+            arguments: arguments(&value.function, &value.arguments),
             filter: value.filter.as_ref().map(|it| it.name.clone()),
             from_state: value.from_state,
             to_state: value.to_state,

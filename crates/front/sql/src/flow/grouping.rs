@@ -11,7 +11,7 @@ use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
 use super::joins::is_flat_key;
 use super::lower::Planner;
 use super::{
-    Column, Exchange, Firsts, Flow, Input, Key, On, Operation, Scalar, Size, Start, Value,
+    Column, Exchange, Firsts, Flow, Input, Key, On, Operation, Scalar, Size, SortKey, Start, Value,
 };
 use crate::template::Template;
 
@@ -42,20 +42,11 @@ impl Planner<'_> {
             );
         }
         while let Some(within) = values.iter().find(|it| is_other(it)).map(with) {
-            let number = self.new_column("", &DataType::Int64);
-            let firsts = Firsts {
-                within: within.clone(),
-                order: Vec::new(),
-                rows: u64::MAX,
-                number: Some(number.clone()),
-            };
-            flow = self.firsts(flow, firsts);
+            let number;
+            (flow, number) = self.numbered(flow, within.clone(), Vec::new());
             for value in values.iter_mut().filter(|it| it.is_distinct && with(it) == within) {
-                let filter = value.filter.as_ref().map_or(Scalar::truth(true), Scalar::from);
-                let counts =
-                    Scalar::call(Template::test("$0 = 1 AND $1"), [(&number).into(), filter]);
                 (value.filter, value.is_distinct) =
-                    (Some(self.computed(&mut flow, counts, "")), false);
+                    (Some(self.is_first(&mut flow, &number, value.filter.as_ref())), false);
             }
         }
         let carried = values
@@ -69,6 +60,38 @@ impl Planner<'_> {
             ..it
         });
         self.aggregate_all(flow, distinct(groups), outer.collect())
+    }
+
+    /// Also returns the column with each row's number.
+    pub(super) fn numbered(
+        &mut self,
+        flow: Flow,
+        within: Vec<Column>,
+        order: Vec<SortKey>,
+    ) -> (Flow, Column) {
+        let number = self.new_column("", &DataType::Int64);
+        (
+            self.firsts(
+                flow,
+                Firsts { within, order, rows: u64::MAX, number: Some(number.clone()) },
+            ),
+            number,
+        )
+    }
+
+    /// A column that is true if the row has the number 1, and passes the filter.
+    pub(super) fn is_first(
+        &mut self,
+        flow: &mut Flow,
+        number: &Column,
+        filter: Option<&Column>,
+    ) -> Column {
+        let filter = filter.map_or(Scalar::truth(true), Scalar::from);
+        self.computed(
+            flow,
+            Scalar::call(Template::test("$0 = 1 AND $1"), [number.into(), filter]),
+            "",
+        )
     }
 
     /// An aggregate in which every row counts.
@@ -120,6 +143,14 @@ impl Planner<'_> {
             flow.size = Size { bytes, is_bound: true };
         }
         flow
+    }
+
+    /// The same rows, with all those of a group in one task.
+    pub(super) fn whole(&self, mut flow: Flow, groups: &[Column]) -> Flow {
+        if self.keeps_whole(&mut flow, groups) {
+            return flow;
+        }
+        gather(Input { scan: flow.into_scan(), firsts: None }, &distinct(groups))
     }
 
     /// Whether each group is in one of the flow's tasks. If its keys allow that, it sees to it.

@@ -10,10 +10,10 @@ use lazyjoin_model::{JoinRequest, JoinType, Side, Sides};
 use lazyjoin_predicate::{AS_STORED, HUGEINT, IN_MICROSECONDS};
 
 use super::scalar::ColumnInfo;
-use super::{Column, Firsts, Flow, Nearest, On, Operation, Scalar, Size, SortKey, Start, Value};
+use super::{Column, Flow, Nearest, On, Operation, Scalar, Size, Start, Value};
 use crate::logical::{Shared, as_call, scan_named, ungrouped};
 use crate::resolve::{Resolved, Scan, Unique};
-use crate::template::{Ceiling, Kind, Template};
+use crate::template::{Ceiling, Kind, Template, without_element};
 use crate::{Result, Setting};
 
 pub(super) struct Planner<'a> {
@@ -35,7 +35,7 @@ pub(super) struct Planner<'a> {
 }
 
 /// A node's columns, by DataFusion's names for them.
-type Row = HashMap<String, Column>;
+pub(super) type Row = HashMap<String, Column>;
 
 pub fn request(
     plan: &LogicalPlan,
@@ -68,7 +68,7 @@ pub fn request(
 }
 
 impl Planner<'_> {
-    fn lower(&mut self, plan: &LogicalPlan) -> Result<(Flow, Row)> {
+    pub fn lower(&mut self, plan: &LogicalPlan) -> Result<(Flow, Row)> {
         match plan {
             LogicalPlan::TableScan(it) => {
                 let (mut flow, row) = match self.shared.named(&it.table_name) {
@@ -82,7 +82,7 @@ impl Planner<'_> {
             LogicalPlan::EmptyRelation(_) => Ok((self.one_row(), Row::new())),
             LogicalPlan::Limit(it) => self.lower(&it.input),
             LogicalPlan::Filter(it) => self.filter(it),
-            LogicalPlan::Window(it) => self.window(it, |_| u64::MAX),
+            LogicalPlan::Window(it) => self.windows(it, |_| u64::MAX),
             LogicalPlan::Projection(it) => {
                 for (name, expr) in names_of(plan).zip(&it.expr) {
                     if let (Expr::Column(source), Some(hint)) =
@@ -168,7 +168,7 @@ impl Planner<'_> {
     fn filter(&mut self, filter: &logical::Filter) -> Result<(Flow, Row)> {
         let mut conjuncts = split_conjunction(&filter.predicate);
         let (mut flow, row) = match &*filter.input {
-            LogicalPlan::Window(window) => self.window(window, |number| {
+            LogicalPlan::Window(window) => self.windows(window, |number| {
                 let rows = conjuncts.iter().filter_map(|it| Some(ceiling(it, number)?.rows)).min();
                 conjuncts.retain(|it| ceiling(it, number).is_none_or(|it| !it.is_exact));
                 rows.unwrap_or(u64::MAX)
@@ -179,78 +179,7 @@ impl Planner<'_> {
         Ok((flow, row))
     }
 
-    fn window(
-        &mut self,
-        window: &logical::Window,
-        mut rows_of: impl FnMut(&str) -> u64,
-    ) -> Result<(Flow, Row)> {
-        let (mut flow, mut row) = self.lower(&window.input)?;
-        for expr in &window.window_expr {
-            let name = expr.schema_name().to_string();
-            let Expr::WindowFunction(call) = expr.clone().unalias() else {
-                unreachable!("it is a window")
-            };
-            let mut column = |expr| {
-                self.column(&mut flow, expr, &row, "").map(|it| self.comparable(&mut flow, &it))
-            };
-            let within = call.params.partition_by.iter().map(&mut column).collect::<Result<_>>()?;
-            let order = call.params.order_by.iter().map(|it| {
-                Ok(SortKey {
-                    column: column(&it.expr)?,
-                    is_descending: !it.asc,
-                    nulls_first: it.nulls_first,
-                })
-            });
-            let (order, rows) = (order.collect::<Result<_>>()?, rows_of(&name));
-            let number = self.new_column(&name, &DataType::Int64);
-            flow = self.firsts(flow, Firsts { within, order, rows, number: Some(number.clone()) });
-            row.insert(name, number);
-        }
-        Ok((flow, row))
-    }
-
-    fn group(&mut self, aggregate: &logical::Aggregate) -> Result<(Flow, Row)> {
-        let (mut flow, below) = self.lower(&aggregate.input)?;
-        let (mut row, mut groups, mut values) = (Row::new(), Vec::new(), Vec::new());
-        let mut names = aggregate.schema.fields().iter().map(|it| it.name());
-        for (expr, name) in aggregate.group_expr.iter().zip(&mut names) {
-            if as_call(expr).is_none_or(|it| it.0.kind != Kind::NoGroup) {
-                let mut shown = self.column(&mut flow, expr, &below, name)?;
-                groups.push(self.comparable(&mut flow, &shown));
-                if shown.is_nested() {
-                    // Such values have no least.
-                    shown = groups[groups.len() - 1].clone();
-                } else if groups.last() != Some(&shown) {
-                    let any =
-                        Template::plain_aggregate("min", std::slice::from_ref(&shown.data_type));
-                    values.push(self.value(&any, vec![shown], name));
-                    shown = values[values.len() - 1].column.clone();
-                }
-                row.insert(name.clone(), shown);
-            } else {
-                // It may be passed on, but nothing reads it.
-                let (name, data_type) = (name.clone(), DataType::Null);
-                row.insert(
-                    name.clone(),
-                    ColumnInfo { number: 0, stored_name: name.clone(), name, data_type }.into(),
-                );
-            }
-        }
-        for (expr, name) in aggregate.aggr_expr.iter().zip(names) {
-            let (template, operands) = as_call(expr).expect("it is an aggregate");
-            let operands = operands.iter().map(|it| self.column(&mut flow, it, &below, ""));
-            let operands = operands.collect::<Result<_>>()?;
-            let mut value = self.value(template, operands, name);
-            if value.is_distinct && value.function == "count" {
-                value.arguments.iter_mut().for_each(|it| *it = self.comparable(&mut flow, it));
-            }
-            row.insert(name.clone(), value.column.clone());
-            values.push(value);
-        }
-        Ok((self.aggregate(flow, &groups, values), row))
-    }
-
-    fn value(&mut self, template: &Template, mut arguments: Vec<Column>, name: &str) -> Value {
+    pub fn value(&mut self, template: &Template, mut arguments: Vec<Column>, name: &str) -> Value {
         let Kind::Aggregate(call) = &template.kind else { unreachable!("it is an aggregate") };
         let column = self.new_column(name, &template.data_type);
         let state = |at| {
@@ -339,7 +268,13 @@ impl Planner<'_> {
     }
 
     /// A column that has the expression's value.
-    fn column(&mut self, flow: &mut Flow, expr: &Expr, row: &Row, name: &str) -> Result<Column> {
+    pub fn column(
+        &mut self,
+        flow: &mut Flow,
+        expr: &Expr,
+        row: &Row,
+        name: &str,
+    ) -> Result<Column> {
         let scalar = self.scalar(expr, row)?;
         Ok(self.computed(flow, scalar, name))
     }
@@ -350,7 +285,7 @@ impl Planner<'_> {
             true => &format!("{AS_STORED}({IN_MICROSECONDS}($0))"),
             false => "coalesce($0)",
         };
-        let is_cut = self.cut_types.contains(&column.data_type);
+        let is_cut = self.cut_types.contains(&without_element(&column.data_type));
         is_cut.then(|| Scalar::call(Template::new(text, column.data_type.clone()), [column.into()]))
     }
 

@@ -5,11 +5,14 @@
 
 mod emit;
 mod grouping;
+mod groups;
 mod joins;
 mod lower;
 mod plain;
 mod rotation;
 mod scalar;
+mod sorted;
+mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -21,6 +24,7 @@ use crate::Table;
 use crate::template::Kind;
 pub use lower::request;
 use scalar::{Column, Scalar};
+use windows::Window;
 
 struct Flow {
     start: Start,
@@ -91,6 +95,18 @@ enum Operation {
     Lookup(Flow, On),
     Aggregate(AggregateMode, Vec<Column>, Vec<Value>),
     Firsts(Firsts),
+    Window(Window),
+    Sets(Sets),
+    /// The new column, and the list or the count.
+    Unnest(Column, Column),
+}
+
+/// As the model's `GroupingSets`.
+struct Sets {
+    /// Each new column, and the one that it copies.
+    copies: Vec<(Column, Column)>,
+    sets: Vec<u64>,
+    column: Column,
 }
 
 #[derive(Clone)]
@@ -113,7 +129,7 @@ struct Firsts {
     number: Option<Column>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct SortKey {
     column: Column,
     is_descending: bool,
@@ -200,6 +216,6 @@ impl Operation {
 
     /// Whether it treats each row by itself.
     fn is_row_wise(&self) -> bool {
-        !matches!(self, Operation::Aggregate(..) | Operation::Firsts(_))
+        matches!(self, Operation::Filter(_) | Operation::Compute(..) | Operation::Lookup(..))
     }
 }

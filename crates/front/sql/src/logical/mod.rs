@@ -1,6 +1,6 @@
 //! Has DataFusion plan the resolved statement, and moves each filter as far down as it may go.
 //!
-//! The plan then has only scans, projections, filters, joins, aggregates, `row_number()` and unions.
+//! The plan then has only scans, projections, filters, joins, aggregates, windows and unions.
 
 mod guards;
 mod implied;
@@ -25,7 +25,7 @@ use lazyjoin_model::Sides;
 use crate::resolve::Resolved;
 use crate::template::Kind;
 use crate::{Result, SqlError, quote};
-pub use opaque::{as_call, scan_named};
+pub use opaque::{as_call, grouping_sets, scan_named};
 pub use shared::Shared;
 
 const PARSER_DEPTH_MAX: usize = 2000;
@@ -77,10 +77,10 @@ fn optimize(
 }
 
 /// DataFusion would push a filter that reads no column below an aggregate with no groups, which yields its
-/// row all the same.
+/// row all the same. Nor does it know that grouping sets put nulls in the groups.
 fn guard_total(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>, DataFusionError> {
     match &plan {
-        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => {
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() || !grouping_sets(it).is_empty() => {
             // No filter is pushed below a limit, which planning otherwise ignores.
             LogicalPlanBuilder::from(plan).limit(0, Some(1))?.build().map(Transformed::yes)
         }

@@ -2,16 +2,16 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow_schema::{DataType, Field, Schema};
+use arrow_schema::{DataType, Field, FieldRef, Schema};
 use datafusion_common::config::ConfigOptions;
 use datafusion_common::{Result, TableReference, internal_err};
 use datafusion_expr::builder::LogicalTableSource;
-use datafusion_expr::function::AccumulatorArgs;
+use datafusion_expr::function::{AccumulatorArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion_expr::planner::ContextProvider;
 use datafusion_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, HigherOrderUDF,
-    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TableSource, TypeSignature,
-    Volatility, WindowUDF,
+    Accumulator, Aggregate, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, HigherOrderUDF,
+    PartitionEvaluator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TableSource,
+    TypeSignature, Volatility, WindowFunctionDefinition, WindowUDF, WindowUDFImpl,
 };
 
 use crate::resolve::{Resolved, Scan};
@@ -39,9 +39,20 @@ pub fn as_call(expr: &Expr) -> Option<(&Arc<Template>, &[Expr])> {
         Expr::Alias(it) => return as_call(&it.expr),
         Expr::ScalarFunction(it) => (it.func.inner().as_ref(), &it.args),
         Expr::AggregateFunction(it) => (it.func.inner().as_ref(), &it.params.args),
+        Expr::WindowFunction(call) if let WindowFunctionDefinition::WindowUDF(it) = &call.fun => {
+            (it.inner().as_ref(), &call.params.args)
+        }
         _ => return None,
     };
     Some((&function.downcast_ref::<Opaque>()?.template, operands))
+}
+
+/// It is empty for a plain `GROUP BY`.
+pub fn grouping_sets(aggregate: &Aggregate) -> &[u64] {
+    let mut kinds = aggregate.group_expr.iter().filter_map(as_call).map(|it| &it.0.kind);
+    kinds
+        .find_map(|it| if let Kind::NoGroup(sets) = it { Some(&sets[..]) } else { None })
+        .unwrap_or_default()
 }
 
 pub fn scan_named<'a>(resolved: &'a Resolved, name: &TableReference) -> &'a Scan {
@@ -77,15 +88,15 @@ macro_rules! describe {
         fn signature(&self) -> &Signature {
             self.any_operands()
         }
-
-        fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-            Ok(DataType::Boolean)
-        }
     };
 }
 
 impl ScalarUDFImpl for Opaque {
     describe!();
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
 
     fn is_strict(&self) -> bool {
         match &self.template.kind {
@@ -102,15 +113,38 @@ impl ScalarUDFImpl for Opaque {
 impl AggregateUDFImpl for Opaque {
     describe!();
 
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         internal_err!("a template is only planned")
     }
 }
 
+impl WindowUDFImpl for Opaque {
+    describe!();
+
+    fn field(&self, wanted: WindowUDFFieldArgs) -> Result<FieldRef> {
+        Ok(Field::new(wanted.name(), DataType::Boolean, true).into())
+    }
+
+    fn partition_evaluator(
+        &self,
+        _: PartitionEvaluatorArgs,
+    ) -> Result<Box<dyn PartitionEvaluator>> {
+        internal_err!("a template is only planned")
+    }
+}
+
 impl Provider<'_> {
-    fn function(&self, name: &str, is_aggregate: bool) -> Option<Opaque> {
-        let is_wanted = |it: &&Template| matches!(it.kind, Kind::Aggregate(_)) == is_aggregate;
-        self.0.templates.get(name).filter(is_wanted).cloned().map(Opaque::of)
+    fn function<F: From<Opaque>>(
+        &self,
+        name: &str,
+        is_wanted: fn(&Kind) -> bool,
+    ) -> Option<Arc<F>> {
+        let template = self.0.templates.get(name).filter(|it| is_wanted(&it.kind))?;
+        Some(Arc::new(Opaque::of(template.clone()).into()))
     }
 }
 
@@ -120,15 +154,15 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        Some(Arc::new(self.function(name, false)?.into()))
+        self.function(name, |it| !matches!(it, Kind::Aggregate(_) | Kind::Window(_) | Kind::Unnest))
     }
 
     fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
-        Some(Arc::new(self.function(name, true)?.into()))
+        self.function(name, |it| matches!(it, Kind::Aggregate(_)))
     }
 
     fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
-        (name == "row_number").then(datafusion_functions_window::row_number::row_number_udwf)
+        self.function(name, |it| matches!(it, Kind::Window(_) | Kind::Unnest))
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -13,7 +13,7 @@ use datafusion_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, col};
 use lazyjoin_predicate::AS_STORED;
 
 use super::guards::{self, has_subquery};
-use super::opaque::{as_call, call};
+use super::opaque::{as_call, call, grouping_sets};
 use super::shared::{Identity, Shared};
 use crate::SqlError;
 use crate::resolve::Resolved;
@@ -394,6 +394,9 @@ impl Rewriter<'_> {
                     .partition(Expr::contains_outer);
                 let conditions = [below.conditions, outer].concat();
                 Ok(Pulled { plan: filtered(below.plan, own)?, values, conditions, is_total: false })
+            }
+            LogicalPlan::Aggregate(it) if !grouping_sets(it).is_empty() => {
+                refuse("a correlated subquery with grouping sets")
             }
             LogicalPlan::Aggregate(it) => {
                 self.aggregate(below, lowered(&it.group_expr), lowered(&it.aggr_expr))

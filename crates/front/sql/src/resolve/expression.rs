@@ -26,7 +26,13 @@ impl Resolver<'_> {
     /// The text of a condition, in which DataFusion sees each `AND`.
     pub(super) fn condition(&mut self, clause: &str, tree: &Expr, scope: &Scope) -> Result<String> {
         let mut all = Vec::new();
-        let conjuncts = chain(tree, &BinaryOperator::And);
+        let mut conjuncts = chain(tree, &BinaryOperator::And);
+        // A subquery can be grouped by a key only if nothing else refers to the outer row.
+        let factored: Vec<_>;
+        if scope.context.outer.is_some() {
+            factored = conjuncts.into_iter().flat_map(factors).collect();
+            conjuncts = factored.iter().collect();
+        }
         for conjunct in
             conjuncts.iter().copied().chain(conjuncts.iter().flat_map(|it| shared_keys(it)))
         {
@@ -45,7 +51,7 @@ impl Resolver<'_> {
         truth.map_or_else(|| invalid(format!("{} is not a condition", quote(tree))), Ok)
     }
 
-    fn term(&mut self, tree: &Expr, scope: &Scope, depth: usize) -> Result<Term> {
+    pub(super) fn term(&mut self, tree: &Expr, scope: &Scope, depth: usize) -> Result<Term> {
         if depth > DEPTH_MAX {
             return Err(SqlError::TooLarge);
         }
@@ -256,6 +262,28 @@ fn shared_keys(tree: &Expr) -> Vec<&Expr> {
             && branches.iter().all(|it| it.contains(tree))
     };
     branches[0].iter().copied().filter(is_key).collect()
+}
+
+/// The [`shared_keys`] of an `OR`, and then the `OR` without them.
+fn factors(tree: &Expr) -> Vec<Expr> {
+    let keys = shared_keys(tree);
+    if keys.is_empty() {
+        return vec![tree.clone()];
+    }
+    let link = |op: BinaryOperator| {
+        move |left: Expr, right: Expr| Expr::BinaryOp {
+            left: left.into(),
+            op: op.clone(),
+            right: right.into(),
+        }
+    };
+    let branches = chain(tree, &BinaryOperator::Or).into_iter().map(|branch| {
+        let rest = chain(branch, &BinaryOperator::And).into_iter().filter(|it| !keys.contains(it));
+        let rest = rest.cloned().reduce(link(BinaryOperator::And));
+        Expr::Nested(rest.unwrap_or(Expr::value(Value::Boolean(true))).into())
+    });
+    let rest = branches.reduce(link(BinaryOperator::Or));
+    keys.into_iter().cloned().chain(rest).collect()
 }
 
 /// The text of the tree's root, with a hole for each operand, and those operands.

@@ -12,6 +12,7 @@ use sqlparser::ast::{
 use sqlparser::tokenizer::Span;
 
 use super::expression::{bare, chain};
+use super::generated::Generator;
 use super::scope::{Column, Scope, unqualified};
 use super::stars::parts;
 use super::term::{Term, common_type, equal};
@@ -35,7 +36,12 @@ impl Resolver<'_> {
     pub(super) fn from(&mut self, list: &[TableWithJoins], context: &Context) -> Result<Tables> {
         let mut all: Option<Tables> = None;
         for TableWithJoins { relation, joins } in list {
-            let mut tables = self.factor(relation, context)?;
+            let unnest = Generator::of(relation, &["unnest"])
+                .filter(|_| joins.iter().all(ignores_earlier_tables));
+            let mut tables = match unnest.and_then(|call| Some((all.take()?, call))) {
+                Some((left, call)) => self.unnested(left, &call, context)?,
+                None => self.factor(relation, context)?,
+            };
             for join in joins {
                 tables = self.join(tables, join, context)?;
             }
@@ -58,6 +64,9 @@ impl Resolver<'_> {
 
     fn factor(&mut self, factor: &TableFactor, context: &Context) -> Result<Tables> {
         match factor {
+            _ if let Some(call) = Generator::of(factor, &["generate_series", "range"]) => {
+                self.series(&call, context)
+            }
             TableFactor::Table {
                 name,
                 alias,
@@ -142,6 +151,11 @@ impl Resolver<'_> {
             Sql::Anti(it) | Sql::LeftAnti(it) => (JoinType::Anti, "LEFT ANTI", it),
             _ => return Err(unsupported(join)),
         };
+        if let Some(call) =
+            Generator::of(&join.relation, &["unnest"]).filter(|_| words == "CROSS" && !join.global)
+        {
+            return self.unnested(left, &call, context);
+        }
         let written = join.to_string().replacen("GLOBAL", "ASOF", usize::from(join.global));
         let right = self.factor(&join.relation, context)?;
         let mut columns = [&left.columns[..], &right.columns].concat();
@@ -325,6 +339,13 @@ impl Resolver<'_> {
     }
 }
 
+/// Whether `a, b JOIN c` gives the rows of `(a, b) JOIN c`.
+fn ignores_earlier_tables(join: &Join) -> bool {
+    use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
+    matches!(&join.join_operator, CrossJoin(on) | Inner(on) | Join(on) | Left(on) | LeftOuter(on)
+        if *on != JoinConstraint::Natural)
+}
+
 fn table_name(name: &ObjectName, call: Option<&TableFunctionArgs>) -> Option<TableName> {
     match (&parts(name)[..], call.map(|it| &it.args[..])) {
         ([path], None) if path.quote_style == Some('\'') => {
@@ -353,7 +374,7 @@ fn renamed(mut relation: Relation, alias: &TableAlias) -> Result<Relation> {
     Ok(relation)
 }
 
-fn named(
+pub(super) fn named(
     relation: Relation,
     own_name: Option<String>,
     alias: Option<&TableAlias>,

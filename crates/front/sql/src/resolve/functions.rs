@@ -1,18 +1,19 @@
 //! The functions that the evaluator does not compute from one row: aggregates, windows and the clock.
 
 use arrow_schema::DataType;
+use lazyjoin_model::{GroupingSets, WindowFunction};
 use lazyjoin_predicate::HUGEINT;
 use sqlparser::ast::{
     DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArguments, NamedWindowExpr, OrderByExpr, OrderByOptions, OrderBySort, WindowSpec,
-    WindowType,
+    FunctionArguments, NullTreatment, OrderByExpr, OrderByOptions, OrderBySort,
 };
 
+use super::Resolver;
 use super::scope::Scope;
 use super::term::{Term, explain};
-use super::{Resolver, invalid};
-use crate::template::{Kind, Template};
-use crate::{Result, joined, quote, unsupported};
+use super::windows::Over;
+use crate::template::{Aggregation, GROUPING, Kind, Template, Windowing};
+use crate::{Result, quote, unsupported};
 
 /// The two halves of an integer of 128 bits, each as a `BIGINT`, and the integers that are made of such.
 const LOW_WORD: &str = "CAST(xor(CAST($0 AS HUGEINT) & 18446744073709551615, 9223372036854775808) \
@@ -22,45 +23,90 @@ const OF_ONE_WORD: &str = "CAST(CAST($0 AS HUGEINT) & 18446744073709551615 AS UB
 const OF_TWO_WORDS: &str =
     "(CAST($0 AS HUGEINT) & 18446744073709551615 | $1 * 18446744073709551616)";
 
+/// A function's name in lower case, and what stands in its brackets.
+#[derive(Default)]
+pub struct Arguments<'a> {
+    pub name: &'a str,
+    pub list: &'a [FunctionArg],
+    pub is_distinct: bool,
+    pub order: &'a [OrderByExpr],
+    /// `IGNORE NULLS` or `RESPECT NULLS`.
+    pub skips_nulls: Option<bool>,
+}
+
+impl<'a> Arguments<'a> {
+    fn of(call: &'a Function, name: &'a str) -> Option<Arguments<'a>> {
+        let mut given = Arguments { name, ..Arguments::default() };
+        match &call.args {
+            FunctionArguments::None => {}
+            FunctionArguments::Subquery(_) => return None,
+            FunctionArguments::List(list) => {
+                given.list = &list.args;
+                given.is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+                for clause in &list.clauses {
+                    match clause {
+                        FunctionArgumentClause::OrderBy(keys) => given.order = keys,
+                        FunctionArgumentClause::IgnoreOrRespectNulls(it) if call.over.is_some() => {
+                            given.skips_nulls = Some(*it == NullTreatment::IgnoreNulls)
+                        }
+                        _ => return None,
+                    }
+                }
+            }
+        }
+        let is_usual = call.parameters == FunctionArguments::None
+            && (call.within_group.is_empty() || name.starts_with("percentile_"))
+            && call.null_treatment.is_none();
+        is_usual.then_some(given)
+    }
+
+    /// Returns `None` if one is named, or is `*`.
+    pub fn trees(&self) -> Option<Vec<&'a Expr>> {
+        let tree = |it: &'a FunctionArg| match it {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(tree)) => Some(tree),
+            _ => None,
+        };
+        self.list.iter().map(tree).collect()
+    }
+}
+
 impl Resolver<'_> {
     /// Returns `None` for an ordinary function.
     pub(super) fn special_call(&mut self, call: &Function, scope: &Scope) -> Result<Option<Term>> {
         let name = call.name.to_string().to_lowercase();
         let name = if name == "count_star" { "count" } else { &name };
-        let mut order = None;
-        let (arguments, is_distinct) = match &call.args {
-            FunctionArguments::None => (&[][..], false),
-            FunctionArguments::List(list) => {
-                order = match &list.clauses[..] {
-                    [] => None,
-                    [FunctionArgumentClause::OrderBy(keys)]
-                        if keys.len() == 1 && takes_order(name) =>
-                    {
-                        keys.first()
-                    }
-                    _ => return Err(unsupported(call)),
-                };
-                (&list.args[..], list.duplicate_treatment == Some(DuplicateTreatment::Distinct))
-            }
-            _ => return Err(unsupported(call)),
-        };
-        if call.parameters != FunctionArguments::None
-            || !call.within_group.is_empty()
-            || call.null_treatment.is_some()
-        {
-            return Err(unsupported(call));
-        }
-        let is_plain = !is_distinct && call.filter.is_none();
+        let given = Arguments::of(call, name).ok_or_else(|| unsupported(call))?;
         match &call.over {
-            Some(window) if name == "row_number" && arguments.is_empty() && is_plain => {
-                self.window(window, scope).map(Some)
-            }
+            Some(window) => self.window(call, window, &given, scope).map(Some),
             None if lazyjoin_rows::is_aggregate(name) => {
-                self.aggregate(call, name, arguments, is_distinct, order, scope).map(Some)
+                self.aggregate(call, &given, None, scope).map(Some)
             }
-            None if is_plain => Ok(self.clock(name, true).filter(|_| arguments.is_empty())),
-            _ => Err(unsupported(call)),
+            None if let Some(term) = self.sorted_aggregate(call, &given, scope)? => Ok(Some(term)),
+            None if given.is_distinct || call.filter.is_some() || !given.order.is_empty() => {
+                Err(unsupported(call))
+            }
+            None if name == GROUPING || name == "grouping_id" => {
+                self.grouping(call, &given, scope).map(Some)
+            }
+            None if name == "unnest"
+                && let Some([list]) = given.trees().as_deref() =>
+            {
+                self.unnest(list, scope).map(Some)
+            }
+            None => Ok(self.clock(name, true).filter(|_| given.list.is_empty())),
         }
+    }
+
+    fn grouping(&mut self, call: &Function, given: &Arguments, scope: &Scope) -> Result<Term> {
+        let trees = given.trees().filter(|it| (1..=GroupingSets::COLUMNS_MAX).contains(&it.len()));
+        let terms =
+            trees.ok_or_else(|| unsupported(call))?.into_iter().map(|it| self.value(it, scope));
+        let terms = terms.collect::<Result<Vec<_>>>()?;
+        let kind =
+            Kind::Aggregate(Aggregation { function: GROUPING.into(), ..Aggregation::default() });
+        let term =
+            self.call(Template::new("", DataType::Int64).of_kind(kind), &Vec::from_iter(&terms));
+        Ok(Term { has_aggregate: true, ..term.allowed_in(&quote(call), false)?.into_operand() })
     }
 
     /// The time is fixed here, so that a row which is computed again gets the same value.
@@ -77,15 +123,18 @@ impl Resolver<'_> {
         Some(self.typed_call(text, Kind::Other, &[]))
     }
 
-    fn aggregate(
+    pub(super) fn aggregate(
         &mut self,
         call: &Function,
-        name: &str,
-        arguments: &[FunctionArg],
-        is_distinct: bool,
-        order: Option<&OrderByExpr>,
+        &Arguments { name, list: arguments, is_distinct, order, .. }: &Arguments,
+        over: Option<&Over>,
         scope: &Scope,
     ) -> Result<Term> {
+        let order = match order {
+            [] => None,
+            [key] if takes_order(name) => Some(key),
+            _ => return Err(unsupported(call)),
+        };
         if scope.is_ordered && order.is_none() && takes_order(name) {
             return Err(super::inherited_order(name));
         }
@@ -131,12 +180,25 @@ impl Resolver<'_> {
             let template =
                 Template::aggregate(&function, types, is_distinct, call.filter.is_some());
             let template = template.map_err(|error| explain(error, call))?;
-            let term = resolver.call(template, &Vec::from_iter(terms));
-            let term = term.allowed_in(&quote(call), false)?.into_operand();
+            for term in terms {
+                term.clone().allowed_in(&quote(call), over.is_some())?;
+            }
+            let term = match over {
+                None => {
+                    let term = resolver.call(template, &Vec::from_iter(terms)).into_operand();
+                    Term { has_aggregate: true, ..term }
+                }
+                Some(over) => {
+                    let plain = Windowing::of(WindowFunction::Aggregate(function.clone()));
+                    let windowing =
+                        Windowing { is_distinct, has_filter: call.filter.is_some(), ..plain };
+                    resolver.windowed(windowing, template.data_type, terms, over)
+                }
+            };
             // An aggregate that yields text picks one value of its first argument.
             let picked = terms.first().filter(|_| term.data_type() == DataType::Utf8);
             let longest_char = picked.and_then(|it| it.longest_char);
-            Ok(Term { has_aggregate: true, longest_char, ..term })
+            Ok(Term { longest_char, ..term })
         };
         let ([own_type], true) = (&types[..], name.starts_with("bit_")) else {
             return fold(self, &types, &terms);
@@ -158,52 +220,10 @@ impl Resolver<'_> {
         }
         Ok(self.call(Template::new(whole, own_type.clone()), &Vec::from_iter(&folded)))
     }
-
-    fn window(&mut self, window: &WindowType, scope: &Scope) -> Result<Term> {
-        let spec = match window {
-            WindowType::WindowSpec(spec) => spec,
-            WindowType::NamedWindow(name) => {
-                let found =
-                    scope.windows.iter().find(|it| it.0.value.eq_ignore_ascii_case(&name.value));
-                match found.map(|it| &it.1) {
-                    Some(NamedWindowExpr::WindowSpec(spec)) => spec,
-                    Some(other) => return Err(unsupported(format!("WINDOW {name} AS {other}"))),
-                    None => return invalid(format!("there is no window {}", quote(name))),
-                }
-            }
-        };
-        // No frame changes a row's number.
-        let WindowSpec { window_name: None, partition_by, order_by, window_frame: _ } = spec else {
-            return Err(unsupported(format!("OVER ({spec})")));
-        };
-        if scope.is_ordered && order_by.is_empty() {
-            return Err(super::inherited_order("row_number()"));
-        }
-        let mut operand = |tree| self.value(tree, scope)?.allowed_in("OVER", true);
-        let within = partition_by.iter().map(&mut operand).collect::<Result<Vec<_>>>()?;
-        let order = order_by.iter().map(|it| Ok((operand(&it.expr)?, direction(&it.options)?)));
-        let order = order.collect::<Result<Vec<_>>>()?;
-        Ok(row_number(&within, &order))
-    }
 }
 
 fn takes_order(aggregate: &str) -> bool {
     matches!(aggregate, "first" | "last" | "any_value" | "arbitrary")
-}
-
-pub fn row_number(within: &[Term], order: &[(Term, String)]) -> Term {
-    let mut sql = "row_number() OVER (".to_owned();
-    if !within.is_empty() {
-        sql += &format!("PARTITION BY {}", joined(within.iter().map(|it| &it.sql), ", "));
-    }
-    if !order.is_empty() {
-        let keys = order.iter().map(|(term, direction)| format!("{} {direction}", term.sql));
-        sql += &format!(" ORDER BY {}", joined(keys, ", "));
-    }
-    let has_aggregate =
-        within.iter().chain(order.iter().map(|it| &it.0)).any(|it| it.has_aggregate);
-    let term = Term::column(sql + ")", DataType::Int64, 0);
-    Term { has_aggregate, has_window: true, ..term.into_operand() }
 }
 
 /// DuckDB puts nulls last in both directions.

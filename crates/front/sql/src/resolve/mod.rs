@@ -8,13 +8,17 @@ mod chars;
 mod expression;
 mod from;
 mod functions;
+mod generated;
+mod groups;
 mod naming;
 mod repeats;
 mod scope;
 mod select;
 mod sets;
+mod sorted;
 mod stars;
 mod term;
+mod windows;
 
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -24,6 +28,7 @@ use sqlparser::ast::{Cte, Query};
 
 use crate::template::{Kind, Template};
 use crate::{Result, Setting, SqlError, Table};
+use groups::Groups;
 pub use naming::Unique;
 use repeats::Repeats;
 use scope::Scope;
@@ -58,12 +63,16 @@ pub struct Scan {
 
 struct Resolver<'a> {
     setting: &'a Setting,
+    statement: &'a Query,
     resolved: Resolved,
     relations: usize,
     copied_bytes: usize,
     /// The first template's text for each expression, by a hash that ignores how it is spelled. DataFusion
     /// finds a group in the `SELECT` list only if both have the same templates.
     spellings: HashMap<u128, String>,
+    /// What DataFusion takes for window functions in the queries that are being resolved, and whether each is an
+    /// `unnest`.
+    window_calls: Vec<(String, bool)>,
 }
 
 /// A query in plain SQL, and its columns under the user's names.
@@ -86,8 +95,16 @@ struct Context<'a> {
 struct With<'a>(&'a Cte, Context<'a>);
 
 pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
-    let (resolved, spellings) = Default::default();
-    let mut resolver = Resolver { setting, resolved, relations: 0, copied_bytes: 0, spellings };
+    let (resolved, spellings, window_calls) = Default::default();
+    let mut resolver = Resolver {
+        setting,
+        statement: query,
+        resolved,
+        relations: 0,
+        copied_bytes: 0,
+        spellings,
+        window_calls,
+    };
     let Relation { sql, columns, .. } = resolver.query(query, &Context::default())?;
     if resolver.resolved.scans.is_empty() {
         return Err(SqlError::Unsupported("a statement that reads no table".into()));
@@ -138,19 +155,8 @@ impl Resolver<'_> {
         Ok(Relation { sql: format!("{sql} {clauses}"), columns, is_ordered: false })
     }
 
-    fn group_by<'t>(&mut self, groups: impl IntoIterator<Item = &'t Term>) -> String {
-        let extra = self.call(Template::test("").of_kind(Kind::NoGroup), &[]);
-        let mut all = vec![extra.sql];
-        for group in groups {
-            if !all.contains(&group.sql) {
-                all.push(group.sql.clone());
-            }
-        }
-        format!(" GROUP BY {}", all.join(", "))
-    }
-
     fn distinct(&mut self, Relation { sql, columns, .. }: Relation) -> Result<Relation> {
-        let groups = self.group_by(columns.iter().map(|(_, term)| term));
+        let groups = self.group_by(&Groups::of(columns.iter().map(|(_, term)| term)));
         self.project(&columns, &format!("FROM ({sql}){groups}"))
     }
 }

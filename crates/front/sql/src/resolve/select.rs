@@ -5,13 +5,14 @@
 
 use std::rc::Rc;
 
+use lazyjoin_model::WindowFunction;
 use sqlparser::ast::{
     Distinct, Expr, Fetch, GroupByExpr, LimitClause, OrderByKind, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, Value,
 };
 
-use super::expression::{bare, members, path};
-use super::functions::{direction, row_number};
+use super::expression::{bare, path};
+use super::functions::direction;
 use super::naming::printed;
 use super::scope::Scope;
 use super::term::Term;
@@ -25,6 +26,8 @@ struct Body<'a> {
     clauses: String,
     distinct: Option<&'a Distinct>,
     is_ordered: bool,
+    /// How many of the resolver's `window_calls` belong to outer queries.
+    outer_calls: usize,
 }
 
 impl Resolver<'_> {
@@ -62,7 +65,13 @@ impl Resolver<'_> {
         }
         let Relation { sql, columns: items, is_ordered } = self.set(body, &context)?;
         let scope = Scope { aliases: &items.clone(), ..Scope::new(&[], &context) };
-        let body = Body { items, clauses: format!("FROM ({sql})"), distinct: None, is_ordered };
+        let body = Body {
+            items,
+            clauses: format!("FROM ({sql})"),
+            distinct: None,
+            is_ordered,
+            outer_calls: self.window_calls.len(),
+        };
         self.finish(body, Some(query), &scope)
     }
 
@@ -73,7 +82,7 @@ impl Resolver<'_> {
         context: &Context,
     ) -> Result<Relation> {
         refuse_other_dialects(select)?;
-        let from = self.from(&select.from, context)?;
+        let (from, outer_calls) = (self.from(&select.from, context)?, self.window_calls.len());
         let scope = Scope {
             windows: &select.named_window,
             is_ordered: from.is_ordered,
@@ -109,7 +118,7 @@ impl Resolver<'_> {
             clauses += &self.condition(
                 "HAVING",
                 condition,
-                &Scope { groups: Some(&groups), ..grouped.clone() },
+                &Scope { groups: Some(&groups.terms), ..grouped.clone() },
             )?;
         }
         if let Some(condition) = &select.qualify {
@@ -121,7 +130,7 @@ impl Resolver<'_> {
         }
         let is_ordered = from.is_ordered && groups.is_empty();
         self.finish(
-            Body { items, clauses, distinct: select.distinct.as_ref(), is_ordered },
+            Body { items, clauses, distinct: select.distinct.as_ref(), is_ordered, outer_calls },
             query,
             &scope,
         )
@@ -151,33 +160,9 @@ impl Resolver<'_> {
         }
     }
 
-    fn groups(
-        &mut self,
-        clause: &GroupByExpr,
-        items: &[(String, Term)],
-        scope: &Scope,
-    ) -> Result<Vec<Term>> {
-        let groups = match clause {
-            GroupByExpr::All(modifiers) if modifiers.is_empty() => {
-                let terms = items.iter().map(|(_, term)| term.clone());
-                terms
-                    .filter(|it| !it.has_aggregate && !it.has_window && scope.is_read_by(it))
-                    .collect()
-            }
-            GroupByExpr::Expressions(trees, modifiers) if modifiers.is_empty() => {
-                let group =
-                    |tree| by_position(tree, items).unwrap_or_else(|| self.value(tree, scope));
-                refuse([("GROUP BY ()", trees.iter().any(|it| members(it).is_empty()))])?;
-                trees.iter().flat_map(members).map(group).collect::<Result<Vec<_>>>()?
-            }
-            _ => return Err(unsupported(clause)),
-        };
-        groups.into_iter().map(|it| it.allowed_in("GROUP BY", false)).collect()
-    }
-
     /// Applies `DISTINCT`, `ORDER BY` and `LIMIT`.
     fn finish(&mut self, body: Body, query: Option<&Query>, scope: &Scope) -> Result<Relation> {
-        let Body { items, clauses, distinct, is_ordered } = body;
+        let Body { items, clauses, distinct, is_ordered, outer_calls } = body;
         let order = self.order(query, &items, scope)?;
         let (skipped, limit) = query.map(limits).transpose()?.unwrap_or_default();
         let is_limited = skipped > 0 || limit.is_some();
@@ -187,11 +172,19 @@ impl Resolver<'_> {
             }
             _ => Ok::<_, crate::SqlError>(Vec::new()),
         }?;
+        let calls = &self.window_calls[outer_calls..];
+        if calls.iter().any(|it| it.1) && calls.iter().any(|it| *it != calls[0]) {
+            let part = "`unnest` beside a window function or another `unnest`, in one SELECT,";
+            return Err(crate::SqlError::Unsupported(part.into()));
+        }
         let needs_order = is_limited || !on.is_empty();
         if needs_order && is_ordered && order.is_empty() {
             return Err(super::inherited_order(if is_limited { "LIMIT" } else { "DISTINCT ON" }));
         }
         let is_ordered = is_ordered || !order.is_empty();
+        let is_statement = query.is_some_and(|it| std::ptr::eq(it, self.statement));
+        let numbered_rows_max = self.setting.numbered_rows_max.filter(|_| is_statement);
+        let needs_order = needs_order || numbered_rows_max.is_some();
         // An aggregate in `ORDER BY` changes the rows, even if their order does not.
         let order =
             Vec::from_iter(order.into_iter().filter(|it| needs_order || it.0.has_aggregate));
@@ -212,23 +205,27 @@ impl Resolver<'_> {
             relation = self.distinct(relation)?;
         }
         let firsts = [
-            (!on.is_empty()).then_some((&on[..], 0, Some(1))),
-            is_limited.then_some((&[][..], skipped, limit)),
+            (!on.is_empty()).then_some((&on[..], 0, Some(1), false)),
+            is_limited.then_some((&[][..], skipped, limit, false)),
+            numbered_rows_max.map(|rows| (&[][..], 0, Some(rows), true)),
         ];
-        for (within, skipped, limit) in firsts.into_iter().flatten() {
+        for (within, skipped, limit, is_selected) in firsts.into_iter().flatten() {
             let column = |at: usize| relation.columns[at].1.clone();
             let order = Vec::from_iter(
                 order.iter().map(|&(at, direction)| (column(at), direction.clone())),
             );
-            let number = row_number(&Vec::from_iter(within.iter().copied().map(column)), &order);
+            let within = within.iter().copied().map(column).collect();
+            let number = self.ranking(WindowFunction::RowNumber, within, order);
             let tests = self.number_tests(&number, skipped, limit);
+            relation.columns.extend(is_selected.then(|| ("row".into(), number)));
             relation = self
                 .project(&relation.columns, &format!("FROM ({}) QUALIFY {tests}", relation.sql))?;
         }
         if all.len() > visible {
-            relation =
-                self.project(&relation.columns[..visible], &format!("FROM ({})", relation.sql))?;
+            relation.columns.drain(visible..all.len());
+            relation = self.project(&relation.columns, &format!("FROM ({})", relation.sql))?;
         }
+        self.window_calls.truncate(outer_calls);
         Ok(Relation { is_ordered, ..relation })
     }
 
@@ -273,13 +270,13 @@ impl Resolver<'_> {
     }
 }
 
-fn by_position(tree: &Expr, items: &[(String, Term)]) -> Option<Result<Term>> {
+pub fn by_position(tree: &Expr, items: &[(String, Term)]) -> Option<Result<Term>> {
     let item = items.get((whole_number(tree)? as usize).wrapping_sub(1));
     let missing = || invalid(format!("the SELECT list has no column {}", quote(tree)));
     Some(item.map_or_else(missing, |(_, term)| Ok(term.clone())))
 }
 
-fn whole_number(tree: &Expr) -> Option<u64> {
+pub fn whole_number(tree: &Expr) -> Option<u64> {
     let Expr::Value(it) = bare(tree) else { return None };
     let Value::Number(digits, _) = &it.value else { return None };
     digits.replace('_', "").parse::<i64>().ok()?.try_into().ok()

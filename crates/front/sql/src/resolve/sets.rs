@@ -1,5 +1,7 @@
 //! Resolves `UNION`, `INTERSECT` and `EXCEPT`, whose branches are cast to the same types.
 
+use std::collections::BTreeSet;
+
 use arrow_schema::DataType;
 use lazyjoin_predicate::UUID;
 use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
@@ -7,7 +9,7 @@ use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 use super::chars::longest_char;
 use super::term::{Term, common_type, equal};
 use super::{Context, Relation, Resolver, invalid};
-use crate::template::Template;
+use crate::template::{Template, without_element};
 use crate::{Result, joined, quote, unsupported};
 
 impl Resolver<'_> {
@@ -17,6 +19,7 @@ impl Resolver<'_> {
             SetExpr::Select(select) => return self.select(select, None, context),
             SetExpr::Query(query) => return self.query(query, context),
             SetExpr::SetOperation { op, set_quantifier, .. } => (op, set_quantifier),
+            SetExpr::Values(values) => return self.values(values, context),
             other => return Err(unsupported(other)),
         };
         let (mut first, mut branches) = (set, Vec::new());
@@ -124,6 +127,13 @@ impl Resolver<'_> {
             ));
         }
         for at in 0..count {
+            // Lists of different elements are united as the files of one table are.
+            let types = branches.iter().map(|it| it.columns[at].1.data_type());
+            if BTreeSet::from_iter(types.filter(|it| !it.is_null())).len() > 1 {
+                for (_, term) in branches.iter_mut().map(|it| &mut it.columns[at]) {
+                    term.typed = Ok(without_element(&term.data_type()));
+                }
+            }
             let terms: Vec<&Term> = branches.iter().map(|it| &it.columns[at].1).collect();
             let has = |it| terms.iter().any(|term| term.data_type() == it);
             let text = Some(DataType::Utf8)

@@ -15,7 +15,7 @@ use crate::column::Batch;
 use crate::grouping::{FirstRows, GroupTable, SortedRuns, View};
 use crate::schema::{Field, Leaf};
 use crate::{AnalysisError, ExecContext, JoinError};
-use call::{Accumulator, Call, Input};
+pub(super) use call::{Accumulator, Call, Input};
 pub use call::{aggregate_types, is_aggregate};
 
 /// So many rows are grouped at a time, so that what is made for them stays in the processor's cache.
