@@ -12,6 +12,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [SQL: the client compiles a statement into joins](queries.md)
 - [A review of SQL](queries-review.md)
 - [Aggregates and first rows](aggregates.md)
+- [Windows, grouping sets and sorted aggregates](windows.md)
 - [Further conditions, and ASOF](conditions.md)
 - [A query's stages, and keys that stay whole](query-stages.md)
 - [Lookups: every worker reads the small table itself](lookups.md)
