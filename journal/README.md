@@ -147,6 +147,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Which cases `./test` runs](cases-in-the-suite.md)
 - [The chaos run](chaos.md)
 - [One rig for real processes](one-rig.md)
+- [B255: the rules of some time zones were out of date](bug-b255-stale-time-zones.md)
 - [B241: a lack of descriptors made a Delta log unreadable](bug-b241-a-listing-without-descriptors.md)
 - [B240: a worker kept the folder of a dropped table for good](bug-b240-folders-that-no-listing-names.md)
 - [Power loss on separate machines](power-loss.md)
