@@ -33,3 +33,17 @@ The older search had passed that fix because its foreign cluster had no running 
 A model that reviewed it, by reading, found that the arguments for both remaining cases hold. It called a third case fixable, and it was.
 The rule first looked only at the running cluster's witnesses, and a worker that is down for a change of disks stops being one within seconds. A report now has the log's stable workers too, among which it stays.
 That adds one address for each worker to the status of a coordinator that is in no epoch. `foreign_disks_do_not_outvote_a_cluster_that_has_let_their_workers_go_as_witnesses` tests the rule. On real processes, with three of five workers stopped 6 s apart, the earlier cluster was served before the fix, and the running one after it, in one run each.
+
+## The majority no longer decides
+
+A model that triaged the known issues ran the case in which all nodes restart, and was served the foreign table with exit code 0. Both arguments above assume that the restart must go on. But the logs of both clusters are in sight, so it can stop and say so.
+
+The arm that counted disks is deleted. With logs of several clusters, one is taken only if every worker that answers names it, or if it has run on as above. Otherwise the error names each coordinator's cluster, and the operator moves the wrong disks aside.
+
+By reading, that alone leaves a race: the one worker with the right disk is slow to start, and the others all name the foreign cluster. So the coordinators also wait for any silent worker that is a witness in the logs of two clusters.
+
+**Cost.** A stray disk on one coordinator blocks a restart of the majority if a worker has a stray disk too, if a witness of both clusters is down, or if there is no worker. After a mistaken `init` that has gained a worker, the true disks no longer win by themselves.
+
+**What no rule can see.** If the coordinators with the right disks are away, or every worker has a foreign disk, the rest is just the other cluster restarting. To wait whenever one worker names another cluster and one coordinator is down would end the promise that a foreign disk counts as an empty one. That is an assumption in the guarantees.
+
+**Tests.** `foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted` in the quorum model, and `another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_aside`.

@@ -145,10 +145,19 @@ pub(crate) fn explain(
             list(members)
         ),
         BootstrapObstacle::Claimed { at, by } => explain_claim(present[*at], by),
-        BootstrapObstacle::SeveralClusters => format!(
-            "the coordinators' --data belong to different clusters; move the wrong ones aside{}",
-            remedy(None)
-        ),
+        BootstrapObstacle::SeveralClusters => {
+            let disks = pending.iter().filter_map(|it| {
+                let cluster = it.report()?.history.as_ref()?.cluster;
+                Some(format!("{} has cluster {cluster}", members.address_of(it)?))
+            });
+            format!(
+                "the coordinators' --data belong to different clusters ({}), and the workers do not \
+                 all name one; stop the nodes with the wrong ones, move those aside, and start them \
+                 again{}",
+                Vec::from_iter(disks).join(", "),
+                remedy(None)
+            )
+        }
         BootstrapObstacle::Behind { node, position } if is_foreign_to(position.cluster) => format!(
             "{node} belongs to another cluster than the coordinators' --data; if those are the wrong \
              ones, move them aside{}{advice}",

@@ -309,6 +309,8 @@ impl Evidence {
 
     /// A log counts only among the coordinators that it names, or a wrong `--peers` would give the
     /// cluster a second quorum. They may change their addresses if every one of them brings its disk.
+    ///
+    /// Among the logs of several clusters, a majority of the disks decides nothing.
     fn cluster(&self) -> Result<Option<ClusterId>, BootstrapObstacle> {
         let disks = |cluster| self.logs().filter(|(_, log)| log.cluster == cluster).count();
         let is_at_home = |&(at, log): &(usize, &LogHistory)| {
@@ -317,19 +319,15 @@ impl Evidence {
         };
         let clusters: BTreeSet<_> = self.logs().filter(is_at_home).map(|it| it.1.cluster).collect();
         if clusters.len() > 1 {
-            let named = self.clusters_of_workers();
+            let named = Vec::from_iter(self.clusters_of_workers());
             let running = Vec::from_iter(clusters.iter().filter(|&&it| self.has_taken_over(it)));
-            let is_meant = |cluster: &ClusterId| match named.len() {
-                1 if named.is_subset(&clusters) => named.contains(cluster),
-                _ if running.len() == 1 => running == [cluster],
-                _ => disks(*cluster) >= majority(self.members),
+            return match (&named[..], &running[..]) {
+                ([only], _) if clusters.contains(only) && !self.has_silent_arbiter() => {
+                    Ok(Some(*only))
+                }
+                (_, [only]) => Ok(Some(**only)),
+                _ => Err(BootstrapObstacle::SeveralClusters),
             };
-            return clusters
-                .iter()
-                .copied()
-                .find(is_meant)
-                .map(Some)
-                .ok_or(BootstrapObstacle::SeveralClusters);
         }
         match self.logs().next().filter(|_| clusters.is_empty()) {
             Some((at, _)) => {
@@ -338,6 +336,17 @@ impl Evidence {
             }
             None => Ok(clusters.first().copied()),
         }
+    }
+
+    /// Whether the logs of two clusters have a witness in common that has not answered. It may belong to either.
+    fn has_silent_arbiter(&self) -> bool {
+        let is_silent = |worker| self.reports.iter().all(|it| !it.workers.contains_key(worker));
+        let mut claimed = BTreeMap::new();
+        self.logs().any(|(at, log)| {
+            let mut silent =
+                self.reports[at].witnesses.members().into_iter().filter(|&it| is_silent(it));
+            silent.any(|worker| *claimed.entry(worker).or_insert(log.cluster) != log.cluster)
+        })
     }
 
     fn clusters_of_workers(&self) -> BTreeSet<ClusterId> {
@@ -535,7 +544,8 @@ mod tests {
     /// Its only worker has even taken the address of one of the other's witnesses.
     #[test]
     fn a_cluster_that_was_formed_by_mistake_does_not_oust_the_one_whose_disks_return() {
-        assert_eq!(chosen_cluster(&[1, 2, 2].map(Some), 1), Some(2));
+        assert_eq!(chosen_cluster(&[1, 2, 2].map(Some), 1), None);
+        assert_eq!(chosen_cluster(&[2, 2, 2].map(Some), 1), Some(2));
         assert_eq!(chosen_cluster(&[Some(1), Some(2), None], 1), None);
         assert_eq!(chosen_cluster(&[1, 1, 2].map(Some), 2), None);
     }

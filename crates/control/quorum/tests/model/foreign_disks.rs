@@ -91,6 +91,17 @@ fn a_mistake_prevails(workers: usize, flaw: Option<Flaw>) -> Option<String> {
     })
 }
 
+/// Finds an outage in which the earlier cluster wins beside a log of the running one, although some witness
+/// of both names the running one, or still may.
+fn disks_outvote_a_restarted_cluster(workers: usize) -> Option<String> {
+    let is_shared = |it: &Worker| it.role == Role::Witness && it.was_earlier_witness;
+    search(workers, is_shared, |outage @ Outage { coordinators, workers }| {
+        coordinators.contains(&Restarted)
+            && workers.iter().any(|it| [Restarted, Silent].contains(&it.condition))
+            && outage.winner(None) == Some(EARLIER)
+    })
+}
+
 fn search(
     workers: usize,
     is_possible: impl Fn(&Worker) -> bool,
@@ -193,4 +204,9 @@ fn foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_run_on() {
 fn a_cluster_that_was_formed_by_mistake_never_ousts_the_true_one() {
     (1..=4).for_each(|workers| assert_eq!(a_mistake_prevails(workers, None), None));
     assert!(a_mistake_prevails(3, Some(Flaw::PreferWhateverRuns)).is_some());
+}
+
+#[test]
+fn foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted() {
+    (1..=4).for_each(|workers| assert_eq!(disks_outvote_a_restarted_cluster(workers), None));
 }
