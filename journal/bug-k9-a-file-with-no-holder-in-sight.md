@@ -30,3 +30,20 @@ A user who knows the number of workers can state it with `--min-workers`, and a 
 ## Review
 
 A model that reviewed it, by reading, found that the proof holds. Only a statement by the user can name a holder that was never seen.
+
+## Inputs that have always been empty
+
+A model that triaged the known issues showed that `--min-workers 4 --min-copies 2` passed with no warning while two of the four inputs had never been mounted. The proof overlooks that those workers are in sight, so the attach can ask.
+
+| Rule | Verdict |
+|---|---|
+| Refuse every input that has always been empty | The documented interface lets a worker hold no file, with no flag. One such input cannot hide two copies either. |
+| Refuse two of them | It still refuses a script that gives every worker an `--input` and has files on few, as any small table on a large cluster does. |
+| Count them as gaps once `--min-copies` is 2 or more | Chosen. That flag is a count of how many workers may be missed, and it was miscounting. `--min-copies 1` already vouches that no disk is missing. |
+
+With no flag, two such inputs give a warning, and the case stays an assumption of the guarantees. An empty folder that is a mount point is not counted, nor one that the worker saw being emptied.
+
+`--accept-input` is needed once. The history of an input has a fixed encoding, so the answer is kept in a state that it could not have before: a path, and no files ever seen.
+
+**Tests.** `an_attach_that_states_its_copies_misses_no_mirrored_pair_that_was_never_mounted`, and a search of 3,375 layouts with every set of dead and unmounted workers in `evidence.rs`.
+The test that was expected to fail keeps only its half with `--min-workers`, since the other half is proved impossible. The simulator's inputs are never unmounted, and now say that they are mount points.

@@ -43,8 +43,10 @@ pub struct InputHistory {
     was_given: bool,
     was_mount_point: bool,
     was_occupied: bool,
-    /// The folder that held the files, unless only a recovery has shown that there were some.
-    occupied_path: Option<String>,
+    /// The folder that held the files, unless only a recovery has shown that there were some. Without
+    /// `was_occupied`, it is a folder that is known to be rightly empty.
+    #[serde(rename = "occupied_path")]
+    path: Option<String>,
 }
 
 impl InputHistory {
@@ -55,33 +57,51 @@ impl InputHistory {
             && self.other_path(path).is_none()
         {
             self.was_mount_point |= is_mount_point;
-            (self.was_occupied, self.occupied_path) = match contents {
+            (self.was_occupied, self.path) = match contents {
                 InputContents::Occupied => (true, Some(path.clone())),
-                InputContents::Empty => (self.was_occupied, self.occupied_path),
-                InputContents::Emptied => (false, None),
+                InputContents::Empty => (self.was_occupied, self.path),
+                InputContents::Emptied => (false, Some(path.clone())),
             };
         }
         self
     }
 
+    /// The history of an input that the user has stated to be as it should be.
+    pub fn accepted(state: &InputState) -> InputHistory {
+        let history = InputHistory::default().including(state);
+        match state {
+            InputState::Folder { path, .. } => InputHistory { path: Some(path.clone()), ..history },
+            _ => history,
+        }
+    }
+
     /// The history after a recovered manifest has shown that the input once held files.
     pub fn including_files(self) -> InputHistory {
-        InputHistory { was_given: true, was_occupied: true, ..self }
+        let path = self.path.filter(|_| self.was_occupied);
+        InputHistory { was_given: true, was_occupied: true, path, ..self }
     }
 
     /// All that either of two histories of one input has seen.
     pub fn merged(self, other: InputHistory) -> InputHistory {
+        let was_occupied = self.was_occupied || other.was_occupied;
+        let path = |it: &InputHistory| it.path.clone().filter(|_| it.was_occupied == was_occupied);
         InputHistory {
             was_given: self.was_given || other.was_given,
             was_mount_point: self.was_mount_point || other.was_mount_point,
-            was_occupied: self.was_occupied || other.was_occupied,
-            occupied_path: self.occupied_path.or(other.occupied_path),
+            was_occupied,
+            path: path(&self).or_else(|| path(&other)),
         }
     }
 
     /// The folder that held the worker's files, if `path` is not that one.
     fn other_path(&self, path: &str) -> Option<&str> {
-        self.occupied_path.as_deref().filter(|&earlier| earlier != path)
+        self.path.as_deref().filter(|&earlier| self.was_occupied && earlier != path)
+    }
+
+    /// Whether the input may be the mount point of a disk that has never been seen mounted.
+    pub fn is_unproven(&self, state: &InputState) -> bool {
+        matches!(state, InputState::Folder { path, is_mount_point: false, contents: InputContents::Empty }
+            if self.path.as_ref() != Some(path))
     }
 
     /// Why a worker in this state may have files that it cannot see, as the rest of a sentence

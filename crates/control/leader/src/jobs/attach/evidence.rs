@@ -7,6 +7,9 @@
 //!
 //! A gap that nobody knows of, such as a disk that has never been seen mounted, shows only in the
 //! files that it leaves short of a copy. So unless the user states a number, every file must be seen twice.
+//!
+//! A worker may rightly hold no file, so an `--input` that has always been empty is no gap by itself. But
+//! `--min-copies` rests on a count of the gaps, so such inputs count if with them there would be too many.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +25,8 @@ pub struct Evidence {
     /// Workers that found an empty folder where the table would be, as an unmounted disk leaves
     /// one. They count as gaps only if copies are missing.
     pub empty: Vec<Address>,
+    /// Those of them whose whole `--input` has always been empty, and has not been accepted.
+    pub unproven: Vec<Address>,
     /// Workers that listed no file of the table, for whatever reason.
     pub without_files: Vec<Address>,
     /// The files that were seen, by their number of copies.
@@ -50,6 +55,7 @@ pub enum Gap {
         path: String,
     },
     Empty(Address),
+    Unproven(Address),
     /// One for each worker by which the roster falls short of `--min-workers`.
     NeverStarted,
 }
@@ -82,6 +88,8 @@ impl Evidence {
         let unexplained = missing(&gaps);
         if unexplained.is_some() {
             gaps.extend(self.empty.iter().cloned().map(Gap::Empty));
+        } else if stated.is_some_and(|it| (2..=gaps.len() + self.unproven.len()).contains(&it)) {
+            gaps.extend(self.unproven.iter().cloned().map(Gap::Unproven));
         }
         let shortage = |(seen, count): (&usize, &FileCount)| {
             format!("`{}` has only {seen} of {expected} copies", count.example)
@@ -106,6 +114,7 @@ impl Evidence {
             |gap| !matches!(gap, Gap::Input(it, _) | Gap::DiskError(it, _) if it == worker),
         );
         self.empty.retain(|it| it != worker);
+        self.unproven.retain(|it| it != worker);
         self.without_files.retain(|it| it != worker);
     }
 
@@ -128,6 +137,19 @@ impl Evidence {
             advice: "Keep each file on two workers; or check that every worker runs with its \
                      --input mounted, and pass --min-copies 1"
                 .into(),
+        })
+    }
+
+    /// A warning if the user has stated no number of copies, and empty inputs could hide two.
+    pub fn unproven_inputs(&self, options: &AttachOptions) -> Option<String> {
+        let [first, others @ ..] = &self.unproven[..] else { return None };
+        (options.min_copies.is_none() && !others.is_empty()).then(|| {
+            format!(
+                "{first} and {} more have an --input that has always been empty, and are taken to \
+                 hold no file. If those are disks that are not mounted, files may be missing; pass \
+                 --min-copies 2 to have that refused",
+                others.len()
+            )
         })
     }
 
@@ -163,6 +185,9 @@ pub fn describe(gaps: &[Gap]) -> Vec<String> {
         Gap::Empty(worker) => {
             Some(format!("{worker} has an empty folder there, which may be an unmounted disk"))
         }
+        Gap::Unproven(worker) => Some(format!(
+            "{worker} has an --input that has always been empty, and may be an unmounted disk"
+        )),
         Gap::NeverStarted => None,
     };
     let mut clauses = Vec::from_iter(gaps.iter().filter_map(clause));
@@ -179,7 +204,16 @@ pub fn describe(gaps: &[Gap]) -> Vec<String> {
 
 fn advice(gaps: &[Gap]) -> String {
     let any = |is_meant: fn(&Gap) -> bool| gaps.iter().any(is_meant);
+    let unproven = gaps.iter().filter_map(|gap| match gap {
+        Gap::Unproven(worker) => Some(worker.to_string()),
+        _ => None,
+    });
+    let unproven = Vec::from_iter(unproven).join(",");
+    let accept = format!(
+        "mount the empty inputs, or pass --accept-input {unproven} once if they are meant to be empty"
+    );
     let ways = [
+        (!unproven.is_empty(), accept.as_str()),
         (any(|it| matches!(it, Gap::Down(_))), "start or retire the workers that are down"),
         (any(|it| matches!(it, Gap::NeverStarted)), "start the other workers"),
         (any(|it| matches!(it, Gap::Refused { .. })), "give each worker its own --advertise"),
@@ -223,6 +257,7 @@ mod tests {
         let evidence = Evidence {
             gaps: workers(down).map(Gap::Down).collect(),
             empty: workers(unmounted).collect(),
+            unproven: workers(unmounted).collect(),
             copies: copies.collect(),
             ..Evidence::default()
         };
@@ -264,6 +299,21 @@ mod tests {
         let gaps = vec![Gap::Down(Address("w0:1".into())), Gap::NeverStarted];
         let options = AttachOptions { min_copies: Some(2), ..AttachOptions::default() };
         assert!(Evidence { gaps, ..Evidence::default() }.judge(&options).is_err());
+    }
+
+    #[test]
+    fn no_layout_loses_a_file_to_inputs_that_were_never_mounted_if_its_copies_are_stated() {
+        for layout in 0..15 * 15 * 15_u32 {
+            let files = [layout % 15, layout / 15 % 15, layout / 225].map(|it| it as u8 + 1);
+            let copies = files.map(u8::count_ones).into_iter().min().unwrap();
+            for (down, unmounted) in (0..=255_u8).map(|it| (it & 15, it >> 4)) {
+                if copies >= 2 && down & unmounted == 0 {
+                    let is_covered = (down | unmounted).count_ones() < copies;
+                    let outcome = attach(&files, down, unmounted, Some(copies));
+                    assert_eq!(outcome, is_covered.then_some(true));
+                }
+            }
+        }
     }
 
     #[test]

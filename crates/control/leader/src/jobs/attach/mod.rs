@@ -145,7 +145,8 @@ impl Attach {
             Ok(gaps) if has_answers => {
                 let warn = |gap| format!("{gap}, but by --min-copies its files have other copies");
                 let warnings = evidence::describe(&gaps).into_iter().map(warn);
-                let warnings = warnings.chain(evidence.suspicion(&self.options)).collect();
+                let warnings = warnings.chain(evidence.suspicion(&self.options));
+                let warnings = warnings.chain(evidence.unproven_inputs(&self.options)).collect();
                 return self.publish(warnings, &evidence, cluster);
             }
             Err(objection) if has_answers && self.options.allows_absent => {
@@ -224,11 +225,16 @@ impl Attach {
     fn note_input(&mut self, worker: WorkerId, described: &Described, cluster: &mut Proposer) {
         let (address, state) = (cluster.address(worker), &described.input);
         if self.options.accepted_inputs.contains(&address) {
-            return set_history(worker, InputHistory::default().including(state), cluster.log);
+            return set_history(worker, InputHistory::accepted(state), cluster.log);
         }
         note_input_state(worker, state, cluster.log);
-        match cluster.catalog().inputs().history(worker).fault(state) {
+        let history = cluster.catalog().inputs().history(worker);
+        match history.fault(state) {
             Some(fault) => self.evidence.gaps.push(Gap::Input(address, fault)),
+            None if history.is_unproven(state) => {
+                self.evidence.unproven.push(address.clone());
+                self.evidence.empty.push(address);
+            }
             None => self.evidence.empty.extend(described.is_empty_folder.then_some(address)),
         }
     }
