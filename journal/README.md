@@ -65,6 +65,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The leader's layers, and what each part may touch](leader-layers.md)
 - [Coordinators that return](returning-coordinators.md)
 - [Recovering the catalog](recovering-the-catalog.md)
+- [One rule for recovery: ask, and record the answer](one-rule-for-recovery.md)
 - [Witnesses that fail](witnesses-that-fail.md)
 - [The scrub, and what proves that a copy is lost](scrub.md)
 - [A leader that workers cannot reach](handing-over.md)
@@ -467,6 +468,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [W12: a refresh counted a copy that had rotted](bug-w12-a-refresh-keeps-a-rotten-copy.md)
 - [An empty string in a Delta partition column became null](bug-w25-empty-partition-value.md)
 - [B121: a second `recover` trusts what the first restored](bug-b121-a-second-recovery-trusts-the-first.md)
+- [B230: `recover` took blank disks for workers that knew nothing](bug-b230-recover-trusts-blank-disks.md)
 - [B78: a draining worker left with the only copy of a job's input](bug-b78-a-drain-leaves-a-job.md)
 - [B79: frequent refreshes kept a worker from retiring](bug-b79-retiring-among-refreshes.md)
 - [B81: a worker that missed an attach was never used for that table](bug-b81-a-returned-holder.md)

@@ -46,3 +46,8 @@ For a later loss nothing is proved: that form is open after one failed attempt.
 ## The latest review
 
 A model that reviewed the attempt accepted that identical disks cannot be told apart. It found no proof for the cases of 10,000 drops and of a restored version.
+
+## The fix that ended it
+
+The disks are the same as after a confirmed drop that reached only some workers, but they visibly disagree. So `recover` [asks](one-rule-for-recovery.md), and records the answer. New records are marked, and need no question.
+The two tests that were expected to fail now pass, and go through the question. The price is that a true record of an earlier release gets the question too, if a worker lacks it, the version is still whole, and the upgraded cluster has never run.

@@ -11,4 +11,4 @@ A commit after the upgrade still beats both. A migrated version is known by its 
 
 **Cost.** None in time or formats. If a worker still has a manifest that 0.1 replaced over 20,000 drops before the upgrade, that version now takes the name after a loss of the catalog. The other is kept as `NAME.VERSION`.
 
-**Test.** `a_replacement_by_0_1_keeps_its_name_against_a_migrated_backup_but_not_against_a_later_commit`, in `upgrading.rs`.
+**Test.** `a_replacement_by_0_1_is_offered_before_a_migrated_backup_but_after_a_later_commit`, in `upgrading.rs`.

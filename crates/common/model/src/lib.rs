@@ -106,7 +106,7 @@ pub use query::{
     QueryStage, SortKey, Step, Steps,
 };
 pub use racks::{RackId, Racks};
-pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name};
+pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name, is_fallback_name};
 pub use redundancy::{FailureDomain, Redundancy, Site, Tenure};
 pub use refresh::{
     Change, Classes, FileIdentity, Files, Group, Reason, Record, RefreshKind, Refreshed, ResultFile,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, JobRequest, KeyId, Role, Timestamp};
+use crate::{JobId, KeyId, Role, Timestamp};
 
 /// What the workers that witness a decision keep a record of, so that no recovery undoes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,6 +18,13 @@ pub enum Fact {
     },
     /// As [`Fact::Spent`], for a generated name. These are many, and must not push out the others.
     SpentGenerated(NameHash),
+    /// As [`Fact::Dropped`], but an earlier release wrote the record, which it may have done for an entry
+    /// that the log then lost. No leader sends this.
+    MaybeDropped(JobId),
+    /// A recovery has taken this version's name, and given it its [`fallback_name`].
+    Renamed(JobId),
+    /// A recovery has kept this version in spite of a [`Fact::MaybeDropped`].
+    Kept(JobId),
 }
 
 /// The hash of a task's name, and the number of the try. That is 0 if the job's name has none.
@@ -45,18 +52,11 @@ pub struct CommitOrder {
     pub sequence: u64,
 }
 
-impl CommitOrder {
-    /// Where the version that `request` made stands among the others of its name.
-    ///
-    /// A migration puts the tables of release 0.1, whose requests have no token, into epoch 1. That release's
-    /// own manifests are of epoch 0, and one that the migrated catalog did not know is of a later commit.
-    pub fn among_versions(self, request: Option<&JobRequest>) -> CommitOrder {
-        let is_migrated = self.epoch == 1 && request.is_none_or(|it| it.token.is_none());
-        if is_migrated { CommitOrder { epoch: 0, ..self } } else { self }
-    }
-}
-
-/// The name under which a version is recovered if a later version has taken its own name.
+/// The name under which a version is recovered if it does not get its own.
 pub fn fallback_name(name: &str, version: JobId) -> String {
     format!("{name}.{version}")
+}
+
+pub fn is_fallback_name(name: &str, version: JobId) -> bool {
+    name.ends_with(&fallback_name("", version))
 }

@@ -20,8 +20,8 @@ pub enum RecoveryStep {
     /// Enrols the workers that are known only from the workers' disks, and withdraws the versions that
     /// workers know to have been dropped or replaced.
     Prepare { workers: Vec<(Address, Site)>, dropped: Vec<JobId> },
-    /// Publishes the table of this manifest. A version that has the name already is given its
-    /// [`fallback_name`](lazyjoin_model::fallback_name), unless it is a later one in a catalog that works.
+    /// Publishes the table of this manifest. If another version has its name, it gets its
+    /// [`fallback_name`](lazyjoin_model::fallback_name).
     Restore(String),
     /// The same for a job that has other manifests, with other files. If the catalog has one of those,
     /// and that lacks files, this one takes its place if it is whole.
@@ -30,7 +30,7 @@ pub enum RecoveryStep {
     Finish { is_complete: bool },
     /// Only on the operator's word: lets the workers delete the files of a job that made no table.
     Discard(JobId),
-    /// Tells the catalog of spent job names and revoked keys. It comes before `Prepare`.
+    /// Tells the catalog of spent job names, revoked keys, and the versions that are renamed or kept. It comes before `Prepare`.
     Recall(Vec<Fact>),
     /// Changes nothing. Asks which stored files a table needs, if no worker has its manifest.
     Files(JobId),
@@ -64,6 +64,8 @@ pub enum Inspection {
     Manifest(JobId, u64),
     /// Has these copies read against their checksums, unless this incarnation has done so before.
     Copies(Vec<(SegmentId, FileStats)>),
+    /// The operator has stated that the disk before this blank one is gone. It is answered like `Store`.
+    AcceptBlank,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,4 +90,6 @@ pub struct StoreListing {
     pub facts: Vec<Fact>,
     /// The roster as the worker last heard it, and the cluster whose roster that is.
     pub workers: Option<(ClusterId, Vec<Address>)>,
+    /// Whether the disk was empty, and has not been in a cluster with a whole catalog since.
+    pub is_blank: bool,
 }

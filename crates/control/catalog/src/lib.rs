@@ -258,7 +258,12 @@ impl Catalog {
         let drops = self.recovery.drops_between(after.unwrap_or(0), until);
         // They come first, so that one more between two pages repeats a record and skips none.
         let revoked = self.keys.facts().filter(|_| after < Some(self.recovery.revoked_at()));
-        let facts = revoked.chain(drops).chain(names.into_iter().flatten());
+        // An earlier release renamed versions without a ruling.
+        let renamed = after.is_none().then(|| self.tables.renamed().map(Fact::Renamed));
+        let facts = revoked
+            .chain(renamed.into_iter().flatten())
+            .chain(drops)
+            .chain(names.into_iter().flatten());
         self.mark_generated(
             facts.take(page.end.min(EARLIER_RECORDS_MAX)).skip(page.start).collect(),
         )

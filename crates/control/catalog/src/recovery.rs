@@ -30,6 +30,10 @@ pub struct Recovery {
     drops_recorded: u64,
     /// The sequence of the latest revocation.
     revoked_at: u64,
+    /// Each [`Fact::Renamed`] and [`Fact::Kept`] with its sequence, oldest first. Workers record them
+    /// as they do drops.
+    #[serde(default)]
+    rulings: VecDeque<(u64, Fact)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -71,7 +75,7 @@ impl Recovery {
 
     /// The drops up to `sequence` of which workers may have no record yet.
     pub fn unrecorded_drops(&self, sequence: u64) -> Vec<Fact> {
-        self.unrecorded_drops_of(sequence, |_| true)
+        self.drops_between(self.drops_recorded, sequence).collect()
     }
 
     pub(crate) fn unrecorded_drops_of(
@@ -91,10 +95,12 @@ impl Recovery {
         self.drops_recorded
     }
 
-    /// The drops after one sequence and up to another, latest first.
+    /// The rulings and then the drops after one sequence and up to another, latest first.
     pub(crate) fn drops_between(&self, after: u64, until: u64) -> impl Iterator<Item = Fact> {
         let later = self.dropped.iter().rev().take_while(move |it| it.sequence > after);
-        later.filter(move |it| it.sequence <= until).flat_map(Dropped::facts)
+        let rulings = self.rulings.iter().rev().take_while(move |it| it.0 > after);
+        let rulings = rulings.filter(move |it| it.0 <= until).map(|it| it.1);
+        rulings.chain(later.filter(move |it| it.sequence <= until).flat_map(Dropped::facts))
     }
 
     pub fn has_unrecorded_revocation(&self) -> bool {
@@ -118,6 +124,14 @@ impl Recovery {
             self.dropped.pop_front();
         }
         self.dropped.push_back(Dropped { sequence, version, name });
+        self.rulings.retain(|it| ![Fact::Renamed(version), Fact::Kept(version)].contains(&it.1));
+    }
+
+    pub(crate) fn note_ruling(&mut self, ruling: Fact, sequence: u64) {
+        if self.rulings.iter().all(|it| it.1 != ruling) {
+            self.rulings.push_back((sequence, ruling));
+            self.rulings.drain(..self.rulings.len().saturating_sub(DROPPED_MAX));
+        }
     }
 
     pub(crate) fn require(&mut self, epoch: u64) {

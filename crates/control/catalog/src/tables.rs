@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
     CommitOrder, Failure, JobId, Location, Record, Redundancy, Roster, SegmentId, Table, TableFile,
-    WorkerId, fallback_name,
+    WorkerId, fallback_name, is_fallback_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -241,13 +241,32 @@ impl Tables {
         self.forget_doubtful(version.table.job);
         let mut displaced = self.publish(version);
         while let Some(job) = displaced {
-            let version = self.versions.get_mut(&job).expect("a name has a version");
-            version.name = fallback_name(&version.name, job);
-            displaced = self.names.insert(version.name.clone(), job);
+            displaced = self.give_fallback_name(job);
             // Or a later recovery would give it the name back, once its successor is dropped.
             self.note_manifest_stored(job);
             self.without_manifest.push(job);
         }
+    }
+
+    /// Gives a named version its fallback name, unless it has that already.
+    pub(crate) fn set_aside(&mut self, job: JobId) {
+        let name = self.name_of(job).filter(|name| !is_fallback_name(name, job)).map(str::to_owned);
+        let mut displaced = name.and_then(|name| self.names.remove(&name));
+        while let Some(job) = displaced {
+            displaced = self.give_fallback_name(job);
+        }
+    }
+
+    /// Returns the version that had that name.
+    fn give_fallback_name(&mut self, job: JobId) -> Option<JobId> {
+        let version = self.versions.get_mut(&job).expect("a name has a version");
+        version.name = fallback_name(&version.name, job);
+        self.names.insert(version.name.clone(), job)
+    }
+
+    /// The versions that a recovery has given their fallback names.
+    pub(crate) fn renamed(&self) -> impl Iterator<Item = JobId> {
+        self.names.iter().filter(|&(name, &job)| is_fallback_name(name, job)).map(|(_, &job)| job)
     }
 
     /// Gives a named version that lacks files those of another commit of its job, if they are all there.

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use lazyjoin_catalog::{Catalog, Job, Past, RecoveryCommand, TableCommand, Version};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{
-    Failure, InputHistory, JobId, Outcome, Table, Timestamp, WorkerId, fallback_name,
+    Fact, Failure, InputHistory, JobId, Outcome, Table, Timestamp, WorkerId, fallback_name,
+    is_fallback_name,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
@@ -141,13 +142,13 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
         return Err(Failure::CannotRecover(reason));
     }
     // The command chose the name some time ago, and a cluster that works may have committed to it since.
-    let holder = catalog.tables().named(&name).filter(|_| !catalog.needs_recovery());
-    let is_taken = holder.filter(|it| it.table.job != table.job).is_some_and(|holder| {
-        let made_by = catalog.jobs().ended(holder.table.job).map(|it| &*it.job.request);
-        holder.order.among_versions(made_by) > order.among_versions(request.as_ref())
-    });
+    let is_taken = catalog.tables().named(&name).is_some_and(|it| it.table.job != table.job)
+        && catalog.known_versions().all(|it| it != table.job);
+    if is_taken {
+        log.must_apply(RecoveryCommand::Recall(vec![Fact::Renamed(table.job)]));
+    }
     let name = if is_taken { fallback_name(&name, table.job) } else { name };
-    let roster = catalog.roster();
+    let roster = log.catalog().roster();
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));
     let present_id = |holder: &WorkerId| *ids.get(holder.0 as usize)?;
     for file in table.all_files_mut() {
@@ -161,7 +162,7 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     }
     tracing::info!(name, job = %table.job, "restoring a table from its manifest");
     // A failed job whose result does not get its name has published nothing, and stays failed.
-    let has_name = !name.ends_with(&fallback_name("", table.job));
+    let has_name = !is_fallback_name(&name, table.job);
     let request =
         request.filter(|_| has_name || failed_jobs(log.catalog()).all(|it| it != table.job));
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));

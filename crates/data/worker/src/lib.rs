@@ -16,6 +16,7 @@
 //! the `--input` folder, and `objects` talks to object storage. [`Worker`] starts them all.
 
 mod authorization;
+mod blank;
 mod bugs;
 mod claim;
 mod compute;

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::authorization::Authorizer;
+use crate::blank::Blankness;
 use crate::compute::ClassSets;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
@@ -53,6 +54,7 @@ pub struct Node {
     pub store: Arc<Store>,
     pub witness: Witness,
     pub members: Members,
+    pub blankness: Blankness,
     pub authorizer: Authorizer,
     pub sums: SumsCache,
     pub class_sets: ClassSets,
@@ -119,6 +121,7 @@ impl Node {
             authorizer: Authorizer::default(),
             witness: Witness::load(disk.clone())?,
             members: Members::new(disk.clone()),
+            blankness: Blankness::default(),
             class_sets: ClassSets::default(),
             sieves: Sieves::default(),
             sums: SumsCache::new(budget.sums_bytes),

@@ -45,6 +45,12 @@ impl Witness {
         self.position.get()
     }
 
+    /// Whether the disk has a position, and has not been wiped under this process. Blocks.
+    pub fn is_on_disk(&self) -> io::Result<bool> {
+        let path = lock(&self.position.path);
+        Ok(self.newest().is_some() && self.position.disk.watch(|| fs::exists(&*path))?)
+    }
+
     /// Whether this process has been given a position since its memory may last have gone back, and its
     /// promise would outlast a restart. Ask before [`Witness::newest`].
     pub fn has_witnessed(&self) -> bool {

@@ -80,6 +80,7 @@ impl Worker {
             .await
             .ok();
         (node.program, node.notice) = (config.program, config.notice);
+        node.blankness.tenure = config.tenure;
         crate::folder_pool::serve_shared_folders();
         node.objects.buckets = lazyjoin_storage::Buckets::new(&config.shared);
 

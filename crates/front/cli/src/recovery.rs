@@ -2,9 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use lazyjoin_client::{Client, RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};
+use lazyjoin_client::{
+    Choices, Claimant, Client, RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn,
+};
+use lazyjoin_model::{Address, JobId};
 use serde_json::{Value, json};
 
+use crate::cluster::parse_address;
 use crate::console::{self, table};
 use crate::outcome::{CliError, CliResult, Exit, Report};
 use crate::units::{count, parse_duration, size};
@@ -19,8 +23,8 @@ Examples, after every coordinator and worker has been started with its usual com
 Exit codes:
   0  every table that was found is whole
   1  some table is not, or the coordinators could not be reached
-  2  the cluster is healthy, or these are not the nodes' keys
-  3  some worker could not be looked at, or it was interrupted; run it again";
+  2  the cluster is healthy, these are not the nodes' keys, or a choice fits no dispute
+  3  it needs a choice, some worker could not be looked at, or it was interrupted; run it again";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -35,14 +39,32 @@ pub struct RecoverArgs {
     /// Check only the length of each stored file now, and leave the checksums to later reads
     #[arg(long)]
     skip_checksums: bool,
+    /// State that the earlier --data of these workers is gone for good, with whatever only it knew
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
+    accept_lost_disk: Vec<Address>,
+    /// Give these versions their disputed names. The others are kept as NAME.VERSION
+    #[arg(long, value_name = "VERSION,...", value_delimiter = ',', value_parser = parse_version)]
+    choose: Vec<JobId>,
+    /// Keep these versions as NAME.VERSION. With all of its versions, a disputed name goes to none
+    #[arg(long, value_name = "VERSION,...", value_delimiter = ',', value_parser = parse_version)]
+    set_aside: Vec<JobId>,
     /// How long to wait for coordinators, and for workers that do not answer
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
     stall_timeout: Duration,
 }
 
+fn parse_version(text: &str) -> Result<JobId, &'static str> {
+    u64::from_str_radix(text, 16).map(JobId).or(Err("give a version as the report prints it"))
+}
+
 pub async fn recover(client: &Client, args: &RecoverArgs) -> CliResult {
-    let &RecoverArgs { dry_run, delete_leftovers, skip_checksums, stall_timeout } = args;
+    let &RecoverArgs { dry_run, delete_leftovers, skip_checksums, stall_timeout, .. } = args;
     let options = RecoveryOptions {
+        choices: Choices {
+            lost_disks: args.accept_lost_disk.iter().cloned().collect(),
+            chosen: args.choose.iter().copied().collect(),
+            set_aside: args.set_aside.iter().copied().collect(),
+        },
         is_dry_run: dry_run,
         deletes_leftovers: delete_leftovers,
         verifies: !skip_checksums,
@@ -57,6 +79,9 @@ pub async fn recover(client: &Client, args: &RecoverArgs) -> CliResult {
         }
     };
     let found = client.recover(options, on_progress).await?;
+    if found.needs_choice() {
+        return Err(request_choices(&found, args));
+    }
     let mut report = Report { text: text(&found, dry_run), json: json(&found, dry_run) };
     if delete_leftovers {
         let jobs = Vec::from_iter(found.discardable().map(|job| job.to_string()));
@@ -67,6 +92,66 @@ pub async fn recover(client: &Client, args: &RecoverArgs) -> CliResult {
         None => Ok(report),
         Some(error) => Err(CliError { state: "incomplete", report: Some(report.into()), ..error }),
     }
+}
+
+/// Says what the disks leave open, with the command for each answer. Changed disks come first, since
+/// mounting the right ones may settle the names.
+fn request_choices(found: &RecoveryReport, args: &RecoverArgs) -> CliError {
+    let command = format!(
+        "lazyjoin recover{}{}{}",
+        flag("accept-lost-disk", &args.accept_lost_disk),
+        flag("choose", &args.choose),
+        flag("set-aside", &args.set_aside)
+    );
+    let (mut text, message);
+    if found.changed_disks.is_empty() {
+        text = String::new();
+        for (name, claimants) in &found.disputes {
+            let ways = claimants.iter().map(|it| {
+                format!("{}\n    {command} --choose {}", describe_claimant(it), it.version)
+            });
+            let all = flag("set-aside", claimants.iter().map(|it| it.version));
+            let ways = ways.chain([format!("no version\n    {command}{all}")]);
+            text += &section(&format!("the name `{name}` can go to, latest first"), ways);
+        }
+        message = format!(
+            "the disks disagree about {}, so nothing was recovered; run it again with one of the \
+             listed flags for each. The other versions are kept as NAME.VERSION",
+            count(found.disputes.len() as u64, "name")
+        );
+    } else {
+        let disks = found.changed_disks.iter().map(|(worker, cluster)| match cluster {
+            None => format!("{worker} has a blank disk"),
+            Some(other) => format!("{worker} has a disk of cluster {other}, not {}", found.cluster),
+        });
+        text = section("the disks of these workers may hide later commits and drops", disks);
+        message = format!(
+            "{} started with a blank --data or another cluster's, so nothing was recovered; restart \
+             each on its own disk and run this again, or, if it is new or its disk is gone for good, \
+             run `{command}{}`",
+            count(found.changed_disks.len() as u64, "worker"),
+            flag("accept-lost-disk", found.changed_disks.keys())
+        );
+    }
+    text += &section("could not look at", found.absent.values().cloned());
+    let report = Report { text: text.trim_start().into(), json: json(found, args.dry_run) };
+    let error = CliError::new(Exit::Unknown, message);
+    CliError { state: "undecided", kind: "choice_needed", report: Some(report.into()), ..error }
+}
+
+/// Nothing if there is no value.
+fn flag(name: &str, values: impl IntoIterator<Item: ToString>) -> String {
+    let values = Vec::from_iter(values.into_iter().map(|it| it.to_string())).join(",");
+    if values.is_empty() { values } else { format!(" --{name} {values}") }
+}
+
+fn describe_claimant(claimant: &Claimant) -> String {
+    let mut facts = vec![format!("version {}", claimant.version)];
+    facts.extend(claimant.rows.map(|rows| format!("with {}", count(rows, "row"))));
+    facts.extend(claimant.job.as_ref().map(|job| format!("made by job `{job}`")));
+    let doubt = "which only some workers have on record as dropped or replaced";
+    facts.extend(claimant.may_be_dropped.then(|| doubt.into()));
+    facts.join(", ")
 }
 
 fn error_if_incomplete(found: &RecoveryReport) -> Option<CliError> {
@@ -108,7 +193,7 @@ fn text(found: &RecoveryReport, is_dry_run: bool) -> String {
     }
     let renamed = found.tables.iter().filter_map(|it| Some((&it.name, it.renamed_from.as_ref()?)));
     text += &section(
-        "older versions that no worker knows to have been replaced; drop them if they were",
+        "versions that did not get their names; drop those that you do not need",
         renamed.map(|(name, first)| format!("`{name}` was `{first}`")),
     );
     text += &section(
@@ -161,13 +246,26 @@ fn json(found: &RecoveryReport, is_dry_run: bool) -> Value {
     let leftovers = found.orphans.iter();
     let leftovers =
         leftovers.map(|(job, bytes)| json!({ "version": job.to_string(), "bytes": bytes }));
+    let changed = found.changed_disks.iter().map(
+        |(at, cluster)| json!({ "address": at, "other_cluster": cluster.map(|it| it.to_string()) }),
+    );
+    let claimant = |it: &Claimant| {
+        let Claimant { version, rows, job, may_be_dropped, .. } = it;
+        json!({ "version": version.to_string(), "rows": rows, "job": job, "may_be_dropped": may_be_dropped })
+    };
+    let disputes = found.disputes.iter().map(|(name, claimants)| {
+        json!({ "name": name, "versions": claimants.iter().map(claimant).collect::<Value>() })
+    });
+    let tables = found.tables.iter().filter(|_| !found.needs_choice());
     json!({
+        "changed_disks": changed.collect::<Value>(),
+        "disputes": disputes.collect::<Value>(),
         "state": if is_dry_run { "recoverable" } else { "recovered" },
         "dry_run": is_dry_run,
         "cluster": found.cluster.to_string(),
         "workers_seen": found.workers_seen,
         "absent_workers": absent.collect::<Value>(),
-        "tables": found.tables.iter().map(table_json).collect::<Value>(),
+        "tables": tables.map(table_json).collect::<Value>(),
         "unchecked": found.unchecked,
         "lost": found.lost,
         "dropped": dropped.collect::<Value>(),

@@ -43,5 +43,5 @@ pub use load::Files;
 pub use object_inputs::temporary_table;
 pub use parts::Part;
 pub use read::{Excerpt, TableReader, exact_version, in_numbered_order};
-pub use recovery::{RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};
+pub use recovery::{Choices, Claimant, RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};
 pub use staging::{JOBS_RECORD, Staging};

@@ -136,7 +136,7 @@ fn an_attach_misses_no_disk_whose_history_was_lost_by_both_its_worker_and_the_ca
     unmount(&cluster, 2);
     lose_coordinators(&cluster);
     start(&cluster, [Node::Worker(2)]);
-    shell.ok("recover");
+    shell.ok(&format!("recover --accept-lost-disk {}", address(&cluster, 2)));
     shell.fails("attach scans scans", 1, &[&address(&cluster, 2), SINGLE, "--min-copies 1"]);
     assert_eq!(shell.tables(), ["parcels"]);
 }
@@ -373,14 +373,31 @@ fn an_attach_misses_no_disk_that_its_worker_has_never_seen_mounted() {
     assert_eq!(shell.tables(), [""; 0]);
 }
 
-/// Nothing tells this cluster from one that has a single pair.
+/// Nothing else tells this cluster from one that has a single pair.
 #[test]
-fn an_attach_misses_no_mirrored_pair_that_has_never_started() {
+fn an_attach_that_states_its_workers_misses_no_mirrored_pair_that_has_never_started() {
     let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 2, ..spec(2) });
     place_scans(&cluster, &shell, "scans", [&[0, 1], &[0, 1], &[2, 3]]);
     shell.fails("attach scans scans --min-workers 4 --stall-timeout 3s", 1, &["--min-workers"]);
-    let code = shell.spawn("attach scans scans").wait().code;
-    lazyjoin_testbed::known_issue("K9", "it commits", || assert_eq!(code, Some(1), "it commits"));
+}
+
+#[test]
+fn an_attach_that_states_its_copies_misses_no_mirrored_pair_that_was_never_mounted() {
+    let (cluster, shell) = cluster_with_files(4, [&[0, 1]; 3]);
+    let [third, fourth] = [2, 3].map(|worker| address(&cluster, worker));
+    let checked = "scans --min-workers 4 --min-copies 2";
+    shell.fails(&format!("attach scans {checked}"), 1, &[&third, &fourth, "--accept-input"]);
+    assert_eq!(shell.tables(), [""; 0]);
+    assert!(shell.ok("attach unchecked scans").stderr.contains("has always been empty"));
+
+    assert_attaches_all_rows(
+        &shell,
+        &format!("accepted {checked} --accept-input {third},{fourth}"),
+    );
+    cluster.nodes().for_each(|node| cluster.restart(node).unwrap());
+    cluster.wait_until_up().unwrap();
+    assert_attaches_all_rows(&shell, &format!("remembered {checked}"));
+    assert_eq!(shell.json("attach quiet scans")["warnings"], json!([]));
 }
 
 #[test]

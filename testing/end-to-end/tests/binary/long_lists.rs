@@ -117,7 +117,8 @@ fn a_keeper_never_holds_a_whole_manifest() {
     cluster.wipe(other).unwrap();
     lose_coordinators(&cluster);
     cluster.start_node(other).unwrap();
-    assert_eq!(Shell::empty().on(&cluster).json("recover")["tables"][0]["state"], "recovered");
+    let recover = format!("recover --accept-lost-disk {}", cluster.address(other));
+    assert_eq!(Shell::empty().on(&cluster).json(&recover)["tables"][0]["state"], "recovered");
     assert_within_memory(&cluster);
 }
 

@@ -18,6 +18,7 @@ mod busy;
 mod cases;
 mod catalog_signing;
 mod checks;
+mod choices;
 mod columns;
 mod commands;
 mod commit_safety;

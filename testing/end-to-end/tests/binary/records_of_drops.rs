@@ -1,11 +1,17 @@
 //! Every worker comes to have the records of drops, so that a recovery undoes none.
 
 use std::fs;
+use std::path::PathBuf;
 
 use lazyjoin_testbed::{Cluster, Node};
 
+use crate::choices::{accepting, disputed};
 use crate::harness::{JOIN, Shell, cluster, cluster_with_tables, wait_until};
 use crate::recovering::{assert_is_spent, lose_coordinators, start, version};
+
+fn record(cluster: &Cluster, worker: Node, version: &str) -> PathBuf {
+    cluster.data_dir(worker).join(format!("dropped/{version}-settled"))
+}
 
 fn has_records(cluster: &Cluster, worker: Node) -> bool {
     let has = |kind| fs::read_dir(cluster.data_dir(worker).join(kind)).map(Iterator::count);
@@ -51,17 +57,20 @@ fn a_recovered_catalog_hands_on_the_records_of_earlier_drops() {
     shell.ok("load kept parcels");
     shell.ok("load t scans --job-id monday");
     let version = shell.json("describe t")["version"].as_str().unwrap().to_owned();
-    let has = |worker, folder| cluster.data_dir(worker).join(folder).join(&version).exists();
+    let has_files = |worker| cluster.data_dir(worker).join("store").join(&version).exists();
     shell.ok("drop t");
-    wait_until(|| cluster.workers().all(|it| has(it, "dropped") && !has(it, "store")));
+    wait_until(|| {
+        cluster.workers().all(|it| record(&cluster, it, &version).exists() && !has_files(it))
+    });
     lose_coordinators(&cluster);
     shell.ok("recover");
     let folder = cluster.data_dir(Node::Worker(0)).join("dropped");
     fs::rename(&folder, folder.with_extension("lost")).unwrap();
-    wait_until(|| has(Node::Worker(0), "dropped"));
+    wait_until(|| record(&cluster, Node::Worker(0), &version).exists());
 }
 
-/// Recovers from the loss of the coordinators while these workers run without their disks, which then return.
+/// Recovers from the loss of the coordinators while these workers run without their disks. The operator
+/// wrongly gives those up for lost, and they then return.
 fn recover_with_unmounted_disks(cluster: &Cluster, shell: &Shell, workers: &[Node]) {
     let disk = |worker| cluster.data_dir(worker).with_extension("unmounted");
     cluster.nodes().for_each(|node| cluster.kill(node));
@@ -69,7 +78,8 @@ fn recover_with_unmounted_disks(cluster: &Cluster, shell: &Shell, workers: &[Nod
     start(cluster, cluster.workers());
     lose_coordinators(cluster);
     // It exits with 1 if a file had both of its copies on those disks.
-    wait_until(|| shell.spawn("recover").wait().stdout.starts_with("recovered"));
+    let recover = format!("recover {}", accepting(cluster, workers));
+    wait_until(|| shell.spawn(&recover).wait().stdout.starts_with("recovered"));
     for &worker in workers {
         cluster.kill(worker);
         fs::remove_dir_all(cluster.data_dir(worker)).unwrap();
@@ -116,11 +126,10 @@ fn a_version_that_a_recovery_has_renamed_does_not_get_the_name_of_a_dropped_tabl
     let (cluster, shell) = with_undone("load t parcels --replace");
     let renamed = format!("t.{}", version(&shell, "t"));
     for worker in [1, 2].map(Node::Worker) {
-        let records = cluster.data_dir(worker).join("dropped");
-        fs::remove_file(records.join(version(&shell, "t"))).unwrap();
+        fs::remove_file(record(&cluster, worker, &version(&shell, "t"))).unwrap();
     }
     wait_until(|| shell.json("status")["unknown_tables"] == 1);
-    shell.spawn("recover").wait();
+    shell.spawn(&format!("recover --choose {}", disputed(&shell, "t")[0])).wait();
     assert_eq!(shell.tables(), ["t", &renamed]);
     shell.ok("drop t");
     recover_with_unmounted_disks(&cluster, &shell, &[]);

@@ -10,6 +10,7 @@ use lazyjoin_testbed::shim::Health;
 use lazyjoin_testbed::{Cluster, Node};
 use serde_json::{Value, json};
 
+use crate::choices::disputed;
 #[cfg(target_os = "linux")]
 use crate::disks::set_health;
 use crate::harness::{
@@ -709,7 +710,7 @@ fn the_tables_of_release_0_1_are_carried_over() {
                 text = text.replace(&format!("127.9.0.1{number}:7400"), &address);
             }
             fs::write(&path, &text).unwrap();
-            // Git keeps no times, and they are all that tells the two versions of `parcels` apart.
+            // Git keeps no times, and they are all that orders the two versions of `parcels` in the report.
             if text.contains(r#""rows":5,"#) && text.contains(r#""name":"parcels""#) {
                 File::open(path).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
             }
@@ -717,7 +718,7 @@ fn the_tables_of_release_0_1_are_carried_over() {
     }
 
     start(&cluster, cluster.nodes());
-    let report = shell.json("recover");
+    let report = shell.json(&format!("recover --choose {}", disputed(&shell, "parcels")[0]));
     let older = report["tables"][2]["name"].as_str().unwrap();
     assert_eq!(shell.tables(), ["out", "parcels", older, "scans"]);
     assert_eq!(report["tables"][2]["rows"], 5);
@@ -870,27 +871,41 @@ fn a_replacement_that_was_never_confirmed_takes_no_table_from_a_working_cluster(
 fn a_replacement_that_was_never_confirmed_takes_no_table_once_the_catalog_is_lost() {
     let (cluster, shell, confirmed) = with_unconfirmed_replacement();
     lose_coordinators(&cluster);
-    shell.ok("recover");
-    lazyjoin_testbed::known_issue("B100", "the confirmed version is gone", || {
-        assert_eq!(version(&shell, "t"), confirmed, "the confirmed version is gone");
-    });
+    let report = shell.fails("recover --delete-leftovers", 3, &["disagree"]);
+    assert_eq!(report["disputes"][0]["versions"][1]["version"], confirmed);
+    shell.fails("tables", 1, &["`lazyjoin recover`"]);
+    shell.fails("recover --choose aa", 2, &["no dispute"]);
+    shell.ok(&format!("recover --delete-leftovers --choose {confirmed}"));
+    for _ in 0..2 {
+        assert_eq!((version(&shell, "t"), shell.tables().len()), (confirmed.clone(), 2));
+        assert!(exports(&shell, &["t"]) == [contents(&shell.path("parcels"))]);
+        shell.fails("recover", 2, &["healthy"]);
+        lose_coordinators(&cluster);
+        shell.ok("recover");
+    }
 }
 
-/// The old version comes back beside its replacement, and so is renamed, while no manifest can be stored.
+/// The old version comes back beside its replacement, and is renamed while no manifest can be stored.
 #[test]
 #[cfg(target_os = "linux")]
-fn the_name_that_a_recovery_gave_on_full_disks_is_stored_once_they_have_room() {
-    check_renaming_on_full_disks("load t parcels --replace");
+fn the_name_that_a_recovery_took_on_full_disks_does_not_come_back() {
+    check_renaming_on_full_disks("load t parcels --replace", false);
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn the_name_that_a_recovery_gave_an_attached_table_on_full_disks_is_stored_too() {
-    check_renaming_on_full_disks("attach t parcels --replace --min-copies 1");
+fn the_name_that_a_recovery_took_from_an_attached_table_on_full_disks_does_not_come_back() {
+    check_renaming_on_full_disks("attach t parcels --replace --min-copies 1", false);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_name_that_a_recovery_took_from_a_version_that_lacks_files_does_not_come_back() {
+    check_renaming_on_full_disks("load t parcels --replace", true);
 }
 
 #[cfg(target_os = "linux")]
-fn check_renaming_on_full_disks(making: &str) {
+fn check_renaming_on_full_disks(making: &str, lacks_file: bool) {
     let (cluster, shell) = refusing_manifests(1);
     let refusal = shell.path("refuse");
     fs::remove_file(&refusal).unwrap();
@@ -900,19 +915,22 @@ fn check_renaming_on_full_disks(making: &str) {
     wait_until(|| manifest_holders(&cluster, &old).len() == 2);
     cluster.nodes().for_each(|node| cluster.kill(node));
     cluster.workers().for_each(|worker| plant_replacement(&cluster, worker, &old));
+    if lacks_file {
+        let (_, both) = copies(&cluster, &old).pop_first().unwrap();
+        both.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    }
     cluster.wipe(Node::Coordinator(0)).unwrap();
     fs::write(&refusal, "").unwrap();
     start(&cluster, cluster.nodes());
-    shell.ok("recover");
+    let code = i32::from(lacks_file);
+    shell.spawn(&format!("recover --choose {}", disputed(&shell, "t")[0])).exits(code);
     let renamed = format!("t.{old}");
     assert_eq!(shell.tables(), ["t", &renamed]);
 
-    fs::remove_file(&refusal).unwrap();
-    let text = |it| fs::read_to_string(job_folder(&cluster, it, &old).join("manifest.json"));
-    wait_until(|| cluster.workers().any(|it| text(it).unwrap().contains(&renamed)));
+    // The disks never have room for a manifest with the new name.
     shell.ok("drop t");
     lose_coordinators(&cluster);
-    shell.ok("recover");
+    shell.spawn("recover").exits(code);
     assert_eq!(shell.tables(), [renamed]);
 }
 

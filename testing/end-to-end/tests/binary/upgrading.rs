@@ -14,6 +14,7 @@ use redb::{Database, Key, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::choices::disputed;
 use crate::harness::{Running, Shell, copy_folder, entries, spec, wait_until};
 use crate::recovering::version;
 
@@ -468,14 +469,15 @@ fn a_false_record_of_48ea14f5_takes_no_table_if_the_catalog_is_lost_before_the_u
     fs::write(record, "").unwrap();
     fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
     cluster.launch(|_| true);
-    cluster.shell.ok("recover");
-    let is_there = cluster.shell.tables().contains(&"parcels".into());
-    lazyjoin_testbed::known_issue("B100", "it is gone", || assert!(is_there, "it is gone"));
+    let shell = &cluster.shell;
+    shell.ok(&format!("recover --choose {}", disputed(shell, "parcels")[0]));
+    cluster.start();
+    cluster.check_rows("parcels", "id, city", PARCELS);
 }
 
 /// The coordinator's disk counts as a backup: one worker has two later replacements, and is away at first.
 #[test]
-fn a_replacement_by_0_1_keeps_its_name_against_a_migrated_backup_but_not_against_a_later_commit() {
+fn a_replacement_by_0_1_is_offered_before_a_migrated_backup_but_after_a_later_commit() {
     let mut cluster = Stopped::unpack("7819989-stopped");
     let store = cluster.shell.path("worker-2/store");
     let model = entries(&store).iter().find_map(|it| fs::read(it.join("manifest.json")).ok());
@@ -495,7 +497,8 @@ fn a_replacement_by_0_1_keeps_its_name_against_a_migrated_backup_but_not_against
     cluster.running.clear();
     fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
     cluster.launch(|_| true);
-    cluster.shell.ok("recover");
+    let latest = ["notes", "parcels"].map(|name| disputed(&cluster.shell, name).remove(0));
+    cluster.shell.ok(&format!("recover --choose {}", latest.join(",")));
     assert_eq!(version(&cluster.shell, "notes"), notes);
     assert_ne!(version(&cluster.shell, "parcels"), parcels);
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, FileStats, InputHistory, JobId, KeyId, Location, SegmentId, WorkerId,
+    Address, FileStats, InputHistory, JobId, KeyId, Location, RecoveryState, SegmentId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub enum Order {
         sent_at: Duration,
         /// Whether any join is running or queued. It may need this worker's files before it is opened here.
         has_joins: bool,
+        /// Only a catalog that needs no recovery can give an empty disk all that its predecessor knew.
+        recovery: RecoveryState,
     },
     /// Ends in an [`Event::Answer`](super::Event::Answer) with the same number. Questions do not
     /// wait for each other.

@@ -12,7 +12,7 @@ pub enum RecoveryCommand {
     /// The quorum began this epoch on empty or old disks, so commands that were confirmed to clients
     /// may be missing.
     RequireRecovery { epoch: u64 },
-    /// Workers have a record of these spent job names and revoked keys.
+    /// Workers have a record of these facts, or a recovery has just decided them.
     Recall(Vec<Fact>),
     /// Workers have a record that these versions were dropped or replaced. It deletes no data.
     Withdraw(Vec<JobId>),
@@ -73,7 +73,13 @@ impl Catalog {
     fn recall(&mut self, fact: Fact) {
         match fact {
             // `RecoveryCommand::Withdraw` brings those that matter.
-            Fact::Dropped(_) => {}
+            Fact::Dropped(_) | Fact::MaybeDropped(_) => {}
+            Fact::Renamed(version) => {
+                self.unconfirmed = Unconfirmed::unknown();
+                self.tables.set_aside(version);
+                self.recovery.note_ruling(fact, self.sequence);
+            }
+            Fact::Kept(_) => self.recovery.note_ruling(fact, self.sequence),
             Fact::Spent(name) | Fact::SpentGenerated(name) => {
                 self.jobs.forgotten.add_committed(name)
             }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, TableCommand, Version, is_recoverable};
-use lazyjoin_model::{DataLoss, JobId, WorkerId, WorkerState, fallback_name};
+use lazyjoin_model::{DataLoss, JobId, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
 use crate::cluster::log::Log;
@@ -228,14 +228,11 @@ impl Keepers {
     }
 }
 
-/// The tables of which a worker may list the manifest of another commit or name. One that lacks files is left out,
+/// The tables of which a worker may list the manifest of another commit. One that lacks files is left out,
 /// since that other manifest may be the whole one, and must not be overwritten.
 fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
     let is_whole = |it: &Version| !it.lacks_files();
-    let named = catalog.tables().all_named().map(|(name, it)| (name, it.table.job));
-    let renamed =
-        named.filter(|&(name, job)| name.contains('.') && name.ends_with(&fallback_name("", job)));
-    let jobs = catalog.jobs().with_rival_manifests().chain(renamed.map(|(_, job)| job));
+    let jobs = catalog.jobs().with_rival_manifests();
     jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole)).collect()
 }
 

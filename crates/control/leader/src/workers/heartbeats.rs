@@ -52,7 +52,8 @@ impl Heartbeats {
         // on a worker's inbound link is.
         if is_busy || has_changed || now >= self.announced_at + IDLE_INTERVAL {
             (self.announced_at, self.interval, self.had_joins) = (now, interval, has_joins);
-            outbox.broadcast(Order::LeaderHeartbeat { every: interval, sent_at: now, has_joins });
+            let (every, recovery) = (interval, catalog.recovery().state());
+            outbox.broadcast(Order::LeaderHeartbeat { every, sent_at: now, has_joins, recovery });
         }
     }
 

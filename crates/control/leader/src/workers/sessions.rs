@@ -124,6 +124,7 @@ impl Sessions {
                 every: fleet.heartbeat_interval(),
                 sent_at: fleet.now(),
                 has_joins: has_joins(catalog),
+                recovery: catalog.recovery().state(),
             },
         );
         self.directory.orders(catalog).iter().for_each(|it| outbox.order(worker, it.clone()));

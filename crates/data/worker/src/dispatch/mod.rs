@@ -210,7 +210,8 @@ impl Dispatcher {
         let (context, is_suspect) = (&mut self.context, std::mem::take(&mut self.is_next_suspect));
         let node = context.node.clone();
         match order {
-            Order::LeaderHeartbeat { every, sent_at: leader_sent_at, has_joins } => {
+            Order::LeaderHeartbeat { every, sent_at: leader_sent_at, has_joins, recovery } => {
+                node.blankness.follow(recovery);
                 self.cluster_has_joins = has_joins;
                 let now = self.clock.epoch.elapsed();
                 self.clock.interval = every.clamp(HEARTBEAT_INTERVAL_MIN, HEARTBEAT_INTERVAL_MAX);

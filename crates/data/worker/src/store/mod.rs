@@ -4,7 +4,9 @@
 //! store/JOB/SERIAL-BYTES-CHECKSUM.parquet    a segment
 //! store/JOB/SERIAL-BYTES-CHECKSUM.damaged    one that failed its checksum
 //! store/JOB/manifest.json                    the table's manifest, on a few workers
-//! dropped/JOB                                a record that this version was dropped
+//! dropped/JOB-settled                        a record that this version was dropped
+//! dropped/JOB                                the same by an earlier release, which may be false
+//! recovered/JOB-renamed, JOB-kept            what a recovery has decided of this version
 //! spare-records/NUMBER                       a spare file, to be renamed into such a record
 //! records-receipt.lazyjoin                   how far other workers' records have been taken over
 //! ```

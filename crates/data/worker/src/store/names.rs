@@ -48,15 +48,19 @@ pub fn jobs(data: &Path) -> io::Result<Vec<JobId>> {
 }
 
 /// The folders of `--data` with the records of each kind of [`Fact`].
-pub const FACT_FOLDERS: [&str; 4] = ["dropped", "spent", REVOKED_FOLDER, "spent-generated"];
+pub const FACT_FOLDERS: [&str; 5] =
+    ["dropped", "spent", REVOKED_FOLDER, "spent-generated", "recovered"];
 pub const REVOKED_FOLDER: &str = "revoked";
 
 /// The folder and the name of a fact's record.
 pub fn of_fact(fact: Fact) -> (&'static str, String) {
-    let [dropped, spent, revoked, generated] = FACT_FOLDERS;
+    let [dropped, spent, revoked, generated, recovered] = FACT_FOLDERS;
     let of_name = |(task, number)| format!("{:032x}-{number}", u128::from_le_bytes(task));
     match fact {
-        Fact::Dropped(job) => (dropped, job.to_string()),
+        Fact::Dropped(job) => (dropped, format!("{job}-settled")),
+        Fact::MaybeDropped(job) => (dropped, job.to_string()),
+        Fact::Renamed(job) => (recovered, format!("{job}-renamed")),
+        Fact::Kept(job) => (recovered, format!("{job}-kept")),
         Fact::Spent(name) => (spent, of_name(name)),
         Fact::SpentGenerated(name) => (generated, of_name(name)),
         Fact::Revoked { id, role, expires_at } => {
@@ -86,7 +90,10 @@ pub fn stand_ins(folder: &Path) -> io::Result<Vec<(Fact, PathBuf)>> {
 
 fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
     let fact = match Vec::from_iter(name.split('-'))[..] {
-        [job] => Fact::Dropped(JobId(hex(job)?)),
+        [job] => Fact::MaybeDropped(JobId(hex(job)?)),
+        [job, "settled"] => Fact::Dropped(JobId(hex(job)?)),
+        [job, "renamed"] => Fact::Renamed(JobId(hex(job)?)),
+        [job, "kept"] => Fact::Kept(JobId(hex(job)?)),
         [task, number] => {
             let task = u128::from_str_radix(task, 16).ok()?;
             let name = (task.to_le_bytes(), number.parse().ok()?);

@@ -1,9 +1,9 @@
 //! A record of every drop, replacement or revocation that this worker has witnessed, which a recovery
 //! would otherwise undo. Calls block.
 //!
-//! A record is an empty file such as `dropped/JOB`, which has no contents to be damaged. Dropping a table
+//! A record is an empty file such as `dropped/JOB-settled`, which has no contents to be damaged. Dropping a table
 //! is how a full disk is freed, and such a disk may refuse even that file. So the worker keeps spare files,
-//! and renames one into a *stand-in* such as `spare-records/dropped.JOB`. Once the record itself is
+//! and renames one into a *stand-in* such as `spare-records/dropped.JOB-settled`. Once the record itself is
 //! written, the stand-in becomes a spare again.
 
 use std::collections::HashSet;

@@ -121,7 +121,14 @@ impl Harness {
         loop {
             if let Some(mut session) = self.greet(coordinator, welcome.clone()).await {
                 let (every, sent_at) = (Duration::from_millis(20), Duration::ZERO);
-                session.order(Order::LeaderHeartbeat { every, sent_at, has_joins: false }).await;
+                session
+                    .order(Order::LeaderHeartbeat {
+                        every,
+                        sent_at,
+                        has_joins: false,
+                        recovery: Default::default(),
+                    })
+                    .await;
                 return session;
             }
         }

@@ -9,7 +9,7 @@ use lazyjoin_protocol::data::DataRequest;
 use lazyjoin_protocol::recovery::{Inspected, Inspection};
 use lazyjoin_wire::{Connection, Purpose, Security, WireError};
 
-use super::inventory::Store;
+use super::inventory::{Store, Unseen};
 use crate::silence::{LastMove, Watch};
 use crate::transfer::error_at;
 
@@ -35,13 +35,13 @@ impl<'a> Inspector<'a> {
     }
 
     /// Fetches the listing of the store, and every manifest in it.
-    pub async fn look(mut self, cluster: ClusterId) -> Result<Store, String> {
+    pub async fn look(mut self, cluster: ClusterId) -> Result<Store, Unseen> {
         let listing = match self.ask(Inspection::Store, ANSWER_TIME).await? {
             Inspected::Store(listing) => listing,
-            other => return Err(self.describe_bad_answer(other)),
+            other => return Err(self.describe_bad_answer(other).into()),
         };
         if let Some(other) = listing.cluster.filter(|&theirs| theirs != cluster) {
-            return Err(format!("{} belongs to cluster {other}", self.worker));
+            return Err(Unseen::OtherCluster(other));
         }
         let mut manifests = Vec::new();
         for &job in &listing.manifests {
@@ -49,7 +49,18 @@ impl<'a> Inspector<'a> {
         }
         let workers =
             listing.workers.filter(|it| it.0 == cluster).map(|it| it.1).unwrap_or_default();
-        Ok(Store { segments: listing.segments, facts: listing.facts, manifests, workers })
+        Ok(Store {
+            segments: listing.segments,
+            facts: listing.facts,
+            manifests,
+            workers,
+            is_blank: listing.is_blank,
+        })
+    }
+
+    /// Has the worker note that its blank disk was accepted. If that fails, the next run asks again.
+    pub async fn accept_blank(mut self) {
+        self.ask(Inspection::AcceptBlank, ANSWER_TIME).await.ok();
     }
 
     /// The inner error is about this manifest only. Its checksum also exposes one that was replaced

@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng};
 
 use super::inventory::tests::manifest;
 use super::inventory::{Inventory, Store};
+use super::naming::Choices;
 use super::plan::plan;
 
 const CLUSTER: ClusterId = ClusterId(1);
@@ -39,8 +40,8 @@ fn inventory(seed: u64, commits: u64) -> Inventory {
             facts.extend([Fact::Dropped(job), Fact::Spent(([sequence as u8; 16], 0))]);
         }
     }
-    let (mut inventory, workers, segments) = (Inventory::default(), Vec::new(), Vec::new());
-    inventory.add(Address("w:1".into()), Ok(Store { workers, segments, facts, manifests }));
+    let mut inventory = Inventory::default();
+    inventory.add(Address("w:1".into()), Ok(Store { facts, manifests, ..Store::default() }));
     inventory
 }
 
@@ -106,11 +107,14 @@ fn hello() -> Hello {
     }
 }
 
-/// Takes at most so many steps of a recovery, and returns how many it has in all.
+/// Takes at most so many steps of a recovery, and returns how many it has in all. The operator chooses
+/// the latest version of each disputed name.
 fn recover(catalog: &mut Catalog, inventory: &Inventory, steps_max: usize) -> usize {
     let reply = take(RecoveryStep::Status, catalog);
     let Response::RecoveryStatus(status) = reply else { panic!("{reply:?}") };
-    let (steps, _) = plan(&status, inventory);
+    let disputes = plan(&status, inventory, &Choices::default()).unwrap().1.disputes;
+    let chosen = disputes.values().map(|claimants| claimants[0].version).collect();
+    let (steps, _) = plan(&status, inventory, &Choices { chosen, ..Choices::default() }).unwrap();
     for step in steps.iter().take(steps_max) {
         take(step.clone(), catalog);
     }

@@ -4,11 +4,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_manifest::{Manifest, default_site};
-use lazyjoin_model::{Address, Fact, FileStats, JobId, RecoveryState, SegmentId, Site};
+use lazyjoin_model::{Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site};
 use lazyjoin_protocol::recovery::RecoveryStatus;
 use lazyjoin_protocol::session::StoredCopy;
 
 /// The listing of one worker's store.
+#[derive(Default)]
 pub(super) struct Store {
     /// The roster as this worker last heard it.
     pub workers: Vec<Address>,
@@ -16,6 +17,19 @@ pub(super) struct Store {
     pub facts: Vec<Fact>,
     /// Each manifest, or why it cannot be read.
     pub manifests: Vec<(JobId, Result<Manifest, String>)>,
+    pub is_blank: bool,
+}
+
+/// Why a worker's store was not listed.
+pub(super) enum Unseen {
+    OtherCluster(ClusterId),
+    Failed(String),
+}
+
+impl From<String> for Unseen {
+    fn from(reason: String) -> Unseen {
+        Unseen::Failed(reason)
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -45,19 +59,32 @@ pub(super) struct Inventory {
     pub unreadable: BTreeMap<JobId, Vec<String>>,
     /// The stored files of the tables that have no manifest, as the catalog has them.
     pub catalogued_files: BTreeMap<JobId, Vec<(SegmentId, FileStats)>>,
+    /// The workers that run on a blank disk, or on one of this other cluster.
+    changed_disks: BTreeMap<Address, Option<ClusterId>>,
+    /// The versions with a record of a drop that is known to be true.
     dropped: BTreeSet<JobId>,
-    /// The subset of `dropped` for which a manifest without a table name records the drop.
+    /// For each version, how many workers have a record of its drop that may be false.
+    maybe_dropped: BTreeMap<JobId, usize>,
+    /// The subset of `maybe_dropped` for which a manifest without a table name records the drop.
     pub dropped_by_manifest: BTreeSet<JobId>,
-    /// The spent job names and the revoked keys.
+    /// The spent job names, the revoked keys, and what earlier recoveries have decided.
     pub other_facts: BTreeSet<Fact>,
 }
 
 impl Inventory {
-    pub fn add(&mut self, worker: Address, store: Result<Store, String>) {
-        let Store { workers, segments, facts, manifests } = match store {
+    pub fn add(&mut self, worker: Address, store: Result<Store, Unseen>) {
+        self.changed_disks.remove(&worker);
+        let Store { workers, segments, facts, manifests, is_blank } = match store {
             Ok(store) => store,
-            Err(reason) => return drop(self.absent.insert(worker, reason)),
+            Err(Unseen::Failed(reason)) => return drop(self.absent.insert(worker, reason)),
+            Err(Unseen::OtherCluster(other)) => {
+                self.absent.insert(worker.clone(), format!("{worker} belongs to cluster {other}"));
+                self.changed_disks.insert(worker, Some(other));
+                return;
+            }
         };
+        self.changed_disks.extend(is_blank.then(|| (worker.clone(), None)));
+        let mut maybe_dropped = BTreeSet::new();
         for StoredCopy { segment, bytes, checksum } in segments {
             let file = StoredFile { segment, bytes, checksum: checksum.0 };
             self.holders.entry(file).or_default().push(worker.clone());
@@ -65,6 +92,7 @@ impl Inventory {
         for fact in facts {
             match fact {
                 Fact::Dropped(job) => self.dropped.insert(job),
+                Fact::MaybeDropped(job) => maybe_dropped.insert(job),
                 _ => self.other_facts.insert(fact),
             };
         }
@@ -72,12 +100,13 @@ impl Inventory {
             match manifest {
                 Err(reason) => self.unreadable.entry(job).or_default().push(reason),
                 Ok(Manifest { name: None, .. }) => {
-                    self.dropped.insert(job);
+                    maybe_dropped.insert(job);
                     self.dropped_by_manifest.insert(job);
                 }
                 Ok(manifest) => self.add_manifest(job, manifest),
             }
         }
+        maybe_dropped.into_iter().for_each(|job| *self.maybe_dropped.entry(job).or_default() += 1);
         self.on_record.extend(workers);
         self.absent.remove(&worker);
         self.present.insert(worker);
@@ -117,6 +146,14 @@ impl Inventory {
         self.present.iter()
     }
 
+    /// The workers whose own disks may only be unmounted, each with the other cluster that its present
+    /// disk is of. A whole catalog knows all that those disks did.
+    pub fn changed_disks(&self, status: &RecoveryStatus) -> BTreeMap<Address, Option<ClusterId>> {
+        let mut changed = self.changed_disks.clone();
+        changed.retain(|_, _| status.state != RecoveryState::NotNeeded);
+        changed
+    }
+
     pub fn has_tried(&self, worker: &Address) -> bool {
         self.absent.contains_key(worker)
     }
@@ -152,28 +189,60 @@ impl Inventory {
     /// The manifests of the versions that nobody knows to have been dropped or replaced. Of a
     /// job's manifests it takes the one that lacks the fewest files, and of those the latest.
     pub fn live_manifests(&self, status: &RecoveryStatus) -> Vec<&Manifest> {
-        let is_missing =
-            |(id, stats): &(SegmentId, FileStats)| self.holders_of(*id, stats).is_empty();
-        let missing = |manifest| stored_files(manifest).filter(is_missing).count();
+        let missing = |manifest| self.files_missing(manifest);
         let jobs = self.live_candidates(status).into_iter();
         jobs.filter_map(|all| all.into_iter().max_by_key(|&it| (Reverse(missing(it)), rank(it))))
             .collect()
     }
 
+    fn files_missing(&self, manifest: &Manifest) -> usize {
+        stored_files(manifest).filter(|(id, stats)| self.holders_of(*id, stats).is_empty()).count()
+    }
+
     /// For each of those versions, the manifests that may be the true one.
     fn live_candidates(&self, status: &RecoveryStatus) -> Vec<Vec<&Manifest>> {
-        let mut gone = BTreeSet::from_iter(&status.settled);
-        status.tables.iter().for_each(|(_, version)| _ = gone.remove(version));
-        let dropped = self.dropped(status);
+        let (gone, dropped) = (gone(status), self.dropped(status));
         let stands = |job: &JobId| !gone.contains(job) && !dropped.contains(job);
         let live = self.manifests.iter().filter(|(job, _)| stands(job));
         live.map(|(job, it)| self.rivals.get(job).into_iter().flatten().chain([it]).collect())
             .collect()
     }
 
-    /// The versions that a worker knows to have been dropped or replaced, unless the catalog knows better.
+    /// The versions that the workers know to have been dropped or replaced, unless the catalog knows better.
     pub fn dropped(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
-        &self.dropped - &BTreeSet::from_iter(status.standing.iter().copied())
+        let believed = &BTreeSet::from_iter(self.suspects(status)) - &self.doubted(status);
+        &(&self.dropped - &BTreeSet::from_iter(status.standing.iter().copied())) | &believed
+    }
+
+    /// The versions of which the disks disagree whether they were dropped, and that may still be whole.
+    /// An absent worker agrees with nobody, and may have any file.
+    pub fn doubted(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
+        let is_disputed = |job: &JobId| {
+            let mut manifests =
+                self.rivals.get(job).into_iter().flatten().chain(self.manifests.get(job));
+            self.maybe_dropped[job] < self.present.len()
+                && manifests.any(|it| self.lacks_nothing(it))
+        };
+        let (is_any_absent, gone) = (!self.awaited(status).is_empty(), gone(status));
+        let suspects = self.suspects(status).filter(|job| !gone.contains(job));
+        suspects.filter(|job| is_any_absent || is_disputed(job)).collect()
+    }
+
+    /// Whether a reader could read all of this manifest's table.
+    fn lacks_nothing(&self, manifest: &Manifest) -> bool {
+        let mut stored =
+            manifest.table.needed_files().filter_map(|it| Some((it.location.segment()?, it.stats)));
+        stored.all(|(id, stats)| !self.holders_of(id, &stats).is_empty())
+    }
+
+    /// The versions against which there are only records that may be false, and that nothing has overruled.
+    fn suspects(&self, status: &RecoveryStatus) -> impl Iterator<Item = JobId> {
+        let standing = BTreeSet::from_iter(&status.standing);
+        self.maybe_dropped.keys().copied().filter(move |job| {
+            !(self.dropped.contains(job)
+                || standing.contains(job)
+                || self.other_facts.contains(&Fact::Kept(*job)))
+        })
     }
 
     /// Whether the job's manifests differ in their files.
@@ -209,6 +278,13 @@ impl Inventory {
     }
 }
 
+/// The versions that the catalog knows, and that are no tables.
+fn gone(status: &RecoveryStatus) -> BTreeSet<JobId> {
+    let mut gone = BTreeSet::from_iter(status.settled.iter().copied());
+    status.tables.iter().for_each(|(_, version)| _ = gone.remove(version));
+    gone
+}
+
 /// Orders two manifests of one job. If a recovery renamed the table, the new name sorts later.
 fn rank(manifest: &Manifest) -> impl Ord {
     (manifest.order, &manifest.name)
@@ -220,7 +296,7 @@ fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileSta
 
 #[cfg(test)]
 pub(super) mod tests {
-    use lazyjoin_model::{ClusterId, CommitOrder, Location, Schema, Table, TableFile};
+    use lazyjoin_model::{CommitOrder, Location, Schema, Table, TableFile};
     use lazyjoin_protocol::recovery::RecoveryStep;
 
     use super::super::plan::plan;
@@ -260,15 +336,13 @@ pub(super) mod tests {
             let copy = |&serial| StoredCopy::new(segment(serial), &FileStats::default());
             let segments = serials.iter().map(copy).collect();
             let manifests = vec![(JOB, Ok(manifest.clone()))];
-            inventory.add(
-                Address(worker.into()),
-                Ok(Store { segments, facts: Vec::new(), manifests, workers: Vec::new() }),
-            );
+            inventory
+                .add(Address(worker.into()), Ok(Store { segments, manifests, ..Store::default() }));
         }
         inventory
     }
 
-    fn lost_catalog() -> RecoveryStatus {
+    pub fn lost_catalog() -> RecoveryStatus {
         RecoveryStatus {
             cluster: ClusterId(1),
             has_leader: true,
@@ -288,21 +362,20 @@ pub(super) mod tests {
         let away = Address("c:1".into());
         let status = RecoveryStatus { workers: vec![(away.clone(), false)], ..lost_catalog() };
         let mut inventory = inventory([&manifest(9, &[0, 1]), &manifest(5, &[0, 2])], &[0]);
-        inventory.add(away.clone(), Err("it is away".into()));
+        inventory.add(away.clone(), Err(Unseen::Failed("it is away".into())));
         let restored = |inventory: &Inventory| {
-            plan(&status, inventory).0.into_iter().find_map(|step| match step {
-                RecoveryStep::Restore(it) | RecoveryStep::RestoreOneOfSeveral(it) => Some(
-                    Manifest::decode(it.as_bytes(), Default::default()).unwrap().order.sequence,
-                ),
-                _ => None,
+            plan(&status, inventory, &Default::default()).unwrap().0.into_iter().find_map(|step| {
+                match step {
+                    RecoveryStep::Restore(it) | RecoveryStep::RestoreOneOfSeveral(it) => Some(
+                        Manifest::decode(it.as_bytes(), Default::default()).unwrap().order.sequence,
+                    ),
+                    _ => None,
+                }
             })
         };
         assert_eq!(restored(&inventory), None);
         let segments = vec![StoredCopy::new(segment(2), &FileStats::default())];
-        inventory.add(
-            away,
-            Ok(Store { segments, facts: Vec::new(), manifests: Vec::new(), workers: Vec::new() }),
-        );
+        inventory.add(away, Ok(Store { segments, ..Store::default() }));
         assert_eq!(restored(&inventory), Some(5));
     }
 
@@ -310,7 +383,7 @@ pub(super) mod tests {
     fn of_two_manifests_of_one_job_the_one_whose_files_are_left_is_restored() {
         let status = lost_catalog();
         let restored = |inventory: &Inventory| {
-            let table = &plan(&status, inventory).1.tables[0];
+            let table = &plan(&status, inventory, &Default::default()).unwrap().1.tables[0];
             (table.files, table.files_missing)
         };
         let (forgotten, again) = (manifest(9, &[0, 1]), manifest(5, &[0, 2, 3]));

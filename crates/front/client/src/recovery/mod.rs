@@ -2,16 +2,20 @@
 //!
 //! 1. [`inspector`] lists each worker's store, over its data port.
 //! 2. [`inventory`] merges the listings, and works out which workers have yet to answer.
-//! 3. [`plan`] decides which tables come back, as steps for the leader to log.
+//! 3. [`plan`] decides which tables come back, as steps for the leader to log, and [`naming`] under
+//!    which names.
 //!
 //! The client does the inspection, so a dry run needs no quorum and changes nothing. The leader
-//! logs one table at a time, and serves no other client until the last step. Nothing is remembered
-//! between runs, so an interrupted recovery is simply run again.
+//! logs one table at a time, and serves no other client until the last step. The command remembers
+//! nothing between runs, so an interrupted recovery is simply run again.
 
+#[cfg(test)]
+mod disputes;
 mod inspector;
 #[cfg(test)]
 mod interruptions;
 mod inventory;
+mod naming;
 mod plan;
 
 use std::time::Duration;
@@ -24,14 +28,16 @@ use tokio::time::{Instant, sleep};
 
 use self::inspector::Inspector;
 use self::inventory::Inventory;
+pub use self::naming::{Choices, Claimant};
 pub use self::plan::{RecoveredTable, RecoveryReport, StoredIn};
 use crate::leader::{SEARCH_TIME, Timeouts, expect_response};
 use crate::{Client, Error};
 
 const ROUND_PAUSE: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct RecoveryOptions {
+    pub choices: Choices,
     pub is_dry_run: bool,
     /// Whether the report's [`RecoveryReport::discardable`] files are then deleted.
     pub deletes_leftovers: bool,
@@ -65,7 +71,11 @@ impl Client {
         let until = Instant::now() + options.stall_timeout;
         self.inspect_workers(&mut status, &mut inventory, until, timeouts, &mut on_progress)
             .await?;
-        if !status.has_leader && !options.is_dry_run {
+        let lost_disks = &options.choices.lost_disks;
+        let are_disks_accepted = |inventory: &Inventory, status: &RecoveryStatus| {
+            inventory.changed_disks(status).keys().all(|it| lost_disks.contains(it))
+        };
+        if !status.has_leader && !options.is_dry_run && are_disks_accepted(&inventory, &status) {
             // Form a quorum. Only then are the tables and workers in a coordinator's backup known,
             // and only then can the workers register.
             status = self.recovery_status(RecoveryStep::FormQuorum, timeouts).await?;
@@ -90,21 +100,24 @@ impl Client {
                 inventory.catalogued_files.insert(job, files);
             }
         }
-        if options.verifies && !is_healthy {
+        if options.verifies && !is_healthy && are_disks_accepted(&inventory, &status) {
             on_progress("the workers are reading their files against the checksums".into());
             self.verify(&status, &mut inventory).await;
             // That can take hours, in which a cluster that works may have committed other versions.
             status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
         }
 
-        let (mut steps, report) = plan::plan(&status, &inventory);
+        let (mut steps, report) = plan::plan(&status, &inventory, &options.choices)?;
         if is_healthy {
             steps.clear();
         }
         if options.deletes_leftovers {
             steps.extend(report.discardable().map(RecoveryStep::Discard));
         }
-        if !options.is_dry_run {
+        if !options.is_dry_run && !report.needs_choice() {
+            let changed = inventory.changed_disks(&status);
+            let blank = changed.iter().filter(|it| it.1.is_none()).map(|it| it.0);
+            join_all(blank.map(|it| Inspector::new(&self.security, it).accept_blank())).await;
             for step in steps {
                 let response = self.ask(Request::Recover(step), timeouts).await?;
                 expect_response!(response, Response::RecoveryStepTaken => ())?;
@@ -113,7 +126,7 @@ impl Client {
         Ok(report)
     }
 
-    /// Whether an earlier recovery has restored a table that a worker now knows to have been dropped.
+    /// Whether an earlier recovery has restored a table of whose drop a worker now has a record.
     async fn has_missed_drop(
         &self,
         status: &mut RecoveryStatus,
@@ -124,7 +137,7 @@ impl Client {
         }
         let mut inventory = Inventory::default();
         self.inspect_workers(status, &mut inventory, Instant::now(), timeouts, &mut drop).await?;
-        let dropped = inventory.dropped(status);
+        let dropped = &inventory.dropped(status) | &inventory.doubted(status);
         Ok(status.tables.iter().any(|(_, version)| dropped.contains(version)))
     }
 

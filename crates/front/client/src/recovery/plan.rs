@@ -1,12 +1,14 @@
 //! Decides which tables a recovery restores, and builds its report. It does no I/O.
 //!
 //! A table version is restored if it has a manifest, which only a committed job has, and no node
-//! has a record that it was dropped or replaced. If several such versions have the same name, the
-//! latest keeps the name and the others are renamed. They are not discarded, because only a record
-//! of a drop may take a table away.
+//! has a record that it was dropped or replaced. [`naming`](super::naming) says which of those get their
+//! names. The others are renamed and not discarded, because only a record of a drop may take a table away.
 //!
-//! Earlier releases could store both for an entry that the log then lost. So the catalog
-//! overrules them about the versions that it has followed since their commits.
+//! Earlier releases could store both a manifest and a record for an entry that the log then lost. So their
+//! records count only where the disks agree, and never against a version that the catalog has followed
+//! since its commit.
+//!
+//! While the operator has yet to accept a changed disk or to settle a name, the plan has no steps.
 //!
 //! A job that committed again after its log had gone back has two manifests. Either names a whole result,
 //! so only their files decide between them, and a later recovery that sees more workers can decide anew.
@@ -15,11 +17,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_manifest::{Manifest, default_site};
 use lazyjoin_model::{
-    Address, ClusterId, JobId, Location, RecoveryState, TableFile, WorkerId, fallback_name,
+    Address, ClusterId, CommitOrder, Fact, Failure, JobId, Location, RecoveryState, TableFile,
+    WorkerId, fallback_name, is_fallback_name,
 };
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 
 use super::inventory::{Inventory, StoredFile};
+use super::naming::{Choices, Claimant, Naming, Title};
 
 const FACTS_PER_STEP: usize = 4096;
 /// The workers that witness a step write a record of each.
@@ -31,6 +35,10 @@ pub struct RecoveryReport {
     pub workers_seen: usize,
     /// The workers that could not be looked at, and why.
     pub absent: BTreeMap<Address, String>,
+    /// The workers that run on a blank disk, or on one of this other cluster, and were not accepted.
+    pub changed_disks: BTreeMap<Address, Option<ClusterId>>,
+    /// The names on which the disks disagree, each with its claimants, latest first.
+    pub disputes: BTreeMap<String, Vec<Claimant>>,
     /// False if no manifest was found, so that there may be workers that nobody knows of.
     pub knows_roster: bool,
     /// Sorted by name.
@@ -50,7 +58,7 @@ pub struct RecoveryReport {
 #[derive(Debug)]
 pub struct RecoveredTable {
     pub name: String,
-    /// The table's original name, if a later version has taken that name.
+    /// The table's original name, if it does not get that name.
     pub renamed_from: Option<String>,
     pub version: JobId,
     /// The `--job-id` to which a retry attaches, if that is known.
@@ -76,9 +84,14 @@ pub enum StoredIn {
 }
 
 impl RecoveryReport {
-    /// Whether every worker that there may be was looked at.
+    /// Whether nothing is recovered until the operator has chosen.
+    pub fn needs_choice(&self) -> bool {
+        !(self.changed_disks.is_empty() && self.disputes.is_empty())
+    }
+
+    /// Whether every worker that there may be was looked at, and no choice is open.
     pub fn is_conclusive(&self) -> bool {
-        self.absent.is_empty() && self.knows_roster
+        self.absent.is_empty() && self.knows_roster && !self.needs_choice()
     }
 
     /// The orphans of which no worker can have a manifest that went unread.
@@ -92,39 +105,40 @@ impl RecoveryReport {
 pub(super) fn plan(
     status: &RecoveryStatus,
     inventory: &Inventory,
-) -> (Vec<RecoveryStep>, RecoveryReport) {
+    choices: &Choices,
+) -> Result<(Vec<RecoveryStep>, RecoveryReport), Failure> {
     let is_catalog_stale = status.state == RecoveryState::Required;
     let catalogued = BTreeMap::from_iter(status.tables.iter().map(|(name, job)| (*job, name)));
-    let mut latest_first = inventory.live_manifests(status);
-    let original_name = |it: &Manifest| match catalogued.get(&it.table.job) {
-        Some(&name) if !is_catalog_stale => name.clone(),
-        _ => it.name.clone().expect("a manifest without a name counts as dropped"),
-    };
-    let recorded_drops = inventory.dropped(status);
+    let (recorded_drops, doubted) = (inventory.dropped(status), inventory.doubted(status));
     let stays = |job: &JobId| !recorded_drops.contains(job);
     let unchecked = status.tables.iter().filter(|(_, job)| !inventory.manifests.contains_key(job));
     let unchecked = Vec::from_iter(unchecked.filter(|(_, job)| stays(job)));
+    let mut manifests = inventory.live_manifests(status);
+    manifests.sort_by_key(|it| std::cmp::Reverse(apparent_order(it)));
 
-    // A table that is in the catalog but has no manifest is of unknown age. If the catalog is from
-    // a backup, the table counts as older than any manifest of the same name. Otherwise it counts
-    // as newer, and keeps its name.
-    let mut taken =
-        BTreeSet::from_iter(unchecked.iter().filter(|_| !is_catalog_stale).map(|it| it.0.clone()));
+    // A name that a recovery has taken never comes back, so the manifest may know better than a backup.
+    let last_name = |it: &Manifest| match catalogued.get(&it.table.job) {
+        Some(&name) if !is_catalog_stale || is_fallback_name(name, it.table.job) => name.clone(),
+        _ => it.name.clone().expect("a manifest without a name is only a record of a drop"),
+    };
+    let with_manifests = manifests.iter().map(|&it| (last_name(it), it.table.job, Some(it)));
+    let without = unchecked.iter().map(|(name, job)| (name.clone(), *job, None));
+    let versions = Vec::from_iter(with_manifests.chain(without));
+    let Naming { winners, disputes } =
+        Naming::decide(claims(&versions, &doubted, status, inventory), choices)?;
+    let new_name = |name: &str, job| match winners.contains(&job) || is_fallback_name(name, job) {
+        true => name.to_owned(),
+        false => fallback_name(name, job),
+    };
+
     let awaited = inventory.awaited(status);
     let (mut restores, mut tables) = (Vec::new(), Vec::new());
-    let standing = BTreeSet::from_iter(&status.standing);
-    latest_first.sort_by_key(|it| {
-        let (job, (is_ours, order)) = (it.table.job, it.rank_in(status.cluster));
-        let order = order.among_versions(it.request.as_ref());
-        std::cmp::Reverse((standing.contains(&job), is_ours, order, job))
-    });
-    for manifest in latest_first {
-        let (first, version) = (original_name(manifest), manifest.table.job);
-        let is_catalogued = catalogued.contains_key(&version);
-        let is_first = taken.insert(first.clone());
-        let name = if is_first { first.clone() } else { fallback_name(&first, version) };
+    for (last, version, manifest) in &versions {
+        let (version, Some(manifest)) = (*version, manifest) else { continue };
+        let (name, is_catalogued) = (new_name(last, version), catalogued.contains_key(&version));
+        let renamed_from = (name != *last).then(|| last.clone());
         let restored = Manifest { name: Some(name), ..with_present_holders(manifest, inventory) };
-        let table = describe(&restored, (!is_first).then_some(first), inventory);
+        let table = describe(&restored, renamed_from, inventory);
         if inventory.has_rivals(version) {
             // A manifest that is restored overwrites copies of the other, whose files may only be away.
             // But a backup must not go on crediting workers with files that they have deleted.
@@ -138,11 +152,7 @@ pub(super) fn plan(
         tables.push(table);
     }
     tables.sort_by(|a, b| a.name.cmp(&b.name));
-    let displaced = |(name, job): &&(String, JobId)| match is_catalog_stale && taken.contains(name)
-    {
-        true => fallback_name(name, *job),
-        false => name.clone(),
-    };
+    let displaced = |(name, job): &&(String, JobId)| new_name(name, *job);
 
     let manifested =
         inventory.manifests.iter().filter_map(|(job, it)| Some((*job, it.name.as_ref()?)));
@@ -164,7 +174,11 @@ pub(super) fn plan(
     }
     let absent = inventory.absent.iter().filter(|(worker, _)| awaited.contains(worker));
     let lost = unchecked.iter().filter(|(_, job)| inventory.lacks_catalogued_file(*job));
+    let mut changed_disks = inventory.changed_disks(status);
+    changed_disks.retain(|worker, _| !choices.lost_disks.contains(worker));
     let report = RecoveryReport {
+        changed_disks,
+        disputes,
         cluster: status.cluster,
         workers_seen: inventory.present().count(),
         absent: absent.map(|(worker, reason)| (worker.clone(), reason.clone())).collect(),
@@ -176,14 +190,27 @@ pub(super) fn plan(
         unreadable,
         orphans,
     };
+    if report.needs_choice() {
+        return Ok((Vec::new(), report));
+    }
 
     let present = inventory.present().map(|worker| (worker.clone(), default_site(worker)));
     let prepare = RecoveryStep::Prepare {
         workers: inventory.workers_on_disks(status).chain(present).collect(),
-        dropped: dropped.keys().chain(&inventory.dropped_by_manifest).copied().collect(),
+        dropped: dropped
+            .keys()
+            .chain(inventory.dropped_by_manifest.intersection(&recorded_drops))
+            .copied()
+            .collect(),
     };
     let finish = RecoveryStep::Finish { is_complete: report.is_conclusive() };
-    let facts = Vec::from_iter(inventory.other_facts.iter().copied());
+    let mut facts = inventory.other_facts.clone();
+    facts.retain(|it| !matches!(it, Fact::Renamed(job) | Fact::Kept(job) if !stays(job)));
+    for &(_, job, _) in &versions {
+        facts.extend((!winners.contains(&job)).then_some(Fact::Renamed(job)));
+        facts.extend(doubted.contains(&job).then_some(Fact::Kept(job)));
+    }
+    let facts = Vec::from_iter(facts);
     let recalls = facts.chunks(FACTS_PER_STEP).map(|it| RecoveryStep::Recall(it.to_vec()));
     // The catalog hands these on to new disks. A worker that is away may still have their manifests.
     let was_lost = |job: &JobId| status.state != RecoveryState::NotNeeded && is_unaccounted(job);
@@ -191,7 +218,48 @@ pub(super) fn plan(
     let relearn =
         |it: &[JobId]| RecoveryStep::Prepare { workers: Vec::new(), dropped: it.to_vec() };
     let relearned = lost_drops.chunks(DROPS_PER_STEP).map(relearn);
-    (recalls.chain(relearned).chain([prepare]).chain(restores).chain([finish]).collect(), report)
+    let steps = recalls.chain(relearned).chain([prepare]).chain(restores).chain([finish]);
+    Ok((steps.collect(), report))
+}
+
+/// Orders the claimants of a name for the operator. It decides nothing.
+///
+/// A migration puts the tables of release 0.1, whose requests have no token, into epoch 1. That release's
+/// own manifests are of epoch 0, and one that the migrated catalog did not know is of a later commit.
+fn apparent_order(&Manifest { order, ref request, .. }: &Manifest) -> CommitOrder {
+    let is_migrated = order.epoch == 1 && request.as_ref().is_none_or(|it| it.token.is_none());
+    if is_migrated { CommitOrder { epoch: 0, ..order } } else { order }
+}
+
+/// The claimants of each name, among versions that are given with their last names and their manifests.
+fn claims(
+    versions: &[(String, JobId, Option<&Manifest>)],
+    doubted: &BTreeSet<JobId>,
+    status: &RecoveryStatus,
+    inventory: &Inventory,
+) -> BTreeMap<String, Vec<Claimant>> {
+    let standing = BTreeSet::from_iter(&status.standing);
+    let mut claims = BTreeMap::<_, Vec<_>>::new();
+    for &(ref name, version, manifest) in versions {
+        if is_fallback_name(name, version)
+            || inventory.other_facts.contains(&Fact::Renamed(version))
+        {
+            continue;
+        }
+        let title = match manifest.and_then(|it| it.cluster) {
+            _ if standing.contains(&version) => Title::Standing,
+            Some(cluster) if cluster != status.cluster => Title::OtherCluster,
+            _ => Title::OnDisks,
+        };
+        claims.entry(name.clone()).or_default().push(Claimant {
+            version,
+            rows: manifest.map(|it| it.table.rows()),
+            job: manifest.and_then(|it| Some(it.request.as_ref()?.name.clone())),
+            may_be_dropped: doubted.contains(&version),
+            title,
+        });
+    }
+    claims
 }
 
 /// Replaces the holders of each stored file by the workers on which it was found, because copies

@@ -1,0 +1,164 @@
+//! Where disks are blank or disagree, nothing is served until the operator has chosen.
+
+use std::fs;
+use std::path::PathBuf;
+
+use lazyjoin_testbed::{Cluster, Node};
+
+use crate::harness::{Shell, cluster, contents, wait_until};
+use crate::recovering::{lose_coordinators, start, version};
+
+/// The versions among which `recover` has the operator choose for this name, latest first.
+#[track_caller]
+pub fn disputed(shell: &Shell, name: &str) -> Vec<String> {
+    let report = shell.fails("recover", 3, &["disagree"]);
+    let dispute = report["disputes"].as_array().unwrap().iter().find(|it| it["name"] == name);
+    let versions = dispute.unwrap()["versions"].as_array().unwrap().iter();
+    versions.map(|it| it["version"].as_str().unwrap().to_owned()).collect()
+}
+
+/// The flags that give up the earlier disks of these workers.
+pub fn accepting(cluster: &Cluster, workers: &[Node]) -> String {
+    String::from_iter(
+        workers.iter().map(|&it| format!(" --accept-lost-disk {}", cluster.address(it))),
+    )
+}
+
+fn disk_aside(cluster: &Cluster, node: Node) -> PathBuf {
+    cluster.data_dir(node).with_extension("aside")
+}
+
+fn unmount(cluster: &Cluster, node: Node) {
+    cluster.kill(node);
+    fs::rename(cluster.data_dir(node), disk_aside(cluster, node)).unwrap();
+}
+
+fn mount(cluster: &Cluster, node: Node) {
+    cluster.wipe(node).unwrap();
+    fs::rename(disk_aside(cluster, node), cluster.data_dir(node)).unwrap();
+}
+
+fn assert_has_rows_of(shell: &Shell, table: &str, folder: &str) {
+    shell.ok(&format!("export {table} exported"));
+    assert!(contents(&shell.path("exported")) == contents(&shell.path(folder)));
+    fs::remove_dir_all(shell.path("exported")).unwrap();
+}
+
+const WITNESSES: [Node; 2] = [Node::Worker(1), Node::Worker(2)];
+
+/// Worker 0 has missed a replacement of `t`. The coordinators are then lost, and the other workers are
+/// stopped and without their disks.
+fn with_unmounted_witnesses() -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(3);
+    shell.ok("load t scans");
+    let folder = cluster.data_dir(Node::Worker(0)).join("store").join(version(&shell, "t"));
+    wait_until(|| folder.join("manifest.json").exists());
+    cluster.kill(Node::Worker(0));
+    wait_until(|| shell.json("status").to_string().contains("\"down\""));
+    shell.ok("load t parcels --replace");
+    WITNESSES.into_iter().for_each(|it| unmount(&cluster, it));
+    lose_coordinators(&cluster);
+    start(&cluster, [Node::Worker(0)]);
+    (cluster, shell)
+}
+
+#[test]
+fn a_recovery_serves_nothing_while_workers_run_on_blank_disks() {
+    let (cluster, shell) = with_unmounted_witnesses();
+    start(&cluster, WITNESSES);
+    let [first, second] = WITNESSES.map(|it| cluster.address(it).to_string());
+    let report =
+        shell.fails("recover --delete-leftovers", 3, &["--accept-lost-disk", &first, &second]);
+    assert_eq!(report["error_kind"], "choice_needed");
+    let report = shell.fails(&format!("recover --accept-lost-disk {first}"), 3, &[&second]);
+    assert_eq!(report["changed_disks"].as_array().unwrap().len(), 1);
+    shell.fails("tables", 1, &["`lazyjoin recover`"]);
+
+    WITNESSES.into_iter().for_each(|it| mount(&cluster, it));
+    start(&cluster, WITNESSES);
+    shell.ok("recover");
+    assert_eq!(shell.tables(), ["t"]);
+    assert_has_rows_of(&shell, "t", "parcels");
+}
+
+/// By then the leader has put its own files on the disk.
+#[test]
+fn a_disk_that_arrives_blank_after_a_partial_recovery_is_asked_about_until_it_is_accepted() {
+    let (cluster, shell) = with_unmounted_witnesses();
+    // A run with so short a wait may end before a worker has called.
+    wait_until(|| shell.spawn("recover --stall-timeout 1s").wait().stdout.starts_with("recovered"));
+    let [blank, absent] = WITNESSES;
+    start(&cluster, [blank]);
+    wait_until(|| cluster.data_dir(blank).join("workers.lazyjoin").exists());
+    cluster.restart(blank).unwrap();
+    let ends_as = |flags: &str| {
+        let command = format!("recover --stall-timeout 1s --json {flags}");
+        let mut report = serde_json::Value::Null;
+        wait_until(|| {
+            report = shell.spawn(&command).wait().json().unwrap();
+            report["workers_seen"] == 2
+        });
+        report["error_kind"].take()
+    };
+    assert_eq!(ends_as(""), "choice_needed");
+    assert_eq!(ends_as(&accepting(&cluster, &[blank])), "workers_absent");
+    assert_eq!(ends_as(""), "workers_absent");
+
+    mount(&cluster, absent);
+    start(&cluster, [absent]);
+    shell.ok("recover");
+    assert_has_rows_of(&shell, "t", "parcels");
+}
+
+#[test]
+fn the_commands_that_the_report_prints_can_give_a_name_to_no_version() {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load t parcels");
+    let doubted = version(&shell, "t");
+    let records = cluster.data_dir(Node::Worker(0)).join("dropped");
+    fs::create_dir_all(&records).unwrap();
+    fs::write(records.join(&doubted), "").unwrap();
+    lose_coordinators(&cluster);
+
+    let report = shell.spawn("recover").exits(3).stdout;
+    let commands = report.lines().filter_map(|it| it.trim().strip_prefix("lazyjoin "));
+    let [choose, set_aside] = Vec::from_iter(commands)[..] else { panic!("{report}") };
+    assert_eq!(shell.json(&format!("{choose} --dry-run"))["tables"][0]["name"], "t");
+    shell.ok(set_aside);
+    lose_coordinators(&cluster);
+    shell.ok("recover --delete-leftovers");
+    assert_eq!(shell.tables(), [format!("t.{doubted}")]);
+    assert_has_rows_of(&shell, &format!("t.{doubted}"), "parcels");
+}
+
+#[test]
+fn another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_aside() {
+    let (cluster, shell) = cluster(3);
+    shell.ok("load t scans");
+    cluster.nodes().for_each(|node| unmount(&cluster, node));
+    start(&cluster, cluster.nodes());
+    shell.ok("init --stall-timeout 10m");
+    cluster.wait_until_up().unwrap();
+    shell.ok("load t parcels");
+
+    let swapped = [Node::Coordinator(0), Node::Coordinator(1), Node::Worker(0), Node::Worker(1)];
+    let own = |node| cluster.data_dir(node).with_extension("own");
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    for node in swapped {
+        fs::rename(cluster.data_dir(node), own(node)).unwrap();
+        mount(&cluster, node);
+    }
+    // Until the third coordinator answers, the others are all that anyone could know of.
+    start(&cluster, cluster.coordinators());
+    wait_until(|| cluster.log(Node::Coordinator(0)).contains("belong to different clusters"));
+    start(&cluster, cluster.workers());
+    shell.fails("tables", 1, &["belong to different clusters"]);
+
+    for node in swapped {
+        unmount(&cluster, node);
+        fs::rename(own(node), cluster.data_dir(node)).unwrap();
+    }
+    start(&cluster, swapped);
+    cluster.wait_until_up().unwrap();
+    assert_has_rows_of(&shell, "t", "parcels");
+}
