@@ -591,6 +591,10 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B201: `run-job` reported the outcome of another command](bug-b201-the-outcome-of-another-command.md)
 - [B202: Kubernetes altered the dollar signs of a job's command](bug-b202-dollar-signs-in-a-job.md)
 - [B203: a refresh fails if both holders of a file have full disks](bug-b203-no-room-for-a-link.md)
+- [B210: `exp` and `sin` had other bits on other processors](bug-b210-values-that-depend-on-the-machine.md)
+- [B211: data files of other formats were left out in silence](bug-b211-files-of-other-formats.md)
+- [B212: a shared file that was rewritten at its size and time was read as the attached one](bug-b212-a-rewritten-shared-file.md)
+- [B213: `IS NULL` believed an old writer's count of nulls](bug-b213-a-false-count-of-nulls.md)
 - [K25: a join crawls on a slow disk, behind a scarce uplink, or with `--placement even`](bug-k25-joins-that-crawl.md)
 - [K30: more memory is outside the bound](bug-k30-memory-outside-the-bound.md)
 - [K41: an append failed before it began, under throttled reads](bug-k41-an-append-under-throttled-reads.md)

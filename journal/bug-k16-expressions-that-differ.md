@@ -21,7 +21,7 @@ Evaluating the failed operand again under a mask was rejected, since that double
 | `var_pop` and `stddev_pop` of one NaN or infinity | DuckDB gives 0 for one row, though NaN for several, and for `covar_pop(f, f)` of that one NaN. |
 | `reverse` and `\pL` | Of the first 200,000 code points, 132 and 4,924 differ. All but U+11A3A were unassigned in Unicode 14, so the libraries have other versions of Unicode. |
 
-Whether `exp`, `ln` and `pow` differ between workers' libraries was not tested.
+Whether `exp`, `ln` and `pow` differ between workers' libraries was not tested then. [They did](bug-b210-values-that-depend-on-the-machine.md).
 
 ## The tests
 

@@ -31,3 +31,26 @@ Only a proof that expires could tell the two apart, and the thief must be unable
 Node keys with a short `--valid-for` are such a proof, and a new authority ends the matter. `a_client_refuses_a_coordinator_whose_key_is_revoked` shows this part, as an expected failure.
 
 A model that reviewed the proof accepts it only for a client that reaches no honest node.
+
+## Clients learn too
+
+That reviewer was right: no client ever learnt of a revocation, even from honest nodes. So a thief at a worker's or a coordinator's address was believed by everyone, for ever.
+
+A client now asks each coordinator that it connects to for its list (`Request::RevokedKeys`), and keeps it in the file `revoked` of its key folder (`wire/revocations.rs`). `keys revoke` and `keys issue` write that file too.
+
+| Other way | Why not |
+|---|---|
+| Only have `keys revoke` write the file | Every user's folder would need a copy by hand, which is as much work as a new authority. |
+| Send the list in the handshake | It would be sent on every data connection as well, or need a special case in `wire`. |
+| Send the question and the request together | It saves a round trip, but a long list and a long request could block each other. |
+| Have nodes read the file too | They have their own records, and several of their tests share a folder with the client, so those would pass with no records at all. |
+
+**Cost.** Each connection to a coordinator takes one more round trip, and about 9 bytes for each revoked key. A thief that is believed can make a client list honest keys, as it can a node. To delete the file mends that.
+A client whose folder is read-only learns for one command only.
+
+Under a load of 100, `an_administrator_locks_out_neither_the_nodes_nor_every_administrator` then failed once: `keys revoke` with a key that had just been revoked exited with 3, and not 2.
+By reading, a coordinator hung up on that key while the command's listing of keys was unanswered, and the listing counted as a change, since it notes the keys' names. It no longer does.
+A client that finds its own key in the list also sends nothing more.
+
+What remains is a peer that has heard only the thief, which the proof above covers. It is now an assumption of the guarantees.
+`a_client_refuses_a_coordinator_whose_key_is_revoked` was the expected failure. It now runs real commands, with a folder for each of the three ways to learn.

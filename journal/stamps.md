@@ -24,7 +24,7 @@ None of the others was built, so these are reasons and not measurements.
 | When are inputs stamped? | When they are attached, as plain folders are. | A step of the refresh itself would also serve a table that is never attached again. But it needs a logged copy of each input, and the same step in a dry run, which has 7 s. |
 | One request for each input file, or a listing? | One request each, shared among the workers. | A table's folder may hold any amount of history, its files may lie anywhere, and credentials need not allow a listing. |
 | Do reads check the stamp? | Its ETag. | Otherwise an object that is damaged after its stamp, read, and restored to its old ETag would leave wrong rows for good. |
-| Do reads check the time of change? | No. It only decides what the next refresh keeps. | A `chown` or a new hard link would fail running joins, and every table that was attached before. |
+| Do reads check the time of change? | No. It only decides what the next refresh keeps. This was [later reversed](bug-b212-a-rewritten-shared-file.md). | A `chown` or a new hard link would fail running joins, and every table that was attached before. |
 | The inode too? | No. | It can differ between machines that mount one folder, which would make every night full. A rename or a rewrite moves the time of change. |
 | Where is it stored? | In the ETag's text, after a newline, which no header can hold. | A new field would change the bytes of the edit that a running refresh has staged in its store, and the manifests. |
 | Does a table's digest cover it? | No. | Digests are stored in receipts, so a job that is repeated after an upgrade would no longer know its inputs. |

@@ -94,6 +94,21 @@ def test_a_name_is_not_cut_into_the_names_of_other_columns(tmp_path: Path, name:
     assert pq.read_table(out).to_pydict() == rows
 
 
+@pytest.mark.parametrize("names", [["a(", "b)"], ["it's", "ok's"], ["concat('x", "y') AS w"]])
+def test_two_items_of_select_are_never_read_as_one(tmp_path: Path, names: list[str]) -> None:
+    table = tmp_path / "t.parquet"
+    write(table, pa.table({"k": [1], "a(,b)": [2], "b)": [3], "it's,ok's": [4], "ok's": [5]}))
+    with pytest.raises(BadInputError, match="has no column"):
+        lazyjoin.join(table, table, on="k", how="semi", into=tmp_path / "out", select=names)
+
+
+def test_two_keys_are_never_read_as_one(tmp_path: Path) -> None:
+    left, right = tmp_path / "l.parquet", tmp_path / "r.parquet"
+    write(left, pa.table({"a(": [1, 1], "b)": [2, 3]}))
+    write(right, pa.table({"x": [1], "y": [2]}))
+    assert lazyjoin.join(left, right, on=["a(=x", "b)=y"], into=tmp_path / "out").rows == 1
+
+
 def test_the_keys_of_a_dict_keep_their_order(tmp_path: Path) -> None:
     table, out = tmp_path / "t.parquet", tmp_path / "out"
     write(table, pa.table({"k": [1], "year": [2027], "month": [3]}))

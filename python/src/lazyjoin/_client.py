@@ -388,14 +388,20 @@ def _flags(options: Mapping[str, object]) -> list[str]:
                 flags += [f"--table={table}={os.fspath(path)}" for table, path in value.items()]
             case Mapping():
                 pairs = (f"{_one_item(name, a)}={_one_item(name, b)}" for a, b in value.items())
-                flags.append(f"{flag}={','.join(pairs)}")
+                flags += _list_flags(flag, list(pairs))
             case Iterable():
                 # A set is sorted, so that a repeat of its job id is the same request.
                 items = sorted(value) if isinstance(value, set | frozenset) else value
-                flags.append(f"{flag}={','.join(_one_item(name, it) for it in items)}")
+                flags += _list_flags(flag, [_one_item(name, it) for it in items])
             case _:
                 raise TypeError(f"`{name}` cannot be {value!r}")
     return flags
+
+
+def _list_flags(flag: str, items: list[str]) -> list[str]:
+    """Columns get a flag each, so that no bracket or quote in one can be closed by another."""
+    own = {"--select": "--select-item", "--on": "--on"}.get(flag)
+    return [f"{own}={it}" for it in items] if own and items else [f"{flag}={','.join(items)}"]
 
 
 def _one_item(option: str, item: str) -> str:
@@ -404,19 +410,11 @@ def _one_item(option: str, item: str) -> str:
     outer = _outer_level(item)
     is_cut = "," in (item if outer is None else outer)
     match option:
-        # An expression has an `AS`, so any other item is a name, which may be quoted already.
-        case "select" if is_cut or ("," in item and not _is_sql(item, outer or "")):
-            return f"{quoted} AS {quoted}"
-        # An open quote or bracket would be closed by one in a later key.
         case "on" if is_cut or (outer is None and "=" not in item):
             return quoted
         case "partition_by" if not _TRANSFORM.fullmatch(item) and set(item) & set(',()" '):
             return quoted
     return item
-
-
-def _is_sql(item: str, outer: str) -> bool:
-    return bool(re.search(r"(?i)\sas\s", outer) or re.fullmatch(r' *("[^"]*")+ *', item))
 
 
 def _outer_level(text: str) -> str | None:

@@ -12,8 +12,8 @@ pub const WORKER_STAMP: &str = "worker-format-1";
 /// The file that marks a worker's store if that lies outside its `--data`, or where locks may not work.
 pub const STORE_CLAIM: &str = ".lazyjoin-claim";
 
-/// How many of a file's first bytes [`is_table_file`] needs.
-pub const MARKER_BYTES: u64 = 4;
+/// How many of a file's first bytes [`is_table_file`] needs. They hold the first row of most files of JSON lines.
+pub const MARKER_BYTES: u64 = 4096;
 
 /// Parquet's magic numbers. The second is that of an encrypted file, which is recognised so that
 /// the reader can refuse it with a clear error.
@@ -22,6 +22,32 @@ const MARKERS: [&[u8]; 2] = [b"PAR1", b"PARE"];
 const EXTENSIONS: [&str; 2] = ["parquet", "parq"];
 /// What Hadoop, Impala and Flink call a file until it is whole.
 const UNFINISHED_SUFFIXES: [&str; 4] = ["._COPYING_", ".copying", ".inprogress", ".tmp"];
+
+/// How ORC, Avro, Arrow, Feather, SequenceFile and RCFile begin. ORC's is checked apart, since a word can begin so.
+const OTHER_MARKERS: [&[u8]; 5] = [b"Obj\x01", b"ARROW1", b"FEA1", b"SEQ\x06", b"RCF\x01"];
+const OTHER_EXTENSIONS: [&str; 5] = ["orc", "avro", "arrow", "arrows", "feather"];
+const TEXT_ROWS_EXTENSIONS: [&str; 6] = ["csv", "tsv", "psv", "tbl", "jsonl", "ndjson"];
+const CODECS: [&str; 14] = [
+    "gz", "gzip", "bz2", "xz", "zst", "zstd", "lz4", "lzo", "snappy", "sz", "br", "brotli",
+    "deflate", "zip",
+];
+/// The last words of the names of files that describe a table, such as `data_dictionary.csv`.
+const DESCRIPTIONS: [&str; 14] = [
+    "checksum",
+    "checksums",
+    "codebook",
+    "columns",
+    "dictionary",
+    "index",
+    "manifest",
+    "metadata",
+    "notes",
+    "readme",
+    "schema",
+    "statistics",
+    "stats",
+    "summary",
+];
 
 /// Writers keep metadata and unfinished work under such names. `_day=1` is a partition folder,
 /// though.
@@ -55,26 +81,134 @@ fn is_named_by_hive(name: &str) -> bool {
 }
 
 pub fn is_parquet(head: &[u8]) -> bool {
-    MARKERS.contains(&head)
+    MARKERS.iter().any(|it| head.starts_with(it))
 }
 
 /// Whether a file that is not named `.parquet`, and begins with `head`, belongs to the table. An
 /// error says why that is ambiguous.
 pub fn is_table_file(name: &str, head: &[u8]) -> Result<bool, &'static str> {
     // Hive leaves an empty file for a bucket with no rows.
-    if !is_parquet(head) && !head.is_empty() && is_named_by_hive(name) {
-        return Err(
-            "it is named like a data file, but is damaged or is not Parquet; begin its name \
-                    with `_` to leave it out",
-        );
-    }
-    if !is_parquet(head) || UNFINISHED_SUFFIXES.iter().any(|it| name.ends_with(it)) {
+    if head.is_empty() || UNFINISHED_SUFFIXES.iter().any(|it| name.ends_with(it)) {
         return Ok(false);
     }
-    // Impala's `.parq` is also how `.parquet` begins.
-    if name.to_ascii_lowercase().contains(".parq") {
-        return Err("it is Parquet, but is named like a backup; end its name with `.parquet` to \
-                    take it, or begin it with `_` to leave it out");
+    let name = name.to_ascii_lowercase();
+    let unpacked = name.rsplit_once('.').filter(|(_, it)| CODECS.contains(it)).map(|it| it.0);
+    match is_parquet(head) {
+        // The codec in `df.parquet.gzip` is that of its pages. Impala's `.parq` is also how `.parquet` begins.
+        true if name.contains(".parq") && !unpacked.is_some_and(is_named_parquet) => {
+            Err("it is Parquet, but is named like a backup; end its name with `.parquet` to \
+                 take it, or begin it with `_` to leave it out")
+        }
+        true => Ok(true),
+        false if is_named_by_hive(&name) => {
+            Err("it is named like a data file, but is damaged or is not Parquet; begin its name \
+             with `_` to leave it out")
+        }
+        false if unpacked.is_some_and(is_named_parquet) => {
+            Err("it is compressed as a whole, so its rows cannot be read; decompress it, or \
+                 begin its name with `_` to leave it out")
+        }
+        false if has_other_rows(unpacked.unwrap_or(&name), unpacked.is_some(), head) => {
+            Err("it is a data file that is not Parquet, so its rows would be missing; convert it \
+                 to Parquet, begin its name with `_` to leave it out, or join or attach a glob \
+                 such as `FOLDER/**/*.parquet`")
+        }
+        false => Ok(false),
     }
-    Ok(true)
+}
+
+/// Tells rows in another format from a side file, such as a manifest or a checksum. `name` is in lower case,
+/// and lacks the suffix of any codec.
+fn has_other_rows(name: &str, is_compressed: bool, head: &[u8]) -> bool {
+    let (stem, extension) = name.rsplit_once('.').unwrap_or((name, ""));
+    let is_orc = matches!(head, [b'O', b'R', b'C', rest @ ..] if rest.iter().any(|&it| it < b'\t'));
+    if is_orc
+        || OTHER_MARKERS.iter().any(|it| head.starts_with(it))
+        || OTHER_EXTENSIONS.contains(&extension)
+    {
+        return true;
+    }
+    let last_word = stem.rsplit(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or(stem);
+    if DESCRIPTIONS.contains(&last_word) || is_named_parquet(stem) {
+        return false;
+    }
+    let is_part = is_named_by_hive(stem) || is_numbered_part(stem);
+    match extension {
+        "json" => is_part || is_compressed || is_json_lines(head),
+        "" | "txt" => is_part,
+        _ => TEXT_ROWS_EXTENSIONS.contains(&extension),
+    }
+}
+
+/// As Spark, Hadoop, Flink, Dask, pyarrow, DuckDB and Snowflake name their files.
+fn is_numbered_part(stem: &str) -> bool {
+    let is_numbered = |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit());
+    let prefixes = ["part-", "part-m-", "part-r-", "part.", "part_", "data_"];
+    prefixes.iter().any(|it| stem.strip_prefix(it).is_some_and(is_numbered))
+}
+
+/// A JSON document has one value, so no line that ends an object is followed by one that begins another.
+fn is_json_lines(head: &[u8]) -> bool {
+    let mut lines = head.split(|&it| it == b'\n').map(<[u8]>::trim_ascii);
+    lines.next().is_some_and(|it| it.ends_with(b"}"))
+        && lines.next().is_some_and(|it| it.starts_with(b"{"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GZIP: &[u8] = b"\x1f\x8b\x08\0";
+
+    #[test]
+    fn data_files_of_other_formats_are_refused() {
+        for (name, head) in [
+            ("part-0.snappy.orc", &b"ORC\n\0"[..]),
+            ("bucket_00000", b"ORC\x11\0\0"),
+            ("damaged.ORC", b"\0\0\0\0"),
+            ("events", b"Obj\x01"),
+            ("t.ipc", b"ARROW1\0\0"),
+            ("part-0.parquet.gz", GZIP),
+            ("000000_0.gz", GZIP),
+            ("part-r-00000", b"1\ta\n"),
+            ("part-00000-3f-c000.txt", b"a\n"),
+            ("part-00000-3f-c000.json", b"{}\n"),
+            ("february.csv", b"id\n1\n"),
+            ("daily_stats_2027.CSV.gz", GZIP),
+            ("events.json.zst", b"\x28\xb5\x2f\xfd"),
+            ("events.json", b"{\"id\": 1}\r\n{\"id\": 2}\r\n"),
+        ] {
+            assert!(is_table_file(name, head).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn side_files_are_left_out() {
+        for (name, head) in [
+            ("README.md", &b"ORC files were converted.\n"[..]),
+            ("notes.txt", b"Loaded nightly."),
+            ("manifest", b"{\n"),
+            ("export_info_7.json", b"{\n  \"a\": {}\n}\n"),
+            ("config.json", b"{}\n"),
+            ("schema.avsc", b"{}"),
+            ("3f2a-manifest.csv", b"s3://lake/0.parquet\n"),
+            ("Data_Dictionary.csv", b"name,meaning\n"),
+            ("manifest.json.gz", GZIP),
+            ("part-0.parquet.crc", b"crc\0"),
+            ("part-0.parquet.json", b"{}"),
+            ("part-0.md5", b"d41d"),
+            ("part-0.orc.tmp", b"ORC\0"),
+            ("docs.tar.gz", GZIP),
+            ("partitions.txt", b"day=1"),
+            ("empty.csv", b""),
+        ] {
+            assert_eq!(is_table_file(name, head), Ok(false), "{name}");
+        }
+    }
+
+    #[test]
+    fn parquet_that_is_named_for_its_codec_is_no_backup() {
+        assert_eq!(is_table_file("df.parquet.gzip", b"PAR1\x15"), Ok(true));
+        assert!(is_table_file("df.parquet.bak", b"PAR1\x15").is_err());
+    }
 }

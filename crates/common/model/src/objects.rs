@@ -16,14 +16,16 @@ pub const STAGING_FOLDER: &str = "_staging";
 pub const HIDDEN_FILE_PREFIX: &str = "hidden-";
 /// No header can hold it, so no store's ETag does.
 const STAMP_SEPARATOR: char = '\n';
+/// The same, for a file of a plain folder. A table's digest covers its ETag, and not that of a stamped file.
+const LISTED_SEPARATOR: char = '\r';
 
 /// One version of one object. Every read is conditional on the ETag, so all readers see the same
 /// bytes or fail.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Object {
     pub url: Url,
-    /// In a file system it is made of the file's time and size. That of a [stamped](Object::stamped) file
-    /// has more, so a request must use [`Object::pinned_etag`].
+    /// In a file system it is made of the file's time and size. It may be followed by
+    /// the time of change, so a request must use [`Object::pinned_etag`].
     pub etag: String,
 }
 
@@ -36,10 +38,13 @@ impl Object {
 
     /// Such a file with its *stamp*: the ETag that its store gave when it was asked, and in a shared folder
     /// its time of change, which no program can put back.
-    ///
-    /// Reads do not check the time of change, since a new owner or hard link also moves it.
     pub fn stamped(url: Url, etag: &str, changed: &str) -> Object {
         Object { url, etag: format!("{etag}{STAMP_SEPARATOR}{changed}") }
+    }
+
+    /// A file of a plain table in a shared folder, with the time of change that it had when it was listed.
+    pub fn listed_on_disk(url: Url, etag: &str, changed: &str) -> Object {
+        Object { url, etag: format!("{etag}{LISTED_SEPARATOR}{changed}") }
     }
 
     pub fn is_stamped(&self) -> bool {
@@ -48,7 +53,12 @@ impl Object {
 
     /// The ETag on which its reads are conditional.
     pub fn pinned_etag(&self) -> Option<&str> {
-        self.etag.split(STAMP_SEPARATOR).next().filter(|it| !it.is_empty())
+        self.etag.split([STAMP_SEPARATOR, LISTED_SEPARATOR]).next().filter(|it| !it.is_empty())
+    }
+
+    /// The time of change that its reads must find too, since a rewrite can keep a file's other time and its size.
+    pub fn pinned_change(&self) -> Option<&str> {
+        self.etag.split([STAMP_SEPARATOR, LISTED_SEPARATOR]).nth(1).filter(|it| !it.is_empty())
     }
 
     pub fn is_in_file_system(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The key folder: `ca.crt`, `ca.key`, a `.crt` and a `.key` for each role, and `page.token`.
+//! The key folder: `ca.crt`, `ca.key`, a `.crt` and a `.key` for each role, `page.token` and `revoked`.
 //!
 //! A certificate names a role, never a host, so one folder serves a cluster at any addresses.
 //! `ca.crt` lists every certificate authority that is trusted, which is two while one replaces the
@@ -23,7 +23,7 @@ use rustls::server::ParsedCertificate;
 use x509_parser::parse_x509_certificate;
 
 use crate::tls::Tls;
-use crate::{KeysError, Token};
+use crate::{KeysError, Token, revocations};
 
 const AUTHORITIES_FILE: &str = "ca.crt";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
@@ -39,7 +39,7 @@ const SECRET_CHARS_MIN: usize = 32;
 const ED25519_PKCS8_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-const PUBLIC: u32 = 0o644;
+pub(crate) const PUBLIC: u32 = 0o644;
 const SECRET: u32 = 0o600;
 
 /// A path, the text to write there, and the file's permissions.
@@ -101,7 +101,9 @@ pub fn issue_key(
     let key = Tls::new(&credentials, role, Default::default()).map_err(|it| it.of(from, role))?.key;
     let mut files = Vec::from(credentials.files(to, role));
     files.push((to.join(AUTHORITIES_FILE), credentials.authorities, PUBLIC));
-    write_new(to, files).map(|()| key)
+    let revoked = revocations::read(from)?;
+    write_new(to, files)?;
+    revocations::add(to, &revoked).map(|()| key)
 }
 
 /// The keys whose certificates lie in a folder, whether or not their secret halves do.

@@ -25,6 +25,7 @@ mod options;
 mod pool;
 mod preamble;
 mod receiver;
+mod revocations;
 mod security;
 mod sender;
 mod socket;

@@ -218,7 +218,7 @@ mod tests {
     use crate::tls::Tls;
 
     fn secure(tls: Tls) -> Security {
-        Security { keyring: Some(Keyring::new(tls, Default::default(), None).into()) }
+        Security::of(Keyring::new(tls, Default::default(), None))
     }
 
     fn issue(authority: &Authority, role: Role) -> Tls {

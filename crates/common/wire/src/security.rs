@@ -1,5 +1,6 @@
 //! A process's own credentials, and which peers it trusts.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,12 +10,14 @@ use lazyjoin_model::{KeyId, KeyInfo};
 use crate::keyring::{Keyring, Watcher};
 use crate::keys::{Authority, Credentials, KEYGEN_LIFETIME, key_file};
 use crate::tls::{Revoked, Tls};
-use crate::{KeysError, Role, Token};
+use crate::{KeysError, Role, Token, revocations};
 
 /// A process's credentials, or the explicit lack of them. Clones share any change to them.
 #[derive(Clone)]
 pub struct Security {
     pub(crate) keyring: Option<Arc<Keyring>>,
+    /// The folder in which a client keeps the revocations that it hears of.
+    memory: Option<Arc<Path>>,
 }
 
 impl Security {
@@ -36,12 +39,25 @@ impl Security {
         let watching =
             std::thread::Builder::new().name("keys".into()).spawn(|| watcher.run(watched));
         watching.map_err(|cause| KeysError::Read { path: folder.into(), cause })?;
-        Ok(Self { keyring: Some(keyring) })
+        Ok(Self { keyring: Some(keyring), memory: None })
+    }
+
+    /// As [`Security::load`], for a command that is no node. It refuses the keys that the folder lists as revoked.
+    pub fn load_for_client(folder: &Path, role: Role) -> Result<Self, KeysError> {
+        let security = Self { memory: Some(folder.into()), ..Self::load(folder, role)? };
+        security.revoke(revocations::read(folder)?);
+        Ok(security)
+    }
+
+    /// As [`Security::revoke`], and has later commands with this key folder refuse them too. Blocks.
+    pub fn remember_revoked(&self, keys: BTreeSet<KeyId>) -> Result<(), KeysError> {
+        self.revoke(keys.iter().copied());
+        self.memory.iter().try_for_each(|folder| revocations::add(folder, &keys))
     }
 
     /// No encryption and no authentication: every peer counts as a [`Role::Node`].
     pub fn insecure() -> Self {
-        Self { keyring: None }
+        Self { keyring: None, memory: None }
     }
 
     /// Node credentials that exist only in memory, for a cluster inside one process.
@@ -49,7 +65,7 @@ impl Security {
         let (role, revoked) = (Role::Node, Revoked::default());
         let credentials = Authority::generate().issue(role, role.name(), KEYGEN_LIFETIME);
         let tls = Tls::new(&credentials, role, revoked.clone()).expect("fresh keys are usable");
-        Self { keyring: Some(Keyring::new(tls, revoked, None).into()) }
+        Self::of(Keyring::new(tls, revoked, None))
     }
 
     /// The key that new connections use. There is none without TLS.
@@ -76,6 +92,10 @@ impl Security {
 
     pub fn revoked(&self) -> Vec<KeyId> {
         self.keyring.iter().flat_map(|keyring| keyring.revoked()).collect()
+    }
+
+    pub(crate) fn of(keyring: Keyring) -> Self {
+        Self { keyring: Some(keyring.into()), memory: None }
     }
 
     pub(crate) fn tls(&self) -> Option<Arc<Tls>> {

@@ -27,7 +27,7 @@ pub use stages::{Finished, Purpose, Stage, StageInput, Stages};
 
 /// Raise the number whenever a hash, a class or the meaning of a query changes within a version, and
 /// whenever earlier results may be wrong. Every table's next refresh is then full.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/3");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/4");
 
 /// The version of the result that a refresh begins from.
 pub struct Base<'a> {

@@ -19,6 +19,7 @@ use datafusion_physical_expr::GroupsAccumulatorAdapter;
 use datafusion_physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion_physical_expr::expressions::col;
 
+use crate::functions::{one_nan, power_of_ten};
 use crate::types::{self, PRECISION, decimal};
 use crate::{PredicateError, Result, excerpt};
 
@@ -216,7 +217,7 @@ fn stored_type(computed: &DataType) -> DataType {
 fn stored(array: ArrayRef) -> Result<ArrayRef> {
     let to = stored_type(array.data_type());
     let Some(sums) = array.as_primitive_opt::<Decimal256Type>() else {
-        return Ok(cast(&array, &to)?);
+        return Ok(if to.is_floating() { one_nan(&array) } else { cast(&array, &to)? });
     };
     let narrow = |sum: i256| {
         let sum = sum.to_i128().filter(|sum| sum.unsigned_abs() < 10u128.pow(PRECISION.into()));
@@ -232,18 +233,18 @@ fn averages(sums: &ArrayRef, counts: &ArrayRef) -> Result<ArrayRef> {
     let (unscaled, unit): (ArrayRef, f64) = match *sums.data_type() {
         Decimal256(precision, scale) => {
             let sums = sums.as_primitive::<Decimal256Type>().clone();
-            (Arc::new(sums.with_data_type(Decimal256(precision, 0))), 10f64.powi(scale.into()))
+            (Arc::new(sums.with_data_type(Decimal256(precision, 0))), power_of_ten(scale.into()))
         }
         Decimal128(precision, scale) => {
             let sums = sums.as_primitive::<Decimal128Type>().clone();
-            (Arc::new(sums.with_data_type(Decimal128(precision, 0))), 10f64.powi(scale.into()))
+            (Arc::new(sums.with_data_type(Decimal128(precision, 0))), power_of_ten(scale.into()))
         }
         _ => (sums.clone(), 1.0),
     };
     let sums = cast(&unscaled, &Float64)?;
     let (sums, counts) = (sums.as_primitive::<Float64Type>(), counts.as_primitive::<Int64Type>());
     let average = |(sum, &count): (Option<f64>, &i64)| Some(sum? / (count as f64 * unit));
-    Ok(Arc::new(Float64Array::from_iter(sums.iter().zip(counts.values()).map(average))))
+    stored(Arc::new(Float64Array::from_iter(sums.iter().zip(counts.values()).map(average))))
 }
 
 fn failed(error: DataFusionError) -> PredicateError {

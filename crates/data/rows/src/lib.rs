@@ -104,8 +104,8 @@ pub use oversized::{
 pub use partition_values::{add_partition_columns, partition_value_arrays, with_plain_names};
 pub use refresh::{ClassSet, KeyTest, VECTOR_MAGIC};
 pub use resolved::{
-    AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_keys,
-    with_class_column,
+    AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_items,
+    split_keys, with_class_column,
 };
 pub use run::{CombinedRun, Run, combine_runs};
 pub use scan::{

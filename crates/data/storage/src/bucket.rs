@@ -307,7 +307,8 @@ fn check_version(found: &ObjectMeta, listed: &Object, size: u64) -> Result<()> {
     let etag = found.e_tag.as_deref().unwrap_or_default();
     let is_same =
         listed.pinned_etag().is_none_or(|it| etag.trim_matches('"') == it.trim_matches('"'));
-    if is_same && found.size == size { Ok(()) } else { Err(Fault::Changed) }
+    let is_untouched = listed.pinned_change().is_none_or(|it| found.version.as_deref() == Some(it));
+    if is_same && is_untouched && found.size == size { Ok(()) } else { Err(Fault::Changed) }
 }
 
 fn read_fault(error: Error) -> Fault {

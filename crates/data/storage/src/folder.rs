@@ -276,7 +276,11 @@ fn check_below(folder: &Url, relative: &str) -> Result<()> {
 pub(crate) fn listed(url: Url, meta: ObjectMeta) -> Result<ListedObject> {
     let untagged =
         || Fault::StorageRefused("the server gives no ETags, so changes would go unseen".into());
-    let object = Object { url, etag: meta.e_tag.ok_or_else(untagged)? };
+    let etag = meta.e_tag.ok_or_else(untagged)?;
+    let object = match meta.version.filter(|_| url.store() == StoreKind::SharedFolder) {
+        Some(changed) => Object::listed_on_disk(url, &etag, &changed),
+        None => Object { url, etag },
+    };
     Ok(ListedObject { object, bytes: meta.size })
 }
 

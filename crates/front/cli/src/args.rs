@@ -467,8 +467,11 @@ pub struct JoinArgs {
     #[arg(long, value_name = "LEFT,RIGHT", allow_hyphen_values = true, value_parser = parse_suffixes)]
     pub suffixes: Option<Sides<String>>,
     /// The result's columns, in order, with any suffixes. `COLUMN AS NAME` renames one, and `SQL AS NAME` computes one [default: the keys, then all others]
-    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
+    #[arg(long, value_name = "COLUMN,...")]
     pub select: Vec<String>,
+    /// One item of --select, which is never cut at a comma. Repeat it for each column
+    #[arg(long, value_name = "COLUMN", conflicts_with = "select")]
+    pub select_item: Vec<String>,
     #[command(flatten)]
     pub run: RunArgs,
 }
@@ -550,12 +553,13 @@ pub struct JoinKeys(Vec<lazyjoin_model::KeyPair>);
 
 impl JoinArgs {
     pub fn spec(&self) -> JoinSpec {
+        let listed = self.select.iter().flat_map(|list| lazyjoin_rows::split_items(list));
         JoinSpec {
             on: self.on.iter().flat_map(|keys| keys.0.clone()).collect(),
             how: self.how,
             predicates: Sides { left: self.left_where.clone(), right: self.right_where.clone() },
             suffixes: self.suffixes.clone().unwrap_or_default(),
-            select: self.select.clone(),
+            select: listed.chain(self.select_item.iter().cloned()).collect(),
             encodings: self.run.encodings,
             steps: Box::default(),
         }

@@ -67,6 +67,13 @@ impl Cluster {
         }
     }
 
+    fn client_security(&self, role: Role) -> CliResult<Security> {
+        match self.insecure {
+            true => Ok(Security::insecure()),
+            false => Ok(Security::load_for_client(self.key_folder()?, role)?),
+        }
+    }
+
     pub fn key_folder(&self) -> CliResult<&Path> {
         match self.keys.as_ref().filter(|keys| !keys.is_empty()) {
             _ if self.insecure => Err(CliError::bad_input("there are no keys under --insecure")),
@@ -88,7 +95,7 @@ impl Cluster {
     /// If no coordinator answers, the address is probably wrong, so the client gives up early. A
     /// user who passes `--stall-timeout` expects outages, and gets the whole of that time.
     pub fn client(&self, given_stall_timeout: Option<Duration>) -> CliResult<Client> {
-        let client = Client::new(self.coordinators()?, self.security(Role::Client)?);
+        let client = Client::new(self.coordinators()?, self.client_security(Role::Client)?);
         Ok(if given_stall_timeout.is_some() { client.with_full_timeout() } else { client })
     }
 
@@ -113,7 +120,7 @@ impl Cluster {
 
     /// As [`Cluster::run_change`], with the nodes' own keys.
     pub fn run_as_operator(&self, command: impl AsyncFnOnce(&Client) -> CliResult) -> CliResult {
-        let client = Client::new(self.coordinators()?, self.security(Role::Node)?);
+        let client = Client::new(self.coordinators()?, self.client_security(Role::Node)?);
         run(client, command, outcome_unknown())
     }
 }

@@ -179,6 +179,11 @@ async fn revoke(client: &Client, folder: &Path, wanted: &str, force: bool) -> Cl
         }
     }
     client.revoke_key(key.id).await?;
+    if let Err(error) = client.remember_revoked(key.id) {
+        console::stderr(format_args!(
+            "warning: the key folder does not list the key, since {error}"
+        ));
+    }
     if is_revoked {
         console::stderr(
             "warning: this key was revoked before; if its holder has a newer one, give that one's id",

@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use lazyjoin_model::{Address, KeyId, KeyInfo, KeyRecord};
 use lazyjoin_protocol::client::{Request, Response};
-use lazyjoin_wire::{Purpose, WireError};
+use lazyjoin_wire::{KeysError, Purpose, WireError};
 
 use crate::leader::{Timeouts, expect_response};
 use crate::transfer::stall_time;
@@ -19,6 +19,11 @@ impl Client {
 
     pub async fn revoke_key(&self, key: KeyId) -> Result<(), Error> {
         self.ask_for_keys(Request::RevokeKey(key)).await.map(drop)
+    }
+
+    /// Lists a revoked key in this client's key folder.
+    pub fn remember_revoked(&self, key: KeyId) -> Result<(), KeysError> {
+        self.security.remember_revoked([key].into())
     }
 
     /// Connects to every coordinator and worker, and returns the key that each presents. A node

@@ -19,7 +19,7 @@ use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
 use lazyjoin_protocol::recovery::RecoveryStep;
 use lazyjoin_protocol::session::DOWN_AFTER;
 use lazyjoin_wire::{Connection, Purpose, Security, WireError};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Error;
 use crate::rereadings::Rereadings;
@@ -270,7 +270,7 @@ impl Call<'_> {
     ) -> Result<(Connection, Reply), WireError> {
         let mut connection = match connection {
             Some(connection) => connection,
-            None => self.security.connect_within(address, Purpose::Client, CONNECT_TIME).await?,
+            None => self.connect(address).await?,
         };
         connection.set_frame_limit(REPLY_BYTES_MAX);
         let limit = match self.request {
@@ -306,6 +306,28 @@ impl Call<'_> {
         Ok((connection, reply))
     }
 
+    /// Learns of revocations before anything else, so that no worker or coordinator with such a key is believed.
+    async fn connect(&self, address: &Address) -> Result<Connection, WireError> {
+        let mut connection =
+            self.security.connect_within(address, Purpose::Client, CONNECT_TIME).await?;
+        let asking = async {
+            connection.send(&Request::RevokedKeys).await?;
+            connection.recv::<Reply>().await
+        };
+        let late = |_| WireError::TimedOut { address: address.clone(), limit: ANSWER_TIME };
+        if let Ok(Response::RevokedKeys(keys)) =
+            timeout(ANSWER_TIME, asking).await.map_err(late)??
+        {
+            // The coordinator is about to hang up, which would leave the request in doubt.
+            if self.security.key().is_some_and(|own| keys.contains(&own.id)) {
+                return Err(WireError::KeyRevoked);
+            }
+            // A key folder may be read-only. This command refuses the keys all the same.
+            self.security.remember_revoked(keys.into_iter().collect()).ok();
+        }
+        Ok(connection)
+    }
+
     /// How long a healthy leader may hold the request before it answers, as in a long poll.
     fn hold_time(&self) -> Duration {
         match self.request {
@@ -321,7 +343,10 @@ impl Call<'_> {
 
     /// Whether the request changes something, and may have done so without an answer arriving.
     fn in_doubt(&self) -> bool {
-        !self.request.is_read_only() && self.unanswered.load(Relaxed) > 0
+        // To list keys also notes their names, which is no outcome of a command.
+        let changes_nothing =
+            self.request.is_read_only() || matches!(self.request, Request::Keys(_));
+        !changes_nothing && self.unanswered.load(Relaxed) > 0
     }
 }
 

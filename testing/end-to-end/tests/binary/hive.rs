@@ -130,6 +130,29 @@ fn parquet_files_count_whatever_their_suffix_and_a_backup_is_refused() {
 }
 
 #[test]
+fn a_partition_in_another_format_is_refused_and_each_remedy_works() {
+    let (Lake { s3, shell }, cluster) = Lake::on_cluster();
+    let folders = [shell.path("t"), cluster.input_dir(0).join("t")];
+    for folder in &folders {
+        samples::write(&folder.join("day=1/part-0.parquet"), [("id", numbers(0..10))]);
+        fs::write(folder.join("data_dictionary.csv"), "id,the parcel\n").unwrap();
+        fs::create_dir(folder.join("day=2")).unwrap();
+        fs::write(folder.join("day=2/part-0.snappy.orc"), b"ORC\x11\0\0").unwrap();
+    }
+    s3.put(&folders[0], "t").unwrap();
+    let lines = ["load loaded t", "attach attached --min-copies 1 t", "attach listed s3://lake/t"];
+    for line in lines {
+        shell.fails(line, 2, &["part-0.snappy.orc", "not Parquet", "FOLDER/**/*.parquet"]);
+    }
+    for line in &lines[1..] {
+        assert_eq!(shell.json(&format!("{line}/**/*.parquet"))["rows"], 10, "{line}");
+    }
+    let [old, new] = ["", "_"].map(|it| folders[0].join(format!("day=2/{it}part-0.snappy.orc")));
+    fs::rename(old, new).unwrap();
+    assert_eq!(shell.json("load renamed t")["rows"], 10);
+}
+
+#[test]
 fn a_delta_table_on_a_disk_is_not_taken_for_a_folder_of_plain_files() {
     let ((_cluster, on_cluster), alone) = (cluster(2), Shell::new());
     for (shell, line, why) in [

@@ -296,18 +296,23 @@ fn a_revocation_outlasts_every_disk_that_witnessed_it() {
 #[test]
 fn a_client_refuses_a_coordinator_whose_key_is_revoked() {
     let (cluster, shell) = cluster(2);
+    shell.ok("keys issue earlier earlier --role reader");
     revoked_node_key(&cluster, &shell);
     copy_key_files(&cluster.keys_dir(), &shell.path("user"));
+    shell.ok("keys issue later later --role reader");
+    shell.ok("tables --keys earlier");
     cluster.nodes().for_each(|node| cluster.kill(node));
     mount(&cluster, &shell.path("former"));
     let node = Node::Coordinator(0);
     cluster.wipe(node).unwrap();
     cluster.start_node(node).unwrap();
-    let client = Caller::new(&cluster, &shell.path("user"), Role::Client);
-    wait_until(|| !matches!(client.open_connection(node), Err(WireError::Unreachable { .. })));
-    lazyjoin_testbed::known_issue("K18", "it is accepted", || {
-        client.open_connection(node).expect_err("it is accepted");
-    });
+    let unaware = Caller::new(&cluster, &shell.path("former"), Role::Client);
+    wait_until(|| unaware.open_connection(node).is_ok());
+    // They have learnt of it by revoking, from their issuer, and from an honest coordinator.
+    for (command, keys) in [("keys list", "user"), ("tables", "later"), ("tables", "earlier")] {
+        let refusal = format!("the key of {} has been revoked", unaware.address(node));
+        shell.fails(&format!("{command} --keys {keys}"), 2, &[&refusal]);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow_array::Float64Array;
 
 use crate::harness::{JOIN, Shell, cluster_with_tables, in_parallel};
+use crate::s3::Lake;
 use crate::samples::{self, numbers, texts};
 
 const CASES: &str = include_str!("predicates.sql");
@@ -142,4 +143,60 @@ fn the_bounds_that_fastparquet_states_for_a_categorical_skip_no_row() {
     fs::write(shell.path("t.parquet"), include_bytes!("fastparquet-categorical.parquet")).unwrap();
     let join = "join t.parquet t.parquet --on id --how semi --into out --left-where size=10";
     assert_eq!(shell.json(join)["rows"], 1);
+}
+
+/// Each writer's footer is forged to count none of the 37 nulls. The two tables copy that count from it.
+const MISCOUNTED: &str = r#"
+import os, shutil, pyarrow as pa, pyarrow.parquet as pq
+rows = pa.table({"id": range(100), "note": [None] * 37 + ["seen"] * 63})
+pq.write_table(rows, "sound", store_schema=False, use_dictionary=False, write_statistics=["note"])
+whole, text = open("sound", "rb").read(), lambda it: bytes([len(it)]) + it.encode()
+start = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
+for name, writer in [("old", "parquet-mr version 1.8.1 (build 0)"), ("bare", "parquet-mr"), ("unknown", "my-writer 3.0"),
+                     ("new", "parquet-mr version 1.10.0 (build 0)")]:
+    footer = whole[start:-8].replace(text(pq.read_metadata("sound").created_by), text(writer))
+    footer = footer.replace(bytes([0x36, 2 * 37]), bytes([0x36, 0]))
+    os.mkdir(name)
+    open(f"{name}/0.parquet", "wb").write(whole[:start] + footer + len(footer).to_bytes(4, "little") + b"PAR1")
+
+import deltalake
+deltalake.convert_to_deltalake(shutil.copytree("old", "delta"))
+
+from pyiceberg.catalog.sql import SqlCatalog
+catalog = SqlCatalog("c", uri="sqlite:///:memory:", warehouse=f"file://{os.getcwd()}/iceberg")
+catalog.create_namespace("n")
+table = catalog.create_table("n.t", rows.schema)
+table.add_files([f"file://{os.getcwd()}/old/0.parquet"])
+open("iceberg.txt", "w").write(table.metadata_location)
+"#;
+
+#[test]
+fn a_count_of_no_nulls_is_believed_only_of_a_writer_that_counts_them_all() {
+    let Lake { s3, shell } = Lake::alone();
+    s3.run_python(&shell.path(""), MISCOUNTED).unwrap();
+    let iceberg = fs::read_to_string(shell.path("iceberg.txt")).unwrap();
+    let rows = |table: &str| {
+        let flags = "--on id --how semi --into out --replace --left-where `note IS NULL`";
+        shell.json(&format!("join {table} old {flags}"))["rows"].as_u64().unwrap()
+    };
+    // The last shows that a sound writer's row groups are still skipped.
+    let tables = ["old", "bare", "unknown", "delta", &iceberg, "new"];
+    assert_eq!(tables.map(rows), [37, 37, 37, 37, 37, 0]);
+}
+
+/// A library that gives nonsense stands in for one whose last bits differ.
+#[cfg(target_os = "linux")]
+#[test]
+fn no_function_takes_its_value_from_the_systems_library() {
+    let mut shell = Shell::empty();
+    samples::write(&shell.path("t.parquet"), [("id", numbers(1..100))]);
+    let calls = "exp(x), ln(x), log(x), log2(x), log(3, x), pow(x, x), sin(x), cos(x), tan(x), asin(x), \
+                 acos(x), atan(x), atan2(x, 3), round(x, 3)";
+    let select = format!("SELECT {calls} FROM (SELECT id / 101 AS x FROM 't.parquet')");
+    shell.ok(&format!("sql `{select}` --into plain"));
+    let names = "exp log log2 log10 pow sin cos tan asin acos atan atan2".split(' ');
+    let library = String::from_iter(names.map(|it| format!("double {it}() {{ return 7; }}\n")));
+    shell.env = shell.preload(&library, "UNUSED");
+    shell.ok(&format!("sql `{select}` --into skewed"));
+    shell.check_sql("skewed", "FROM 'plain/*.parquet'");
 }

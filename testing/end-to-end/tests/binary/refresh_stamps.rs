@@ -190,6 +190,26 @@ fn a_file_that_is_rewritten_under_an_attached_table_is_noticed() {
 }
 
 #[test]
+fn a_join_refuses_an_attached_file_that_was_rewritten_at_its_size_and_time() {
+    let shell = with_tables();
+    add_log(&shell, "big");
+    let worker_args = vec![format!("--shared={}", shell.path("").display())];
+    let cluster = Cluster::start(ClusterSpec { worker_args, ..spec(2) }).unwrap();
+    let (shell, join) = (shell.on(&cluster), "join big small --on id --into out --replace");
+    let attach =
+        |it| shell.ok(&format!("attach {it} file://{} --replace", shell.path(it).display()));
+    attach("big");
+    attach("small");
+    for table in ["big", "small"] {
+        replace_text(&shell.path(&format!("{table}/0.parquet")), "old-77.", "new-77.");
+        shell.fails(join, 2, &[&format!("{table}/0.parquet` has changed or gone")]);
+        attach(table);
+        shell.ok(join);
+    }
+    assert_eq!(count_rows(&shell, "big = 'new-77.' AND small = 'new-77.'"), 1);
+}
+
+#[test]
 fn an_iceberg_result_that_has_lost_its_manifests_is_made_again() {
     let (shell, refresh) = (with_tables(), format!("{REFRESH} iceberg --json"));
     shell.ok(&refresh);

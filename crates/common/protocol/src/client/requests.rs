@@ -35,6 +35,8 @@ pub enum Request {
     Keys(Vec<KeyInfo>),
     /// Answered with the list of keys, once nothing can undo the revocation.
     RevokeKey(KeyId),
+    /// Any coordinator answers with the revocations that it knows of, whether or not it leads.
+    RevokedKeys,
 
     // Tables
     Tables,
@@ -123,6 +125,7 @@ impl Request {
         matches!(
             self,
             Request::Status
+                | Request::RevokedKeys
                 | Request::Forecast(_)
                 | Request::Retirement(_)
                 | Request::Overview(_)

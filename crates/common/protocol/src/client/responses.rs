@@ -1,6 +1,6 @@
 //! The answer to a request that succeeded, grouped by subject.
 
-use lazyjoin_model::{Address, ClusterId, FileStats, KeyRecord, SegmentId, Table};
+use lazyjoin_model::{Address, ClusterId, FileStats, KeyId, KeyRecord, SegmentId, Table};
 use serde::{Deserialize, Serialize};
 
 use super::{JobStatus, ListedJob, Refusal, Retirement, Status, TableStatus, WorkerStatus};
@@ -25,6 +25,7 @@ pub enum Response {
 
     // Keys
     Keys(Vec<KeyRecord>),
+    RevokedKeys(Vec<KeyId>),
 
     // Tables
     Tables(Vec<TableStatus>),

@@ -589,8 +589,8 @@ impl Leader {
             }
             Request::Keys(issued) => self.keys.list(&issued, &mut cluster.proposer()),
             Request::RevokeKey(key) => self.keys.revoke(key, &mut cluster.decider()),
-            Request::Init | Request::ReplaceCoordinator { .. } => {
-                unreachable!("the coordinator takes these to the quorum")
+            Request::Init | Request::ReplaceCoordinator { .. } | Request::RevokedKeys => {
+                unreachable!("the coordinator answers these itself")
             }
         };
         cluster.log.reply(ticket, reply);

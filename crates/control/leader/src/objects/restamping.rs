@@ -1,8 +1,7 @@
 //! Before a refresh starts, compares the stamps of its attached tables with those that their files in a
 //! shared folder have now.
 //!
-//! Reads there check only a file's time and size. After a rewrite that keeps both, a full join would have
-//! the new rows, and a refresh the old ones or some of each. A read in an object store fails instead.
+//! A read of a file that has changed fails, but a refresh reads few files, and would call the others unchanged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

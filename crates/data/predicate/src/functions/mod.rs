@@ -23,7 +23,7 @@ use arrow_schema::DataType;
 use datafusion_expr::ScalarUDF;
 use datafusion_functions::core;
 pub use dates::Part;
-pub use numbers::with_one_nan;
+pub use numbers::{one_nan, power_of_ten, with_one_nan};
 pub use quantiles::INTERPOLATED;
 pub use zones::Zone;
 

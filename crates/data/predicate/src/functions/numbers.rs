@@ -9,7 +9,6 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Float32Type, Float64Type, Int64Type};
 use arrow_array::{ArrayRef, BooleanArray, Float64Array};
 use arrow_schema::DataType;
-use datafusion_expr::ScalarUDF;
 use datafusion_functions::math;
 
 use super::library::{growing, plain};
@@ -39,28 +38,28 @@ pub fn binding(name: &str, count: usize) -> Option<Binding> {
             let returns = operand.declared.clone();
             growing(math::abs(), vec![operand], returns, Growth::Times(1))
         },
-        ("exp", 1) => |it| of_doubles(math::exp(), it),
-        ("ln", 1) => |it| of_doubles(math::ln(), it),
-        ("log2", 1) => |it| of_doubles(math::log2(), it),
-        ("log" | "log10", 1) => |it| of_doubles(math::log10(), it),
-        ("sin", 1) => |it| of_doubles(math::sin(), it),
-        ("cos", 1) => |it| of_doubles(math::cos(), it),
-        ("tan", 1) => |it| of_doubles(math::tan(), it),
-        ("asin", 1) => |it| of_doubles(math::asin(), it),
-        ("acos", 1) => |it| of_doubles(math::acos(), it),
-        ("atan", 1) => |it| of_doubles(math::atan(), it),
-        ("atan2", 2) => |it| of_doubles(math::atan2(), it),
-        ("degrees", 1) => |it| of_doubles(math::degrees(), it),
-        ("radians", 1) => |it| of_doubles(math::radians(), it),
+
+        // The system's C library, which DataFusion's would call, gives other last bits on other machines.
+        ("exp", 1) => |it| of_double(it, libm::exp),
+        ("ln", 1) => |it| of_double(it, libm::log),
+        ("log2", 1) => |it| of_double(it, libm::log2),
+        ("log" | "log10", 1) => |it| of_double(it, libm::log10),
+        ("log", 2) => |it| of_two_doubles(it, |base, it| libm::log10(it) / libm::log10(base)),
+        ("pow" | "power" | "^", 2) => |it| of_two_doubles(it, libm::pow),
+        ("sin", 1) => |it| of_double(it, libm::sin),
+        ("cos", 1) => |it| of_double(it, libm::cos),
+        ("tan", 1) => |it| of_double(it, libm::tan),
+        ("asin", 1) => |it| of_double(it, libm::asin),
+        ("acos", 1) => |it| of_double(it, libm::acos),
+        ("atan", 1) => |it| of_double(it, libm::atan),
+        ("atan2", 2) => |it| of_two_doubles(it, libm::atan2),
+
+        ("degrees", 1) => |it| of_double(it, f64::to_degrees),
+        ("radians", 1) => |it| of_double(it, f64::to_radians),
         ("isnan", 1) => |it| plain(math::isnan(), it, &[Float64], Boolean),
 
         // DataFusion's fail where DuckDB gives a NaN or an infinity, or round to other types.
-        ("sqrt", 1) => |operands| {
-            Function::new(|it| Ok(map_floats(&it.arrays[0], f64::sqrt)))
-                .call(expect_all(operands, &[Float64])?, Float64)
-        },
-        ("pow" | "power" | "^", 2) => |it| of_two_doubles(it, f64::powf),
-        ("log", 2) => |it| of_two_doubles(it, |base, it| it.log10() / base.log10()),
+        ("sqrt", 1) => |it| of_double(it, f64::sqrt),
         ("floor", 1) => |it| round(it, Rounding::Down),
         ("ceil" | "ceiling", 1) => |it| round(it, Rounding::Up),
         ("round", 1 | 2) => |it| round(it, Rounding::Nearest),
@@ -92,9 +91,18 @@ pub fn binding(name: &str, count: usize) -> Option<Binding> {
 /// Gives every NaN the same bits. Those that arithmetic gives depend on the processor, and even on
 /// whether a row falls in the vectorised part of a loop.
 pub fn with_one_nan(float: Expr) -> Result<Expr> {
-    let (plain, returns) =
-        (|it: f64| if it.is_nan() { f64::NAN.abs() } else { it }, float.declared.clone());
-    Function::new(move |it| Ok(map_floats(&it.arrays[0], plain))).call([float], returns)
+    let returns = float.declared.clone();
+    Function::new(|it| Ok(one_nan(&it.arrays[0]))).call([float], returns)
+}
+
+/// As [`with_one_nan`], for floats that have been computed already.
+pub fn one_nan(floats: &ArrayRef) -> ArrayRef {
+    map_floats(floats, |it| if it.is_nan() { f64::NAN.abs() } else { it })
+}
+
+/// The double nearest to it. `powi` and `powf` promise no particular rounding.
+pub fn power_of_ten(exponent: i32) -> f64 {
+    format!("1e{exponent}").parse().expect("it is a number")
 }
 
 fn number(operand: Expr) -> Result<Expr> {
@@ -105,8 +113,9 @@ fn number(operand: Expr) -> Result<Expr> {
     }
 }
 
-fn of_doubles(function: Arc<ScalarUDF>, operands: Vec<Expr>) -> Result<Expr> {
-    plain(function, operands, &[Float64], Float64)
+fn of_double(operands: Vec<Expr>, apply: fn(f64) -> f64) -> Result<Expr> {
+    Function::new(move |it| Ok(map_floats(&it.arrays[0], apply)))
+        .call(expect_all(operands, &[Float64])?, Float64)
 }
 
 fn of_two_doubles(operands: Vec<Expr>, apply: fn(f64, f64) -> f64) -> Result<Expr> {
@@ -228,7 +237,7 @@ impl Rounding {
             Rounding::Nearest => f64::round,
             Rounding::TowardsZero => f64::trunc,
         };
-        let unit = 10_f64.powf(places.abs().into());
+        let unit = power_of_ten(places.abs());
         let finite_or = |rounded: f64, other| if rounded.is_finite() { rounded } else { other };
         match places {
             0 => map_floats(values, whole),

@@ -7,7 +7,7 @@ mod numbers;
 mod times;
 mod write;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow_array::{
     Array, ArrayRef, BinaryArray, BooleanArray, Decimal128Array, FixedSizeBinaryArray,
@@ -15,6 +15,7 @@ use arrow_array::{
 };
 use arrow_schema::DataType::{self, *};
 pub use formats::Format;
+use regex_syntax::hir::{Class, ClassUnicode, Hir, HirKind};
 pub use write::write;
 
 use crate::{PredicateError, Result, excerpt, time, types};
@@ -74,15 +75,16 @@ pub fn padding(text: &[u8], length: usize) -> usize {
 /// Unicode's simple case mapping, which always gives one character for one.
 pub fn lower(letter: char) -> char {
     // The one letter that has a longer mapping is `İ`, which gives `i` and a combining dot.
-    letter.to_lowercase().next().filter(|_| !has_new_case(letter)).unwrap_or(letter)
+    letter.to_lowercase().next().filter(|&it| is_known_pair(letter, it)).unwrap_or(letter)
 }
 
 pub fn upper(letter: char) -> char {
     let shifted = |by| char::from_u32(u32::from(letter) + by).unwrap_or(letter);
     let mut mapped = letter.to_uppercase();
     match letter {
-        _ if has_new_case(letter) => letter,
-        _ if mapped.len() == 1 => mapped.next().unwrap_or(letter),
+        _ if mapped.len() == 1 => {
+            mapped.next().filter(|&it| is_known_pair(letter, it)).unwrap_or(letter)
+        }
         'ß' => 'ẞ',
         // Greek vowels with an iota below.
         'ᾀ'..='ᾇ' | 'ᾐ'..='ᾗ' | 'ᾠ'..='ᾧ' => shifted(8),
@@ -91,13 +93,21 @@ pub fn upper(letter: char) -> char {
     }
 }
 
-/// Whether the letter was given another case after Unicode 15, which is DuckDB's version.
-fn has_new_case(letter: char) -> bool {
-    matches!(
-        u32::from(letter),
-        0x19B | 0x264 | 0x1C89..=0x1C8A | 0xA7CB..=0xA7CF | 0xA7D2..=0xA7D5 | 0xA7DA..=0xA7DC
-            | 0x10D50..=0x10D85 | 0x16EA0..=0x16ED3
-    )
+/// Whether Unicode 15, which is DuckDB's version, has both. The standard library has the version of whichever
+/// Rust built it. Unicode never pairs or parts letters that it already has, so this gives every build one mapping.
+fn is_known_pair(letter: char, mapped: char) -> bool {
+    static KNOWN: LazyLock<ClassUnicode> =
+        LazyLock::new(|| match regex_syntax::parse(r"\p{Age=15.0}").map(Hir::into_kind) {
+            Ok(HirKind::Class(Class::Unicode(class))) => class,
+            other => unreachable!("an age is a class of characters, and not {other:?}"),
+        });
+    let is_known = |letter: char| {
+        let ranges = KNOWN.ranges();
+        let found = ranges.get(ranges.partition_point(|it| it.end() < letter));
+        found.is_some_and(|it| it.start() <= letter)
+    };
+    // Unicode 15 has no gap below U+0378.
+    letter == mapped || [letter, mapped].into_iter().all(|it| it < '\u{378}' || is_known(it))
 }
 
 /// What `trim` removes: Unicode's space separators, which leave out tabs and line breaks.

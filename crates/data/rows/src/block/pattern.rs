@@ -91,6 +91,7 @@ impl Pattern {
         let alphabets: Vec<usize> =
             members.into_iter().zip(differences).take(first.len()).map(alphabet).collect();
         let varying = alphabets.iter().filter(|&&alphabet| alphabet != FIXED);
+        #[expect(clippy::disallowed_methods, reason = "it only chooses between lossless encodings")]
         let bits: f32 = varying.map(|&alphabet| (base(alphabet) as f32).log2()).sum();
         (bits <= BITS_MAX * first.len() as f32).then_some(Pattern(alphabets))
     }

@@ -67,7 +67,7 @@ impl Statistics {
             max: limit(stated.max_bytes_opt()),
             is_exact: stated.min_is_exact() && stated.max_is_exact(),
             rows: group.num_rows().try_into().ok(),
-            nulls: stated.null_count_opt(),
+            nulls: stated.null_count_opt().filter(|&it| it > 0 || counts_every_null(writer)),
             nans: stated.nan_count_opt(),
         };
         Some(statistics.bounds())
@@ -78,14 +78,26 @@ impl Statistics {
 fn misstates(writer: &str, plan: &LeafPlan) -> bool {
     // Before release 11, Arrow's C++ library takes the bounds of a dictionary array from its first chunk.
     // Earlier ones also count none of its nulls, and compare decimals by their signed bytes.
-    let arrow_release = writer.strip_prefix("parquet-cpp-arrow version ");
-    let arrow_release = arrow_release.and_then(|it| it.split('.').next()?.parse::<u32>().ok());
-    let is_old_arrow =
-        writer.starts_with("parquet-cpp version") || arrow_release.is_some_and(|it| it < 11);
+    let is_old_arrow = writer.starts_with("parquet-cpp version")
+        || release(writer, "parquet-cpp-arrow").is_some_and(|it| it < [11, 0]);
     // fastparquet takes a categorical's first and last category for its least and greatest value, and
     // can count nulls that it has not stored.
     writer.starts_with("fastparquet")
         || is_old_arrow && matches!(plan.stored.physical, Physical::Bytes | Physical::Fixed(_))
+}
+
+/// Whether a count of no nulls can be believed. A writer that forgets to count states zero, and nothing in the footer
+/// contradicts that, so only known writers are believed. Releases of parquet-mr before 1.10 can count too few.
+fn counts_every_null(writer: &str) -> bool {
+    let since = [("parquet-mr", [1, 10]), ("parquet-cpp-arrow", [6, 0])];
+    since.iter().any(|&(name, first)| release(writer, name).is_some_and(|it| it >= first))
+        || ["lazyjoin", "parquet-rs", "DuckDB", "Polars"].iter().any(|it| writer.starts_with(it))
+}
+
+/// The first two numbers in `NAME version 1.8.1 (build …)`.
+fn release(writer: &str, name: &str) -> Option<[u32; 2]> {
+    let mut numbers = writer.strip_prefix(name)?.strip_prefix(" version ")?.split('.');
+    Some([numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?])
 }
 
 /// Converts a minimum or maximum from its `PLAIN` bytes to an array of one value, in the same way

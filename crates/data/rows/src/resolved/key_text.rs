@@ -94,6 +94,10 @@ impl Nesting {
         }
     }
 
+    pub fn is_quoted(&self) -> bool {
+        self.quote.is_some()
+    }
+
     pub fn is_outside(&self) -> bool {
         self.depth == 0 && self.quote.is_none()
     }

@@ -36,6 +36,7 @@ pub use file_filter::{FileFilter, FilterColumn};
 use joined::JoinedRow;
 pub use key_text::split_keys;
 pub(crate) use matching::{Limit, Matching};
+pub use select::split_items;
 pub use stage::{CLASS_COLUMN, with_class_column};
 pub(crate) use stage::{Digests, ResolvedStage, index_columns};
 pub(crate) use steps::{Selected, check_weight, unusable};

@@ -1,7 +1,7 @@
 //! Reads the items of `--select`, each of which is `COLUMN`, `COLUMN AS NAME` or `EXPRESSION AS NAME`.
 //!
-//! A column's name wins over any reading of its text as SQL. Only the tables can tell the two apart, so
-//! the list arrives cut at every comma, and the pieces of an expression are put together again here.
+//! A column's name wins over any reading of its text as SQL, and only the tables can tell the two apart.
+//! Where an item ends never depends on them: the client has cut the list, and no two items are put together.
 
 use lazyjoin_predicate::{Names, PredicateError, Syntax, Unresolved, excerpt};
 
@@ -17,30 +17,44 @@ pub struct Item {
     pub expression: Option<String>,
 }
 
-pub fn items(names: &Names, pieces: &[String]) -> Result<Vec<Item>, AnalysisError> {
-    let (mut items, mut position) = (Vec::new(), 0);
-    while let Some(piece) = pieces.get(position) {
-        let neighbours = Neighbours::in_list(position, pieces.len());
-        let (item, count) =
-            match column(names, spaces::as_meant(piece, neighbours, |it| names.has(it))?) {
-                Err(missing @ AnalysisError::NotInResult { .. }) => {
-                    let (rest, mut nesting) = (&pieces[position..], Nesting::default());
-                    let is_last = |piece: &String| {
-                        piece.bytes().for_each(|byte| nesting.pass(byte));
-                        nesting.is_outside()
-                    };
-                    let count = rest.iter().position(is_last).unwrap_or(0) + 1;
-                    match rest[..count].join(",").trim() {
-                        name if count > 1 && names.has(name) => (column(names, name)?, count),
-                        item => (computed(names, item, missing)?, count),
-                    }
-                }
-                item => (item?, 1),
+/// Cuts a list at its commas outside brackets and quotes. One that is never closed hides no comma.
+pub fn split_items(list: &str) -> Vec<String> {
+    let (mut items, mut rest) = (Vec::new(), list);
+    loop {
+        let (mut nesting, mut previous) = (Nesting::default(), b' ');
+        let outer_comma = rest.bytes().position(|byte| {
+            // The marks in `driver's id`, `5" wide` and `1) age` open and close nothing.
+            let is_part_of_name = match byte {
+                b'\'' | b'"' => previous.is_ascii_alphanumeric() || !previous.is_ascii(),
+                _ => byte == b')' && nesting.is_outside(),
             };
-        items.push(item);
-        position += count;
+            if !is_part_of_name || nesting.is_quoted() {
+                nesting.pass(byte);
+            }
+            previous = byte;
+            byte == b',' && nesting.is_outside()
+        });
+        match outer_comma.or_else(|| rest.find(',').filter(|_| !nesting.is_outside())) {
+            Some(end) => {
+                items.push(rest[..end].to_owned());
+                rest = &rest[end + 1..];
+            }
+            None => return items.into_iter().chain([rest.to_owned()]).collect(),
+        }
     }
-    Ok(items)
+}
+
+pub fn items(names: &Names, texts: &[String]) -> Result<Vec<Item>, AnalysisError> {
+    let item = |(position, text): (usize, &String)| {
+        let neighbours = Neighbours::in_list(position, texts.len());
+        match column(names, spaces::as_meant(text, neighbours, |it| names.has(it))?) {
+            Err(missing @ AnalysisError::NotInResult { .. }) => {
+                computed(names, text.trim(), missing)
+            }
+            item => item,
+        }
+    };
+    texts.iter().enumerate().map(item).collect()
 }
 
 /// If some column's own name has an `AS` in it, that reading wins.
@@ -108,4 +122,24 @@ fn split_alias(item: &str) -> Option<(&str, &str)> {
 fn unquoted(name: &str) -> String {
     let inner = name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
     inner.map_or_else(|| name.to_owned(), |it| it.replace("\"\"", "\""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn commas_separate_items_only_outside_brackets_and_quotes() {
+        for expected in [
+            "a| b||c",
+            "greatest(a, b) AS c|d",
+            r#"a + 'it''s,)' AS b|"x,""y" AS "z,"|x'61' AS c"#,
+            "driver's id|owner's id|café's|5\" wide|6\" long",
+            "w (kg, net)|w (driver's)|h (owner's)",
+            "a(|b|'c|d",
+            "1) a|least(b, c) AS d|2) e",
+        ] {
+            assert_eq!(split_items(&expected.replace('|', ",")).join("|"), expected);
+        }
+    }
 }

@@ -22,6 +22,23 @@ const FAILED: &str = "None";
 /// The errors that docs/reference/expressions.md names, for which DuckDB has a value.
 const REFUSALS: [&str; 3] =
     ["a FLOAT cannot be cast to text", "range for an interval", "its type, DECIMAL(38, 0)"];
+/// DuckDB takes these from its machine's C library, so its last bits are no standard.
+const INEXACT: [&str; 12] = [
+    "exp(",
+    "ln(",
+    "log(",
+    "log2(",
+    "pow(",
+    "$N * $N ^",
+    "sin(",
+    "cos(",
+    "tan(",
+    "asin(",
+    "acos(",
+    "atan",
+];
+/// Each library may be off by one double, and `log(a, b)` divides two such values.
+const INEXACT_STEPS_MAX: u64 = 4;
 
 #[test]
 fn every_operator_and_function_has_the_type_and_the_values_that_it_has_in_duckdb() {
@@ -65,7 +82,7 @@ fn check_seed(seed: u64) {
     let (mut faults, mut untried) = (Vec::new(), forms.clone());
     for ((form, text), theirs) in cases.iter().zip(&answers[1..]).filter(|it| !it.1.is_empty()) {
         untried.retain(|it| it != form);
-        let fault = table.compare(text, theirs).err().map(|why| format!("{text}: {why}"));
+        let fault = table.compare(form, text, theirs).err().map(|why| format!("{text}: {why}"));
         faults.extend(fault.filter(|why| !REFUSALS.iter().any(|it| why.contains(it))));
     }
     assert!(faults.is_empty(), "seed {seed}:\n{}", faults.join("\n"));
@@ -81,7 +98,9 @@ fn expand(form: &str, nests: bool, rng: &mut StdRng) -> String {
             let start = format!("${}{sign} ", piece.get(..1)?);
             let lines = GRAMMAR.lines().filter_map(|it| it.strip_prefix(&start));
             let choice = lines.flat_map(|it| it.split(';')).choose(rng)?;
-            Some(expand(choice, false, rng))
+            let text = expand(choice, false, rng);
+            // Rounding hides the last bits, which the form around it could magnify.
+            Some(if is_inexact(choice) { format!("({text})::FLOAT::DOUBLE") } else { text })
         };
         let nested = if nests { pick("=").map(|it| format!("({it})")) } else { None };
         text += &match nested.or_else(|| pick(":")) {
@@ -135,7 +154,7 @@ impl Table {
 
     /// `theirs` has the type and the value of each row. Where DuckDB fails, any outcome will do, unless a
     /// single operation overflows. That must fail, or be null if an operand is.
-    fn compare(&self, text: &str, theirs: &[Vec<String>]) -> anyhow::Result<()> {
+    fn compare(&self, form: &str, text: &str, theirs: &[Vec<String>]) -> anyhow::Result<()> {
         let kind = theirs[0][0].replace("\"NULL\"", "INTEGER");
         let has_values = theirs.iter().any(|it| ![FAILED, NULL].contains(&&*it[1]));
         let value = match Expression::bind(text, &self.0) {
@@ -186,7 +205,10 @@ impl Table {
             }
             alone.push((row, ours?));
             let ours = plain(self.evaluate(&as_text, &[row])?.as_string::<i32>().value(0));
-            ensure!(ours == plain(theirs), "of {operands:?} it is {ours:?}, and not {theirs:?}");
+            ensure!(
+                ours == plain(theirs) || is_inexact(form) && are_near(&ours, theirs),
+                "of {operands:?} it is {ours:?}, and not {theirs:?}"
+            );
         }
         let together = self.evaluate(&value, &Vec::from_iter(alone.iter().map(|it| it.0)))?;
         ensure!(
@@ -205,6 +227,18 @@ impl Table {
         })?;
         Ok(concat(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)))?)
     }
+}
+
+fn is_inexact(form: &str) -> bool {
+    INEXACT.iter().any(|it| form.starts_with(it))
+}
+
+/// Zeros, infinities and NaN are near nothing else.
+fn are_near(ours: &str, theirs: &str) -> bool {
+    let bits = |text: &str| {
+        text.parse().ok().filter(|it: &f64| it.is_finite() && *it != 0.0).map(f64::to_bits)
+    };
+    bits(ours).zip(bits(theirs)).is_some_and(|(a, b)| a.abs_diff(b) <= INEXACT_STEPS_MAX)
 }
 
 fn is_one_operation(text: &str) -> bool {

@@ -77,7 +77,7 @@ impl Column {
     }
 
     /// `tightBounds` does not matter. Deleted rows only make bounds wider, and a count of nulls is used only
-    /// if it is zero or all of the stored rows.
+    /// if it is all of the stored rows.
     fn in_stats(&self, stats: &Value) -> Bounds {
         let stated = |kind: &str| self.path.iter().fold(&stats[kind], |within, name| &within[name]);
         let statistics = Statistics {
@@ -86,7 +86,8 @@ impl Column {
             is_exact: false,
             rows: stats["numRecords"].as_u64(),
             // Writers disagree on whether a member of a null struct counts as a null.
-            nulls: stated("nullCount").as_u64().filter(|_| self.path.len() == 1),
+            // A zero may have been copied from a footer whose writer counts too few, as a conversion does.
+            nulls: stated("nullCount").as_u64().filter(|&it| it > 0 && self.path.len() == 1),
             nans: None,
         };
         statistics.bounds()

@@ -46,13 +46,16 @@ impl Column {
     ) -> Range {
         let (id, file) = (&self.id, entry.data_file());
         let bound = |stated: Option<&Datum>| values::array(stated?.literal(), &self.kind);
+        // An imported file's counts were copied from its footer, whose writer may count too few.
+        let is_counted = || !metadata.has_imports() || metadata.is_written_by_its_commit(entry);
+        let nulls = file.null_value_counts().get(id).copied().filter(|&it| it > 0 || is_counted());
         let statistics = Statistics {
             min: bound(file.lower_bounds().get(id)),
             max: bound(file.upper_bounds().get(id)),
             is_exact: false,
             rows: Some(file.record_count()),
             // Writers disagree on whether a member of a null struct counts as a null.
-            nulls: file.null_value_counts().get(id).copied().filter(|_| !self.is_nested),
+            nulls: nulls.filter(|_| !self.is_nested),
             nans: file.nan_value_counts().get(id).copied(),
         };
         let stated = Range::proven_by(statistics, &self.kind);

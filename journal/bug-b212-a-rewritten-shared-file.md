@@ -1,0 +1,19 @@
+# B212: a shared file that was rewritten at its size and time was read as the attached one
+
+A model that triaged the known issues attached a plain table in a shared folder, wrote one file again with other values, and put its time back, as `cp -p`, `rsync -t` and `tar` do. The next join had the new rows, with exit code 0.
+During a join, two scans of that file could see different rows. The manual admitted it.
+
+[Stamps](stamps.md) already held the time of change for Delta and Iceberg files, but reads did not check it, so that a `chown` would fail no table. That put convenience above a right answer, and is reversed here.
+A plain folder's listing now keeps the time of change too, from the `stat` that it already makes. Every read compares it before and after (`check_version` in `storage/bucket.rs`).
+
+| Other way | Why not |
+|---|---|
+| Checksum each file when it is attached, as for `--input` | It would survive a `chmod`. But an attach would read the whole table from the file server, and a join by URL would read it twice. |
+| Checksum only the footer | A value can change and leave every statistic as it was. |
+| Compare the inode | A rewrite in place keeps it, and it can differ between machines. |
+| Give plain files ordinary stamps | A table's digest has a stamped file's URL in place of its ETag. Stored digests would stop matching, and a repeated attach would miss a changed file. Hence the second separator in `Object`. |
+
+**Cost.** No request is added. A `chmod`, a `chown` or a new hard link now fails the joins that read the file, until the table is attached again. Nothing short of the old bytes can tell those from a rewrite.
+A plain table that an earlier release attached has no time of change, and is checked as before until it is attached again. HDFS shows none, which is now an assumption of the guarantees.
+
+`a_join_refuses_an_attached_file_that_was_rewritten_at_its_size_and_time` fails on c19fc0fc, which exits with 0.
