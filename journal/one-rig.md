@@ -168,7 +168,7 @@ One scratch build had all six, and an environment variable chose among them. Eac
 ## The short runs
 
 `audit.rs` has eleven runs, of up to four rounds or of eight races. They begin with every kind of fault that the chaos run's eleven short tests fired, and add a loss of power and sleeping holders. A slow link comes only as one of a round's further faults.
-With a debug build and a load of 170 to 280 on 32 cores, each took 140 to 175 s and about as many seconds of CPU.
+With a debug build and a load of 80 to 280 on 32 cores, each took 125 to 235 s. Those that were measured took about 150 s of CPU.
 
 ## What it found
 
@@ -183,6 +183,8 @@ These new checks were wrong at first.
 | `tables` shows the engine's own table for an input in S3, which was taken for one that nobody made. | Only plain names are judged. |
 | `job` failed on full disks, since the outcome could not be confirmed. The chaos run killed such questions after 10 s, and so never judged them. | A question that says so is excused by a lasting lack of workers. |
 | An errand that destroys every copy of a file expects its read to fail, and records no fault. | `enough` leaves out the requests whose answer an errand knows. |
+| After an earlier recovery, folders with only a manifest stayed, since a recovery deletes nothing. The chaos run recovered only once, at its end. | The folders are judged only in a run with no earlier recovery. Stored rows and the 16 KiB are judged in all. |
+| A coordinator that took its seat in the last round had no backup, and the run ended with no verdict. | It gets one. |
 | An error named the file `depots1-13_0`, which has no suffix. | `blame` takes any file of an attached folder. |
 
 A failure that is not final [now exits with 3](true-outcomes.md). So a round that expects exit code 1 takes 3 too, but only if the error says that witnesses are lacking and the faults can explain that.

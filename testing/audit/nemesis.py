@@ -55,6 +55,7 @@ class Nemesis:
         self.rng, self.operator, self.leader = random.Random(self.settings["seed"]), Client("operator", workload), None
         self.longer_patience = ["--stall-timeout", f"{self.settings['patience'] * 3 // 2}s"]
         self.results = []  # Tables of the present round's own, which are read and dropped once the cluster is whole again.
+        self.has_recovered = False
         self.lost_disks = []  # The workers that have lost their disks together with the coordinators.
         self.flipped = set()  # The paths and inodes of stored files in which this round has flipped bits.
 
@@ -691,10 +692,13 @@ class Nemesis:
 
         versions = lambda: {name: table["version"] for name, table in self.listed().items()}
         self.operator.ask(["drop", REFRESHED], table=REFRESHED)  # It has files beside those of its version.
+        for name in [name for name in self.coordinators if not Path(name, "backup").exists()]:
+            self.cluster.back_up(name, "backup")
         self.operator.write("load", "depots0")  # Only a commit makes the backups old.
         before, disk = versions(), self.rng.choice([None, "backup"])
-        wait_until(lambda: not garbage(), 120)
-        self.claim("P36", "the stored versions that are no table's", garbage(), [])
+        if not self.has_recovered:  # A recovery deletes nothing, and lists only the folders that have rows.
+            wait_until(lambda: not garbage(), 120)
+            self.claim("P36", "the stored versions that are no table's", garbage(), [])
         self.stop_the_spare()
         with self.fault("old coordinators", self.coordinators, self.coordinators, lost=True):
             self.cluster.stop(self.coordinators)
@@ -731,6 +735,7 @@ class Nemesis:
                 self.claim(expected[0], f"whether `recover` exited with one of {expected[1]}: {code}, {reply.get('error')}", code in expected[1], True)
             return code, reply
 
+        self.has_recovered = True
         report, mishap = ask("--dry-run", expected=("P99", [0]))[1], None if is_at_rest else self.rng.choice([None, "absent worker", "struck"])
         if mishap == "absent worker":
             with self.killed(self.some(self.workers, 1)):
