@@ -86,6 +86,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Counting matched and unmatched rows](match-counts.md)
 - [Expressions as keys, and struct fields](computed-keys.md)
 - [Reading a table from Python](readers.md)
+- [Serving tables as Delta over S3](serving-tables.md)
 - [Seeing a join: the history, the forecast and the page](seeing.md)
 - [A join's times, from submission to commit](true-times.md)
 - [Draining and retiring workers](departures.md)

@@ -2,8 +2,8 @@
 //!
 //! `trials/cluster.py` connects to a Unix socket and exchanges lines of JSON. Its first line is a
 //! [`Request`], which is answered with the cluster's client environment once all workers are up.
-//! Each later line is answered with the workers' resource usage. The cluster is stopped when the
-//! connection closes.
+//! Each later line is a [`Step`], and is answered with the workers' resource usage. The cluster is
+//! stopped when the connection closes.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::error::Doing;
-use crate::{Cluster, ClusterSpec, Result, Usage};
+use crate::{Cluster, ClusterSpec, Node, Result, Usage};
 
 #[derive(Deserialize)]
 struct Request {
@@ -25,6 +25,15 @@ struct Request {
     memory_bytes: u64,
     worker_args: Vec<String>,
     env: Vec<(String, String)>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Step {
+    Usage,
+    /// These two name a worker by its number.
+    Kill(usize),
+    Start(usize),
 }
 
 /// Starts a cluster for each connection to `socket`, for as long as this process lives.
@@ -55,7 +64,15 @@ fn serve(mut trial: &UnixStream) -> Result<()> {
         ..ClusterSpec::new(binary, workers)
     })?;
     writeln!(trial, "{}", json!(cluster.client_env())).doing("answer a trial")?;
-    for _ in lines {
+    for line in lines {
+        match serde_json::from_str(&line).expect("cluster.py sends a valid step") {
+            Step::Usage => {}
+            Step::Kill(worker) => cluster.kill(Node::Worker(worker)),
+            Step::Start(worker) => {
+                cluster.start_node(Node::Worker(worker))?;
+                cluster.wait_until_up()?;
+            }
+        }
         cluster.ensure_none_ended()?;
         let usages = cluster.workers().map(|worker| cluster.usage(worker));
         let usage = usages.fold(Usage::default(), Usage::and);

@@ -23,7 +23,7 @@ const DRIVER: &str = include_str!("../spark/driver.py");
 /// The newest Spark that Comet supports.
 const VERSION: &str = "4.1.4";
 const COMET_JARS: [&str; 1] = ["org.apache.datafusion:comet-spark-spark4.1_2.13:1.2.0"];
-const S3_JARS: [&str; 4] = [
+pub(crate) const S3_JARS: [&str; 4] = [
     "org.apache.hadoop:hadoop-aws:3.4.2",
     "org.apache.spark:spark-hadoop-cloud_2.13:4.1.4",
     "software.amazon.awssdk:bundle:2.29.52",

@@ -11,6 +11,8 @@ use crate::{Result, Workdir, checker, python, s3};
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/trials");
 const REQUIREMENTS: &str = include_str!("../trials/requirements.txt");
 const ICEBERG_REQUIREMENTS: &str = include_str!("../trials/lake/requirements.txt");
+/// DuckDB's extensions are on PyPI only for an earlier release than the other trials use.
+const READERS_REQUIREMENTS: &str = include_str!("../trials/served/requirements.txt");
 const SPARK_VERSION: &str = "4.1.4";
 const ICEBERG_JARS: [&str; 2] = [
     "org.apache.iceberg:iceberg-spark-runtime-4.1_2.13:1.12.0",
@@ -29,13 +31,18 @@ pub(crate) const DELTA_JARS: [&str; 5] = [
 pub fn run_trial(name: &str, binary: &Path, arguments: &[impl AsRef<str>]) -> Result<bool> {
     // Spark takes every core that it can get, which would starve the tests that run beside a trial.
     let mut python = Command::new("nice");
-    python.arg(python::install("trials", REQUIREMENTS)?);
+    python.arg(match name {
+        "readers" => python::install_apart("readers", READERS_REQUIREMENTS)?,
+        _ => python::install("trials", REQUIREMENTS)?,
+    });
     python.arg(format!("{FOLDER}/{name}.py")).arg("--binary").arg(binary);
     if ["iceberg", "delta", "refresh"].contains(&name) {
         python::install("iceberg", ICEBERG_REQUIREMENTS)?;
         python::install("delta", DELTA_REQUIREMENTS)?;
     }
+    let readers_jars = [&DELTA_JARS[..], &crate::spark::S3_JARS].concat();
     let jars = match name {
+        "readers" => Some(&readers_jars[..]),
         "iceberg" => Some(&ICEBERG_JARS[..]),
         "delta" => Some(&DELTA_JARS[..]),
         _ => None,

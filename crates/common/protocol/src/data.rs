@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lazyjoin_model::{
-    BlockLevel, FileStats, JobId, Location, RowChecksum, SegmentId, Side, Sides, Span,
+    Address, BlockLevel, FileStats, JobId, Location, RowChecksum, SegmentId, Side, Sides, Span,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,16 @@ pub enum DataRequest {
     /// Only for the nodes' keys. Answered by a split's keys for its job's sieve, as bytes, and an end.
     /// Empty pieces come meanwhile. A worker that is not asked as a holder asks the holders.
     SieveKeys { job: JobId, split: u32, is_holder: bool },
+    /// Only for the nodes' keys. Answered by one optional [`S3Endpoint`], and no end.
+    S3Endpoint,
+}
+
+/// Where a worker serves the tables over S3.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct S3Endpoint {
+    pub address: Address,
+    /// Tells apart the authorities from which credentials and certificates are derived.
+    pub authority: u64,
 }
 
 /// Flow control for a read: lets the sender send this many more bytes.

@@ -4,7 +4,7 @@
 //! The messages between coordinators are private to `lazyjoin-quorum`, which has the same test.
 
 use lazyjoin_protocol::client::{Request, Response};
-use lazyjoin_protocol::data::{DataRequest, Piece};
+use lazyjoin_protocol::data::{DataRequest, Piece, S3Endpoint};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, RetainedWork};
 use lazyjoin_shapes::digest;
 use lazyjoin_wire::PROTOCOL_VERSION;
@@ -21,6 +21,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("Event", digest::<Event>(), 2419880409),
         ("DataRequest", digest::<DataRequest>(), 2643872557),
         ("Piece", digest::<Piece>(), 1207827728),
+        ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
         ("Batch", digest::<lazyjoin_catalog::Batch>(), 29694710),
         ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 24912805),

@@ -92,10 +92,7 @@ pub fn issue_key(
     lifetime: Duration,
     to: &Path,
 ) -> Result<KeyInfo, KeysError> {
-    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
-    if !(1..=NAME_CHARS_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
-        return Err(KeysError::BadName { chars_max: NAME_CHARS_MAX });
-    }
+    check_key_name(name)?;
     let credentials = Authority::read(from)?.issue(role, name, lifetime);
     // Loading the new credentials as their holder will shows that they work, and describes them.
     let key = Tls::new(&credentials, role, Default::default()).map_err(|it| it.of(from, role))?.key;
@@ -104,6 +101,14 @@ pub fn issue_key(
     let revoked = revocations::read(from)?;
     write_new(to, files)?;
     revocations::add(to, &revoked).map(|()| key)
+}
+
+pub fn check_key_name(name: &str) -> Result<(), KeysError> {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
+    if !(1..=NAME_CHARS_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
+        return Err(KeysError::BadName { chars_max: NAME_CHARS_MAX });
+    }
+    Ok(())
 }
 
 /// The keys whose certificates lie in a folder, whether or not their secret halves do.

@@ -37,7 +37,7 @@ pub use connection::Connection;
 pub use decoding::decode_within;
 pub use dial::CONNECT_TIMEOUT;
 pub use error::{KeysError, WireError};
-pub use keys::{derive_keys, issue_key, keygen, keys_in, record_issued};
+pub use keys::{check_key_name, derive_keys, issue_key, keygen, keys_in, record_issued};
 pub use lazyjoin_model::Role;
 pub use listener::Listener;
 pub use meter::Meter;

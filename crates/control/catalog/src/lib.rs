@@ -203,7 +203,7 @@ impl Catalog {
         self.discard_stages(job);
     }
 
-    /// Gives tombstones to the versions that were replaced or dropped, once no join reads them, and
+    /// Gives tombstones to the versions that were replaced or dropped, once nothing reads them, and
     /// forgets the old jobs that have no table left.
     fn tombstone_unused(&mut self) {
         self.tables.tombstone_unnamed(|version| self.jobs.is_reading(version));

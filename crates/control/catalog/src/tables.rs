@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
@@ -23,7 +24,7 @@ const DOUBTFUL_MAX: usize = 256;
 /// Table names, and the versions that they refer to. A version is known by the job that made it.
 ///
 /// ```text
-/// named --dropped or replaced--> unnamed --no join reads it--> tombstone
+/// named --dropped or replaced--> unnamed --no join reads it, and no lease holds it--> tombstone
 /// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Tables {
@@ -39,6 +40,9 @@ pub struct Tables {
     /// Lists of some versions' files, each of which lasts as long as a job pins it.
     #[serde(default)]
     views: BTreeMap<JobId, Table>,
+    /// The versions that outlast their replacement, and how long each may then go unread.
+    #[serde(default)]
+    leases: BTreeMap<JobId, Duration>,
 }
 
 /// The immutable result of one job. Only the holders of its files change.
@@ -192,6 +196,20 @@ impl Tables {
         self.versions.values()
     }
 
+    pub fn leases(&self) -> &BTreeMap<JobId, Duration> {
+        &self.leases
+    }
+
+    pub(crate) fn lease(&mut self, version: JobId, length: Duration) {
+        if self.versions.contains_key(&version) {
+            self.leases.insert(version, length);
+        }
+    }
+
+    pub(crate) fn end_leases(&mut self, is_ended: impl Fn(&Version) -> bool) {
+        self.leases.retain(|job, _| self.versions.get(job).is_some_and(|it| !is_ended(it)));
+    }
+
     /// The jobs whose stored data may be deleted, oldest first.
     pub fn tombstones(&self) -> impl DoubleEndedIterator<Item = JobId> {
         self.tombstones.iter().copied()
@@ -287,6 +305,7 @@ impl Tables {
     pub(crate) fn withdraw(&mut self, version: JobId, is_read: bool) {
         self.names.retain(|_, job| *job != version);
         self.note_manifest_stored(version);
+        self.leases.remove(&version);
         if !is_read {
             self.versions.remove(&version);
         }
@@ -310,6 +329,7 @@ impl Tables {
         let mut named: Vec<_> = self.names.values().copied().collect();
         named.sort_unstable();
         unused.retain(|&job| named.binary_search(&job).is_err() && !is_read(job));
+        unused.retain(|job| !self.leases.contains_key(job));
         for job in unused {
             self.versions.remove(&job);
             self.add_tombstone(job);

@@ -42,6 +42,7 @@ pub(crate) fn check(request: &Request) -> Result<(), Failure> {
         }
         Request::Loaded { name, files, .. } => check_name(name).and_then(|()| check_upload(files)),
         Request::Listed { name, listed } => check_name(name).and_then(|()| check_listed(listed)),
+        Request::Lease(request) => check_name(&request.table),
         Request::Table(name)
         | Request::Drop { table: name, .. }
         | Request::Job { name, .. }

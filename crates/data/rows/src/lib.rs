@@ -94,7 +94,7 @@ pub use layout::{
     scratch_in_memory,
 };
 pub use merge::{Merge, MergeError, MergedCells, ReadAt, RunSource, StoredRun};
-pub use output::is_result_file;
+pub use output::{is_result_file, statistics_of_result};
 pub use oversized::{
     COLUMN_BYTES, OversizedTurn, columns_bytes_max, in_turn_if_oversized, indivisible_bytes_max,
     list_bytes_max, make_room_for_metadata, metadata_bytes_max, on_oversized_turn,
@@ -113,8 +113,8 @@ pub use scan::{
     prefetch, rewrite_file, sample, scan, size_estimate,
 };
 pub use schema::{
-    DeclaredColumn, DeltaColumns, DeltaSchema, LayoutError, SchemaError, StoredAs, columns,
-    declare, evolved_column, logical_type, merge_schema_into, plain_variant, scalar_text,
+    DeclaredColumn, DeltaColumns, DeltaSchema, InPlace, LayoutError, SchemaError, StoredAs,
+    columns, declare, evolved_column, logical_type, merge_schema_into, plain_variant, scalar_text,
     self_describing_nodes, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};

@@ -32,7 +32,9 @@ mod upload;
 pub use self::iceberg::{find_local_iceberg, list_iceberg};
 pub use bucket::{Bucket, Buckets};
 pub use deletion_vector::decode_deletion_vector;
-pub use delta::{find_local_delta, list_delta};
+pub use delta::{
+    ServedFile, ServedLog, ServedLogWriter, find_local_delta, list_delta, vector_file,
+};
 pub use file_list::parse_file_list;
 pub use found::Found;
 pub use output::{

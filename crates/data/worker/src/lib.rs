@@ -29,6 +29,7 @@ mod disk;
 mod dispatch;
 mod filtering;
 mod folder_pool;
+mod guest;
 mod held;
 mod input;
 mod inspection;
@@ -62,6 +63,7 @@ mod worker;
 
 pub use compute::{ISOLATED_COMMAND, read_isolated};
 pub use config::{Config, WorkerError};
+pub use guest::Guest;
 pub use lazyjoin_budget::{Budget, MEMORY_BYTES_MIN};
 pub use members::FILE_NAME as MEMBERS_FILE_NAME;
 pub use metrics::{Metrics, MetricsSnapshot};

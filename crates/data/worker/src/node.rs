@@ -1,11 +1,13 @@
 //! What all of a worker's tasks and threads share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use lazyjoin_budget::Budget;
 use lazyjoin_model::{JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::data::S3Endpoint;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -56,6 +58,9 @@ pub struct Node {
     pub members: Members,
     pub blankness: Blankness,
     pub authorizer: Authorizer,
+    /// Whether any join is running or queued, as the leader last said.
+    pub cluster_has_joins: AtomicBool,
+    pub s3_endpoint: OnceLock<S3Endpoint>,
     pub sums: SumsCache,
     pub class_sets: ClassSets,
     pub sieves: Sieves,
@@ -119,6 +124,8 @@ impl Node {
             notice: Default::default(),
             store: Arc::new(Store::new(disk.clone(), notices.clone())),
             authorizer: Authorizer::default(),
+            cluster_has_joins: false.into(),
+            s3_endpoint: OnceLock::new(),
             witness: Witness::load(disk.clone())?,
             members: Members::new(disk.clone()),
             blankness: Blankness::default(),

@@ -156,6 +156,10 @@ impl DataConnection {
                 self.connection.queue(&inspected)?;
                 return self.flush().await;
             }
+            DataRequest::S3Endpoint => {
+                self.connection.queue(&self.node.s3_endpoint.get())?;
+                return self.flush().await;
+            }
         };
         match served {
             Ok(()) => self.end(Ok(())).await,
@@ -167,10 +171,10 @@ impl DataConnection {
     async fn authorize(&mut self, request: &DataRequest) -> Result<(), Fault> {
         let access = match (self.connection.role(), request) {
             // A recovery looks at the workers while there is no leader.
-            (Role::Node, DataRequest::Inspect(_)) => return Ok(()),
+            (Role::Node, DataRequest::Inspect(_) | DataRequest::S3Endpoint) => return Ok(()),
             (Role::Node, _) => return self.node.authorizer.await_lease().await,
             (_, DataRequest::Pull(_) | DataRequest::ReadRange { .. } | DataRequest::Inspect(_))
-            | (_, DataRequest::SieveKeys { .. })
+            | (_, DataRequest::SieveKeys { .. } | DataRequest::S3Endpoint)
             | (Role::Reader, DataRequest::Write { .. }) => return Err(Fault::Forbidden),
             (Role::Client, DataRequest::Write { segment, .. }) => Access::Upload(segment.job),
             (

@@ -128,6 +128,12 @@ impl Worker {
         self.node.metrics.clone()
     }
 
+    /// Lets a gateway run beside this worker. The worker names `endpoint` to whoever asks.
+    pub fn admit_gateway(&self, endpoint: lazyjoin_protocol::data::S3Endpoint) -> crate::Guest {
+        self.node.s3_endpoint.get_or_init(|| endpoint);
+        crate::Guest(self.node.clone())
+    }
+
     /// Cancel this token to drain the worker: it takes no new work, and stops when no join needs
     /// it.
     pub fn drain_token(&self) -> CancellationToken {

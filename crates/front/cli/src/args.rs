@@ -274,6 +274,9 @@ pub struct LocalArgs {
     /// A folder in which jobs may read and write file:// tables. It can be repeated
     #[arg(long, value_name = "DIR")]
     pub shared: Vec<PathBuf>,
+    /// Have the workers serve each committed table as the Delta table s3://lazyjoin/TABLE
+    #[arg(long)]
+    pub s3: bool,
     #[command(flatten)]
     pub resources: Resources,
 }
@@ -335,6 +338,8 @@ pub struct WorkerArgs {
     pub drain_time: Duration,
     #[command(flatten)]
     pub scrub: ScrubArgs,
+    #[command(flatten)]
+    pub gateway: crate::s3::GatewayArgs,
 }
 
 /// What one worker may use.

@@ -25,6 +25,9 @@ pub enum KeysCommand {
         after_help = "Example:\n  lazyjoin keys issue ada ada-keys/ --role reader --valid-for 90d"
     )]
     Issue(IssueArgs),
+    /// Make credentials with which other programs read tables over S3, and show how to use them
+    #[command(after_help = "Example:\n  lazyjoin keys s3 routing")]
+    S3(crate::s3::CredentialsArgs),
     /// List the keys that the cluster knows, and when they expire
     #[command(after_help = "Example:\n  lazyjoin keys list")]
     List,
@@ -66,6 +69,9 @@ pub fn run(command: KeysCommand, cluster: &Cluster) -> CliResult {
     let folder = cluster.key_folder()?;
     match command {
         KeysCommand::Issue(args) => issue(&args, folder, cluster),
+        KeysCommand::S3(args) => {
+            cluster.run_as_operator(async |client| crate::s3::issue(&args, folder, client).await)
+        }
         KeysCommand::List => cluster.run_as_operator(async |client| list(client, folder).await),
         KeysCommand::Check => cluster.run_as_operator(check),
         KeysCommand::Revoke { key, force } => {
@@ -224,19 +230,19 @@ fn state(record: &KeyRecord) -> &'static str {
     }
 }
 
-fn expiry(key: &KeyInfo) -> String {
+pub fn expiry(key: &KeyInfo) -> String {
     let time =
         DateTime::<Utc>::from(SystemTime::UNIX_EPOCH + Duration::from_millis(key.expires_at.0));
     time.to_rfc3339_opts(SecondsFormat::Secs, true)
 }
 
-fn key_json(key: &KeyInfo) -> Value {
+pub fn key_json(key: &KeyInfo) -> Value {
     let KeyInfo { id, role, name, .. } = key;
     let (role, expiry) = (!key.is_unseen()).then(|| (role.name(), expiry(key))).unzip();
     json!({ "id": id.to_string(), "role": role, "name": name, "expires_at": expiry })
 }
 
-fn short_list(all: &[impl ToString]) -> String {
+pub fn short_list(all: &[impl ToString]) -> String {
     let mut named = Vec::from_iter(all.iter().take(NAMED_MAX).map(ToString::to_string));
     named.extend((all.len() > named.len()).then(|| format!("and {} more", all.len() - NAMED_MAX)));
     named.join(", ")

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_all};
 use lazyjoin_client::{Client, Error};
+use lazyjoin_gateway::Authority;
 use lazyjoin_model::{Address, WorkerState};
 use lazyjoin_wire::{Role, Security, Token};
 use lazyjoin_worker::{MEMBERS_FILE_NAME, WorkerError};
@@ -56,7 +57,13 @@ pub fn run(args: &LocalArgs, cluster: &Cluster) -> CliResult {
 
     process::run(1, async |signal| {
         loop {
-            let layout = Layout::prepare(folder.clone(), args.workers.into(), cluster.insecure)?;
+            let mut layout =
+                Layout::prepare(folder.clone(), args.workers.into(), cluster.insecure)?;
+            if args.s3 {
+                let resources = WorkerResources::of(args.resources, layout.workers.len());
+                crate::s3::check_servable(resources.memory_bytes, cluster)?;
+                layout.add_gateways()?;
+            }
             let mut nodes = Vec::new();
             let ending = signal.run_until_cancelled(serve(&layout, args, &mut nodes)).await;
             join_all(nodes.iter_mut().map(Node::stop)).await;
@@ -181,6 +188,8 @@ struct Layout {
     workers: Vec<(usize, Address)>,
     /// Where each coordinator serves the page.
     pages: Vec<Address>,
+    /// Where each worker serves S3, if they do.
+    gateways: Vec<Address>,
     /// See [`addresses`].
     _claims: Vec<UdpSocket>,
 }
@@ -200,7 +209,17 @@ impl Layout {
         if let Some(keys) = keys.as_ref().filter(|keys| !keys.exists()) {
             lazyjoin_wire::keygen(keys)?;
         }
-        Ok(Layout { folder, keys, coordinators, workers, pages, _claims })
+        Ok(Layout { folder, keys, coordinators, workers, pages, gateways: Vec::new(), _claims })
+    }
+
+    fn add_gateways(&mut self) -> CliResult<()> {
+        self.keys.as_deref().map(Authority::read_or_create).transpose()?;
+        let (file, count) = (self.folder.join("s3-addresses"), self.workers.len());
+        let found = addresses_in(&file, 0..count, count, rand::random_range(PORTS));
+        let (gateways, claims) = found.map_err(|error| unusable(&self.folder, &error))?;
+        self.gateways = gateways;
+        self._claims.extend(claims);
+        Ok(())
     }
 
     fn start(&self, args: &LocalArgs, nodes: &mut Vec<Node>) -> io::Result<()> {
@@ -216,7 +235,9 @@ impl Layout {
         flags.extend(resources.scratch_bytes.map(|bytes| format!("--scratch={bytes}").into()));
         flags.extend(args.input.iter().flat_map(|input| ["--input".into(), input.into()]));
         flags.extend(args.shared.iter().flat_map(|folder| ["--shared".into(), folder.into()]));
-        for (index, address) in &self.workers {
+        for (at, (index, address)) in self.workers.iter().enumerate() {
+            let gateway = self.gateways.get(at).map(|it| format!("--s3-listen={it}").into());
+            let flags = Vec::from_iter(flags.iter().cloned().chain(gateway));
             nodes.push(self.spawn("worker", *index, address, &flags)?);
         }
         Ok(())
@@ -281,6 +302,11 @@ impl Layout {
         let token = self.keys.as_ref().and_then(|keys| Token::load(keys).ok());
         let token = token.map_or(String::new(), |token| format!("#token={}", token.reveal()));
         console::stderr(format_args!("Watch its joins at http://{}/{token}", self.pages[0]));
+        if let Some(gateway) = self.gateways.first() {
+            console::stderr(format_args!(
+                "Its tables are served at https://{gateway}; `lazyjoin keys s3 NAME` makes credentials."
+            ));
+        }
         console::stderr(format_args!(
             "The cluster is up until Ctrl-C, with its data and logs in {}.\n\
              To use it from another shell{}:",
@@ -321,10 +347,25 @@ fn addresses(
     count: usize,
     start: u16,
 ) -> io::Result<(Vec<Address>, Vec<UdpSocket>)> {
-    let path = folder.join("addresses");
-    let recorded = if path.try_exists()? { fs::read_to_string(&path)? } else { String::new() };
+    addresses_in(&folder.join("addresses"), PAGES, count, start)
+}
+
+/// The same for the list at `path`, whose `movable` lines are on `localhost`.
+fn addresses_in(
+    path: &Path,
+    movable: std::ops::Range<usize>,
+    count: usize,
+    start: u16,
+) -> io::Result<(Vec<Address>, Vec<UdpSocket>)> {
+    let (folder, name) = path.parent().zip(path.file_name()).expect("it is in a folder");
+    let recorded = if path.try_exists()? { fs::read_to_string(path)? } else { String::new() };
     let recorded = Result::<Vec<SocketAddr>, _>::from_iter(recorded.lines().map(str::parse))
-        .map_err(|_| io::Error::other("it has a file `addresses` that lazyjoin did not write"))?;
+        .map_err(|_| {
+            io::Error::other(format!(
+                "it has a file `{}` that lazyjoin did not write",
+                name.display()
+            ))
+        })?;
     let own_host = recorded.first().map_or_else(new_host, SocketAddr::ip);
     let mut claims = Vec::from_iter(recorded.iter().filter_map(|it| UdpSocket::bind(it).ok()));
     let mut ports = (start..PORTS.end).chain(PORTS.start..start);
@@ -341,7 +382,7 @@ fn addresses(
     };
     let mut addresses = recorded.clone();
     for line in 0..count {
-        match (recorded.get(line), PAGES.contains(&line)) {
+        match (recorded.get(line), movable.contains(&line)) {
             (Some(page), true) if TcpListener::bind(page).is_err() => {
                 addresses[line] = choose(page.ip())?
             }
@@ -354,7 +395,7 @@ fn addresses(
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         addresses.iter().try_for_each(|address| writeln!(file, "{address}"))?;
         file.as_file().sync_all()?;
-        file.persist(&path)?;
+        file.persist(path)?;
     }
     Ok((addresses[..count].iter().map(|it| Address(it.to_string())).collect(), claims))
 }
@@ -370,7 +411,7 @@ fn new_host() -> IpAddr {
     }
 }
 
-fn quoted(word: &str) -> String {
+pub fn quoted(word: &str) -> String {
     match word.chars().all(|c| c.is_ascii_alphanumeric() || "/._-".contains(c)) {
         true => word.to_owned(),
         false => format!("'{}'", word.replace('\'', r"'\''")),

@@ -36,6 +36,7 @@ mod process;
 mod progress;
 mod reading;
 mod recovery;
+mod s3;
 mod saved_text;
 mod scrub;
 mod sql;
@@ -116,6 +117,7 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
         Command::Local(args) => local::run(&args, cluster),
         Command::Keygen { dir } => {
             lazyjoin_wire::keygen(&dir)?;
+            lazyjoin_gateway::Authority::read_or_create(&dir)?;
             let text =
                 format!("wrote keys to {}; point --keys or LAZYJOIN_KEYS at it", dir.display());
             Ok(Report { text, json: json!({ "keys": dir.to_string_lossy() }) })

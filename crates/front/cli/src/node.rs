@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_client::Client;
 use lazyjoin_coordinator::{Coordinator, StartError};
+use lazyjoin_gateway::Gateway;
 use lazyjoin_model::{Address, GIB, MIB, Tenure};
 use lazyjoin_web::{CoordinatorSite, Server, Site, WorkerSite};
 use lazyjoin_wire::Role;
@@ -115,15 +116,16 @@ pub fn worker_with(
     }
     check_shared(&args.shared, real_input.as_deref().or(args.input.as_deref()))?;
     let resources = WorkerResources::of(args.resources, 1);
+    let gateway = args.gateway.config(resources.memory_bytes, cluster)?;
     let config = lazyjoin_worker::Config {
         build: crate::build::this(),
         listen: node.listen.0,
         advertise: node.advertise,
-        coordinators,
+        coordinators: coordinators.clone(),
         data: node.data,
         input: args.input,
         shared: args.shared,
-        memory_bytes: resources.memory_bytes,
+        memory_bytes: resources.memory_bytes - gateway.as_ref().map_or(0, |it| it.memory_bytes),
         scratch_bytes: resources.scratch_bytes,
         threads: resources.threads,
         bandwidth_bytes_per_second: args.bandwidth,
@@ -138,6 +140,15 @@ pub fn worker_with(
     resources.run(async |signal| {
         let running = async {
             let worker = Worker::start(config, security.clone()).await?;
+            let mut _serving = None;
+            if let Some(config) = gateway {
+                let address = config.listen.clone();
+                let bound = Gateway::bind(config, &worker, coordinators, security.clone()).await;
+                let gateway = bound.map_err(|cause| {
+                    CliError::failed(format!("cannot listen on {address} for --s3-listen: {cause}"))
+                })?;
+                _serving = Some(AbortOnDropHandle::new(tokio::spawn(gateway.serve())));
+            }
             let site = WorkerSite(worker.metrics(), security);
             let working = work_until_drained(worker, &signal, args.drain_time);
             Ok(serve_http_during(node.http, site, working).await??)

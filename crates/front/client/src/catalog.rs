@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use lazyjoin_model::{ClusterId, Failure, JobId, Table, Url};
-use lazyjoin_protocol::client::{ListedJob, Request, Response, Status, TableStatus, WorkerStatus};
+use lazyjoin_protocol::client::{
+    LeaseRequest, ListedJob, Request, Response, Status, TableStatus, WorkerStatus,
+};
 use lazyjoin_protocol::overview::Overview;
 
 use crate::leader::{SEARCH_TIME, Timeouts, expect_response};
@@ -84,7 +86,21 @@ impl Client {
         name: &str,
         version: JobId,
     ) -> Result<TableLookup, Error> {
-        match self.table(name).await {
+        self.look_up_again(name, version, None).await
+    }
+
+    /// The same, and under a `lease` the version is still known after it has been replaced.
+    pub(crate) async fn look_up_again(
+        &self,
+        name: &str,
+        version: JobId,
+        lease: Option<&LeaseRequest>,
+    ) -> Result<TableLookup, Error> {
+        let found = match lease {
+            Some(lease) => self.leased_table(lease).await,
+            None => self.table(name).await,
+        };
+        match found {
             Ok((table, roster)) if table.job == version => Ok(TableLookup::Known(table, roster)),
             Ok(_) => Ok(TableLookup::Replaced),
             Err(Error::Failed(Failure::NoSuchTable(name))) => Err(Error::Withdrawn(name)),

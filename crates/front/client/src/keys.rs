@@ -2,8 +2,10 @@
 
 use futures::{StreamExt, stream};
 use lazyjoin_model::{Address, KeyId, KeyInfo, KeyRecord};
-use lazyjoin_protocol::client::{Request, Response};
+use lazyjoin_protocol::client::{Request, Response, WorkerStatus};
+use lazyjoin_protocol::data::{DataRequest, S3Endpoint};
 use lazyjoin_wire::{KeysError, Purpose, WireError};
+use tokio::time::timeout;
 
 use crate::leader::{Timeouts, expect_response};
 use crate::transfer::stall_time;
@@ -43,6 +45,20 @@ impl Client {
             .buffered(HANDSHAKES_AT_ONCE)
             .collect()
             .await)
+    }
+
+    /// Asks every worker where it serves S3. One that does not answer is left out.
+    pub async fn s3_endpoints(&self) -> Result<Vec<S3Endpoint>, Error> {
+        let ask = async |worker: WorkerStatus| {
+            let mut connection =
+                self.security.connect(&worker.address, Purpose::Data).await.ok()?;
+            connection.send(&DataRequest::S3Endpoint).await.ok()?;
+            connection.recv::<Option<S3Endpoint>>().await.ok()?
+        };
+        let workers = stream::iter(self.status().await?.workers);
+        let answers =
+            workers.map(|it| timeout(stall_time(0), ask(it))).buffered(HANDSHAKES_AT_ONCE);
+        Ok(answers.filter_map(async |answer| answer.ok()?).collect().await)
     }
 
     async fn ask_for_keys(&self, request: Request) -> Result<Vec<KeyRecord>, Error> {

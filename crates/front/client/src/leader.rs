@@ -68,6 +68,7 @@ pub struct Client {
     pub(crate) marks: Marks,
     /// The connection that gave the last answer.
     leader: Mutex<Option<(Address, Connection)>>,
+    pub(crate) idle_links: crate::read::IdleLinks,
 }
 
 /// How long to look for a leader.
@@ -95,8 +96,16 @@ impl Timeouts {
 impl Client {
     /// Connects to nothing yet. Any one live coordinator is enough to find the rest.
     pub fn new(coordinators: Vec<Address>, security: Security) -> Client {
-        let (members, marks, leader) = Default::default();
-        Client { coordinators, members, security, uses_full_timeout: false, marks, leader }
+        let (members, marks, leader, idle_links) = Default::default();
+        Client {
+            coordinators,
+            members,
+            security,
+            uses_full_timeout: false,
+            marks,
+            leader,
+            idle_links,
+        }
     }
 
     /// Gives a request all of its stall timeout, even if no coordinator has ever answered.
@@ -275,6 +284,9 @@ impl Call<'_> {
         connection.set_frame_limit(REPLY_BYTES_MAX);
         let limit = match self.request {
             Request::Table(_)
+            | Request::Lease(lazyjoin_protocol::client::LeaseRequest {
+                wants_files: true, ..
+            })
             | Request::Loaded { .. }
             | Request::Listed { .. }
             | Request::Recover(RecoveryStep::Restore(_) | RecoveryStep::RestoreOneOfSeveral(_)) => {

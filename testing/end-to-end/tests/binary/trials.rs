@@ -49,6 +49,16 @@ fn a_refreshed_delta_or_iceberg_table_is_right_whatever_befalls_it_between_night
 }
 
 #[test]
+fn duckdb_polars_deltalake_and_spark_read_served_tables_exactly_across_commits_and_crashes() {
+    passes("readers", "--only tools");
+}
+
+#[test]
+fn served_tables_keep_to_their_credentials_leases_and_limits() {
+    passes("readers", "--only port");
+}
+
+#[test]
 fn streamed_and_spilled_pages_come_through_unchanged() {
     passes("writers", "--rows 20000 --only pyarrow_zstd_v2");
 }

@@ -17,4 +17,4 @@ pub use jobs::{
 pub use refusal::Refusal;
 pub use requests::Request;
 pub use responses::{Reply, Response};
-pub use tables::TableStatus;
+pub use tables::{Lease, LeaseRequest, TableStatus};

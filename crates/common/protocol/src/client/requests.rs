@@ -5,6 +5,7 @@ use std::time::Duration;
 use lazyjoin_model::{Address, DataLoss, JobId, JobRequest, KeyId, KeyInfo, Schema, TableFile};
 use serde::{Deserialize, Serialize};
 
+use super::LeaseRequest;
 use crate::objects::Listed;
 use crate::recovery::RecoveryStep;
 
@@ -99,11 +100,15 @@ pub enum Request {
     Abandon(String),
     /// As `Cancel`, but a job that has this name and other arguments is left alone.
     CancelOwn(Box<JobRequest>),
+
+    // Gateways
+    /// Looks up a version of a table, and keeps it readable for a while even if it is replaced.
+    Lease(LeaseRequest),
 }
 
 impl Request {
-    /// Whether it changes the cluster's nodes or keys, or rebuilds its catalog. Only a node's key
-    /// may.
+    /// Whether it changes the cluster's nodes or keys, rebuilds its catalog, or keeps its disks
+    /// from being freed. Only a node's key may.
     pub fn is_for_operators(&self) -> bool {
         matches!(
             self,
@@ -112,6 +117,7 @@ impl Request {
                 | Request::Retire(..)
                 | Request::ReplaceCoordinator { .. }
                 | Request::Recover(_)
+                | Request::Lease(_)
         )
     }
 
@@ -132,6 +138,7 @@ impl Request {
                 | Request::Recover(RecoveryStep::Status)
                 | Request::Tables
                 | Request::Table(_)
+                | Request::Lease(_)
                 | Request::Job { .. }
                 | Request::NextJobName(_)
                 | Request::Jobs(_)

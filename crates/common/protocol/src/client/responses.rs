@@ -3,7 +3,7 @@
 use lazyjoin_model::{Address, ClusterId, FileStats, KeyId, KeyRecord, SegmentId, Table};
 use serde::{Deserialize, Serialize};
 
-use super::{JobStatus, ListedJob, Refusal, Retirement, Status, TableStatus, WorkerStatus};
+use super::{JobStatus, Lease, ListedJob, Refusal, Retirement, Status, TableStatus, WorkerStatus};
 use crate::forecast::Forecast;
 use crate::overview::Overview;
 use crate::recovery::RecoveryStatus;
@@ -43,4 +43,8 @@ pub enum Response {
     Jobs(Vec<ListedJob>),
     Forecast(Box<Forecast>),
     StoredFiles(Vec<(SegmentId, FileStats)>),
+
+    // Gateways
+    /// With the table and the roster, if the request wants the files.
+    Leased(Lease, Option<(Table, Vec<WorkerStatus>)>),
 }

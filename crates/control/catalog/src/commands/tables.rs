@@ -1,5 +1,7 @@
 //! Published tables: their manifests, their copies and their deletion.
 
+use std::time::Duration;
+
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{JobId, SegmentId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -30,18 +32,23 @@ pub enum TableCommand {
     Discard(JobId),
     /// The worker has read sound copies of these attached files, given by their positions in the version.
     FoundInputs { version: JobId, worker: WorkerId, files: Vec<u32> },
+    /// Keeps a version after its replacement, until [`TableCommand::EndLease`] or a drop of its table.
+    Lease { version: JobId, length: Duration },
+    /// Nobody has read this replaced version for the length of its lease.
+    EndLease(JobId),
 }
 
 impl Subject for TableCommand {
     fn witnessing(&self) -> Witnessing {
         match self {
             Self::Drop { .. } => Witnessing::Decision,
-            Self::Trim { .. } | Self::Discard(_) => Witnessing::Needed,
+            Self::Trim { .. } | Self::Discard(_) | Self::EndLease(_) => Witnessing::Needed,
             Self::ManifestStored(_)
             | Self::DropsConfirmed(_)
             | Self::DropsRecorded(_)
             | Self::SetHolder { .. }
             | Self::FoundInputs { .. }
+            | Self::Lease { .. }
             | Self::MayHaveCommitted(_) => Witnessing::NotNeeded,
         }
     }
@@ -74,15 +81,22 @@ impl Catalog {
                     self.tables.add_holder(version, &files, worker);
                 }
             }
+            Lease { version, length } => self.tables.lease(version, length),
+            EndLease(version) => {
+                self.tables.end_leases(|it| it.table.job == version);
+                self.tombstone_unused();
+            }
         }
         Ok(())
     }
 
     fn drop_table(&mut self, name: &str, version: JobId) {
         self.note_change(name, None);
-        if self.tables.remove_name(name, version) && is_recoverable(name) {
+        let had_name = self.tables.remove_name(name, version);
+        if had_name && is_recoverable(name) {
             self.note_drop(version);
         }
+        self.tables.end_leases(|it| it.table.job == version || had_name && it.name == name);
         self.tombstone_unused();
     }
 

@@ -18,6 +18,7 @@ use crate::clients::polls::{Polls, Wish};
 use crate::clients::{dropping, status};
 use crate::cluster::announcements::members;
 use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::views::Observer;
 use crate::handover::{self, Handover};
 use crate::interface::{Action, Settings, Ticket};
 use crate::jobs::Jobs;
@@ -26,6 +27,7 @@ use crate::objects::OrphanCleanup;
 use crate::submit::{Analysis, Mode, Submissions};
 use crate::tables::authorization::Authorization;
 use crate::tables::keepers::Keepers;
+use crate::tables::leases::Leases;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::temporary::TemporaryTables;
 use crate::workers::departures::Departures;
@@ -57,6 +59,7 @@ pub struct Leader {
     maintenance: Maintenance,
     keepers: Keepers,
     authorization: Authorization,
+    leases: Leases,
     temporary_tables: TemporaryTables,
     cleanup: OrphanCleanup,
     handover: Handover,
@@ -78,6 +81,7 @@ impl Leader {
             jobs: Jobs::default(),
             keepers: Keepers::default(),
             authorization: Authorization::default(),
+            leases: Leases::default(),
             temporary_tables: TemporaryTables::default(),
             cleanup: OrphanCleanup::default(),
             handover: Handover::default(),
@@ -219,6 +223,7 @@ impl Leader {
         if !self.cluster.catalog().needs_recovery() {
             self.maintenance.review(&mut self.cluster.director());
             self.keepers.review(&mut self.cluster.decider());
+            self.leases.review(&mut self.cluster.proposer());
             self.temporary_tables.review(&mut self.cluster.decider());
         }
         self.cleanup.review(&mut self.cluster.decider());
@@ -508,6 +513,10 @@ impl Leader {
                 let reply =
                     Ok(Response::Table(table, status::worker_statuses(builds, cluster.observer())));
                 return cluster.when_version_readable(version, Action::Reply(ticket, reply.into()));
+            }
+            Request::Lease(request) => {
+                let roster = |cluster: Observer| status::worker_statuses(builds, cluster);
+                return self.leases.answer(ticket, request, roster, &mut cluster.proposer());
             }
             Request::Drop { table, version, token } => {
                 return dropping::answer(ticket, table, version, token, &mut cluster.decider());

@@ -4,6 +4,7 @@ pub mod authorization;
 pub mod confirmers;
 mod input_search;
 pub mod keepers;
+pub mod leases;
 pub mod maintenance;
 mod repairs;
 pub mod rules;

@@ -5,6 +5,7 @@ mod copies;
 mod heavy_joins;
 mod hostile;
 mod lapses;
+mod leases;
 mod merging;
 mod objects;
 mod permissions;

@@ -72,7 +72,7 @@ fn copy(range: Range<u64>, read: Read, sink: &mut Sink) -> Result<Range<u64>, Jo
     Ok(start..sink.position())
 }
 
-fn statistics(stated: &ColumnChunkMetaData) -> Option<ColumnStats> {
+pub(super) fn statistics(stated: &ColumnChunkMetaData) -> Option<ColumnStats> {
     let (found, scalar_type) =
         (stated.statistics()?, ScalarType::of(stated.column_descr().self_type()));
     let bound = |plain: Option<&[u8]>| scalar_type?.decode(plain?);

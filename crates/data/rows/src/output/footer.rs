@@ -267,9 +267,11 @@ pub fn is_result_file(path: &Path) -> bool {
 
 pub fn footer_of_result(path: &Path) -> Option<ParquetMetaData> {
     let footer = || crate::parse_footer(&File::open(path).ok()?).ok();
-    crate::guarded(footer).flatten().filter(|footer| {
-        footer.file_metadata().created_by().is_some_and(|it| it.starts_with("lazyjoin version "))
-    })
+    crate::guarded(footer).flatten().filter(is_of_result)
+}
+
+pub(super) fn is_of_result(footer: &ParquetMetaData) -> bool {
+    footer.file_metadata().created_by().is_some_and(|it| it.starts_with("lazyjoin version "))
 }
 
 #[cfg(test)]

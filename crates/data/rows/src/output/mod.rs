@@ -31,6 +31,7 @@ mod pages;
 mod runs;
 mod spool;
 mod staged;
+mod stated;
 mod statistics;
 
 use std::io::Write;
@@ -51,6 +52,7 @@ use footer::{Chunk, Footer};
 use leaf::{LeafWriter, Source};
 use runs::Runs;
 use staged::Staged;
+pub use stated::statistics_of_result;
 
 /// Shorter pages let a reader skip more, but make the file larger: see journal/result-indexes.md.
 const PAGE_ROWS_MAX: usize = 32 << 10;

@@ -135,14 +135,8 @@ pub(super) fn build(
     let clustering = earlier.map(Log::clustering_columns).transpose()?.unwrap_or_default();
     for file in &edit.added {
         let keys = layout.partition_by.iter().map(|field| &field.name);
-        let mut add = json!({
-            "path": utf8_percent_encode(&file.path, ESCAPED).to_string(),
-            "partitionValues": BTreeMap::from_iter(keys.zip(file.partition.iter().map(partition_text))),
-            "size": file.bytes,
-            "modificationTime": time,
-            "dataChange": true,
-            "stats": statistics_json(file, &leaves, indexed, &clustering),
-        });
+        let mut add =
+            addition(file, keys, statistics_json(file, &leaves, indexed, &clustering), time);
         if let Some(last) = &mut last_row_id {
             (add["baseRowId"], add["defaultRowCommitVersion"]) =
                 ((*last + 1).into(), intent.version.into());
@@ -156,6 +150,23 @@ pub(super) fn build(
         append(json!({ "domainMetadata": domain }));
     }
     Ok(text)
+}
+
+/// The `add` action for a new file. `keys` name its partition values.
+pub(super) fn addition<'a>(
+    file: &DataFile,
+    keys: impl Iterator<Item = &'a String>,
+    statistics: String,
+    time: u64,
+) -> Value {
+    json!({
+        "path": utf8_percent_encode(&file.path, ESCAPED).to_string(),
+        "partitionValues": BTreeMap::from_iter(keys.zip(file.partition.iter().map(partition_text))),
+        "size": file.bytes,
+        "modificationTime": time,
+        "dataChange": true,
+        "stats": statistics,
+    })
 }
 
 /// The refresh whose mark this job would replace.

@@ -65,8 +65,7 @@ impl Target {
             };
             definition = existing.clone();
         } else if write.refreshes.is_some() {
-            definition.protocol = definition.protocol.with(VECTORS);
-            definition.metadata["configuration"][ENABLE_VECTORS] = "true".into();
+            definition.enable_vectors();
             warning = Some(format!(
                 "`{}` is created with deletion vectors, which its readers must support",
                 write.table
@@ -127,7 +126,7 @@ impl Target {
 
 impl Definition {
     /// A new table, which has no columns yet.
-    fn new(job: JobId, time_millis: u64) -> Definition {
+    pub fn new(job: JobId, time_millis: u64) -> Definition {
         // In the form of a UUID. A job's id is random already.
         let (job, time) = (job.to_string(), time_millis & 0xffff_ffff_ffff);
         let id = format!(
@@ -145,6 +144,11 @@ impl Definition {
             "configuration": {},
         });
         Definition { protocol: Protocol::BASIC, metadata, has_column_mapping: false }
+    }
+
+    pub fn enable_vectors(&mut self) {
+        self.protocol = self.protocol.clone().with(VECTORS);
+        self.metadata["configuration"][ENABLE_VECTORS] = "true".into();
     }
 
     pub fn takes_vectors(&self) -> bool {
@@ -184,7 +188,7 @@ impl Definition {
         format!("{:08x}", crc32fast::hash(schema.to_string().as_bytes()))
     }
 
-    fn set_columns(&mut self, result: &DeltaSchema, is_own: bool) -> Result<()> {
+    pub fn set_columns(&mut self, result: &DeltaSchema, is_own: bool) -> Result<()> {
         if self.has_column_mapping || self.protocol.has("clustering") {
             let reason =
                 "lazyjoin cannot replace the schema of a table with column mapping or clustering";

@@ -27,6 +27,7 @@ mod pruning;
 mod replaced;
 mod rivals;
 mod rules;
+mod served;
 mod spark_sql;
 mod statistics;
 mod symlinks;
@@ -40,8 +41,10 @@ use lazyjoin_protocol::Fault;
 
 pub(crate) use self::columns::declare_target;
 pub use self::input::{find_local_delta, list_delta};
+pub use self::served::{ServedFile, ServedLog, ServedLogWriter};
 pub(crate) use self::statistics::{INDEXED_COLUMNS, statistics_json};
 pub(crate) use self::vectors::encode_vectors;
+pub use self::vectors::vector_file;
 pub(crate) use self::write::{find_commit, intend, named_files, prepare, publish};
 use crate::blocking;
 

@@ -26,6 +26,7 @@ mod tasks;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lazyjoin_budget::pulling::Action;
@@ -76,8 +77,6 @@ pub struct Dispatcher {
     clock: HeartbeatClock,
     /// Whether the last order was [`Order::IsolateNext`].
     is_next_suspect: bool,
-    /// Whether the cluster had any join when a leader was last heard.
-    cluster_has_joins: bool,
     is_drain_complete: bool,
 }
 
@@ -114,7 +113,6 @@ impl Dispatcher {
                 last_from_leader: None,
             },
             is_next_suspect: false,
-            cluster_has_joins: false,
             is_drain_complete: false,
         }
     }
@@ -161,7 +159,8 @@ impl Dispatcher {
     fn has_drained(&self, since: Instant) -> bool {
         /// How long an idle worker waits for its leader to note that it has stopped cleanly.
         const GOODBYE_TIME_MAX: Duration = Duration::from_secs(3);
-        let is_idle = self.jobs.is_empty() && self.resolving.is_none() && !self.cluster_has_joins;
+        let has_joins = self.context.node.cluster_has_joins.load(Relaxed);
+        let is_idle = self.jobs.is_empty() && self.resolving.is_none() && !has_joins;
         let is_unheard = !self.context.outbox.is_connected() || since.elapsed() > GOODBYE_TIME_MAX;
         (is_idle && is_unheard) || self.is_drain_complete
     }
@@ -212,7 +211,7 @@ impl Dispatcher {
         match order {
             Order::LeaderHeartbeat { every, sent_at: leader_sent_at, has_joins, recovery } => {
                 node.blankness.follow(recovery);
-                self.cluster_has_joins = has_joins;
+                node.cluster_has_joins.store(has_joins, Relaxed);
                 let now = self.clock.epoch.elapsed();
                 self.clock.interval = every.clamp(HEARTBEAT_INTERVAL_MIN, HEARTBEAT_INTERVAL_MAX);
                 self.clock.last_from_leader =

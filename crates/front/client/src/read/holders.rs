@@ -10,7 +10,7 @@ use lazyjoin_model::{
     Address, FileStats, JobId, Location, Table, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::WorkerStatus;
+use lazyjoin_protocol::client::{LeaseRequest, WorkerStatus};
 use lazyjoin_protocol::data::{DataRequest, Piece};
 use lazyjoin_rows::{CHUNK_BYTES, ChunkSums};
 use lazyjoin_wire::{Connection, Purpose, WireError};
@@ -24,14 +24,20 @@ use crate::{Client, Error};
 
 /// The size of one chunk's checksum.
 const SUM_BYTES: u64 = 8;
+/// Under a lease, a holder that has failed or taken so long for a chunk is avoided for a while.
+const SLOW_CHUNK_TIME: Duration = Duration::from_secs(1);
+const AVOIDANCE_TIME: Duration = Duration::from_secs(20);
+const IDLE_LINKS_MAX: usize = 8;
 
 /// Who holds the files of one version of a table, and how each has served this reader.
 pub(super) struct Holders<'a> {
     client: &'a Client,
-    table: &'a str,
+    table: String,
     pub version: JobId,
     stall_timeout: Duration,
     preferred: Option<Address>,
+    /// How to look the version up again, if it is read under a lease.
+    lease: Option<LeaseRequest>,
     known: Mutex<Known>,
     /// The bytes of files that have arrived, including any that then failed their checksums.
     pub received_bytes: AtomicU64,
@@ -48,6 +54,9 @@ struct Known {
 #[derive(Clone, Copy, Default)]
 struct HolderStats {
     failures: u32,
+    /// Under a lease, which may last for days, these take the place of `failures`.
+    failed_at: Option<Instant>,
+    slow_at: Option<Instant>,
     /// How often the worker has been chosen, which spreads the files over their holders.
     files: u64,
 }
@@ -55,7 +64,7 @@ struct HolderStats {
 impl<'a> Holders<'a> {
     pub fn new(
         client: &'a Client,
-        name: &'a str,
+        name: &str,
         stall_timeout: Duration,
         table: Table,
         roster: Vec<WorkerStatus>,
@@ -64,7 +73,8 @@ impl<'a> Holders<'a> {
         let holders = Holders {
             received_bytes: AtomicU64::new(0),
             client,
-            table: name,
+            table: name.to_owned(),
+            lease: None,
             version: table.job,
             stall_timeout,
             preferred,
@@ -72,6 +82,10 @@ impl<'a> Holders<'a> {
         };
         holders.learn(table, roster);
         holders
+    }
+
+    pub fn under_lease(self, lease: LeaseRequest) -> Holders<'a> {
+        Holders { lease: Some(lease), ..self }
     }
 
     fn learn(&self, table: Table, roster: Vec<WorkerStatus>) {
@@ -87,7 +101,7 @@ impl<'a> Holders<'a> {
 
     /// Returns whether a leader has answered.
     async fn refresh(&self) -> Result<bool, Error> {
-        match self.client.look_up_version(self.table, self.version).await? {
+        match self.client.look_up_again(&self.table, self.version, self.lease.as_ref()).await? {
             TableLookup::Known(table, roster) => self.learn(table, roster),
             TableLookup::Unknown => return Ok(false),
             TableLookup::Replaced => return Err(Error::Withdrawn(self.table.to_owned())),
@@ -99,10 +113,20 @@ impl<'a> Holders<'a> {
         let Known { roster, holders, by_worker } = &mut *self.known.lock().expect("not poisoned");
         let untried = holders.get(location)?.iter().filter(|id| !tried.contains(id));
         let best = untried.filter_map(|id| roster.get(id)).min_by_key(|worker| {
-            let HolderStats { failures, files } =
+            let HolderStats { failures, failed_at, slow_at, files } =
                 by_worker.get(&worker.id).copied().unwrap_or_default();
+            let [has_failed, is_slow] =
+                [failed_at, slow_at].map(|at| at.is_some_and(|at| at.elapsed() < AVOIDANCE_TIME));
             let is_other = self.preferred.as_ref() != Some(&worker.address);
-            (worker.state != WorkerState::Up, failures, is_other, worker.sends_slowly, files)
+            (
+                has_failed,
+                worker.state != WorkerState::Up,
+                failures,
+                is_slow,
+                is_other,
+                worker.sends_slowly,
+                files,
+            )
         })?;
         by_worker.entry(best.id).or_default().files += 1;
         Some(best.clone())
@@ -115,7 +139,33 @@ impl<'a> Holders<'a> {
     }
 
     fn count_failure(&self, worker: WorkerId) {
-        self.known.lock().expect("not poisoned").by_worker.entry(worker).or_default().failures += 1;
+        self.note(worker, |stats| match self.lease {
+            Some(_) => stats.failed_at = Some(Instant::now()),
+            None => stats.failures += 1,
+        });
+    }
+
+    fn note(&self, worker: WorkerId, change: impl FnOnce(&mut HolderStats)) {
+        change(self.known.lock().expect("not poisoned").by_worker.entry(worker).or_default());
+    }
+}
+
+/// Connections to holders that short reads have finished with, the latest last.
+#[derive(Default)]
+pub(crate) struct IdleLinks(Mutex<Vec<Link>>);
+
+impl IdleLinks {
+    fn put(&self, link: Link) {
+        let mut links = self.0.lock().expect("not poisoned");
+        if links.len() == IDLE_LINKS_MAX {
+            links.remove(0);
+        }
+        links.push(link);
+    }
+
+    fn take(&self, address: &Address) -> Option<Link> {
+        let mut links = self.0.lock().expect("not poisoned");
+        links.iter().rposition(|it| it.worker.address == *address).map(|at| links.remove(at))
     }
 }
 
@@ -141,6 +191,14 @@ impl<'a> Source<'a> {
     pub fn new(holders: &'a Holders<'a>, file: &'a TableFile) -> Source<'a> {
         let (sums, link, last_move) = Default::default();
         Source { holders, location: &file.location, stats: file.stats, sums, link, last_move }
+    }
+
+    /// As [`Source::chunk`], for a read that may end or pause after any chunk. It keeps no connection
+    /// of its own, and chooses its holder afresh each time, so it leaves one that is merely slow.
+    pub async fn lone_chunk(&mut self, parts: &ChunkParts) -> Result<Bytes, Error> {
+        let chunk = self.chunk(parts).await?;
+        self.holders.client.idle_links.put(self.link.take().expect("the chunk came over it"));
+        Ok(chunk)
     }
 
     /// Fetches parts of one chunk over the open connection, or else in rounds that try every holder once.
@@ -190,9 +248,30 @@ impl<'a> Source<'a> {
         rounds_before: u32,
     ) -> Result<Bytes, TransferError> {
         let (security, stall_time) = (&self.holders.client.security, stall_time(rounds_before));
-        let connection =
-            security.connect_within(&worker.address, Purpose::Data, stall_time).await?;
-        self.chunk_over(Link { worker: worker.clone(), connection, stall_time }, parts).await
+        let (began, mut outcome) = (Instant::now(), None);
+        if let Some(link) = self.holders.client.idle_links.take(&worker.address) {
+            outcome = match self.chunk_over(Link { stall_time, ..link }, parts).await {
+                Err(TransferError::Worker(error))
+                    if !matches!(error, WireError::TimedOut { .. }) =>
+                {
+                    None
+                }
+                outcome => Some(outcome?),
+            };
+        }
+        let chunk = match outcome {
+            Some(chunk) => chunk,
+            None => {
+                let connection =
+                    security.connect_within(&worker.address, Purpose::Data, stall_time).await?;
+                self.chunk_over(Link { worker: worker.clone(), connection, stall_time }, parts)
+                    .await?
+            }
+        };
+        if self.holders.lease.is_some() && began.elapsed() > SLOW_CHUNK_TIME {
+            self.holders.note(worker.id, |stats| stats.slow_at = Some(Instant::now()));
+        }
+        Ok(chunk)
     }
 
     async fn chunk_over(

@@ -13,6 +13,7 @@ mod batches;
 mod chunks;
 mod decode;
 mod holders;
+mod leased;
 mod numbered;
 mod vectors;
 
@@ -30,7 +31,9 @@ use tokio::task::spawn_blocking;
 
 use crate::{Client, Error};
 use chunks::ChunkedFile;
+pub(crate) use holders::IdleLinks;
 use holders::{Holders, Source};
+pub use leased::{FileBytes, LeasedFiles};
 pub use numbered::in_numbered_order;
 use vectors::Vectors;
 
