@@ -76,3 +76,11 @@ And a version that had been idle for a minute was refused if the leader took ove
 
 With a development build on a very busy machine, one connection read a 60 MB file in 0.3 s. `deltalake` opened a table of 6,000 stored files in 3.3 s the first time, and in 0.04 s after that.
 Throughput on shaped links, a join's time beside readers, and larger tables were not measured.
+
+## A filter for `cat`
+
+The stream's decoder is Arrow's, and predicates are evaluated on the scan's own columns. Converting Arrow's arrays for the evaluator would have been a second definition of every type, from `CHAR` to the legacy calendar.
+So the scan's reader finds the positions of the matching rows, and the decoder treats the others as deleted and leaves out the row groups that have no match. A filter's columns are decoded twice if they are also wanted.
+
+On 7.6 MB in four partitions, one day fetched 2.0 MB, and a filter that is always true 7.9 MB. A filter on a column of 11 KB at first fetched everything: the scan reads a page's header up to the next 8 KiB,
+which lay outside the ranges that had been announced, and so fetched whole chunks. Bloom filters are not used, so a filter on a result's key reads that column of every file.

@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import Cluster, children, frozen, wait_until, write
 
-from lazyjoin import Client, FailedError, Table
+from lazyjoin import BadInputError, Client, FailedError, Table
 
 FILES = 2
 FILE_ROWS = 2_000_000
@@ -203,3 +203,13 @@ def test_a_polars_frame_has_every_row_each_time_that_it_is_used(
     assert [it.head(3).collect().height for it in [frame, *halves]] == [3, 3, 3]
     assert frame.head(7).filter(pl.col("id") >= 5).collect().height == 2
     assert frame.select(pl.len()).collect().item() == 10
+
+
+def test_a_filter_gives_only_its_rows_at_every_use(cluster: Cluster, big: pa.Table) -> None:
+    table = cluster.client.read("big", columns=["noise"], where="row % 1000000 = 7")
+    expected = sorted(big["noise"][row].as_py() for row in range(7, len(big), 1_000_000))
+    assert sorted(table.to_polars().collect()["noise"]) == expected
+    assert table.num_rows == len(expected)
+    assert sorted(table.to_pandas()["noise"]) == expected
+    with pytest.raises(BadInputError, match="no column `city`"):
+        cluster.client.read("big", where="city = 'Oslo'")

@@ -254,11 +254,13 @@ class Client:
         table: str,
         *,
         columns: Sequence[str] | None = None,
+        where: str | None = None,
         limit: int | None = None,
         stall_timeout: Duration | None = None,
     ) -> Table:
         """The table as it is committed now. Other columns, and rows past `limit`, are not fetched.
 
+        `where` is a SQL expression. Files and row groups in which no row matches it are skipped.
         Reading fails once no copy of some file has been reachable for `stall_timeout`.
         """
         names = [columns] if isinstance(columns, str) else columns
@@ -268,7 +270,7 @@ class Client:
             raise BadInputError("`columns` is empty; name some, or leave it out", "usage")
         flags = _flags({"stall_timeout": stall_timeout})
         flags += [f"--column={name}" for name in names or []]
-        return Table(["cat", *self._cluster, *flags], table, limit)
+        return Table(["cat", *self._cluster, *flags], table, limit, where)
 
     def export(self, table: str, folder: Path, *, stall_timeout: Duration | None = None) -> None:
         """Writes a table as `folder/*.parquet`: all of it, or an error and no folder."""

@@ -9,6 +9,7 @@ from lazyjoin._command import Run
 from lazyjoin._errors import FailedError
 
 if TYPE_CHECKING:
+    import pandas
     import polars
 
 
@@ -20,28 +21,38 @@ class Table:
 
     schema: pa.Schema
     version: str
-    num_rows: int
 
-    def __init__(self, command: Sequence[str], name: str, limit: int | None) -> None:
+    def __init__(
+        self, command: Sequence[str], name: str, limit: int | None, where: str | None = None
+    ) -> None:
         self.name = name
+        command = command if where is None else [*command, f"--where={where}"]
         with Run([*command, "--rows=0", "--", name], keep_output=True) as run:
             stream = run.output.read()
             outcome = run.finish()
         self.schema = pa.ipc.open_stream(stream).schema
         self.version = outcome["version"]
-        self.num_rows = outcome["table_rows"]
+        rows = outcome["table_rows"] if limit is None else min(outcome["table_rows"], limit)
+        self._rows: int | None = rows if where is None else None
         # A consumer may take the schema now and the rows much later, and the two must agree.
         self._command = [*command, f"--if-version={self.version}"]
         if limit is not None:
-            self.num_rows = min(self.num_rows, limit)
             self._command.append(f"--rows={limit}")
 
+    @property
+    def num_rows(self) -> int:
+        """With a filter, the first call reads the rows to count them."""
+        if self._rows is None:
+            self._rows = sum(batch.num_rows for batch in self)
+        return self._rows
+
     def __repr__(self) -> str:
-        return f"<lazyjoin.Table `{self.name}`: {self.num_rows:,} rows of {self.schema.names}>"
+        rows = "the matching" if self._rows is None else f"{self._rows:,}"
+        return f"<lazyjoin.Table `{self.name}`: {rows} rows of {self.schema.names}>"
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
         """Raises this package's typed errors. Arrow's C interface keeps only their text."""
-        return stream_batches(self._command, self.name, self.num_rows)
+        return stream_batches(self._command, self.name, self._rows)
 
     def to_reader(self) -> pa.RecordBatchReader:
         return pa.RecordBatchReader.from_batches(self.schema, iter(self))
@@ -49,6 +60,10 @@ class Table:
     def to_arrow(self) -> pa.Table:
         """All the rows, in memory."""
         return pa.Table.from_batches(list(self), self.schema)
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """All the rows, in memory."""
+        return self.to_arrow().to_pandas()
 
     def to_polars(self) -> "polars.LazyFrame":
         """A frame that streams the rows afresh each time that it is used."""
@@ -78,7 +93,7 @@ class Table:
 
 
 def stream_batches(
-    command: Sequence[str], name: str, expected_rows: int
+    command: Sequence[str], name: str, expected_rows: int | None
 ) -> Iterator[pa.RecordBatch]:
     """Runs a `lazyjoin cat` of the table `name`, and raises an error unless every row arrives."""
     rows = 0
@@ -91,7 +106,8 @@ def stream_batches(
         except (pa.ArrowInvalid, OSError) as error:
             damage = error
         # If the stream broke off, the command's own error gives the better reason.
-        run.finish()
+        outcome = run.finish()
+    expected_rows = outcome["rows"] if expected_rows is None else expected_rows
     if damage is not None or rows != expected_rows:
         message = f"got {rows:,} of the {expected_rows:,} rows of `{name}`"
         raise FailedError(message, "undecodable") from damage

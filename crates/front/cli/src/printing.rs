@@ -62,8 +62,8 @@ pub async fn report(
 
     let mut json = json!({ "rows": rows.num_rows(), "columns": reading::columns(&rows.schema()) });
     if as_arrow {
-        let (schema, count) = (rows.schema(), rows.num_rows() as u64);
-        reading::write_stream(&schema, count, [rows]).map_err(reading::unwritten)?;
+        let written = reading::write_stream(&rows.schema(), [rows]);
+        written.and_then(|(stream, _)| Ok(stream.end(true)?)).map_err(reading::unwritten)?;
         return Ok(Report { text: String::new(), json });
     }
     let cells = reading::cells(&rows, "cast it, or use --arrow")?;

@@ -50,6 +50,9 @@ pub struct ReadArgs {
     /// A column to read; repeat it for more [default: all]
     #[arg(long = "column", short = 'c', value_name = "NAME")]
     columns: Vec<String>,
+    /// Read only the rows for which this SQL expression is true, such as "day = '2027-01-05'"
+    #[arg(long = "where", value_name = "PREDICATE", allow_hyphen_values = true)]
+    filter: Option<String>,
     /// Fail unless the table still has this version, from `lazyjoin tables --json`. With
     /// --segments, take `exact_version` from `lazyjoin segments --json`
     #[arg(long, value_name = "VERSION")]
@@ -87,6 +90,7 @@ impl ReadArgs {
     ) -> CliResult<TableReader<'a>> {
         let excerpt = Excerpt {
             columns: self.columns.clone(),
+            filter: self.filter.clone(),
             rows_max,
             version: self.if_version.clone(),
             segments: self.segments.clone(),
@@ -195,12 +199,15 @@ pub async fn cat(client: &Client, args: &CatArgs) -> CliResult {
         ));
     }
     let reader = args.read.open(client, args.rows).await?;
-    let (schema, rows) = (reader.schema(), reader.rows());
+    let schema = reader.schema();
     let (sender, mut batches) = mpsc::channel(1);
     let batches = std::iter::from_fn(move || batches.blocking_recv());
-    let writing = spawn_blocking(move || write_stream(&schema, rows, batches));
+    let writing = spawn_blocking(move || write_stream(&schema, batches));
     let read = reader.read(sender).await;
-    let written = writing.await.expect("a panic aborts");
+    let (written, rows) = (writing.await.expect("a panic aborts"), reader.rows());
+    // The stream gets its end marker only if it has every row.
+    let written =
+        written.and_then(|(stream, count)| Ok(stream.end(read.is_ok() && count == rows)?));
     read?;
     written.map_err(unwritten)?;
     let json = json!({
@@ -219,12 +226,11 @@ pub fn unwritten(error: ArrowError) -> CliError {
     CliError::failed(format!("cannot write the stream: {error}"))
 }
 
-/// Writes the batches to stdout. The stream gets its end marker only if it has all `rows` rows.
+/// Writes the batches to stdout. Returns the stream, which has yet to be ended, and its number of rows.
 pub fn write_stream(
     schema: &Schema,
-    rows: u64,
     batches: impl IntoIterator<Item = RecordBatch>,
-) -> Result<(), ArrowError> {
+) -> Result<(ArrowStream<File>, u64), ArrowError> {
     // `io::stdout()` is line-buffered, and would search every batch for newlines.
     let out = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let (mut stream, mut rows_written) = (ArrowStream::begin(out, schema)?, 0);
@@ -232,5 +238,5 @@ pub fn write_stream(
         stream.write(&batch)?;
         rows_written += batch.num_rows() as u64;
     }
-    Ok(stream.end(rows_written == rows)?)
+    Ok((stream, rows_written))
 }

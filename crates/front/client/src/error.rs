@@ -73,6 +73,8 @@ pub enum Error {
     Withdrawn(String),
     #[error("table `{table}` has no column `{column}`; it has {}", columns.join(", "))]
     NoSuchColumn { table: String, column: String, columns: Vec<String> },
+    #[error("cannot use the filter: {0}")]
+    BadFilter(String),
     #[error("table `{table}` has no segment {index}; it has {count}, numbered from 0")]
     NoSuchSegment { table: String, index: usize, count: usize },
     /// The file passed its checksum, so every other copy would fail in the same way.
@@ -144,6 +146,7 @@ impl Error {
             | Error::FileChanged(_)
             | Error::NoFiles(_)
             | Error::NoSuchColumn { .. }
+            | Error::BadFilter(_)
             | Error::NoSuchSegment { .. }
             | Error::Undecodable { .. }
             | Error::Unexportable { .. }

@@ -271,3 +271,63 @@ fn a_huge_page_is_never_held_whole() {
     assert_eq!(rows, 65_536);
     assert!((1..192 << 20).contains(&peak), "{peak}");
 }
+
+#[test]
+fn a_filter_gives_duckdbs_rows_and_skips_columns_files_and_row_groups() {
+    let (_cluster, shell) = cluster(2);
+    let rows = "SELECT i AS id, i // 50000 AS day, nullif(i % 7, 3) AS hub, {'n': i % 1000} AS box, \
+                md5(i::TEXT) AS note FROM range(200000) t(i)";
+    shell.sql(&format!(
+        "COPY ({rows} ORDER BY id) TO 't' (FORMAT parquet, PARTITION_BY day, ROW_GROUP_SIZE 4096)"
+    ));
+    shell.sql("COPY (SELECT range AS hub FROM range(7)) TO 'hubs.parquet'");
+    shell.sql("COPY (SELECT range AS hub FROM range(2, 7)) TO 'fewer.parquet'");
+    for line in ["load t t", "load hubs hubs.parquet", "load hubs fewer.parquet --replace"] {
+        shell.ok(line);
+        if line != "load t t" {
+            shell.ok("join t hubs --on hub --into out --refresh");
+        }
+    }
+    // The ids that it gives, in order, and the bytes that it has fetched for them.
+    let read = |line: &str, filter: &str| {
+        let mut command = shell.command(&format!("cat {line} --events"));
+        let output = command.arg(format!("--where={filter}")).output().unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{filter}: {stderr}");
+        let batches = StreamReader::try_new(Cursor::new(output.stdout), None).unwrap();
+        let ids = |it: RecordBatch| it["id"].as_primitive::<Int64Type>().values().to_vec();
+        let mut ids = Vec::from_iter(batches.map(Result::unwrap).flat_map(ids));
+        ids.sort();
+        let report: serde_json::Value =
+            serde_json::from_str(stderr.lines().last().unwrap()).unwrap();
+        assert_eq!(report["done"]["rows"], ids.len());
+        (ids, report["done"]["transferred_bytes"].as_u64().unwrap())
+    };
+    let filters = [
+        "id = 77777",
+        "day = 2 AND box.n = 5",
+        "hub IS NULL AND id < 99",
+        "note LIKE 'abc%'",
+        "id < 0",
+        "-id % 4096 = 0",
+    ];
+    for filter in filters {
+        for (table, kept) in [("t", "true"), ("out", "hub >= 2")] {
+            let expected = shell
+                .sql(&format!("SELECT id FROM ({rows}) WHERE ({filter}) AND {kept} ORDER BY id"));
+            let expected = Vec::from_iter(expected.iter().map(|it| it[0].parse::<i64>().unwrap()));
+            assert_eq!(read(table, filter).0, expected, "{table}: {filter}");
+        }
+    }
+    // The rows that the refresh has removed would divide by zero.
+    assert_eq!(read("out -c id", "id = 2 // (hub // 2) AND hub = 2").0, [2]);
+    assert_eq!(read("t -n 60", "box.n = 0").0, Vec::from_iter((0..60).map(|it| it * 1000)));
+
+    let whole = read("t", "true").1;
+    assert!(read("t", "day = 2").1 < whole / 3);
+    assert!(read("t", "id = 77777").1 < whole / 8);
+    assert!(read("t -c id", "hub = 1").1 < whole / 3);
+    assert_eq!(shell.fails("head t --where city=1", 2, &["`city`"])["error_kind"], "bad_filter");
+    let (code, stream) = cat(&shell, "cat t --where note::INT=1");
+    assert!(code == Some(2) && stream.is_err());
+}

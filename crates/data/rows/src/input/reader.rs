@@ -217,6 +217,13 @@ impl Reader {
         Ok(Some(self.hits.insert(hits).rows.len()))
     }
 
+    /// The position in its file of each row that was returned last, for a reader that tests no keys.
+    pub fn positions(&self) -> Vec<u64> {
+        let start: u64 = (0..self.group).map(|it| self.input.group_rows(it)).sum();
+        let live = self.given.clone().filter(|&row| !self.deleted.contains(self.group, row));
+        live.map(|row| start + row as u64).collect()
+    }
+
     /// Frees the rows that were returned last.
     pub fn release(&mut self) {
         if !std::mem::replace(&mut self.is_released, true) {

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use arrow_array::ArrayRef;
 use arrow_buffer::BooleanBuffer;
 use lazyjoin_model::PartitionValues;
+use roaring::RoaringTreemap;
 
 use super::coded::Coded;
 use super::long_texts::{self, Needs};
@@ -53,6 +54,8 @@ pub(crate) struct SplitReader<'a> {
     /// The position in its file of the split's first row.
     pub first_row: u64,
     pub count: RowCounts,
+    /// If present, it collects the position in the file of each row that passes the condition.
+    pub passed: Option<RoaringTreemap>,
 }
 
 /// Counts of the split's rows, without the deleted ones.
@@ -180,6 +183,7 @@ impl<'a> SplitReader<'a> {
             rows_max,
             first_row,
             count,
+            passed: None,
         })
     }
 
@@ -292,6 +296,10 @@ impl<'a> SplitReader<'a> {
                     let checked = check_row(row_bytes.iter().copied().max().unwrap_or(0));
                     checked.map_err(|error| if is_key { needs().refusal() } else { error })?;
                 }
+            }
+            if let Some(passed) = self.passed.as_mut().filter(|_| !passing.is_empty()) {
+                let positions = self.reader.positions();
+                passed.extend(passing.iter().map(|&row| positions[row]));
             }
             self.count.read += rows as u64;
             gathered += passing.len();

@@ -15,6 +15,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use lazyjoin_protocol::data::CHUNK_RANGES_MAX;
 use lazyjoin_rows::{CHUNK_BYTES, FileError, ReadAt, Remote};
 use parquet::errors::ParquetError;
+use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 use tokio::sync::{mpsc, oneshot};
 
@@ -87,14 +88,26 @@ impl ChunkedFile {
         )
     }
 
-    /// Sizes the cache for this many columns being read side by side.
-    pub fn expect_readers(&self, readers: usize) {
+    /// Says that these leaves will be read side by side, each up to a multiple of `step_bytes`.
+    pub fn expect_columns(&self, footer: &ParquetMetaData, leaves: &[usize], step_bytes: u64) {
         self.cache.lock().expect("not poisoned").count_max =
-            (CACHED_CHUNKS_MIN + 2 * readers).min(CACHED_CHUNKS_MAX);
+            (CACHED_CHUNKS_MIN + 2 * leaves.len()).min(CACHED_CHUNKS_MAX);
+        let groups = footer.row_groups().iter();
+        let chunks = groups.flat_map(|it| leaves.iter().map(|&leaf| it.column(leaf).byte_range()));
+        self.expect_ranges(chunks.map(|(start, bytes)| {
+            start..start.saturating_add(bytes).min(self.bytes).next_multiple_of(step_bytes)
+        }));
+    }
+
+    /// Puts the file's last `bytes` in the cache, and no column's pages along with them.
+    pub fn fetch_tail(&self, bytes: u64) -> Result<(), FileError> {
+        let tail = self.bytes.saturating_sub(bytes)..self.bytes;
+        self.expect_ranges([tail.clone()]);
+        Remote::fetch(self, tail, &mut |_| Ok(()))
     }
 
     /// Says that only these ranges will be read from now on.
-    pub fn expect_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) {
+    fn expect_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) {
         if !self.is_selective {
             return;
         }
@@ -199,6 +212,11 @@ impl ChunkReader for ChunkedFile {
 impl Remote for ChunkedFile {
     fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// It has a cache of its own.
+    fn is_near(&self, _: Range<u64>) -> bool {
+        true
     }
 
     fn fetch(

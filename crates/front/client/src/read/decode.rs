@@ -1,16 +1,21 @@
 //! Decodes a Parquet file into Arrow batches. A table's files may order and lay out their columns
 //! differently, so each batch is converted to the table's schema.
 
+use std::sync::Arc;
+
 use arrow_array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow_schema::{ArrowError, FieldRef};
 use arrow_select::take::take;
-use lazyjoin_model::{FileStats, MIB, Schema};
-use lazyjoin_rows::{ArrowFile, ArrowTable, ArrowTableError, guarded, parse_footer};
+use lazyjoin_model::{MIB, Schema, TableFile};
+use lazyjoin_rows::{
+    ArrowFile, ArrowTable, ArrowTableError, FileError, RowFilter, guarded, parse_footer,
+};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
 use tokio::sync::mpsc;
 
 use super::batches::Batches;
 use super::chunks::ChunkedFile;
+use super::filter::narrow;
 use super::vectors::DeletedRows;
 use crate::Error;
 
@@ -29,19 +34,51 @@ pub(super) fn table(name: &str, schema: &Schema, columns: &[String]) -> Result<A
     })
 }
 
-/// Sends exactly the first `rows` of a file that are not deleted, unless the receiver leaves. It blocks.
+/// What is wanted of one file.
+pub(super) struct Wanted {
+    pub file: TableFile,
+    pub deleted: DeletedRows,
+    pub filter: Option<Arc<RowFilter>>,
+    pub rows_max: u64,
+    pub table: ArrowTable,
+    pub partition_values: Vec<(String, ArrayRef)>,
+}
+
+/// Sends the first rows of a file that are not deleted and that pass the filter, unless the receiver leaves.
+/// Returns how many there are. It blocks.
 pub(super) fn rows(
     file: ChunkedFile,
-    stats: FileStats,
-    mut deleted: DeletedRows,
-    rows: u64,
-    table: &ArrowTable,
-    partition_values: &[(String, ArrayRef)],
+    wanted: Wanted,
     batches: &mpsc::Sender<RecordBatch>,
-) -> Result<(), ArrowError> {
+) -> Result<u64, Error> {
+    let Wanted { file: TableFile { location, stats, partition_values: folders, .. }, .. } = &wanted;
+    let undecodable = |reason: String| Error::Undecodable { what: format!("`{location}`"), reason };
+    let open = || {
+        file.expect_footer().map_err(|error| undecodable(error.to_string()))?;
+        let footer = parse_footer(&file)
+            .map_err(|it| undecodable(malformed(&it.to_string()).to_string()))?;
+        let Some(filter) = &wanted.filter else {
+            return Ok((footer, wanted.deleted.clone(), stats.rows));
+        };
+        let (footer, others) = narrow(&file, footer, filter, folders, &wanted.deleted).map_err(
+            |error| match error {
+                FileError::Predicate(error) => Error::BadFilter(error.to_string()),
+                error => undecodable(error.to_string()),
+            },
+        )?;
+        let rows: u64 = footer.row_groups().iter().map(|it| it.num_rows() as u64).sum();
+        let passing = rows - others.count();
+        Ok((footer, others, passing))
+    };
+    let bad_page = || malformed("a page is malformed");
+    let (footer, mut deleted, rows) =
+        guarded(open).unwrap_or_else(|| Err(undecodable(bad_page().to_string())))?;
+    let (rows, table, partition_values) =
+        (rows.min(wanted.rows_max), &wanted.table, &wanted.partition_values);
+    if rows == 0 {
+        return Ok(0);
+    }
     let decode = || {
-        file.expect_footer()?;
-        let footer = parse_footer(&file).map_err(|error| malformed(&error.to_string()))?;
         let opened = table.open(footer)?;
         let described = opened.metadata();
         let schema = table.schema();
@@ -50,13 +87,9 @@ pub(super) fn rows(
         let leaves = 0..stored.num_columns();
         let leaves: Vec<_> =
             leaves.filter(|&leaf| is_wanted(stored.get_column_root(leaf).name())).collect();
-        file.expect_readers(leaves.len());
-        let groups = described.metadata().row_groups().iter();
-        let chunks =
-            groups.flat_map(|group| leaves.iter().map(|&leaf| group.column(leaf).byte_range()));
-        file.expect_ranges(chunks.map(|(start, bytes)| start..start.saturating_add(bytes)));
+        file.expect_columns(described.metadata(), &leaves, 1);
         let projection = ProjectionMask::leaves(stored, leaves.iter().copied());
-        let row_bytes = stats.decoded_bytes.div_ceil(stats.rows + deleted.count()).max(1);
+        let row_bytes = stats.decoded_bytes.div_ceil(stats.rows + wanted.deleted.count()).max(1);
         let batch_rows =
             (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS_MAX.min(rows + deleted.count()));
         let levels =
@@ -84,7 +117,8 @@ pub(super) fn rows(
         })?;
         if rows_left == 0 { Ok(()) } else { Err(malformed("it ends before its last row")) }
     };
-    guarded(decode).unwrap_or_else(|| Err(malformed("a page is malformed")))
+    let decoded = guarded(decode).unwrap_or_else(|| Err(bad_page()));
+    decoded.map(|()| rows).map_err(|error| undecodable(error.to_string()))
 }
 
 /// Converts a batch to the table's schema, and adds the columns that the file lacks.

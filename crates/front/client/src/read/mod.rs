@@ -8,24 +8,27 @@
 //! Each file is decoded once, from start to end, out of 1 MiB chunks that have passed their
 //! checksums. Failing over to another copy happens below the decoder, so the loss of a worker can
 //! neither repeat a row nor skip one. If columns are chosen, only their parts of a chunk are sent.
+//! A filter's columns are read first, and the others only from the row groups in which some row has passed.
 
 mod batches;
 mod chunks;
 mod decode;
+mod filter;
 mod holders;
 mod leased;
 mod numbered;
 mod vectors;
 
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use futures::{TryStreamExt, stream};
 use lazyjoin_model::{Address, JobId, Schema, Table, TableFile};
-use lazyjoin_rows::{ArrowTable, Checksummer, partition_value_arrays};
+use lazyjoin_rows::{ArrowTable, Checksummer, RowFilter, partition_value_arrays};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -45,6 +48,8 @@ const FILES_AT_ONCE: usize = 4;
 pub struct Excerpt {
     /// The columns to read, in this order. Empty means all.
     pub columns: Vec<String>,
+    /// Read only the rows for which this SQL expression is true.
+    pub filter: Option<String>,
     /// Read at most this many rows, from the start of the table and in its order.
     pub rows_max: Option<u64>,
     /// The version that the table must still have, as `lazyjoin tables --json` writes it, or its
@@ -70,11 +75,14 @@ pub struct TableReader<'a> {
     holders: Holders<'a>,
     table: ArrowTable,
     stored_schema: Schema,
-    /// Each file that is needed, and how many of its rows are.
-    files: Vec<(TableFile, u64)>,
+    /// Those that may have wanted rows.
+    files: Vec<TableFile>,
+    filter: Option<Arc<RowFilter>>,
+    rows_max: u64,
+    rows_read: AtomicU64,
     vector_files: Vec<TableFile>,
     files_at_once: usize,
-    has_chosen_columns: bool,
+    is_selective: bool,
     table_rows: u64,
 }
 
@@ -106,19 +114,22 @@ impl Client {
         };
         let chosen = table.files.iter().enumerate().filter(|&(index, _)| is_chosen(index));
         let is_in_order = excerpt.rows_max.is_some() || !excerpt.segments.is_empty();
-        let mut rows_left = excerpt.rows_max.unwrap_or(u64::MAX);
-        let needed = |(_, file): (usize, &TableFile)| {
-            let rows = file.stats.rows.min(rows_left);
-            rows_left -= rows;
-            (rows > 0).then(|| (file.clone(), rows))
+        let filter = excerpt.filter.as_ref().map(|text| RowFilter::bind(&table.schema, text));
+        let filter = filter.transpose().map_err(Error::BadFilter)?;
+        let may_have_rows = |file: &&TableFile| {
+            file.stats.rows > 0
+                && filter.as_ref().is_none_or(|it| it.may_match(&file.partition_values))
         };
         Ok(TableReader {
             table: columns,
             stored_schema: table.schema.clone(),
-            files: chosen.filter_map(needed).collect(),
+            files: chosen.map(|(_, file)| file).filter(may_have_rows).cloned().collect(),
+            is_selective: !excerpt.columns.is_empty() || filter.is_some(),
+            filter: filter.map(Arc::new),
+            rows_max: excerpt.rows_max.unwrap_or(u64::MAX),
+            rows_read: AtomicU64::new(0),
             vector_files: table.vector_files().cloned().collect(),
             files_at_once: if is_in_order { 1 } else { FILES_AT_ONCE },
-            has_chosen_columns: !excerpt.columns.is_empty(),
             table_rows: table.rows(),
             holders: Holders::new(
                 self,
@@ -138,9 +149,9 @@ impl TableReader<'_> {
         self.table.schema()
     }
 
-    /// How many rows [`TableReader::read`] yields.
+    /// How many rows [`TableReader::read`] has yielded, of the files that it has finished.
     pub fn rows(&self) -> u64 {
-        self.files.iter().map(|(_, rows)| rows).sum()
+        self.rows_read.load(Ordering::Relaxed)
     }
 
     pub fn version(&self) -> JobId {
@@ -164,10 +175,11 @@ impl TableReader<'_> {
     /// Sends every row once, waiting whenever the channel is full. It returns `Ok` before the last
     /// row only if the receiver was dropped.
     pub async fn read(&self, batches: mpsc::Sender<RecordBatch>) -> Result<(), Error> {
-        let files = stream::iter(self.files.iter().take_while(|_| !batches.is_closed()).map(Ok));
+        let wants_more = |_: &_| !batches.is_closed() && self.rows() < self.rows_max;
+        let files = stream::iter(self.files.iter().take_while(wants_more).map(Ok));
         let vectors = Vectors::new(&self.holders, &self.vector_files);
-        let reading = files.try_for_each_concurrent(self.files_at_once, |(file, rows)| {
-            self.read_file(file, *rows, &vectors, batches.clone())
+        let reading = files.try_for_each_concurrent(self.files_at_once, |file| {
+            self.read_file(file, &vectors, batches.clone())
         });
         reading.await
     }
@@ -176,7 +188,6 @@ impl TableReader<'_> {
     async fn read_file(
         &self,
         file: &TableFile,
-        rows: u64,
         vectors: &Vectors<'_>,
         batches: mpsc::Sender<RecordBatch>,
     ) -> Result<(), Error> {
@@ -186,16 +197,25 @@ impl TableReader<'_> {
         let partition_values = partition_values
             .ok_or_else(|| undecodable("its partition values do not fit its table".into()))?;
         let deleted = vectors.deleted_from(file).await?;
-        let (chunked, mut wanted) = ChunkedFile::new(file.stats.bytes, self.has_chosen_columns);
-        let (stats, table) = (file.stats, self.table.clone());
-        let decoding = spawn_blocking(move || {
-            decode::rows(chunked, stats, deleted, rows, &table, &partition_values, &batches)
-        });
+        let (chunked, mut wanted) = ChunkedFile::new(file.stats.bytes, self.is_selective);
+        // Under a limit, files are read one after another.
+        let rows_max = self.rows_max - self.rows();
+        let (filter, table) = (self.filter.clone(), self.table.clone());
+        let excerpt = decode::Wanted {
+            file: file.clone(),
+            deleted,
+            filter,
+            rows_max,
+            table,
+            partition_values,
+        };
+        let decoding = spawn_blocking(move || decode::rows(chunked, excerpt, &batches));
         let mut source = Source::new(&self.holders, file);
         while let Some((parts, reply)) = wanted.recv().await {
             reply.send(source.chunk(&parts).await?).ok();
         }
-        let decoded = decoding.await.expect("the decoder catches its panics");
-        decoded.map_err(|error| undecodable(error.to_string()))
+        let rows = decoding.await.expect("the decoder catches its panics")?;
+        self.rows_read.fetch_add(rows, Ordering::Relaxed);
+        Ok(())
     }
 }

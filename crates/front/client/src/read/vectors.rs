@@ -24,7 +24,7 @@ pub(super) struct Vectors<'a> {
 }
 
 /// The deleted rows of one file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct DeletedRows {
     positions: RoaringTreemap,
     /// The position of the next batch's first row.
@@ -56,7 +56,7 @@ impl<'a> Vectors<'a> {
         };
         let positions = RoaringTreemap::deserialize_from(&bytes[..]).ok();
         let positions = positions.filter(|it| it.len() == rows).ok_or_else(unusable)?;
-        Ok(DeletedRows { positions, next: 0 })
+        Ok(DeletedRows::at(positions))
     }
 
     async fn fetch(&self, at: usize, range: Range<u64>) -> Result<Vec<u8>, Error> {
@@ -75,8 +75,18 @@ impl<'a> Vectors<'a> {
 }
 
 impl DeletedRows {
+    pub fn at(positions: RoaringTreemap) -> DeletedRows {
+        DeletedRows { positions, next: 0 }
+    }
+
     pub fn count(&self) -> u64 {
         self.positions.len()
+    }
+
+    pub fn as_bitmaps(&self) -> Vec<Deletes> {
+        let mut bytes = Vec::new();
+        self.positions.serialize_into(&mut bytes).expect("writing to memory does not fail");
+        vec![Deletes::Bitmap { rows: self.count(), bytes }]
     }
 
     /// It must be given all of the file's batches, in order.
