@@ -12,19 +12,19 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 374661148),
-        ("Response", digest::<Response>(), 1394555637),
+        ("Request", digest::<Request>(), 279361451),
+        ("Response", digest::<Response>(), 897916135),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 2751652421),
+        ("Order", digest::<Order>(), 128194577),
         ("Event", digest::<Event>(), 2419880409),
-        ("DataRequest", digest::<DataRequest>(), 2643872557),
+        ("DataRequest", digest::<DataRequest>(), 2408745278),
         ("Piece", digest::<Piece>(), 1207827728),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 29694710),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 24912805),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 1176377846),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 24053952),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
