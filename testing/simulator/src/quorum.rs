@@ -139,8 +139,15 @@ fn elect(world: &mut World) {
     world.env.history.record_disturbance(now);
     let (address, seed) = (Address("coordinator:7000".into()), world.env.random.random());
     let (began_at, one_copy) = (Timestamp(0) + now, quorum.keeps_one_copy);
-    let settings =
-        Settings { address, cluster: CLUSTER, one_copy, is_hosted: false, seed, began_at };
+    let settings = Settings {
+        address,
+        cluster: CLUSTER,
+        one_copy,
+        is_hosted: false,
+        changed_keys_max: None,
+        seed,
+        began_at,
+    };
     quorum.terms.push(Term {
         number: quorum.newest,
         leader: Leader::new(settings, quorum.catalog.clone()),

@@ -67,6 +67,8 @@ pub struct Config {
     /// Whether the cluster lives for one job, inside a host such as Spark. No operator looks after
     /// it, and a worker that has gone is not expected back.
     pub is_hosted: bool,
+    /// See [`lazyjoin_leader::Settings::changed_keys_max`].
+    pub changed_keys_max: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -106,6 +108,7 @@ struct Node {
     address: Address,
     one_copy: bool,
     is_hosted: bool,
+    changed_keys_max: Option<u64>,
     security: Security,
     quorum: Quorum<Replica>,
     quorum_runtime: Arc<DedicatedRuntime>,
@@ -137,6 +140,7 @@ impl Coordinator {
             address,
             one_copy: config.one_copy,
             is_hosted: config.is_hosted,
+            changed_keys_max: config.changed_keys_max,
             security,
             quorum,
             quorum_runtime,

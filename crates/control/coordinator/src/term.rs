@@ -135,7 +135,15 @@ pub(crate) async fn lead_whenever_elected(node: Node) {
 async fn lead(node: &Node, cluster: ClusterId, term: u64) {
     let (address, one_copy, is_hosted) = (node.address.clone(), node.one_copy, node.is_hosted);
     let (seed, began_at) = (rand::random(), SystemTime::now().into());
-    let settings = Settings { address, cluster, one_copy, is_hosted, seed, began_at };
+    let settings = Settings {
+        address,
+        cluster,
+        one_copy,
+        is_hosted,
+        changed_keys_max: node.changed_keys_max,
+        seed,
+        began_at,
+    };
     let mut driver = Driver {
         leader: Leader::new(settings, node.quorum.read(|replica| replica.0.clone())),
         cluster,

@@ -15,6 +15,9 @@ pub struct Settings {
     /// Whether the cluster lives for one job, inside a host such as Spark. No operator looks after
     /// it, and a worker that has gone is not expected back.
     pub is_hosted: bool,
+    /// Lowers the number of changed keys that a refresh may have one worker hold at once, so that
+    /// a benchmark on small tables is as short of memory as one at full size.
+    pub changed_keys_max: Option<u64>,
     /// The source of ids and hash seeds. It must differ from that of every other term.
     pub seed: u64,
     /// The wall-clock time at which the term began. All later dates are counted from it.

@@ -124,7 +124,12 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
         }
         Command::Keys(command) => keys::run(command, cluster),
         Command::Coordinator(args) => {
-            node::coordinator(args.node, node::ClusterKind::Standing { peers: args.peers }, cluster)
+            let args::CoordinatorArgs { node, peers, changed_keys_max } = args;
+            node::coordinator(
+                node,
+                node::ClusterKind::Standing { peers, changed_keys_max },
+                cluster,
+            )
         }
         Command::Worker { node, worker } => node::worker(node, worker, cluster),
         Command::Hosted(command) => hosted::run(command, cluster),

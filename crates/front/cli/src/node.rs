@@ -33,7 +33,7 @@ const STOP_TIME: Duration = Duration::from_secs(5);
 
 pub enum ClusterKind {
     /// A cluster that an operator keeps. Without `peers`, the quorum is `--coordinators`.
-    Standing { peers: Vec<Address> },
+    Standing { peers: Vec<Address>, changed_keys_max: Option<u64> },
     /// A cluster for one job, which has one coordinator. See [`crate::hosted`].
     Hosted { one_copy: bool },
 }
@@ -41,11 +41,15 @@ pub enum ClusterKind {
 pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliResult {
     let is_hosted = matches!(kind, ClusterKind::Hosted { .. });
     let one_copy = matches!(kind, ClusterKind::Hosted { one_copy: true });
+    let changed_keys_max = match kind {
+        ClusterKind::Standing { changed_keys_max, .. } => changed_keys_max,
+        ClusterKind::Hosted { .. } => None,
+    };
     let peers = match kind {
-        ClusterKind::Standing { peers } if peers.is_empty() && cluster.is_configured() => {
+        ClusterKind::Standing { peers, .. } if peers.is_empty() && cluster.is_configured() => {
             cluster.coordinators()?
         }
-        ClusterKind::Standing { peers } => peers,
+        ClusterKind::Standing { peers, .. } => peers,
         ClusterKind::Hosted { .. } => Vec::new(),
     };
     let security = cluster.security(Role::Node)?;
@@ -64,6 +68,7 @@ pub fn coordinator(node: NodeArgs, kind: ClusterKind, cluster: &Cluster) -> CliR
         data,
         one_copy,
         is_hosted,
+        changed_keys_max,
     };
     data_format::open_coordinator(&config)?;
     process::run(2, async |signal| {

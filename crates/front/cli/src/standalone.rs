@@ -423,6 +423,7 @@ async fn with_nodes<T>(
         data: workspace.join("coordinator"),
         one_copy: true,
         is_hosted: false,
+        changed_keys_max: None,
     };
     let coordinator =
         Coordinator::start(config, security.clone()).await.map_err(CliError::failed)?;

@@ -185,6 +185,7 @@ impl Term {
             cluster,
             one_copy: false,
             is_hosted: false,
+            changed_keys_max: None,
             seed,
             began_at: Timestamp(0) + began_at,
         };

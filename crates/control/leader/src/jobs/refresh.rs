@@ -216,6 +216,7 @@ fn with_base<T>(
     let is_reachable = |file: &TableFile| patience.is_worth_waiting_for(file);
     let room = fleet.live().filter_map(|it| fleet.capacity(it)).map(|it| it.task_bytes_max).min();
     let set_max = room.map_or(u64::MAX, |bytes| bytes / StagePlan::set_bytes(1));
+    let set_max = set_max.min(cluster.settings.changed_keys_max.unwrap_or(u64::MAX));
     then(&base.map(|(record, table, is_current)| Base {
         record,
         table,

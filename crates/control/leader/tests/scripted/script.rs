@@ -92,6 +92,7 @@ impl Script {
             cluster: ClusterId(1),
             one_copy: false,
             is_hosted: false,
+            changed_keys_max: None,
             seed: logged.len() as u64,
             began_at,
         };

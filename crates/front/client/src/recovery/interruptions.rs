@@ -52,6 +52,7 @@ fn take(step: RecoveryStep, catalog: &mut Catalog) -> Response {
         cluster: CLUSTER,
         one_copy: false,
         is_hosted: false,
+        changed_keys_max: None,
         seed: 0,
         began_at: Timestamp::default(),
     };
