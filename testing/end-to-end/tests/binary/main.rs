@@ -93,6 +93,7 @@ mod random_queries;
 mod random_statements;
 mod random_tables;
 mod reading;
+mod reading_back;
 mod records_of_drops;
 mod recovering;
 mod refresh_copies;
