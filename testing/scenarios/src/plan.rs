@@ -253,7 +253,7 @@ mod tests {
 
     #[test]
     fn every_scenario_and_its_baseline_can_be_read() {
-        for folder in ["", "extra", "real-clusters"] {
+        for folder in ["", "extra", "real-clusters", "slow-machines"] {
             for scenario in Scenario::all_in(folder).unwrap() {
                 let baseline = scenario.baseline().unwrap();
                 assert!(baseline.is_some() || scenario.events.is_empty(), "{}", scenario.name);

@@ -41,7 +41,7 @@ pub struct Bar {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Yardstick {
     /// The time that the links need to carry the input and the result once each.
     Limit,
@@ -49,6 +49,8 @@ pub enum Yardstick {
     Calm,
     /// The calm time, stretched by the share of the links' capacity that the events take away.
     Ideal,
+    /// The time until the last of the result's files was written to a worker's disk.
+    LastCopy,
     /// One second, for a join that is bound by latency.
     Second,
 }
@@ -79,8 +81,13 @@ pub struct Setup {
     pub month: bool,
     /// Whether the month's join runs with `--partition-by day`.
     pub partitioned_by_day: bool,
-    /// The speed of every worker's disk. Without this, the disks are not limited.
+    /// Whether the month's first night is refreshed beforehand, so that the timed join is the refresh of the next.
+    pub refreshed: bool,
+    /// The speed of every worker's disk. Without this or `disk_over_link`, the disks are not limited.
     pub disk: Option<DiskSpeed>,
+    /// The bytes that a disk reads and writes in a second, over those that a healthy link carries one way.
+    /// The sizing guide's 400 MB/s each way for each Gbit/s come to 6.4. Operations are not limited.
+    pub disk_over_link: Option<f64>,
     /// Only the testbed obeys this.
     pub rivals: Option<Rivals>,
 }
@@ -138,7 +145,7 @@ pub enum Fault {
     Tenants { protocol: Protocol, takes: f64 },
     /// The victims share one uplink, whose rate is this fraction of the sum of their links' rates.
     ShareUplink { rate: f64 },
-    /// Each victim's disk has this fraction of the operations and bytes a second that [`Setup::disk`] gives it.
+    /// Each victim's disk has this fraction of the operations and bytes a second that [`Setup::disk_speed`] gives it.
     SlowDisk { rate: f64 },
     /// Each victim has this fraction of its processors.
     SlowCpu { rate: f64 },
@@ -221,6 +228,17 @@ pub fn read_definition<T: DeserializeOwned>(name: &str) -> Result<T> {
     toml::from_slice(&bytes).with_context(|| format!("cannot understand the definition of {name}"))
 }
 
+impl Setup {
+    /// The speed of a healthy disk, or `None` if disks are not limited.
+    pub fn disk_speed(&self, link_bytes_per_second: f64) -> Option<DiskSpeed> {
+        self.disk.or(self.disk_over_link.map(|ratio| DiskSpeed {
+            operations_per_second: f64::INFINITY,
+            bytes_per_second: ratio * link_bytes_per_second,
+            latency_seconds: 0.0,
+        }))
+    }
+}
+
 impl Racks {
     /// Consecutive workers share a rack, and the racks differ in size by one worker at most.
     pub fn rack_of(self, worker: usize, workers: usize) -> usize {
@@ -272,7 +290,9 @@ impl Default for Setup {
             stable_workers: None,
             month: false,
             partitioned_by_day: false,
+            refreshed: false,
             disk: None,
+            disk_over_link: None,
         }
     }
 }

@@ -36,6 +36,13 @@ def expect(db, query):
     return {**digest(db, join(query), widened), "widened": widened}
 
 
+def expect_statement(db, sql: str, folders: dict[str, str]) -> dict:
+    """The digest of a statement's rows. `folders` has the folder of each table that it names."""
+    for table_name, folder in folders.items():
+        db.execute(f"CREATE VIEW {name(table_name)} AS FROM {table(folder, True)}")
+    return {**digest(db, f"({sql})", {}), "widened": {}}
+
+
 def check(db, result, expected):
     """The ways in which the files in the folder `result` are wrong."""
     relation = table(result, any(Path(result).glob("*=*/")))
@@ -75,6 +82,12 @@ def reference(db, query):
     began = time.process_time()
     (rows,) = db.execute(f"COPY (FROM {join(query)} ORDER BY {order}) TO '{path}' (COMPRESSION zstd)").fetchone()
     return {"rows": rows, "bytes": path.stat().st_size, "cpu_seconds": time.process_time() - began}
+
+
+def write_result(db, query: dict, folder: str) -> None:
+    """Writes the join as DuckDB does fastest: each thread has a file of its own, and the rows are in no order."""
+    db.execute("SET preserve_insertion_order = false")
+    db.execute(f"COPY {join(query)} TO ? (FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PER_THREAD_OUTPUT)", [folder])
 
 
 def run(db, folder, sql):
@@ -160,7 +173,8 @@ def main():
     db = duckdb.connect(config={"memory_limit": f"{memory_bytes // 2}B", "temp_directory": "spill"})
     db.execute("SET enable_progress_bar = false")
     db.execute("SET TimeZone = 'UTC'")
-    action = {"expect": expect, "check": check, "summarize": summarize, "reference": reference, "run": run, "try_each": try_each}[request.pop("action")]
+    actions = [expect, expect_statement, check, summarize, reference, write_result, run, try_each]
+    action = {it.__name__: it for it in actions}[request.pop("action")]
     json.dump(action(db, **request), sys.stdout)
 
 

@@ -67,6 +67,8 @@ def commit(folder, url):
         metadata = {"id": str(uuid.uuid4()), "format": {"provider": "parquet", "options": {}}, "configuration": {}}
         actions.append({"metaData": metadata | {"schemaString": schema.to_json(), "partitionColumns": list(values)}})
         actions.append({"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": ["timestampNtz"], "writerFeatures": ["timestampNtz"]}})
+    if not actions:
+        return
     with s3.open_output_stream(f"{root}_delta_log/{version:020}.json") as stream:
         stream.write("\n".join(map(json.dumps, actions)).encode())
 

@@ -1,5 +1,6 @@
 //! Checks results against DuckDB, which shares no code with the engine. The SQL is in `checker/check.py`.
 
+use std::collections::BTreeMap;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 
@@ -7,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::data::Dataset;
+use crate::data::{Dataset, Table};
 use crate::error::Doing;
 use crate::process::run_tool;
 use crate::{Error, Result, Workdir, python};
@@ -104,6 +105,12 @@ impl Checker {
         self.ask(json!({ "action": "expect", "query": query }))
     }
 
+    /// The same for a statement over these tables, whose partition folders give them columns.
+    pub fn expect_statement(&self, sql: &str, tables: &[&Table]) -> Result<Expected> {
+        let folders = BTreeMap::from_iter(tables.iter().map(|it| (&it.name, absolute(&it.dir))));
+        self.ask(json!({ "action": "expect_statement", "sql": sql, "folders": folders }))
+    }
+
     /// Fails with [`Error::WrongResult`] unless the Parquet files under `result` hold exactly what is expected.
     pub fn check(&self, result: &Path, expected: &Expected) -> Result<()> {
         let problems: Vec<String> = self
@@ -118,6 +125,11 @@ impl Checker {
 
     pub fn reference(&self, query: &Query) -> Result<Reference> {
         self.ask(json!({ "action": "reference", "query": query }))
+    }
+
+    /// Has DuckDB write the query's result into a new folder as fast as it can: in no order, with zstd at level 1.
+    pub fn write_result(&self, query: &Query, folder: &Path) -> Result<()> {
+        self.ask(json!({ "action": "write_result", "query": query, "folder": absolute(folder) }))
     }
 
     /// Runs SQL, and returns the rows of its last statement as text. Relative paths in it start at `folder`.

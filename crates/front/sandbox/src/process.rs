@@ -167,9 +167,19 @@ impl Usage {
 
 /// The user and system time of all of a process's threads, or zero if it has gone.
 pub fn cpu_seconds(process: u32) -> f64 {
+    seconds_in_stat(process, 11)
+}
+
+/// The same for all children of this process that have ended and been waited for, and for theirs.
+pub fn cpu_seconds_of_ended_children() -> f64 {
+    seconds_in_stat(std::process::id(), 13)
+}
+
+/// The sum of the two times that follow so many fields after the process's name.
+fn seconds_in_stat(process: u32, fields_before: usize) -> f64 {
     let stat = read(process, "stat");
     let after_name = stat.rsplit(')').next().unwrap_or_default();
-    let user_and_system = after_name.split_whitespace().skip(11).take(2);
+    let user_and_system = after_name.split_whitespace().skip(fields_before).take(2);
     let ticks: u64 = user_and_system.filter_map(|ticks| ticks.parse::<u64>().ok()).sum();
     ticks as f64 / rustix::param::clock_ticks_per_second() as f64
 }

@@ -37,15 +37,26 @@ impl Cluster {
 
     /// Deletes the input files that `data` no longer has, puts each new one on two workers, and attaches both tables again.
     pub fn attach_changes(&self, data: &Dataset, seed: u64) -> Result<()> {
-        let workers = Vec::from_iter(0..self.spec.workers);
-        for (&worker, table) in workers.iter().flat_map(|it| data.tables().map(|table| (it, table)))
+        self.place_changes(&data.tables(), self.spec.workers, seed)?;
+        self.attach_again(&data.tables())
+    }
+
+    /// The first half of [`Cluster::attach_changes`], over the first so many workers.
+    pub fn place_changes(&self, tables: &[&Table], workers: usize, seed: u64) -> Result<()> {
+        let workers = Vec::from_iter(0..workers);
+        for (&worker, table) in
+            workers.iter().flat_map(|it| tables.iter().map(move |table| (it, table)))
         {
             let copies = self.input_dir(worker).join(&table.name);
             create_dir(&copies)?;
             delete_absent(&copies, &table.dir).doing("delete expired input")?;
         }
-        self.place_new(&data.tables(), &workers, 2, seed)?;
-        self.attach_each(&data.tables(), &["--replace"])
+        self.place_new(tables, &workers, 2, seed).map(drop)
+    }
+
+    /// The second half, which is the engine's work.
+    pub fn attach_again(&self, tables: &[&Table]) -> Result<()> {
+        self.attach_each(tables, &["--replace"])
     }
 
     /// Puts each file of these tables on two workers, and attaches them.

@@ -166,9 +166,9 @@ impl Cluster {
         let (log, mut command) = (log.doing("open a log")?, self.lazyjoin(self.host(node)));
         command.stdout(log.try_clone().doing("open a log")?).stderr(log);
         match node {
-            Node::Coordinator(_) => {
-                command.args(["coordinator", "--peers", &self.coordinator_addresses(Some(node))])
-            }
+            Node::Coordinator(_) => command
+                .args(["coordinator", "--peers", &self.coordinator_addresses(Some(node))])
+                .args(&self.spec.coordinator_args),
             Node::Worker(index) => command
                 .args(["worker", "--memory", &format!("{}MiB", self.spec.memory_bytes >> 20)])
                 .args(["--threads", &self.spec.threads.to_string()])

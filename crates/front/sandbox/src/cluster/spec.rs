@@ -22,6 +22,8 @@ pub struct ClusterSpec {
     pub threads: usize,
     /// More flags for every worker, such as `--scratch`.
     pub worker_args: Vec<String>,
+    /// More flags for every coordinator.
+    pub coordinator_args: Vec<String>,
     /// The `--rack` of each worker in turn. Those beyond the list name none.
     pub racks: Vec<String>,
     /// An `--input` folder for all workers together, in place of a separate one for each.
@@ -52,6 +54,7 @@ impl ClusterSpec {
             memory_bytes: 64 << 20,
             threads: 2,
             worker_args: Vec::new(),
+            coordinator_args: Vec::new(),
             racks: Vec::new(),
             shared_input: None,
             http: false,

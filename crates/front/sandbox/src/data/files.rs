@@ -22,6 +22,7 @@ use crate::Result;
 use crate::error::Doing;
 
 pub const ROW_GROUP_ROWS: usize = 122_880;
+pub(super) const ZSTD_LEVEL: i32 = 3;
 const PAGE_BYTES_MAX: usize = 100 << 20;
 /// A column gets a dictionary if its values occur at least this often on average.
 const DICTIONARY_REPEATS_MIN: usize = 5;
@@ -55,7 +56,7 @@ where
 {
     let dir = dir.join(name);
     fs::create_dir_all(&dir).doing(format_args!("create {}", dir.display()))?;
-    let write = |index: usize| write_file(&dir, file_name(index), batches(index));
+    let write = |index: usize| write_file(&dir, file_name(index), ZSTD_LEVEL, batches(index));
     let files = indexes.into_par_iter().with_max_len(1).map(write).collect::<Result<_>>()?;
     Ok(Table { name: name.into(), dir, files })
 }
@@ -63,11 +64,12 @@ where
 pub(super) fn write_file(
     dir: &Path,
     name: String,
+    zstd_level: i32,
     batches: impl Iterator<Item = RecordBatch>,
 ) -> Result<TableFile> {
     let path = dir.join(&name);
     let file = File::create(&path).doing(format_args!("create {}", path.display()))?;
-    let rows = encode(&file, batches)?;
+    let rows = encode(&file, zstd_level, batches)?;
     let bytes = file.metadata().doing(format_args!("measure {}", path.display()))?.len();
     Ok(TableFile { name, rows, bytes })
 }
@@ -75,12 +77,13 @@ pub(super) fn write_file(
 /// Returns the number of rows written.
 pub(super) fn encode(
     sink: impl Write + Send,
+    zstd_level: i32,
     batches: impl Iterator<Item = RecordBatch>,
 ) -> Result<u64> {
     let mut batches = batches.peekable();
     let first = batches.peek().expect("a batch to take the schema from");
     let options = ArrowWriterOptions::new()
-        .with_properties(properties(first)?)
+        .with_properties(properties(first, zstd_level)?)
         .with_skip_arrow_metadata(true);
     let mut writer = ArrowWriter::try_new_with_options(sink, first.schema(), options)?;
     for batch in batches {
@@ -89,9 +92,9 @@ pub(super) fn encode(
     Ok(writer.close()?.file_metadata().num_rows() as u64)
 }
 
-fn properties(sample: &RecordBatch) -> Result<WriterProperties> {
+fn properties(sample: &RecordBatch, zstd_level: i32) -> Result<WriterProperties> {
     let mut properties = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::try_new(3)?))
+        .set_compression(Compression::ZSTD(ZstdLevel::try_new(zstd_level)?))
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .set_data_page_row_count_limit(ROW_GROUP_ROWS)
         .set_data_page_size_limit(PAGE_BYTES_MAX)
@@ -101,7 +104,7 @@ fn properties(sample: &RecordBatch) -> Result<WriterProperties> {
     for (field, column) in sample.schema().fields().iter().zip(sample.columns()) {
         // With level 3 everywhere, our files are sometimes larger than DuckDB's. Level 4 for text keeps them just smaller.
         if column.data_type().is_string() {
-            let harder = Compression::ZSTD(ZstdLevel::try_new(4)?);
+            let harder = Compression::ZSTD(ZstdLevel::try_new(zstd_level + 1)?);
             properties = properties.set_column_compression(field.name().as_str().into(), harder);
         }
         let converter = RowConverter::new(vec![SortField::new(column.data_type().clone())])?;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use files::{ROW_GROUP_ROWS, write_table};
 pub use keys::Keys;
-pub use month::{Month, MonthFolder, ParcelFiles};
+pub use month::{History, Month, MonthFolder, ParcelFiles, Untidy};
 pub use nightly::Nightly;
 pub(crate) use scatter::scatter;
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use arrow_array::{ArrayRef, RecordBatch};
 
-use super::files::{ROW_GROUP_ROWS, encode, file_name, write_files};
+use super::files::{ROW_GROUP_ROWS, ZSTD_LEVEL, encode, file_name, write_files};
 use super::keys::{KeySpace, Keys};
 use super::parcels::Parcels;
 use super::random::Random;
@@ -140,7 +140,7 @@ impl TableRecipe<'_> {
     fn rows_that_fit(&self, space: &KeySpace, rows: u64, keys: Keys) -> Result<u64> {
         let sample_rows = (rows / self.files as u64).clamp(1, ROW_GROUP_ROWS as u64);
         let mut sample = Vec::new();
-        encode(&mut sample, [self.batch(space, 0..sample_rows, false)].into_iter())?;
+        encode(&mut sample, ZSTD_LEVEL, [self.batch(space, 0..sample_rows, false)].into_iter())?;
         Ok((self.bytes as f64
             / (sample.len() as f64 / sample_rows as f64 + keys.blob_bytes_per_row()))
             as u64)

@@ -69,11 +69,20 @@ impl Scans {
         })
     }
 
+    pub fn depot_codes(&self) -> impl Iterator<Item = &str> {
+        self.depots.iter().map(|depot| depot.code.as_str())
+    }
+
+    /// The generator that [`Scans::columns_with`] hands to `parcel_and_time` for this row.
+    pub fn random_of(&self, row: u64) -> Random {
+        self.random.fork(row)
+    }
+
     /// `parcel_and_time` gives the number of a row's parcel, and when the row was uploaded.
     pub fn columns_with(
         &self,
         space: &KeySpace,
-        rows: Range<u64>,
+        rows: impl Iterator<Item = u64>,
         with_blobs: bool,
         parcel_and_time: impl Fn(u64, &mut Random) -> (Option<u64>, i64),
     ) -> Columns {
@@ -84,7 +93,7 @@ impl Scans {
         let mut photos = BinaryBuilder::new();
         let mut text = Vec::new();
         for row in rows {
-            let mut random = self.random.fork(row);
+            let mut random = self.random_of(row);
             let (key, uploaded_micros) = parcel_and_time(row, &mut random);
             keys.append_option(key.map(|number| space.format_key(number, &mut text)));
             let upload_delay_micros = random.below(600_000_000) as i64;

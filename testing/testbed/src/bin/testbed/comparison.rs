@@ -26,7 +26,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     for name in &options.scenarios {
         scenarios.extend(match name.as_str() {
             "all" => Scenario::all_in("")?,
-            "real-clusters" => Scenario::all_in(name)?,
+            "real-clusters" | "slow-machines" => Scenario::all_in(name)?,
             _ => vec![Scenario::load(name)?],
         });
     }
@@ -161,7 +161,7 @@ impl<'a> Comparison<'a> {
             let files = (size.files_per_worker * size.workers) as f64 * setup.files_times;
             let recipe = Recipe {
                 source: options.source,
-                is_month: setup.month,
+                night: setup.month.then_some(setup.refreshed.into()),
                 bytes,
                 files: (files as usize).max(2),
                 seed,

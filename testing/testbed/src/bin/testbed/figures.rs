@@ -27,6 +27,7 @@ pub struct Figures {
     pub over_limit: f64,
     pub over_calm: f64,
     pub over_ideal: f64,
+    pub over_last_copy: Option<f64>,
     pub input_bytes: u64,
     pub reference: Reference,
     /// The bytes that all workers received together.
@@ -81,6 +82,7 @@ impl Figures {
             over_limit: seconds / limit_seconds,
             over_calm: seconds / calm.seconds,
             over_ideal: seconds / ideal_seconds,
+            over_last_copy: observed.measured.last_copy_seconds.map(|last| seconds / last),
             input_bytes: data.bytes(),
             reference,
             link_bytes,
@@ -100,6 +102,7 @@ impl Figures {
             Yardstick::Limit => self.over_limit,
             Yardstick::Calm => self.over_calm,
             Yardstick::Ideal => self.over_ideal,
+            Yardstick::LastCopy => self.over_last_copy.unwrap_or(f64::INFINITY),
             Yardstick::Second => self.measured.seconds,
         }
     }

@@ -23,7 +23,7 @@ const SAMPLE_PERIOD: Duration = Duration::from_millis(125);
 /// each run on a thread of their own until the join ends. Finally `lift_faults` restores full speed.
 pub struct FaultInjector<'a> {
     /// `None` for Spark, whose scenarios touch only the network.
-    cluster: Option<&'a Cluster>,
+    pub cluster: Option<&'a Cluster>,
     pub coordinators: Vec<Host>,
     pub network: &'a Network,
     pub plan: &'a Plan,
@@ -63,7 +63,8 @@ impl<'a> FaultInjector<'a> {
                     .share_uplink(rack, join.size.rate.times(racks.uplink * rack.len() as f64))?;
             }
         }
-        disks.iter().try_for_each(|disk| disk.limit(setup.disk))?;
+        let healthy_disk = setup.disk_speed(join.size.rate.bytes_per_second());
+        disks.iter().try_for_each(|disk| disk.limit(healthy_disk))?;
         let healthy_rate = (!options.unshaped).then_some(network.links().rate);
         Ok(Self {
             cluster,
@@ -72,7 +73,7 @@ impl<'a> FaultInjector<'a> {
             plan,
             healthy_rate,
             disks,
-            healthy_disk: setup.disk,
+            healthy_disk,
             cpu_limits: Mutex::default(),
             tenants: Mutex::default(),
         })
@@ -123,7 +124,8 @@ impl<'a> FaultInjector<'a> {
                 network.share_uplink(&fault.victims, rate.times(fault.rates.iter().sum()))?
             }
             Fault::SlowDisk { rate } => {
-                let healthy = self.healthy_disk.context("`slow-disk` needs a `setup.disk`")?;
+                let healthy =
+                    self.healthy_disk.context("`slow-disk` needs disks of limited speed")?;
                 self.limit_disks(&fault.victims, Some(healthy.times(rate)))?;
             }
             Fault::SlowCpu { rate } => {

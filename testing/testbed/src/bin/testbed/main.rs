@@ -14,7 +14,7 @@ mod comparison;
 mod figures;
 mod injector;
 mod month;
-mod month_report;
+mod no_cluster;
 mod options;
 mod plot;
 mod proxy;
@@ -22,6 +22,7 @@ mod queries;
 mod query_tables;
 mod report;
 mod rivals;
+mod stored;
 mod test_data;
 mod timed_join;
 mod timeline;
@@ -33,7 +34,7 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use clap::Parser;
 use lazyjoin_scenarios::{Plan, Scenario, Workers};
-use lazyjoin_testbed::data::{Dataset, Keys, Month, Nightly};
+use lazyjoin_testbed::data::{Dataset, History, Keys, Month, Nightly};
 use lazyjoin_testbed::{Checker, CpuLimit, Query, run_trial};
 use serde_json::json;
 
@@ -60,6 +61,8 @@ enum Command {
         dir: PathBuf,
         #[command(flatten)]
         month: Month,
+        #[command(flatten)]
+        history: History,
         /// 0 is before the first change, 1 to 30 are ordinary, and on 31 the most popular parcel changes too.
         #[arg(long, default_value_t = 0)]
         night: u32,
@@ -127,6 +130,8 @@ enum Command {
     StoreProxy(proxy::ProxyOptions),
     /// Refresh a table for a month, and report what the nights cost. Exits with 1 if a join failed or was wrong.
     Month(Box<month::MonthOptions>),
+    /// Time `lazyjoin join` with no cluster beside DuckDB, each from its start to its exit. Exits with 1 if a join failed or was wrong.
+    NoCluster(no_cluster::NoClusterOptions),
     /// Time the nightly statements beside the plain join. Exits with 1 if one failed or was wrong.
     Queries(Box<queries::QueryOptions>),
     /// Run scenarios on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
@@ -137,12 +142,12 @@ fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Generate { dir, bytes, files, source, seed } => {
             describe(
-                &test_data::Recipe { source, is_month: false, bytes: bytes.0, files, seed }
+                &test_data::Recipe { source, night: None, bytes: bytes.0, files, seed }
                     .generate(&dir)?,
             );
         }
-        Command::GenerateMonth { dir, month, night, step } => {
-            let mut folder = month.in_folder(&dir)?;
+        Command::GenerateMonth { dir, month, history, night, step } => {
+            let mut folder = month.in_folder(&dir, &history)?;
             describe(&folder.go_to(night)?);
             if step {
                 for (night, _line) in (night + 1..).zip(std::io::stdin().lines()) {
@@ -198,6 +203,7 @@ fn main() -> anyhow::Result<ExitCode> {
             std::io::read_to_string(std::io::stdin())?;
         }
         Command::Month(options) => month::run(&options)?,
+        Command::NoCluster(options) => no_cluster::run(&options)?,
         Command::Queries(options) => queries::run(&options)?,
         Command::Scenario(options) => return comparison::run(&options),
     }

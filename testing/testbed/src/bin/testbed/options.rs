@@ -13,7 +13,7 @@ use crate::test_data::Source;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Names of scenarios in testing/scenarios, paths of TOML files, `all` or `real-clusters`.
+    /// Names of scenarios in testing/scenarios, paths of TOML files, `all`, `real-clusters` or `slow-machines`.
     #[arg(required = true)]
     pub scenarios: Vec<String>,
     /// Placements to alternate. The first one's calm run is what the others are compared with.

@@ -91,6 +91,13 @@ pub fn paragraph(figures: &Figures) -> String {
             None => "result  NOT CHECKED".into(),
         },
     ];
+    if let Some(last) = measured.last_copy_seconds {
+        let percent = 100.0 * (1.0 - last / seconds);
+        lines.push(format!(
+            "tail    {:.2} s after the last copy; {percent:.1}% of the join",
+            seconds - last
+        ));
+    }
     if let Some(with_copy) = figures.seconds_with_copy {
         let over_limit = with_copy / limit_seconds;
         lines.push(format!("copied  {with_copy:.2} s with a second copy; {over_limit:.3} x limit"));
@@ -107,7 +114,7 @@ pub fn paragraph(figures: &Figures) -> String {
 
 /// A row for each scenario and contender. Pairs are median/worst.
 pub fn table(records: &[RunRecord]) -> String {
-    let header = "scenario placement runs seconds limit x-limit x-calm x-ideal link-MB x-calm MiB cpu-s x-duck result-MB disk-x-input reads/MB disk-ops/MB bar verdict";
+    let header = "scenario placement runs seconds limit x-limit x-calm x-ideal tail-% link-MB x-calm MiB cpu-s x-duck result-MB disk-x-input reads/MB disk-ops/MB bar verdict";
     let mut rows = vec![header.split(' ').map(String::from).collect::<Vec<_>>()];
     let mut left: Vec<&RunRecord> = records.iter().collect();
     while let Some(&first) = left.first() {
@@ -151,6 +158,7 @@ fn row(records: &[&RunRecord]) -> Vec<String> {
         pair(2, |run| run.over_limit),
         pair(2, |run| run.over_calm),
         pair(2, |run| run.over_ideal),
+        median(1, |run| Some(100.0 * (1.0 - 1.0 / run.over_last_copy?))),
         median(0, |run| Some(run.link_bytes as f64 / 1e6)),
         median(2, |run| run.link_bytes_over_calm),
         optional(
@@ -213,14 +221,14 @@ fn optional(figure: Option<f64>, digits: usize) -> String {
     figure.map_or("-".into(), |figure| format!("{figure:.digits$}"))
 }
 
-struct Spread {
-    median: f64,
-    worst: f64,
+pub struct Spread {
+    pub median: f64,
+    pub worst: f64,
 }
 
 impl Spread {
     /// `None` if no run has the figure. The worst is the largest.
-    fn of(runs: &[&Figures], figure: impl Fn(&Figures) -> Option<f64>) -> Option<Self> {
+    pub fn of<Run>(runs: &[&Run], figure: impl Fn(&Run) -> Option<f64>) -> Option<Self> {
         let mut figures: Vec<f64> = runs.iter().filter_map(|run| figure(run)).collect();
         figures.sort_by(f64::total_cmp);
         let worst = *figures.last()?;

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use lazyjoin_testbed::data::{Dataset, Keys, Month, Nightly, ParcelFiles};
+use lazyjoin_testbed::data::{Dataset, History, Keys, Month, Nightly, ParcelFiles};
 use lazyjoin_testbed::{Checker, Expected, Query, Reference};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,8 +29,8 @@ pub struct Source {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Recipe {
     pub source: Source,
-    /// Takes the month in place of `source`.
-    pub is_month: bool,
+    /// Takes this night of the month in place of `source`.
+    pub night: Option<u32>,
     pub bytes: u64,
     pub files: usize,
     pub seed: u64,
@@ -38,6 +38,8 @@ pub struct Recipe {
 
 pub struct TestData {
     pub data: Dataset,
+    /// The tables of the night before, if the month has one.
+    pub night_before: Option<Dataset>,
     pub reference: Reference,
     /// The digest of the right result, or `None` with `--no-check`.
     pub expected: Option<Expected>,
@@ -51,16 +53,16 @@ impl Source {
 
 impl Recipe {
     pub fn generate(&self, dir: &Path) -> Result<Dataset> {
-        let Self { source, is_month, bytes, files, seed } = *self;
-        Ok(match source.tpch {
-            _ if is_month => {
+        let Self { source, night, bytes, files, seed } = *self;
+        Ok(match (night, source.tpch) {
+            (Some(night), _) => {
                 let parcel_files = ParcelFiles::Rewritten;
                 Month { bytes: ByteSize(bytes), files, parcel_files, seed }
-                    .in_folder(dir)?
-                    .go_to(0)?
+                    .in_folder(dir, &History::default())?
+                    .go_to(night)?
             }
-            true => tpch::generate(dir, bytes, files)?,
-            false => Nightly { bytes, files, keys: source.keys, seed }.generate(dir)?,
+            (None, true) => tpch::generate(dir, bytes, files)?,
+            (None, false) => Nightly { bytes, files, keys: source.keys, seed }.generate(dir)?,
         })
     }
 
@@ -74,7 +76,7 @@ impl Recipe {
     ) -> Result<TestData> {
         // The TPC-H rows do not depend on the seed, so all seeds share them.
         let seed = if self.source.tpch { 0 } else { self.seed };
-        let source = if self.is_month { "month".into() } else { self.source.name() };
+        let source = self.night.map_or(self.source.name(), |night| format!("night{night}"));
         let name = format!("{source}-{}B-{}files-seed{seed}", self.bytes, self.files);
         let dir = std::path::absolute(cache_dir)?.join(name);
         fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -82,13 +84,18 @@ impl Recipe {
         lock.lock()?;
 
         let data: Dataset = cached(&dir, "data", || self.generate(&dir))?;
+        let night_before = self.night.and_then(|night| night.checked_sub(1)).map(|night| {
+            let recipe = Recipe { night: Some(night), ..*self };
+            cached(&dir, "night-before", || recipe.generate(&dir.join("night-before")))
+        });
+        let night_before = night_before.transpose()?;
         let mut query = Query::of(&data, how);
-        query.has_partition_columns = self.is_month;
+        query.has_partition_columns = self.night.is_some();
         let reference =
             cached(&dir, &format!("{how}-reference"), || Ok(checker.reference(&query)?))?;
         let expected = with_digest
             .then(|| cached(&dir, &format!("{how}-digest"), || Ok(checker.expect(&query)?)));
-        Ok(TestData { data, reference, expected: expected.transpose()? })
+        Ok(TestData { data, night_before, reference, expected: expected.transpose()? })
     }
 }
 

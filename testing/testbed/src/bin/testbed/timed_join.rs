@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use lazyjoin_scenarios::{Fault, Plan, Scenario, Workers};
@@ -23,6 +23,7 @@ use crate::injector::FaultInjector;
 use crate::options::{Options, Size};
 use crate::proxy::HostedProxy;
 use crate::rivals::RunningRivals;
+use crate::stored::stored_files;
 use crate::test_data::TestData;
 use crate::timeline::Timeline;
 
@@ -69,6 +70,8 @@ pub struct Observed {
 #[derive(Clone, Debug, Serialize)]
 pub struct Measured {
     pub seconds: f64,
+    /// When the last Parquet file was written to a worker's store, by the file's own time. `None` if the result lies elsewhere.
+    pub last_copy_seconds: Option<f64>,
     /// Peak memory is over each process's whole life, while CPU time and bytes are for the join alone.
     pub workers: Usage,
     pub coordinators: Usage,
@@ -109,23 +112,34 @@ impl TimedJoin<'_> {
         let holders = match s3 {
             Some(_) => Vec::new(),
             None => {
-                cluster.attach_across(data, &self.failure_domains(), setup.copies, self.seed)?
+                let first = self.test_data.night_before.as_ref().unwrap_or(data);
+                cluster.attach_across(first, &self.failure_domains(), setup.copies, self.seed)?
             }
         };
-        let plan = self.plan(&holders);
-        let coordinators = cluster.coordinators().map(|node| cluster.host(node)).collect();
-        let injector =
-            FaultInjector::new(self, network, coordinators, Some(&cluster), &disks, &plan)?;
 
         let mut args = vec!["--how", &self.options.how, "--placement", self.placement];
         args.extend(setup.copies_across_machines.then_some("--copies-across=machines"));
         args.extend(setup.partitioned_by_day.then_some("--partition-by=day"));
+        args.extend(setup.refreshed.then_some("--refresh"));
         args.extend(self.options.join_arg.iter().map(String::as_str));
         let into = if setup.in_s3 { SeaweedFs::url(RESULT) } else { RESULT.into() };
         let join = || {
             let outcome = cluster.spawn_join(data, &into, &args)?.wait()?;
             Ok(outcome.succeeded()?.last_line().into())
         };
+        if setup.refreshed {
+            ensure!(
+                setup.month && !setup.in_s3,
+                "`refreshed` needs the month on the workers' disks"
+            );
+            join()?;
+            cluster.attach_changes(data, self.seed)?;
+        }
+
+        let plan = self.plan(&holders);
+        let coordinators = cluster.coordinators().map(|node| cluster.host(node)).collect();
+        let injector =
+            FaultInjector::new(self, network, coordinators, Some(&cluster), &disks, &plan)?;
         let usage = || RoleUsage {
             workers: usage(&cluster, cluster.workers()),
             coordinators: usage(&cluster, cluster.coordinators()),
@@ -158,7 +172,9 @@ impl TimedJoin<'_> {
     fn run_spark(&self, settings: SparkSettings) -> Result<Observed> {
         let Scenario { events, setup, .. } = self.scenario;
         let only_slows_links = events.iter().all(|event| matches!(event.fault, Fault::Slow { .. }));
-        let is_plain = setup.racks.is_none() && setup.disk.is_none();
+        let is_plain = setup.racks.is_none()
+            && setup.disk_speed(self.size.rate.bytes_per_second()).is_none()
+            && !setup.refreshed;
         ensure!(only_slows_links && is_plain, "Spark runs only scenarios that just slow links");
         let (workers, data) = (self.size.workers, &self.test_data.data);
         let s3_host = workers + Spark::OTHER_HOSTS;
@@ -317,7 +333,7 @@ impl TimedJoin<'_> {
 
         injector.advance_to(0.0)?;
         let first = injector.sample(0.0)?;
-        let began = Instant::now();
+        let (began, began_at) = (Instant::now(), SystemTime::now());
         let (engine, elapsed, samples) = thread::scope(|scope| {
             let ((stop_injecting, injecting), (stop_sampling, sampling)) =
                 (mpsc::channel(), mpsc::channel());
@@ -335,8 +351,14 @@ impl TimedJoin<'_> {
             let (before, after) = (links[host], links_after[host]);
             after.inbound + after.outbound - before.inbound - before.outbound
         };
+        let stored = injector.cluster.map(stored_files).unwrap_or_default();
+        let copies = stored.iter().filter(|(path, _)| is_parquet(path));
+        let written =
+            copies.filter_map(|(_, it)| it.modified().ok()?.duration_since(began_at).ok());
         let measured = Measured {
             seconds: elapsed.as_secs_f64(),
+            // A repair may add a copy after the commit.
+            last_copy_seconds: written.filter(|&it| it <= elapsed).max().map(|it| it.as_secs_f64()),
             workers: used.workers.since(used_before.workers),
             coordinators: used.coordinators.since(used_before.coordinators),
             coordinator_link_bytes: injector.coordinators.iter().map(link_bytes).max().unwrap_or(0),
@@ -376,10 +398,13 @@ fn disk_operations(dir: &Path) -> Option<u64> {
     Some(reads + writes)
 }
 
-fn parquet_bytes(path: &Path) -> Result<u64> {
+pub fn parquet_bytes(path: &Path) -> Result<u64> {
     if path.is_dir() {
         return fs::read_dir(path)?.map(|entry| parquet_bytes(&entry?.path())).sum();
     }
-    let is_parquet = path.extension().is_some_and(|extension| extension == "parquet");
-    Ok(if is_parquet { path.metadata()?.len() } else { 0 })
+    Ok(if is_parquet(path) { path.metadata()?.len() } else { 0 })
+}
+
+fn is_parquet(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "parquet")
 }
