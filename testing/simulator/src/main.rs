@@ -51,8 +51,8 @@ enum Command {
     },
     /// Projects a calm scenario, and then these, with modelled workers
     Scale {
-        /// Names of files in testing/scenarios. The first one's racks and use of S3 hold for all, and for the calm run.
-        /// Sizes, copies, memory and disks come from the flags below
+        /// Names of files in testing/scenarios. The first one's racks, use of S3 and `disk_over_link` hold for all, and for the calm run.
+        /// Sizes, copies, memory and other disks come from the flags below
         #[arg(value_parser = Scenario::load)]
         scenarios: Vec<Scenario>,
         /// When a link turns slow or a node fails, as a part of the limit, which is about the calm time

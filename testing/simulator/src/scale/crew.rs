@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{Address, Incarnation, WorkerId};
+use lazyjoin_model::{Address, Incarnation, Partitioning, WorkerId};
 use lazyjoin_protocol::session::{Answer, Event, Hello, JobOrder, Order, Question, RetainedWork};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -32,6 +32,15 @@ pub struct Crew {
     pub speeds: Vec<Speeds>,
     /// Whether each worker refuses connections.
     pub is_gone: Vec<bool>,
+    /// Known once the open job has been given its first task over shuffled partitions.
+    pub planned: Option<Planned>,
+}
+
+/// How the leader has cut a join.
+pub struct Planned {
+    pub partitioning: Partitioning,
+    /// Those of its first task over shuffled partitions, in the input's bytes.
+    pub task_bytes: u64,
 }
 
 impl Crew {
@@ -53,6 +62,7 @@ impl Crew {
             object_storage,
             speeds: vec![Speeds::HEALTHY; setting.workers],
             is_gone: vec![false; setting.workers],
+            planned: None,
         }
     }
 
@@ -76,6 +86,13 @@ impl Crew {
                 if job.as_ref().is_none_or(|job| job.descriptor.job != descriptor.job) =>
             {
                 *job = Some(Job::new(descriptor.clone(), &self.setting, &self.popularity));
+                self.planned = None;
+            }
+            Order::Job(_, JobOrder::Task(task)) if self.planned.is_none() => {
+                let partitioning = job.as_ref().map(|job| &job.descriptor.partitioning);
+                self.planned = partitioning
+                    .filter(|it| it.shuffled().encloses(task.cover.partitions))
+                    .map(|it| Planned { partitioning: it.clone(), task_bytes: task.bytes });
             }
             Order::Job(id, JobOrder::Sources(changes)) if worker.0 as usize == READER => {
                 if let Some(job) = job.as_mut().filter(|job| job.descriptor.job == *id) {

@@ -20,7 +20,8 @@ mod threads;
 mod transfers;
 
 pub use calibration::{Calibration, calibrate};
+pub use crew::Planned;
 pub use lazyjoin_scenarios::Scenario;
-pub use projection::{Projection, project};
+pub use projection::{Projection, plan, project};
 pub use rehearsal::{Rehearsal, Rehearsed, rehearse};
 pub use setting::{Keys, Setting};

@@ -13,7 +13,7 @@ use lazyjoin_protocol::client::{JobState, Progress, Request, Response};
 use lazyjoin_scenarios::{Fault, Health, Plan, Scenario, Workers};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::crew::{Crew, READER, hello};
+use super::crew::{Crew, Planned, READER, hello};
 use super::resources::Speeds;
 use super::setting::Setting;
 use super::stand_in::Used;
@@ -95,24 +95,7 @@ struct Term {
 
 /// The events of `scenario` are timed against `calm`. One that has a random time comes at the fraction `at` of it.
 pub fn project(setting: Setting, scenario: &Scenario, at: f64, calm: Duration) -> Projection {
-    let mut cluster = Cluster {
-        setting,
-        crew: Crew::new(setting),
-        now: Duration::ZERO,
-        catalog: Catalog::default(),
-        term: Term::new(&setting, Catalog::default(), Duration::ZERO),
-        plan: Plan::default(),
-        moments: Vec::new(),
-        submitted_at: Duration::ZERO,
-        spell: (Duration::ZERO, vec![Used::default(); setting.workers]),
-        shown: Shown::default(),
-        needs: Needs::default(),
-        leader_time: Duration::ZERO,
-        leader_call_max: Duration::ZERO,
-    };
-    let [left, right, join] = setting.jobs(0);
-    cluster.run(left);
-    cluster.run(right);
+    let (mut cluster, join) = Cluster::with_tables(setting);
     let workers = Workers { count: setting.workers, holders: &[], exempt: Some(READER) };
     let scenario = scenario.clone().with_fixed_times(at);
     cluster.plan = Plan::draw(&scenario, workers, calm.as_secs_f64(), setting.seed);
@@ -145,6 +128,13 @@ pub fn project(setting: Setting, scenario: &Scenario, at: f64, calm: Duration) -
         leader_time,
         leader_call_max,
     }
+}
+
+/// Runs the calm join only until its first task is assigned.
+pub fn plan(setting: Setting) -> Planned {
+    let (mut cluster, join) = Cluster::with_tables(setting);
+    let outcome = cluster.run_until(join, |crew| crew.planned.is_some());
+    cluster.crew.planned.unwrap_or_else(|| panic!("the join had no task: {outcome:?}"))
 }
 
 impl Shown {
@@ -201,15 +191,43 @@ impl Term {
 }
 
 impl Cluster {
+    /// Attaches both tables. Also returns the request for their join.
+    fn with_tables(setting: Setting) -> (Cluster, JobRequest) {
+        let mut cluster = Cluster {
+            setting,
+            crew: Crew::new(setting),
+            now: Duration::ZERO,
+            catalog: Catalog::default(),
+            term: Term::new(&setting, Catalog::default(), Duration::ZERO),
+            plan: Plan::default(),
+            moments: Vec::new(),
+            submitted_at: Duration::ZERO,
+            spell: (Duration::ZERO, vec![Used::default(); setting.workers]),
+            shown: Shown::default(),
+            needs: Needs::default(),
+            leader_time: Duration::ZERO,
+            leader_call_max: Duration::ZERO,
+        };
+        let [left, right, join] = setting.jobs(0);
+        cluster.run(left);
+        cluster.run(right);
+        (cluster, join)
+    }
+
     fn run(&mut self, request: JobRequest) -> Outcome {
+        self.run_until(request, |_| false).expect("only its end stops the job")
+    }
+
+    /// Returns `None` if the job still runs.
+    fn run_until(&mut self, request: JobRequest, is_enough: fn(&Crew) -> bool) -> Option<Outcome> {
         let mut next = Request::Submit(request.clone().into());
-        loop {
+        while !is_enough(&self.crew) {
             self.inflict();
             if !std::mem::replace(&mut self.term.is_asked, true) {
                 self.term.inbox.push(Input::Request(Ticket(0), Role::Client, next.clone()));
             }
             match self.consult() {
-                Some(JobState::Ended(outcome)) => return outcome,
+                Some(JobState::Ended(outcome)) => return Some(outcome),
                 Some(JobState::Running(progress)) => {
                     self.shown.note(progress, self.now - self.submitted_at);
                     next = Request::Job { name: request.name.clone(), wait: Duration::from_secs(1) }
@@ -223,6 +241,7 @@ impl Cluster {
                 self.measure();
             }
         }
+        None
     }
 
     fn inflict(&mut self) {

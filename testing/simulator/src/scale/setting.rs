@@ -107,6 +107,9 @@ pub struct Setting {
     /// The size of a read from a run. All other reads and writes are of a MB
     #[arg(long, default_value_t = 1000.0)]
     pub run_read_kilobytes: f64,
+    /// The input's decoded bytes over its Parquet bytes
+    #[arg(long, default_value_t = 4.0)]
+    pub decoded_ratio: f64,
     /// The result's bytes over the input's
     #[arg(long, default_value_t = 0.95)]
     pub result_ratio: f64,
@@ -132,7 +135,8 @@ impl Setting {
         clap::FromArgMatches::from_arg_matches(&matches)
     }
 
-    /// With the racks and the place of the tables that a scenario asks for. Sizes and disks stay as they are.
+    /// With the racks and the place of the tables that a scenario asks for, and its disks if it scales
+    /// them to the links. Sizes stay as they are.
     pub fn with(self, setup: &Setup) -> Setting {
         let rack_workers = setup.racks.map(|racks| self.workers.div_ceil(racks.count));
         Setting {
@@ -143,6 +147,9 @@ impl Setting {
                 .or(setup.copies_across_machines.then_some(FailureDomain::Machines)),
             s3: self.s3 || setup.in_s3,
             stable_workers: self.stable_workers.or(setup.stable_workers),
+            disk_megabytes: setup
+                .disk_over_link
+                .map_or(self.disk_megabytes, |ratio| ratio * self.mbit / 8.0),
             ..self
         }
     }
@@ -187,7 +194,7 @@ impl Setting {
         bytes / (self.disk_megabytes * 1e6).min(operations * piece_bytes)
     }
 
-    pub(super) fn budget(&self) -> Budget {
+    pub fn budget(&self) -> Budget {
         Budget::new(self.memory_mib * MIB, SCRATCH_BYTES, (self.cores as usize).max(2))
     }
 
@@ -227,7 +234,12 @@ impl Setting {
                 let rows = (bytes / ROW_BYTES[side]) as u64;
                 let parts_max = rows.div_ceil(ROW_GROUP_ROWS).max(1) as u32;
                 let stats = data::stats(bytes as u64, random.random());
-                let stats = FileStats { rows, parts_max, ..stats };
+                let stats = FileStats {
+                    rows,
+                    parts_max,
+                    decoded_bytes: (bytes.floor() * self.decoded_ratio) as u64,
+                    ..stats
+                };
                 let path = format!("{}/2026-03-01/part-{number:06}.parquet", TABLES[side]);
                 let first = turn % self.workers;
                 let rack = self.workers_per_rack().filter(|&it| it < self.workers).unwrap_or(1);
