@@ -11,7 +11,7 @@ Now the audit is the only rig that injects faults under load, and [its list](../
 |---|---|---|
 | Keep the chaos run | It needed no root, and was in `./test`. | It lacked standbys, SQL, refreshes, a store with faults, thirty errands and much else: thousands of lines to port. Each change to it costs a build. |
 | Keep the audit, as [the work that was set aside](work-set-aside.md) left it | It was written already, and caught the six planted bugs. | Its review found it looser than the chaos run in four ways, which are marked † below. It also had only single faults where the chaos run mixed them, and no cluster without racks. |
-| **Keep the audit, and port each fault and check one by one** | Nothing is lost, and the stricter checks also judge the audit's older rounds. | About 2,000 lines. |
+| **Keep the audit, and port each fault and check one by one** | Little is lost, as [the review](#the-review) tells, and the stricter checks also judge the audit's older rounds. | About 2,000 lines. |
 | Write the cases again in Rust | The suite would have one way to start a cluster. | 3,500 lines of translation, each a chance to loosen a test unseen, and many cases need `deltalake`, pyarrow or moto in their own process. |
 
 ## Where each fault of the chaos run lives
@@ -191,3 +191,55 @@ A failure that is not final [now exits with 3](true-outcomes.md). So a round tha
 
 One older check became narrower. P23 took another `--priority` for other arguments, if an input had changed too. A priority changes no row, and does not bind a job's id.
 Five doctored records changed, since the stricter checks rightly reject them as they were: a drop left unknown by one coordinator, a repeat refused with an invented kind of error, two that omitted a machine or a new coordinator, and a repeat that exits with 3 in a healthy cluster.
+
+## The review
+
+A model that wrote none of this read c19fc0fc's chaos run, cases and `./test` against commit b28b1fec. It built nothing and started no cluster.
+It wrote 27 doctored records, many after the chaos run's `tests/doctored.rs`, and gave them to the audit's checks.
+
+**Its verdict is that the bar is not met yet.** Every kind of fault has a round, and no case is lost. But the checks below are lost or looser, and the tables above name only those of row 8.
+
+### Checks that are lost or looser
+
+The audit accepted a record of each of rows 1 to 8.
+
+| | What the audit accepts | The chaos run | Where to mend it |
+|---|---|---|---|
+| 1 | A join is seen running, its input is dropped, and it then fails with `no_such_table`. | It broke 8. `change_an_input` still plays this. | `one_order` should end that step when the job is known, as it does for a join that succeeds. |
+| 2 | A join's result is read or listed, and `job` then says that the join is running. | It broke 5, so nothing could show before its commit. | `History.versions` begins a version at the submission. It should begin at the last sighting as running. |
+| 3 | A worker's disk is emptied while a join runs. The join is seen running seconds later, commits, and has a file on one disk. | It broke 6. Damage excused a result only from a second before its last sighting as running. | `copies`, by the same beginning. |
+| 4 | Exit code 3 for lack of witnesses, after two workers were out for half a second. The job may give up after 2 s, with any error but "no progress", even "cancelled" with no cancel. | It took that code for 1, and then demanded a lasting lack, the whole stall timeout and a named cause. | `own_reason` should not count this as a reason. `enough`, `blame` and `patience` then judge it. |
+| 5 | Exit code 3 with "its table has not said", after 2 s and with any such error, while one follower is down. | Its judge of S3 waited for the final outcome. The audit of c19fc0fc rejects this record, for P37 and P43. | The same, for `may_be_unchecked`. |
+| 6 | `job` gives another count of rows than the join did. | It broke 1. | `History.versions` reads only the first count. |
+| 7 | A read or a join fails because of a disk that was emptied before its table was made, or whose tables are attached. This lasts until the round has settled. | It broke 7 or 8. | `History.troubled` takes no account of the table. A mixture destroys only one worker's disk, so this seldom matters. |
+| 8 | A join that was ever held takes any time up to the 240 s of a hang. A `drop` fails beside a quorum while two workers are out, which is not named above. | They broke 10 and 11. | The scripts' joins could all have one priority. |
+| 9 | The results of `shaped_joins` are exported once and dropped. Their copies are never counted, and they are never read with a machine or a rack down. | Every result of a large, skewed, narrowed or crowded join met 4 to 7, under all eight scripts. | This matters most for `scarce_uplinks`, where a twin makes the second copy. |
+
+### Faults and workloads that are thinner
+
+- `new_machine`, `hot_receiver` and `temporary_replicas` have no further faults. The chaos run mixed each with up to three, and `Arrive` could join any mixture.
+- Joins with predicates or large tables are never cancelled, raced, repeated at once or left by their client. The clients' own joins have one simple predicate.
+- The races in S3 draw their mishaps at random. The chaos run went through all 36 pairs of a gate and a mishap before it repeated one.
+
+### What `./test` ran, and no longer does
+
+The chaos run's first faults for seed 1 were worked out from its shuffle. Its further faults were not.
+
+| Before | Now |
+|---|---|
+| Three rounds of joins with predicates, with four clients each | one round |
+| Three rounds each of `Rot`, `FullThenOldDisks` and `HalvesSwap`, and four of `Unmount` | one each; those of rot and unmounting strike twice |
+| A round that began with `SlowLink` | only if a mixture draws it |
+| For each format, eight fixed pairs: a killed leader at the inspection and at the answer; a cancel at the commit; and a cancel, an outage, throttling, killed workers and another writer at an upload | two fixed pairs, and six that are drawn |
+
+### What holds
+
+- All 123 cases have their bodies as before, and the same 32 are ignored.
+- `./test` still runs all 15 files of Spark tests, the Python package, the alerts, the digests, the summary and the examples in comments. `--quick` has every crate that it had.
+- Seven Rust tests outside the chaos run have lost their names, all with changes to `recover`, `attach` or the exit codes. Each has a successor, whose strictness was not reviewed here.
+- `the_version_and_the_status_name_each_build` is as strict, together with `the_version_names_the_commit_that_was_built`.
+- The leader's guard is stricter, since it also refuses an import from the root. It now skips files named `tests.rs`, of which the leader has none.
+- `test_failures.py` is as strict. But a failed example in a comment is now summed up only by the last 600 characters of its log.
+- P23 may ignore `--priority`. A repeat with another priority is then held to nothing, not even to the same count of rows, so `submissions` should compare `arguments` for P22 too.
+- The five changed records are right, and so are the six mendings of new checks. No short run recovers before its end, so each still judges the folders.
+- `expectations` rightly takes exit code 3 for 1 when witnesses are lacking. The fault is in row 4.
