@@ -626,6 +626,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B209: refreshes on scarce scratch fail as stuck](bug-b209-refreshes-on-scarce-scratch.md)
 - [K14: a partition with no zone was read as UTC, and the wrong hour was replaced](bug-k14-partitions-with-no-zone.md)
 - [B167, B220: a join erased rows of its own input after the table's log or location had changed](bug-b167-a-version-number-is-reused.md)
+- [B260 to B263: what a second model found in the fixes to zones, own inputs and outcomes](bug-b260-to-b263-the-fixes-to-stores.md)
 - [B221: a catalog was asked as the machine's role although `AWS_PROFILE` named another](bug-b221-a-catalog-ignores-the-profile.md)
 - [B222: commits broke two rules of the Delta protocol](bug-b222-two-rules-of-delta.md)
 - [What an answer of a store or a catalog means](answers-of-stores.md)

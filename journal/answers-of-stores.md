@@ -21,7 +21,7 @@ A job that has logged its intent may not fail while any write of it could still 
 | Fail if the only request was refused | One worker's wrong credentials would fail a job that another could commit. A slow answer also causes a second request. |
 | **Fail once enough workers are refused, and every request that was sent has been** | Chosen. The leader counts both. What earlier leaders sent counts as one request with no answer. |
 
-The worker reports a refusal only for a 4xx to the commit itself, and only after it has loaded the table again and found the commit still due.
+The worker reports a refusal only for [a status from 400 to 422](bug-b260-to-b263-the-fixes-to-stores.md) to the commit itself, and only after it has loaded the table again and found the commit still due.
 
 **The cost.** A catalog that denies commits for a few seconds now fails a job that used to outwait it. After one request with no clear answer, refusals still end as `unknown`.
 

@@ -29,8 +29,7 @@ A snapshot's id is random, so no version is mistaken for another. But a table wa
 | The location alone | After `t` is renamed to `t_old` and a new `t` is created, both can have one location. To fill `t` from `t_old` would be refused for ever. |
 | **The name by which it was read, or a former location** | Chosen. `Origin::name` covers a move and a new table. The paths of earlier metadata files show former locations, which covers a move together with a rename. |
 
-**What is not recognised.** A table that is read under one name and written under another is taken for two tables if it was made again in between. So is one that was moved, once the attached snapshot has expired.
-Nothing then tells it from a new table, or a copy, that the user means to overwrite.
+**What is not recognised.** We first took a table for two if it was read under one name and written under another, and had been made again or moved in between. [B261](bug-b260-to-b263-the-fixes-to-stores.md) narrowed that.
 
 **The cost.** A job that replaces rows of its own Delta input replays the log once more, without statistics, or twice if the hash differs. Other jobs only hash each file's path as they list it. `Origin` gains two optional fields.
 

@@ -189,8 +189,8 @@ pub struct TableWrite {
     pub inputs: Sides<(Checksum, Option<Origin>)>,
     /// The same for those that only a query's lookups and earlier stages read.
     pub other_inputs: Vec<(Checksum, Option<Origin>)>,
-    /// One file of each input whose origin is [bare](Origin::is_bare), to show where that input lies.
-    pub bare_inputs: Vec<(Origin, Url)>,
+    /// One file of each input that has an origin, to show where that input lies.
+    pub input_files: Vec<(Origin, Url)>,
     /// See [`JobRequest::statement_order`](lazyjoin_model::JobRequest::statement_order).
     pub statement_order: Vec<usize>,
     pub result: Schema,

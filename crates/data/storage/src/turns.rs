@@ -339,7 +339,7 @@ mod tests {
             let write = Arc::new(TableWrite {
                 statement_order: Vec::new(),
                 other_inputs: Vec::new(),
-                bare_inputs: Vec::new(),
+                input_files: Vec::new(),
                 job: JobId(1),
                 job_name: "j".into(),
                 is_name_generated: false,

@@ -75,3 +75,30 @@ def passing_answers():
         command = [BINARY, "join", "iceberg:lake.db.t", "t", "--on=id", "--into=out", "--replace"]
         ran = subprocess.run(command, capture_output=True, env=env, check=False)
         assert ran.returncode == code and not errors, (answers, ran)
+
+
+def impatient_gateway():
+    copy(pa.table({"id": [1]}), "t", "--format=iceberg")
+    location = os.path.abspath("t/metadata/v1.metadata.json")
+    commits, has_ended = [], threading.Event()
+    with open(location) as file:
+        table = {"metadata-location": f"file://{location}", "metadata": json.load(file)}
+
+    @Request.application
+    def gateway(request):
+        if b"add-snapshot" not in request.data:
+            return Response("{}" if request.path.endswith("/config") else json.dumps(table))
+        commits.append(request.data)
+        if len(commits) == 3:
+            has_ended.set()
+        return Response("", 499)
+
+    server = make_server("127.0.0.1", 0, gateway, threaded=True)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    env = {"PYICEBERG_CATALOG__LAKE__URI": f"http://127.0.0.1:{server.port}", "HOME": "."}
+    command = [BINARY, "join", "t", "t", "--on=id", "--into=iceberg:lake.db.t", "--append"]
+    with subprocess.Popen(command, env=env) as running:
+        threading.Thread(target=lambda: (running.wait(), has_ended.set()), daemon=True).start()
+        has_ended.wait()
+        running.terminate()
+    assert running.returncode == 3 and len(commits) >= 3, (running.returncode, len(commits))

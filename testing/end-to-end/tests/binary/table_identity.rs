@@ -87,13 +87,22 @@ fn a_new_log_keeps_out_no_append_and_no_join_that_has_read_all_its_files() {
     python(&lake, "holds(1, 2, 2, 3, 3)");
 }
 
-/// Attaches an Iceberg table with the ids 1 and 2, makes this `change`, and then appends the id 3.
 fn replace_an_iceberg_input_after(change: &str, into: &str) {
-    let Lake { s3, shell } = with_ids(lake_with_catalog());
+    replace_an_iceberg_input("iceberg:lake.db.out", change, into);
+}
+
+/// Attaches an Iceberg table with the ids 1 and 2 by this `name`, makes this `change`, and then appends the id 3.
+/// The catalog is also known as `alias`.
+fn replace_an_iceberg_input(name: &str, change: &str, into: &str) {
+    let Lake { s3, mut shell } = with_ids(lake_with_catalog());
+    let of_catalog = shell.env.iter().filter(|it| it.0.contains("__LAKE__"));
+    let alias = of_catalog.map(|(name, it)| (name.replace("__LAKE__", "__ALIAS__"), it.clone()));
+    let alias = Vec::from_iter(alias);
+    shell.env.extend(alias);
     let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(2) }).unwrap();
     let lake = Lake { s3, shell: shell.on(&cluster) };
     lake.shell.ok(&copy_ids("iceberg:lake.db.out", ""));
-    lake.shell.ok("attach t iceberg:lake.db.out");
+    lake.shell.ok(&format!("attach t {name}"));
     let table = format!("catalog.load_table('db.{into}')");
     let prelude = "from pyiceberg.table.update import SetLocationUpdate
 table = iceberg(); catalog = table.catalog
@@ -121,9 +130,24 @@ fn a_join_into_its_attached_iceberg_input_erases_nothing_after_a_move_and_a_rena
 }
 
 #[test]
-fn a_join_into_its_attached_iceberg_input_erases_nothing_after_it_was_made_again() {
-    let change = "rows = table.scan().to_arrow(); rename('out', 'old')
+fn a_join_into_its_attached_iceberg_input_erases_nothing_after_a_move_an_expiry_and_a_rename() {
+    let expire = "old = table.current_snapshot().snapshot_id; table = iceberg()
+table.overwrite(table.scan().to_arrow())
+table.maintenance.expire_snapshots().by_id(old).commit()
+assert iceberg().snapshot_by_id(old) is None";
+    replace_an_iceberg_input_after(&format!("{MOVE}; {expire}; rename('out', 'new')"), "new");
+}
+
+const MAKE_AGAIN: &str = "rows = table.scan().to_arrow(); rename('out', 'old')
 with catalog.create_table_transaction('db.out', rows.schema) as new:
     new.append(rows)";
-    replace_an_iceberg_input_after(change, "out");
+
+#[test]
+fn a_join_into_its_attached_iceberg_input_erases_nothing_after_it_was_made_again() {
+    replace_an_iceberg_input_after(MAKE_AGAIN, "out");
+}
+
+#[test]
+fn an_iceberg_input_that_was_made_again_is_known_under_another_name_of_its_catalog() {
+    replace_an_iceberg_input("iceberg:alias.db.out", MAKE_AGAIN, "out");
 }

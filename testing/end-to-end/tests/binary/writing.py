@@ -593,6 +593,13 @@ def partitions_in_no_zone():
     read("clear")
     check(pq.read_table("back"), pa.table({"id": [1, 11, 12, 13], "p": [at(1, 10), at(1, 18), at(1, 11), None]}), "clear")
 
+    # The zone that is given for Spark's values does not move those.
+    define("both", {"p": ("timestamp", {})}, {"minWriterVersion": 2}, LOS_ANGELES, ["p"])
+    add_files("both", ["2027-01-01 10:00:00.000000", "2027-01-01 10:00:00"])
+    replace("both", at(1, 18))
+    read("both")
+    check(pq.read_table("back"), pa.table({"id": [1, 10], "p": [at(1, 18), at(1, 10)]}), "both")
+
 
 def define_mapped(name, features, properties, partitions=()):
     """The table has the columns `id`, `y` and `z`, which are stored as `c1` to `c3`."""

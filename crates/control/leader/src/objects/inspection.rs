@@ -5,9 +5,7 @@ use std::hash::Hasher;
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{
-    Checksum, JobId, JobRequest, Origin, Output, Schema, Sides, Table, Work, WorkerId,
-};
+use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Schema, Sides, Table, Work, WorkerId};
 use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
@@ -96,10 +94,8 @@ pub(super) fn table_write(
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
     let table = |input| catalog.tables().table(input);
     let sides = [inputs.left, inputs.right].into_iter().filter_map(|(_, input)| table(input));
-    let bare_inputs = sides.chain(other_inputs.iter().copied()).filter_map(|it| {
-        Some((it.origin.filter(Origin::is_bare)?, it.objects().next()?.url.clone()))
-    });
-    let bare_inputs = bare_inputs.collect();
+    let first_file = |it: &Table| Some((it.origin?, it.objects().next()?.url.clone()));
+    let input_files = sides.chain(other_inputs.iter().copied()).filter_map(first_file).collect();
     let inputs = inputs.map(|&(digest, input)| (digest, table(input).and_then(|it| it.origin)));
     Arc::new(TableWrite {
         job,
@@ -109,7 +105,7 @@ pub(super) fn table_write(
         arguments: hash_of_arguments(request),
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
-        bare_inputs,
+        input_files,
         statement_order: request.statement_order(),
         result: result.clone(),
         table: request.destination().expect("the job has a destination"),

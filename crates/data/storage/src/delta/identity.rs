@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::log::{Add, Log};
 use super::opened::Opened;
 use crate::Result;
-use crate::output::{bare_origins_in, origins, place, read_version};
+use crate::output::{origins, origins_in, place, read_version};
 
 /// The first bits of every [`identity`]. They spare [`Log::identities_in`] its looks at old versions.
 const TAG: u64 = 0xde17;
@@ -90,9 +90,9 @@ impl Log {
     /// The version and the files of each input that has come from this table's folder.
     fn own_inputs(&self, write: &TableWrite) -> Result<BTreeSet<(u64, Option<Checksum>)>> {
         let known = self.identities_in(&write.table, origins(write))?;
-        let mut bare = bare_origins_in(write, &write.table);
+        let mut bare = origins_in(write, &write.table);
         // Such an identity names its folder. If that is another, the input is a shallow clone.
-        bare.retain(|it| it.table.0 >> HASH_BITS != TAG);
+        bare.retain(|it| it.is_bare() && it.table.0 >> HASH_BITS != TAG);
         let own = origins(write).filter(|it| known.contains(&it.table) || bare.contains(it));
         Ok(own.map(|it| (it.version, it.files)).collect())
     }

@@ -86,11 +86,11 @@ pub(super) fn in_utc(
     text: &str,
     zone: Option<Zone>,
 ) -> std::result::Result<Cow<'_, str>, Zoneless> {
-    let Some(clock_time) = clock_time(text) else { return Ok(text.into()) };
-    let micros = clock_time.and_utc().timestamp_micros();
-    let Some(zone) = zone else {
-        return if is_padded(text) { Ok(text.into()) } else { Err(Zoneless { micros }) };
+    let Some(clock_time) = clock_time(text).filter(|_| !is_padded(text)) else {
+        return Ok(text.into());
     };
+    let micros = clock_time.and_utc().timestamp_micros();
+    let zone = zone.ok_or(Zoneless { micros })?;
     let instant =
         zone.instant(micros, None).map(|micros| Scalar::Timestamp { micros, is_utc: true });
     partition_text(&instant).map(Cow::Owned).ok_or(Zoneless { micros })

@@ -258,11 +258,10 @@ impl Metadata {
     }
 
     /// Whether `origin` is a snapshot of this table's main branch, from before its location was changed.
-    /// The paths of its earlier metadata show where it has been.
+    /// The paths of its earlier metadata show where it has been. The snapshot itself may have expired.
     pub fn has_moved_from(&self, origin: &Origin) -> bool {
-        let Some(snapshot) = self.table.snapshot_by_id(origin.version as i64) else { return false };
         let files = self.table.metadata_log().iter().map(|it| it.metadata_file.as_str());
-        let files = files.chain([snapshot.manifest_list()]);
+        let files = files.chain(self.table.snapshots().map(|it| it.manifest_list()));
         let mut locations = files.filter_map(|it| Some(it.rsplit_once("/metadata/")?.0));
         locations.any(|it| self.identity_at(it, MAIN_BRANCH) == origin.table)
     }

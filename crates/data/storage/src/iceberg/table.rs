@@ -7,7 +7,7 @@ use lazyjoin_model::{Checksum, ICEBERG_PREFIX, Url};
 use lazyjoin_protocol::Fault;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::config::normalised;
+use super::config;
 use super::metadata::{Members, Metadata, Purpose};
 use super::rest::RestCatalog;
 use super::restrictions::{self, PLANNING_MODE};
@@ -88,18 +88,23 @@ impl Table {
         }
     }
 
-    /// The [`Origin::name`](lazyjoin_model::Origin::name) of one of its branches.
-    pub async fn name_of(&self, branch: &str) -> Result<Checksum> {
-        let name = match self {
+    /// The [`Origin::name`](lazyjoin_model::Origin::name) of one of its branches, and then what that is under
+    /// its catalog's other names.
+    pub async fn names(&self, branch: &str) -> Result<Vec<Checksum>> {
+        let names = match self {
             Table::InCatalog { catalog, namespace, name } => {
-                format!("{}.{}.{name}", normalised(catalog.name()), namespace.join("."))
+                // Hive and Glue ignore the case of a name.
+                let table = format!("{}.{name}", namespace.join(".")).to_ascii_lowercase();
+                let catalog = catalog.name().to_owned();
+                let aliases = blocking(move || config::aliases(&catalog)).await?;
+                aliases.iter().map(|it| format!("{it}.{table}")).collect()
             }
             Table::InFolder(url) | Table::MetadataFile(url) => {
                 let url = url.clone();
-                blocking(move || Ok(place(&url))).await?
+                vec![blocking(move || Ok(place(&url))).await?]
             }
         };
-        Ok(Checksum(xxh3_64(format!("{name}@{branch}").as_bytes())))
+        Ok(names.iter().map(|it| Checksum(xxh3_64(format!("{it}@{branch}").as_bytes()))).collect())
     }
 
     /// The table's current metadata for a commit, or `None` if there is no such table.

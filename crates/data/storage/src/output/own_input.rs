@@ -11,11 +11,11 @@ pub(crate) fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
     sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin)
 }
 
-/// The inputs that have files in `folder`, among those whose origin says too little to tell their table.
-pub(crate) fn bare_origins_in(write: &TableWrite, folder: &Url) -> Vec<Origin> {
+/// The inputs that have files in `folder`.
+pub(crate) fn origins_in(write: &TableWrite, folder: &Url) -> Vec<Origin> {
     let start = place(folder) + if folder.key().is_empty() { "" } else { "/" };
     let is_inside = |file| place(file).starts_with(&start);
-    write.bare_inputs.iter().filter(|(_, file)| is_inside(file)).map(|it| it.0).collect()
+    write.input_files.iter().filter(|(_, file)| is_inside(file)).map(|it| it.0).collect()
 }
 
 /// Of the `versions` of its destination that a job reads, the one since which changes count. If one of them is

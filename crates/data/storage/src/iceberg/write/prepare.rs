@@ -10,8 +10,8 @@ use iceberg::spec::{
     TableProperties,
 };
 use lazyjoin_model::{
-    Checksum, Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules,
-    TableFormat, Url, WriteMode,
+    Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
+    Url, WriteMode,
 };
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
@@ -29,7 +29,7 @@ use crate::iceberg::table::{
     Table, VERSION_HINT, is_metadata_file, latest_file, parse_loaded, version_hint,
 };
 use crate::iceberg::{file_bytes_max, parse, url};
-use crate::output::{Found, Standing, bare_origins_in, origins, read_version};
+use crate::output::{Found, Standing, origins, origins_in, read_version};
 use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
@@ -63,7 +63,8 @@ pub(crate) async fn prepare(
                 return Err(refused(write, MANAGED));
             }
             super::check_defaults(write, &metadata.table)?;
-            let base = existing_table(write, &metadata, table.name_of(MAIN_BRANCH).await?)?;
+            let own = own_inputs(write, &table, &metadata).await?;
+            let base = existing_table(write, &metadata, own)?;
             check_right_to_commit(&table).await?;
             warnings = rivals::check(buckets, write, &table, &metadata).await?;
             rivals::check_hint(buckets, write, &table).await?;
@@ -233,20 +234,27 @@ async fn is_managed(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Re
     Ok(!is_just_created && version_hint(buckets, folder).await?.is_none())
 }
 
-/// The snapshots that a job reads of the table that it writes, whose [`Origin::name`] is `name`. A snapshot from
-/// before the table was made again is not in its history, so a job that removes rows then conflicts.
-fn own_inputs(write: &TableWrite, metadata: &Metadata, name: Checksum) -> Vec<u64> {
-    let (table, identity) = (&metadata.table, metadata.identity(MAIN_BRANCH));
-    let folder = url(table.location().trim_end_matches('/'));
-    let bare = folder.map(|it| bare_origins_in(write, &it)).unwrap_or_default();
-    let is_forerunner =
-        |it: &Origin| it.name == Some(name) || bare.contains(it) || metadata.has_moved_from(it);
-    let has_rows = table.current_snapshot_id().is_some();
+/// The snapshots that a job reads of the table that it writes. A snapshot from before the table was made again is
+/// not in its history, so a job that removes rows then conflicts.
+async fn own_inputs(write: &TableWrite, table: &Table, metadata: &Metadata) -> Result<Vec<u64>> {
+    let folder = url(metadata.table.location().trim_end_matches('/'))?;
+    let mut inside = origins_in(write, &folder);
+    // In a catalog, a table that has been renamed can share its folder with the one that has taken its name.
+    inside.retain(|it| it.is_bare() || matches!(table, Table::InFolder(_)));
+    let mut names = table.names(MAIN_BRANCH).await?;
+    names.extend(Table::InFolder(folder).names(MAIN_BRANCH).await?);
+    let is_forerunner = |it: &Origin| {
+        it.name.is_some_and(|name| names.contains(&name))
+            || inside.contains(it)
+            || metadata.has_moved_from(it)
+    };
+    let identity = metadata.identity(MAIN_BRANCH);
+    let has_rows = metadata.table.current_snapshot_id().is_some();
     let own = origins(write).filter(|it| it.table == identity || has_rows && is_forerunner(it));
-    own.map(|it| it.version).collect()
+    Ok(own.map(|it| it.version).collect())
 }
 
-fn existing_table(write: &TableWrite, metadata: &Metadata, name: Checksum) -> Result<Base> {
+fn existing_table(write: &TableWrite, metadata: &Metadata, own_inputs: Vec<u64>) -> Result<Base> {
     let (table, wanted) = (&metadata.table, &write.partition_by);
     let refused = |why: String| refused(write, why);
     let (mut schema, mut spec) = (
@@ -288,7 +296,7 @@ fn existing_table(write: &TableWrite, metadata: &Metadata, name: Checksum) -> Re
         _ => {}
     }
     let current = table.current_snapshot_id().unwrap_or(0) as u64;
-    let read = read_version(own_inputs(write, metadata, name), current);
+    let read = read_version(own_inputs, current);
     let existing = Existing {
         snapshot_id: Some(read.unwrap_or(current) as i64).filter(|&id| id != 0),
         is_input: read.is_some(),

@@ -76,7 +76,8 @@ pub(crate) async fn publish(
                 let response = catalog.request(namespace, Some(name), Some(&body)).await?;
                 // A gateway may answer for the catalog, with a success or with a timeout.
                 may_be_under_way = response.status != StatusCode::CONFLICT;
-                is_turned_down = response.status.is_client_error();
+                // With a higher status, such as 460 or 499, a gateway may have given up waiting.
+                is_turned_down = matches!(response.status.as_u16(), 400..=422);
                 failure = Some(catalog.refusal(&response));
                 let answered = parse(move || parse_loaded(&response.body)).await;
                 if answered.is_ok_and(|it| has_trace(write, &it.table)) {
