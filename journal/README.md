@@ -119,6 +119,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 ## Evidence
 
 - [A month of changing tables](the-month.md)
+- [Benchmarks for the redesigns](benchmarks-for-the-redesigns.md)
 - [Refresh: the algebra, and what a night costs](refresh.md)
 - [Refresh: stages, the record, and the checks](refresh-plan.md)
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
