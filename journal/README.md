@@ -87,6 +87,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Expressions as keys, and struct fields](computed-keys.md)
 - [Reading a table from Python](readers.md)
 - [Serving tables as Delta over S3](serving-tables.md)
+- [B300: a served table's version went back after a recovery](bug-b300-served-versions-go-back.md)
 - [Seeing a join: the history, the forecast and the page](seeing.md)
 - [A join's times, from submission to commit](true-times.md)
 - [Draining and retiring workers](departures.md)

@@ -38,7 +38,7 @@ impl LeaseRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
     pub version: JobId,
-    /// The catalog's sequence at its commit, which is higher for each later version.
+    /// It is higher for each later version, even after a recovery.
     pub sequence: u64,
     /// Whether a refresh made it, so that its files may have deleted rows and a hidden column.
     pub is_refreshed: bool,

@@ -8,12 +8,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{TableCommand, Tables, Version};
-use lazyjoin_model::{Failure, JobId};
+use lazyjoin_model::{CommitOrder, Failure, JobId};
 use lazyjoin_protocol::client::{Lease, LeaseRequest, Response, WorkerStatus};
 use lazyjoin_protocol::sizes::encoded_bytes;
 
 use crate::cluster::views::{Observer, Proposer};
 use crate::interface::{Action, Ticket};
+
+/// More commands than a catalog applies in a millisecond, which is the unit of epochs.
+const SEQUENCES_PER_EPOCH: u64 = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Leases(BTreeMap<JobId, Held>);
@@ -36,7 +39,7 @@ impl Leases {
     ) {
         let (tables, now) = (cluster.catalog().tables(), cluster.fleet.now());
         // A replacement that lacks its witnesses is shown only if the version before it cannot be had.
-        let shown = cluster.visible().named(&request.table).map(|it| it.order.sequence);
+        let shown = cluster.visible().named(&request.table).map(|it| rising(it.order));
         let found = match request.sequence {
             Some(sequence) => find(tables, &request.table, sequence),
             None => shown
@@ -56,7 +59,7 @@ impl Leases {
         held.renewed_at = now;
         let lease = Lease {
             version,
-            sequence: order.sequence,
+            sequence: rising(*order),
             is_refreshed: record.is_some(),
             files: (table.files.len() + table.hidden.len()) as u64,
             encoded_bytes: *held.encoded_bytes.get_or_insert_with(|| encoded_bytes(table) as u64),
@@ -102,9 +105,15 @@ impl Held {
     }
 }
 
-/// The version that was committed at `sequence`, if it has the name or is leased.
+/// A version's [`Lease::sequence`]. The catalog's own begins again at a recovery, and a reader that has a table
+/// open looks only for higher numbers.
+fn rising(order: CommitOrder) -> u64 {
+    order.epoch.saturating_mul(SEQUENCES_PER_EPOCH).saturating_add(order.sequence)
+}
+
+/// The version with this [`Lease::sequence`], if it has the name or is leased.
 fn find<'a>(tables: &'a Tables, name: &str, sequence: u64) -> Option<&'a Version> {
     let leased = tables.leases().keys().filter_map(|&version| tables.version(version));
     let mut candidates = tables.named(name).into_iter().chain(leased);
-    candidates.find(|it| it.name == name && it.order.sequence == sequence)
+    candidates.find(|it| it.name == name && rising(it.order) == sequence)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lazyjoin_catalog::RecoveryCommand;
 use lazyjoin_model::{JobRequest, Work};
 use lazyjoin_protocol::client::{Lease, LeaseRequest, Request, Response};
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
@@ -67,5 +68,24 @@ fn a_drop_ends_the_leases_on_all_versions_of_its_table() {
     for lease in [old, new] {
         assert!(script.is_deleted_after(1, lease));
         assert_eq!(script.lease(Some(lease)), None);
+    }
+}
+
+#[test]
+fn a_version_that_follows_a_recovery_has_a_higher_number_than_those_before() {
+    let (mut lost, _) = leased_and_replaced();
+    let mut before = lost.lease(None).unwrap();
+    // Epochs are times in milliseconds, and these two are as near as such epochs can be.
+    for (epoch, commits) in [(1_800_000_000_000, 2), (1_800_000_000_064, 1)] {
+        let mut script = Script::with_two_workers()
+            .with_next_leader_after(RecoveryCommand::RequireRecovery { epoch }.into())
+            .with_next_leader_after(RecoveryCommand::Recovered { is_complete: true }.into());
+        for job in 0..commits {
+            script.replace_table(&format!("job-{job}"));
+            let after = script.lease(None).unwrap();
+            assert!(after.sequence > before.sequence, "{after:?} follows {before:?}");
+            assert_eq!(script.lease(Some(after)), Some(after));
+            before = after;
+        }
     }
 }
