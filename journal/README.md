@@ -631,6 +631,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B260 to B263: what a second model found in the fixes to zones, own inputs and outcomes](bug-b260-to-b263-the-fixes-to-stores.md)
 - [B221: a catalog was asked as the machine's role although `AWS_PROFILE` named another](bug-b221-a-catalog-ignores-the-profile.md)
 - [B222: commits broke two rules of the Delta protocol](bug-b222-two-rules-of-delta.md)
+- [B290, B291: printed rows lost an order in brackets, and windows over long rows exceeded the memory](bug-b291-windows-over-long-rows.md)
 - [What an answer of a store or a catalog means](answers-of-stores.md)
 
 [An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. [A fourth](runs/scripts-from-b207.tar.xz) has those from B207. Each takes a binary, and `--control`.

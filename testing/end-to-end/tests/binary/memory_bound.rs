@@ -157,6 +157,21 @@ fn rows_of_8_mib_in_hundreds_of_columns_on_both_sides_are_joined_within_memory()
     assert_within_memory(&cluster);
 }
 
+#[test]
+fn many_window_functions_read_long_rows_within_memory() {
+    let (cluster, shell) = small_cluster(2, 1024 * MIB);
+    put(&cluster, vec![blobs([2 * MIB; 32])], plain().set_max_row_group_row_count(Some(1)));
+    shell.ok("attach l l --min-copies 1");
+    let lags = |column: &str| {
+        let lags =
+            (1..32).map(|rows| format!("lag({column}, {rows}) OVER (ORDER BY k) AS a{rows}"));
+        format!("sql `SELECT c0, {} FROM l` --into of_{column}", Vec::from_iter(lags).join(", "))
+    };
+    assert_eq!(shell.json(&lags("k"))["rows"], 32);
+    shell.fails(&lags("c0"), 2, &["the functions of a window", "--memory"]);
+    assert_within_memory(&cluster);
+}
+
 /// Every key has rows in both partitions, so each task must put some of its rows aside.
 #[test]
 fn rows_of_8_mib_on_both_sides_are_written_to_partitions_within_memory() {

@@ -316,6 +316,8 @@ fn a_statement_with_no_table_prints_its_rows_in_order() {
         "SELECT k FROM a WHERE k > 9 UNION SELECT id FROM e ORDER BY 1 DESC",
         "SELECT count(*) FROM a",
         "SELECT id FROM e ORDER BY id",
+        "((SELECT id FROM a ORDER BY id DESC))",
+        "(SELECT id FROM a ORDER BY id DESC LIMIT 9) ORDER BY id",
     ];
     for shell in [&here, &there] {
         for query in queries {

@@ -24,7 +24,7 @@ use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use arrow_schema::DataType;
-use sqlparser::ast::{Cte, Query};
+use sqlparser::ast::{Cte, Query, SetExpr};
 
 use crate::template::{Kind, Template};
 use crate::{Result, Setting, SqlError, Table};
@@ -63,6 +63,7 @@ pub struct Scan {
 
 struct Resolver<'a> {
     setting: &'a Setting,
+    /// The query whose `ORDER BY` is that of printed rows.
     statement: &'a Query,
     resolved: Resolved,
     relations: usize,
@@ -98,7 +99,7 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
     let (resolved, spellings, window_calls) = Default::default();
     let mut resolver = Resolver {
         setting,
-        statement: query,
+        statement: without_brackets(query),
         resolved,
         relations: 0,
         copied_bytes: 0,
@@ -158,6 +159,14 @@ impl Resolver<'_> {
     fn distinct(&mut self, Relation { sql, columns, .. }: Relation) -> Result<Relation> {
         let groups = self.group_by(&Groups::of(columns.iter().map(|(_, term)| term)));
         self.project(&columns, &format!("FROM ({sql}){groups}"))
+    }
+}
+
+/// The query within any brackets that no clause follows.
+fn without_brackets(query: &Query) -> &Query {
+    match (&*query.body, &query.order_by, &query.limit_clause, &query.fetch) {
+        (SetExpr::Query(inner), None, None, None) => without_brackets(inner),
+        _ => query,
     }
 }
 

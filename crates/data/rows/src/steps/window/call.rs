@@ -211,12 +211,12 @@ impl Evaluator<'_> {
                 }))?;
                 let Batch { mut columns } = Batch::new(&kinds);
                 for source in sources {
-                    let source = source.map(|it| self.readers[1].row(it)).transpose()?;
-                    for (column, leaf) in columns.iter_mut().zip(fetch.leaves.clone()) {
-                        match source {
-                            Some((from, row)) => column.push_from(&from[leaf], row),
-                            None => column.push_null(),
-                        }
+                    match source {
+                        Some(position) => self.readers[1].row(position, |(from, row)| {
+                            let leaves = columns.iter_mut().zip(&from[fetch.leaves.clone()]);
+                            leaves.for_each(|(column, from)| column.push_from(from, row));
+                        })?,
+                        None => columns.iter_mut().for_each(Column::push_null),
                     }
                 }
                 Ok(Values { columns, entries })

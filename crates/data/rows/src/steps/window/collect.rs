@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
+use super::admit;
 use super::tape::Reader;
 use crate::JoinError;
 use crate::column::{Column, Kind, length_of};
-use crate::oversized::{self, COPIES, memory_for_row, row_bytes_max};
 use crate::schema::ListLeaf;
 
 /// The most that an entry of a list adds to the bytes of a string, or takes for a number.
@@ -38,12 +38,13 @@ impl Collection {
             out.iter_mut().for_each(Column::push_null);
             return Ok(());
         };
-        admit(bytes)?;
+        admit(bytes, "`string_agg` or `list` makes", "one group")?;
         let leaves = match &self.into {
             Container::Text(separator) => {
                 let (mut text, mut before) = (Vec::with_capacity(bytes), "");
                 for position in rows {
-                    let (columns, row) = reader.row(position)?;
+                    let chunk = reader.chunk(position)?;
+                    let (columns, row) = (chunk.columns(), chunk.row(position));
                     let Column { values, nulls } = &columns[self.leaves.start];
                     if !nulls[row] {
                         text.extend_from_slice(
@@ -57,7 +58,8 @@ impl Collection {
             Container::List(leaves) => {
                 let mut writers = Vec::from_iter(leaves.iter().map(ListLeaf::writer));
                 for position in rows {
-                    let (columns, row) = reader.row(position)?;
+                    let chunk = reader.chunk(position)?;
+                    let (columns, row) = (chunk.columns(), chunk.row(position));
                     let leaves = writers.iter_mut().zip(&columns[self.leaves.clone()]);
                     leaves.for_each(|(writer, column)| writer.push(column, row));
                 }
@@ -79,7 +81,8 @@ impl Collection {
     ) -> Result<Option<usize>, JoinError> {
         let mut total = None;
         for position in rows {
-            let (columns, row) = reader.row(position)?;
+            let chunk = reader.chunk(position)?;
+            let (columns, row) = (chunk.columns(), chunk.row(position));
             if self.filter.is_some_and(|leaf| columns[leaf].values.words[row] == 0) {
                 break;
             }
@@ -95,19 +98,4 @@ impl Collection {
         }
         Ok(total)
     }
-}
-
-/// Waits for its turn if the value is oversized.
-fn admit(bytes: usize) -> Result<(), JoinError> {
-    if bytes <= row_bytes_max() {
-        oversized::hold(COPIES * bytes);
-        return Ok(());
-    }
-    let need = match memory_for_row(bytes) {
-        Some(memory) => format!("--memory {}MiB", memory.div_ceil(1 << 20)),
-        None => "more memory than any --memory allows".into(),
-    };
-    Err(JoinError::Unfit(format!(
-        "`string_agg` or `list` makes up to {bytes} bytes of one group, which needs {need}"
-    )))
 }

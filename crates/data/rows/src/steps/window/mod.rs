@@ -20,11 +20,12 @@ use lazyjoin_model::Firsts;
 use super::firsts::{resolve_firsts, take_in};
 use super::{Next, Operator, ResolvedStep, RowScope, Rows, StepContext};
 use crate::grouping::{FirstRows, FirstsBuffer};
+use crate::oversized::{self, COPIES, memory_for_row, row_bytes_max};
 use crate::schema::Field;
 use crate::{AnalysisError, ExecContext, JoinError};
-use call::Call;
-use places::{Counter, Places};
-use tape::{Reader, Room, Tape};
+use call::{Call, Evaluator, Values};
+use places::{Counter, Place, Places};
+use tape::{Chunk, Reader, Room, Tape};
 
 /// The sorted rows may take five eighths of the step's memory. The trees share another eighth, and so do the
 /// values that are being computed.
@@ -137,8 +138,7 @@ impl<'a> Windowing<'a> {
             let chunk = reader.chunk(position)?;
             let batch = (position..chunk.positions.end).take(batch_rows).map(|it| places.at(it));
             let batch = batch.collect::<Result<Vec<_>, _>>()?;
-            let values = calls.iter_mut().map(|it| it.values(&batch, chunk));
-            let values = values.collect::<Result<Vec<_>, _>>()?;
+            let values = values_of_all(&mut calls, &batch, &chunk)?;
             let numbers = Vec::from_iter(batch.iter().map(|it| chunk.row(it.position) as u32));
             let mut rows = chunk.select(&numbers);
             rows.leaves.truncate(step.input_leaves);
@@ -149,4 +149,33 @@ impl<'a> Windowing<'a> {
         }
         Ok(())
     }
+}
+
+/// The values of one row must together fit in a row. Beyond that they are only measured, for the error.
+fn values_of_all(
+    calls: &mut [Evaluator<'_>],
+    places: &[Place],
+    chunk: &Chunk,
+) -> Result<Vec<Values>, JoinError> {
+    let (mut all, mut bytes) = (Vec::new(), 0);
+    for call in calls {
+        let values = call.values(places, chunk)?;
+        bytes += values.columns.iter().map(|it| it.values.longest()).sum::<usize>();
+        oversized::hold(COPIES * bytes);
+        all.extend((bytes <= row_bytes_max()).then_some(values));
+    }
+    admit(bytes, "the functions of a window make", "one row").map(|()| all)
+}
+
+/// Waits for its turn if so many bytes are oversized, and refuses them if no row may have them.
+fn admit(bytes: usize, makes: &str, of: &str) -> Result<(), JoinError> {
+    if bytes <= row_bytes_max() {
+        oversized::hold(COPIES * bytes);
+        return Ok(());
+    }
+    let need = match memory_for_row(bytes) {
+        Some(memory) => format!("--memory {}MiB", memory.div_ceil(1 << 20)),
+        None => "more memory than any --memory allows".into(),
+    };
+    Err(JoinError::Unfit(format!("{makes} up to {bytes} bytes of {of}, which needs {need}")))
 }

@@ -25,7 +25,7 @@ pub struct Room<'a> {
     /// Its `memory_bytes` are for the chunks that stay in memory.
     pub context: ExecContext<'a>,
     pub new_scratch: NewScratch<'a>,
-    /// The size of the others.
+    /// The size of the others. A longer row is a chunk by itself.
     pub chunk_bytes: usize,
 }
 
@@ -40,7 +40,8 @@ pub struct Chunk {
     has_nulls: Vec<bool>,
 }
 
-/// It keeps the last two chunks, so it reads each chunk once if its positions mostly rise.
+/// It keeps the last two chunks, so it reads each chunk once if its positions mostly rise. It keeps no row that is
+/// longer than a chunk, since a window may have thousands of readers.
 pub struct Reader<'a> {
     pub tape: Rc<Tape<'a>>,
     recent: [Option<Rc<Chunk>>; 2],
@@ -73,7 +74,7 @@ impl<'a> Tape<'a> {
         let (mut start, mut bytes, rows) = (0, 0, batch.rows());
         for row in 0..rows {
             bytes += batch.row_bytes(row);
-            if bytes >= *chunk_bytes || row + 1 == rows {
+            if bytes >= *chunk_bytes || row + 1 == rows || batch.row_bytes(row + 1) > *chunk_bytes {
                 self.chunks.push((self.rows + start as u64, Stored::Spilled(file.end)));
                 file.write(&batch, start..row + 1)?;
                 (start, bytes) = (row + 1, 0);
@@ -125,23 +126,32 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn chunk(&mut self, position: u64) -> Result<&Rc<Chunk>, JoinError> {
+    pub fn chunk(&mut self, position: u64) -> Result<Rc<Chunk>, JoinError> {
         let has_it =
             |it: &Option<Rc<Chunk>>| it.as_ref().is_some_and(|it| it.positions.contains(&position));
         if !has_it(&self.recent[0]) {
             self.recent.swap(0, 1);
             if !has_it(&self.recent[0]) {
                 self.recent[0] = None;
-                self.recent[0] = Some(self.tape.load(position)?);
+                let chunk = self.tape.load(position)?;
+                if chunk.batch.rows() == 1 && chunk.batch.row_bytes(0) > self.tape.room.chunk_bytes
+                {
+                    return Ok(chunk);
+                }
+                self.recent[0] = Some(chunk);
             }
         }
-        Ok(self.recent[0].as_ref().expect("it has been loaded"))
+        Ok(self.recent[0].clone().expect("it has been loaded"))
     }
 
-    /// The columns that have this position, and its row in them.
+    /// Calls `read` with the columns that have this position, and its row in them.
     #[inline]
-    pub fn row(&mut self, position: u64) -> Result<(&[Column], usize), JoinError> {
-        self.chunk(position).map(|it| (it.columns(), it.row(position)))
+    pub fn row<T>(
+        &mut self,
+        position: u64,
+        read: impl FnOnce((&[Column], usize)) -> T,
+    ) -> Result<T, JoinError> {
+        self.chunk(position).map(|it| read((it.columns(), it.row(position))))
     }
 
     /// The first position within the range that `is_reached`, as all later ones are, or else the range's end.
@@ -152,10 +162,10 @@ impl<'a> Reader<'a> {
         is_reached: impl Fn((&[Column], usize)) -> bool,
     ) -> Result<u64, JoinError> {
         let mut at = self.found.clamp(within.start, within.end);
-        while at > within.start && is_reached(self.row(at - 1)?) {
+        while at > within.start && self.row(at - 1, &is_reached)? {
             at -= 1;
         }
-        while at < within.end && !is_reached(self.row(at)?) {
+        while at < within.end && !self.row(at, &is_reached)? {
             at += 1;
         }
         self.found = at;
@@ -173,6 +183,6 @@ impl<'a> Reader<'a> {
     }
 
     pub fn count(&mut self, position: u64, leaf: usize) -> Result<u64, JoinError> {
-        self.row(position).map(|(columns, row)| columns[leaf].values.words[row])
+        self.row(position, |(columns, row)| columns[leaf].values.words[row])
     }
 }
