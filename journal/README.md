@@ -598,6 +598,9 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B211: data files of other formats were left out in silence](bug-b211-files-of-other-formats.md)
 - [B212: a shared file that was rewritten at its size and time was read as the attached one](bug-b212-a-rewritten-shared-file.md)
 - [B213: `IS NULL` believed an old writer's count of nulls](bug-b213-a-false-count-of-nulls.md)
+- [B270: `pow(10, -5)` was not `1e-5`](bug-b270-powers-of-ten.md)
+- [B271: the rule for other formats missed rows and refused side files](bug-b271-rows-or-a-side-file.md)
+- [B273: `--replace-partitions` believed an imported file's false count of nulls](bug-b273-a-false-count-erases-rows.md)
 - [K25: a join crawls on a slow disk, behind a scarce uplink, or with `--placement even`](bug-k25-joins-that-crawl.md)
 - [K30: more memory is outside the bound](bug-k30-memory-outside-the-bound.md)
 - [K41: an append failed before it began, under throttled reads](bug-k41-an-append-under-throttled-reads.md)

@@ -17,7 +17,7 @@ These functions now come from the `libm` crate. It is compiled in, and uses only
 | `tan` | 4 | 0 | 14,829 | 1 |
 | `atan2` | 107 | 0 | 45,034 | 1 |
 
-**Cost.** Up to a ninth of all values now differ from DuckDB's on Linux in the last bit, and `exp(1)` is 2.7182818284590455. Whole powers of ten and two and their logarithms stay exact, which a test checks. Speed was not measured.
+**Cost.** Up to a ninth of all values now differ from DuckDB's on Linux in the last bit, and `exp(1)` is 2.7182818284590455. Whole powers of ten and two and their logarithms stay exact, which a test checks. That test [missed some powers of ten](bug-b270-powers-of-ten.md). Speed was not measured.
 
 | Other way | Why not |
 |---|---|

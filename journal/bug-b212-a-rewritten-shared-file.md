@@ -17,3 +17,10 @@ A plain folder's listing now keeps the time of change too, from the `stat` that 
 A plain table that an earlier release attached has no time of change, and is checked as before until it is attached again. HDFS shows none, which is now an assumption of the guarantees.
 
 `a_join_refuses_an_attached_file_that_was_rewritten_at_its_size_and_time` fails on c19fc0fc, which exits with 0.
+
+## A backup by hard links (B272)
+
+A model that tested the fix ran `cp -al` on a shared folder, as rsnapshot does each night. Every attached table then failed, and the message said that a file had changed, though no byte had.
+So did a Delta table that c19fc0fc had attached and that was linked before the upgrade. `attach --replace` mends each.
+
+To let a change pass when the count of links has moved was weighed. But a rewrite can share a night with a backup, and a rotation that adds one link and deletes another leaves the count as it was. So the failure stays, and its message now names these causes.

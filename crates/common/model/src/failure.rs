@@ -132,7 +132,10 @@ pub enum Failure {
     /// Object storage, or what lies in it, does not allow the request.
     #[error("cannot use `{url}`: {reason}")]
     BadObject { url: Url, reason: String },
-    #[error("`{0}` has changed or gone since it was listed; attach or join it again")]
+    #[error(
+        "`{0}` has changed or gone since it was listed{hint}; attach or join it again",
+        hint = other_changes(.0)
+    )]
     ObjectChanged(String),
     #[error(
         "another writer made version {version} of `{table}` first, and {reason}; nothing was published"
@@ -272,5 +275,25 @@ pub fn abridge(text: &mut String) {
         let head = &text[..text.floor_char_boundary(TEXT_BYTES_MAX / 2)];
         let tail = &text[text.ceil_char_boundary(text.len() - TEXT_BYTES_MAX / 4)..];
         *text = format!("{head} … {tail}");
+    }
+}
+
+/// What else moves a shared file's time of change. Its bytes are then as before, so the user would look in vain.
+fn other_changes(url: &str) -> &'static str {
+    match url.starts_with("file:") {
+        true => " (a chmod, a chown, or a hard link that a backup makes or deletes, counts too)",
+        false => "",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_file_names_hard_links_only_in_a_shared_folder() {
+        let names =
+            |url: &str| Failure::ObjectChanged(url.into()).to_string().contains("hard link");
+        assert_eq!(["file:///lake/0.parquet", "s3://lake/0.parquet"].map(names), [true, false]);
     }
 }

@@ -31,23 +31,13 @@ const CODECS: [&str; 14] = [
     "gz", "gzip", "bz2", "xz", "zst", "zstd", "lz4", "lzo", "snappy", "sz", "br", "brotli",
     "deflate", "zip",
 ];
-/// The last words of the names of files that describe a table, such as `data_dictionary.csv`.
-const DESCRIPTIONS: [&str; 14] = [
-    "checksum",
-    "checksums",
-    "codebook",
-    "columns",
-    "dictionary",
-    "index",
-    "manifest",
-    "metadata",
-    "notes",
-    "readme",
-    "schema",
-    "statistics",
-    "stats",
-    "summary",
-];
+/// A name that ends with one of these is that of a file about the table, such as `orders_schema.csv`.
+const DESCRIPTIONS: &str = "checksum checksums codebook datadictionary dictionary manifest md5sums metadata readme schema \
+     sha256sums";
+/// These also end the names of tables, such as `price_index.csv`, so they count only alone or after [`SUBJECTS`].
+const REPORTS: &str = "columns counts files index list log logs notes statistics stats summary";
+const SUBJECTS: &str = "column data dataset etl export file job load manifest partition row run \
+                        summary table";
 
 /// Writers keep metadata and unfinished work under such names. `_day=1` is a partition folder,
 /// though.
@@ -128,30 +118,67 @@ fn has_other_rows(name: &str, is_compressed: bool, head: &[u8]) -> bool {
     {
         return true;
     }
-    let last_word = stem.rsplit(|it: char| !it.is_ascii_alphanumeric()).next().unwrap_or(stem);
-    if DESCRIPTIONS.contains(&last_word) || is_named_parquet(stem) {
+    if is_about_the_table(stem) || is_named_parquet(stem) {
         return false;
     }
-    let is_part = is_named_by_hive(stem) || is_numbered_part(stem);
+    // `20270101_020000.txt` is more often the report of a run than a file of Trino's.
+    let is_part = is_numbered_part(stem) || is_named_by_hive(stem) && stem.starts_with('0');
     match extension {
-        "json" => is_part || is_compressed || is_json_lines(head),
-        "" | "txt" => is_part,
+        // No writer of rows puts a brace on a line of its own.
+        "json" if head.starts_with(b"{\n") || head.starts_with(b"{\r") => false,
+        "json" => is_part || is_compressed || is_json_rows(head),
+        "" if is_compressed && stem.contains(|it: char| it.is_ascii_digit()) => true,
+        "" => is_part || is_named_by_hive(stem) || is_json_rows(head),
+        "txt" | "dat" | "xml" => is_part || is_json_rows(head),
         _ => TEXT_ROWS_EXTENSIONS.contains(&extension),
     }
 }
 
-/// As Spark, Hadoop, Flink, Dask, pyarrow, DuckDB and Snowflake name their files.
-fn is_numbered_part(stem: &str) -> bool {
-    let is_numbered = |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit());
-    let prefixes = ["part-", "part-m-", "part-r-", "part.", "part_", "data_"];
-    prefixes.iter().any(|it| stem.strip_prefix(it).is_some_and(is_numbered))
+fn words(stem: &str) -> Vec<&str> {
+    stem.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).collect()
 }
 
-/// A JSON document has one value, so no line that ends an object is followed by one that begins another.
-fn is_json_lines(head: &[u8]) -> bool {
+fn is_number(word: &str) -> bool {
+    word.bytes().all(|it| it.is_ascii_digit())
+}
+
+fn is_about_the_table(stem: &str) -> bool {
+    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
+    match words(stem).as_slice() {
+        [.., last] if is_in(DESCRIPTIONS, last) => true,
+        [first, date @ ..] if is_in(DESCRIPTIONS, first) && date.iter().all(|it| is_number(it)) => {
+            true
+        }
+        [before @ .., last] => is_in(REPORTS, last) && before.iter().all(|it| is_in(SUBJECTS, it)),
+        [] => false,
+    }
+}
+
+/// As engines name the files of one result.
+fn is_numbered_part(stem: &str) -> bool {
+    let words = words(stem);
+    let is_numbered = |it: &str| it.starts_with(|it: char| it.is_ascii_digit());
+    // Spark, Hadoop, Flink, Dask, pyarrow, Glue and Redshift.
+    let after_part = words.iter().skip_while(|&&it| it != "part").skip(1);
+    after_part.copied().find(|it| !["m", "r"].contains(it)).is_some_and(is_numbered)
+        || match words.as_slice() {
+            // DuckDB and Snowflake.
+            ["data", first, ..] if is_numbered(first) => {
+                words.last().is_some_and(|it| is_number(it))
+            }
+            // BigQuery, Kafka Connect and Redshift's `PARALLEL OFF`. Six digits could be a time of day.
+            [.., last] => is_number(last) && last.starts_with("00") && last.len() != 6,
+            [] => false,
+        }
+}
+
+/// A JSON document has one value, so no object that ends is followed at once by another.
+fn is_json_rows(head: &[u8]) -> bool {
     let mut lines = head.split(|&it| it == b'\n').map(<[u8]>::trim_ascii);
-    lines.next().is_some_and(|it| it.ends_with(b"}"))
-        && lines.next().is_some_and(|it| it.starts_with(b"{"))
+    let first = lines.next().unwrap_or_default();
+    // Firehose puts nothing between its rows.
+    first.starts_with(b"{") && first.windows(3).any(|it| it == b"}{\"")
+        || first.ends_with(b"}") && lines.next().is_some_and(|it| it.starts_with(b"{"))
 }
 
 #[cfg(test)]
@@ -177,6 +204,22 @@ mod tests {
             ("daily_stats_2027.CSV.gz", GZIP),
             ("events.json.zst", b"\x28\xb5\x2f\xfd"),
             ("events.json", b"{\"id\": 1}\r\n{\"id\": 2}\r\n"),
+            ("daily_stats.csv", b"id\n1\n"),
+            ("price_index.csv", b"id\n1\n"),
+            ("access_log.csv", b"id\n1\n"),
+            ("data.csv", b"id\n1\n"),
+            ("000000_0.txt", b"1,a\n"),
+            ("0000_part_00", b"1|a\n"),
+            ("0000_part_00.gz", GZIP),
+            ("000", b"1|a\n"),
+            ("export-000000000000", b"id\n1\n"),
+            ("data_0_0_0", b"1,a\n"),
+            ("clicks+0+0000000100.json", b"{}\n"),
+            ("run-1700000000-part-r-00000", b"1,a\n"),
+            ("part-00000-3f-c000.xml", b"<ROWS>"),
+            ("clicks-1-2027-01-01-10-30-00-3f2a", b"{\"id\":1}{\"id\":2}"),
+            ("clicks-1-2027-01-01-10-30-00-3f2a.gz", GZIP),
+            ("events.txt", b"{\"id\": 1}\n{\"id\": 2}\n"),
         ] {
             assert!(is_table_file(name, head).is_err(), "{name}");
         }
@@ -201,6 +244,21 @@ mod tests {
             ("docs.tar.gz", GZIP),
             ("partitions.txt", b"day=1"),
             ("empty.csv", b""),
+            ("stats.csv", b"rows\n3\n"),
+            ("column_stats.csv", b"name,nulls\n"),
+            ("row_counts.csv", b"file,rows\n"),
+            ("md5sums.csv", b"file,sum\n"),
+            ("export_log.csv", b"time,step\n"),
+            ("run.log.json", b"{}\n{}\n"),
+            ("log.jsonl", b"{}\n{}\n"),
+            ("job.log", b"{}\n{}\n"),
+            ("stderr.gz", GZIP),
+            ("manifest_2027-01-01.csv", b"s3://lake/0.parquet\n"),
+            ("20270101_003000.json", b"{\"rows\": 3}"),
+            ("20270101_003000.txt", b"Done."),
+            ("data_2027_description.txt", b"Parcels."),
+            ("part-0.json", b"{\n  \"rows\": 3\n}\n"),
+            ("0", b"v1\n{}\n{}\n"),
         ] {
             assert_eq!(is_table_file(name, head), Ok(false), "{name}");
         }

@@ -67,6 +67,14 @@ fn whole_powers_and_their_logarithms_are_exact() {
     }
 }
 
+#[test]
+fn a_whole_power_of_ten_equals_its_literal() {
+    let x: ArrayRef = Arc::new(Float64Array::from_iter_values((-400..=400).map(f64::from)));
+    let found = evaluate("pow(10, x)", &x).into_iter().flat_map(|it| doubles(&it));
+    let literals = (-400..=400).map(|it| format!("1e{it}").parse::<f64>().unwrap());
+    assert_eq!(Vec::from_iter(found), Vec::from_iter(literals));
+}
+
 /// The NaN that x86 makes of these has its sign set, and that of Arm does not.
 #[test]
 fn every_aggregate_gives_the_same_nan() {

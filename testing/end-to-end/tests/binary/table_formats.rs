@@ -470,6 +470,36 @@ add_hint(table)
 }
 
 #[test]
+fn a_partition_is_not_replaced_if_an_imported_file_counts_too_few_nulls() {
+    let lake = Lake::alone();
+    let code = r#"
+import pyiceberg.io.pyarrow as files
+read = files.data_file_statistics_from_parquet_metadata
+def miscounted(**arguments):
+    statistics = read(**arguments)
+    statistics.null_value_counts.update(dict.fromkeys(statistics.null_value_counts, 0))
+    return statistics
+files.data_file_statistics_from_parquet_metadata = miscounted
+rows = pa.table({"id": [1, 1, 1], "depot": ["OSL", None, "TRD"]})
+for name, start, count in [("both", 0, 2), ("OSL", 0, 1), ("null", 1, 1), ("TRD", 2, 1), ("sound", 2, 1)]:
+    pq.write_table(rows.slice(start, count), f"{name}.parquet")
+table = catalog.create_table("n.t", rows.schema)
+table.update_spec().add_identity("depot").commit()
+table.add_files([f"{here}/both.parquet", f"{here}/sound.parquet"])
+add_hint(table)
+"#;
+    write_iceberg(&lake, &format!("{WITH_HINT}{code}"));
+    let into = "--into warehouse/n/t --format iceberg --sole-writer --replace-partitions";
+    let replace = |name: &str| format!("join {name}.parquet ids.parquet --on id {into}");
+    for name in ["OSL", "null"] {
+        lake.shell.fails(&replace(name), 2, &["both.parquet", "was imported"]);
+    }
+    lake.shell.ok(&replace("TRD"));
+    lake.shell.ok("join warehouse/n/t ids.parquet --on id --into out");
+    lake.shell.check_sql("out", "FROM read_parquet(['both.parquet', 'TRD.parquet'])");
+}
+
+#[test]
 fn a_partition_is_not_replaced_if_an_imported_file_may_have_nan_among_its_numbers() {
     let lake = Lake::alone();
     let code = r#"

@@ -1,6 +1,6 @@
 //! Functions of numbers.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use DataType::{Boolean, Decimal128, Float32, Float64, Int8, Int64, Interval};
 use arrow_arith::arity::binary;
@@ -45,7 +45,7 @@ pub fn binding(name: &str, count: usize) -> Option<Binding> {
         ("log2", 1) => |it| of_double(it, libm::log2),
         ("log" | "log10", 1) => |it| of_double(it, libm::log10),
         ("log", 2) => |it| of_two_doubles(it, |base, it| libm::log10(it) / libm::log10(base)),
-        ("pow" | "power" | "^", 2) => |it| of_two_doubles(it, libm::pow),
+        ("pow" | "power" | "^", 2) => |it| of_two_doubles(it, power),
         ("sin", 1) => |it| of_double(it, libm::sin),
         ("cos", 1) => |it| of_double(it, libm::cos),
         ("tan", 1) => |it| of_double(it, libm::tan),
@@ -103,6 +103,17 @@ pub fn one_nan(floats: &ArrayRef) -> ArrayRef {
 /// The double nearest to it. `powi` and `powf` promise no particular rounding.
 pub fn power_of_ten(exponent: i32) -> f64 {
     format!("1e{exponent}").parse().expect("it is a number")
+}
+
+/// People write `pow(10, -5)` for `1e-5`, which `libm` misses by a bit.
+fn power(base: f64, exponent: f64) -> f64 {
+    const EXPONENT_MAX: i32 = 330;
+    static TENS: LazyLock<Vec<f64>> =
+        LazyLock::new(|| (-EXPONENT_MAX..=EXPONENT_MAX).map(power_of_ten).collect());
+    match base == 10.0 && exponent.fract() == 0.0 && exponent.abs() <= EXPONENT_MAX.into() {
+        true => TENS[(exponent as i32 + EXPONENT_MAX) as usize],
+        false => libm::pow(base, exponent),
+    }
 }
 
 fn number(operand: Expr) -> Result<Expr> {

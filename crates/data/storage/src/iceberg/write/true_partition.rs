@@ -8,7 +8,9 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Float32Type, Float64Type};
 use arrow_array::{Array, ArrayRef};
 use bytes::Bytes;
-use iceberg::spec::{DataFile, Literal, PartitionSpec, PrimitiveLiteral, Struct, Transform};
+use iceberg::spec::{
+    DataFile, Literal, NameMapping, PartitionSpec, PrimitiveLiteral, Struct, Transform,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{bounded_batches, list_bytes_max, parse_footer};
 use object_store::path::Path;
@@ -16,6 +18,7 @@ use object_store::{Error, ObjectStoreExt};
 use parquet::arrow::ProjectionMask;
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::schema::types::ColumnDescriptor;
 use tokio::runtime::Handle;
 
 use crate::bucket::path;
@@ -33,6 +36,35 @@ pub(super) async fn true_partition(
     file: &DataFile,
     spec: &PartitionSpec,
 ) -> Result<Option<Struct>> {
+    let (listed, spec) = (file.clone(), spec.clone());
+    examine(buckets, file, move |source| source.partition(&listed, &spec)).await
+}
+
+/// Whether an imported file is seen to have a null in a column of its partition for which its manifest counts
+/// none. That count was copied from the footer, whose writer may count too few.
+pub(super) async fn hides_nulls(
+    buckets: &Buckets,
+    file: &DataFile,
+    spec: &PartitionSpec,
+    mapping: Option<NameMapping>,
+) -> Result<bool> {
+    let sources = spec.fields().iter().filter(|it| it.transform != Transform::Void);
+    let is_counted =
+        |id: &i32| is_stored(file, *id) && file.null_value_counts().get(id) == Some(&0);
+    let ids = Vec::from_iter(sources.map(|it| it.source_id).filter(is_counted));
+    if ids.is_empty() {
+        return Ok(false);
+    }
+    let has_null = move |source: &Source| source.has_null(&ids, mapping.as_ref());
+    Ok(examine(buckets, file, has_null).await? == Some(true))
+}
+
+/// `None` if the file is gone, or does not show the answer.
+async fn examine<T: Send + 'static>(
+    buckets: &Buckets,
+    file: &DataFile,
+    ask: impl FnOnce(&Source) -> Option<T> + Send + 'static,
+) -> Result<Option<T>> {
     let url = url(file.file_path())?;
     let (bucket, path, failure) = (buckets.of(&url)?, path(&url)?, Arc::default());
     let bytes = match bucket.store.head(&path).await {
@@ -41,10 +73,9 @@ pub(super) async fn true_partition(
     };
     let (runtime, steps) = (Handle::current(), StepCounter::current());
     let source = Source { bucket, path, bytes, runtime, steps, failure };
-    let (file, spec) = (file.clone(), spec.clone());
     parse(move || {
-        let partition = source.partition(&file, &spec);
-        source.failure.get().cloned().map_or(Ok(partition), Err)
+        let answer = ask(&source);
+        source.failure.get().cloned().map_or(Ok(answer), Err)
     })
     .await
 }
@@ -102,17 +133,44 @@ impl Source {
         values.collect()
     }
 
+    fn has_null(&self, ids: &[i32], mapping: Option<&NameMapping>) -> Option<bool> {
+        let footer = Arc::new(parse_footer(self).ok()?);
+        let leaves = footer.file_metadata().schema_descr().columns().iter().enumerate();
+        let mut leaves = leaves.filter(|(_, it)| {
+            it.max_def_level() > 0 && field_id(it, mapping).is_some_and(|id| ids.contains(&id))
+        });
+        Some(
+            leaves.any(|(leaf, _)| {
+                self.all_cells(&footer, leaf, |it| it != Cell::Null) == Some(false)
+            }),
+        )
+    }
+
     /// What every row has in this column, if they all agree.
     fn only_cell(&self, footer: &Arc<ParquetMetaData>, leaf: usize) -> Option<Cell> {
+        let mut first = None;
+        let agree = self.all_cells(footer, leaf, |it| *first.get_or_insert(it) == it)?;
+        first.filter(|_| agree)
+    }
+
+    /// Whether every row of this column passes. `None` if it cannot be read.
+    fn all_cells(
+        &self,
+        footer: &Arc<ParquetMetaData>,
+        leaf: usize,
+        mut passes: impl FnMut(Cell) -> bool,
+    ) -> Option<bool> {
         let mask = ProjectionMask::leaves(footer.file_metadata().schema_descr(), [leaf]);
-        let (source, mut first) = (self.clone(), None);
+        let source = self.clone();
         let fetch = move |range| source.fetch(range);
         for batch in bounded_batches(self.bytes, fetch, footer.clone(), mask).ok()? {
             let batch = batch.ok()?;
-            let mut cells = (0..batch.num_rows()).map(|row| cell(batch.column(0), row));
-            cells.all(|it| *first.get_or_insert(it) == it).then(|| self.steps.step())?;
+            if !(0..batch.num_rows()).all(|row| passes(cell(batch.column(0), row))) {
+                return Some(false);
+            }
+            self.steps.step();
         }
-        first
+        Some(true)
     }
 
     fn fetch(&self, range: Range<u64>) -> io::Result<Bytes> {
@@ -130,6 +188,20 @@ impl Source {
         };
         Err(io::Error::other(self.failure.get_or_init(|| failure).to_string()))
     }
+}
+
+/// The leaf's own id, or else that of its name.
+fn field_id(leaf: &ColumnDescriptor, mapping: Option<&NameMapping>) -> Option<i32> {
+    let info = leaf.self_type().get_basic_info();
+    if info.has_id() {
+        return Some(info.id());
+    }
+    let (first, inner) = leaf.path().parts().split_first()?;
+    let mut field = mapping?.fields().iter().find(|it| it.names().contains(first))?;
+    for name in inner {
+        field = field.fields().iter().find(|it| it.names().contains(name))?;
+    }
+    field.field_id()
 }
 
 /// `column` is a leaf, or structs that have only one.
