@@ -195,7 +195,11 @@ fn identity_values(
         else {
             continue;
         };
-        let is_folder = schema.as_struct().field_by_id(id).is_some()
+        // Its count of no nulls was then copied from a footer, whose writer may count too few.
+        let may_hide_nulls =
+            value.is_some() && is_stored(file, id) && metadata.may_be_imported(file.file_path());
+        let is_folder = !may_hide_nulls
+            && schema.as_struct().field_by_id(id).is_some()
             && !name.is_empty()
             && !name.contains(['/', '='])
             && !may_have_other_values(file, id, kind, value);

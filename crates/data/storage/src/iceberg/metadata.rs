@@ -297,6 +297,15 @@ impl Metadata {
         self.table.properties().contains_key(NAME_MAPPING)
     }
 
+    /// It is not if it is named as by lazyjoin, or like `00000-0-UUID.parquet` as by Iceberg's own libraries.
+    pub fn may_be_imported(&self, path: &str) -> bool {
+        let mut names = path.rsplit('/');
+        let parts = Vec::from_iter(names.next().unwrap_or_default().splitn(3, '-'));
+        let is_number = |it: &str| it.parse::<u64>().is_ok();
+        let is_by_library = matches!(parts[..], [task, run, _] if task.len() == 5 && is_number(task) && is_number(run));
+        self.has_imports() && !is_by_library && !names.any(lazyjoin_model::is_job_folder)
+    }
+
     /// Whether the commit that added the file is known to have written it too, and so to have taken its
     /// partition from its rows. pyiceberg draws a UUID for each commit, and ends the names of its manifest list
     /// and of the files that it writes with it. An imported file was named before that, wherever it lies.

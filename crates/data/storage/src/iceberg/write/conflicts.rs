@@ -10,7 +10,7 @@ use iceberg::spec::{
     Operation, PartitionField, PartitionSpec, PrimitiveLiteral, Schema, Snapshot, Struct,
     Transform,
 };
-use lazyjoin_model::{Url, is_job_folder};
+use lazyjoin_model::Url;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::true_partition::{hides_nulls, true_partition};
@@ -178,8 +178,7 @@ impl<'a> Replaced<'a> {
             Replaced::Partitions { spec: ours, values, .. }
                 if ours.spec_id() == spec.spec_id()
                     && file.content_type() == DataContentType::Data
-                    && metadata.has_imports()
-                    && !is_written_for_iceberg(file)
+                    && metadata.may_be_imported(file.file_path())
                     && (overlap == Overlap::Whole
                         || values.iter().flat_map(Struct::iter).any(|it| it.is_none())) =>
             {
@@ -273,14 +272,6 @@ impl<'a> Replaced<'a> {
         }
         Ok(false)
     }
-}
-
-/// Whether it is named as by lazyjoin, or like `00000-0-UUID.parquet` as by Iceberg's libraries, which count every null.
-fn is_written_for_iceberg(file: &DataFile) -> bool {
-    let mut names = file.file_path().rsplit('/');
-    let numbers = Vec::from_iter(names.next().unwrap_or_default().splitn(3, '-'));
-    matches!(numbers[..], [task, attempt, _] if [task, attempt].iter().all(|it| it.parse::<u64>().is_ok()) && task.len() == 5)
-        || names.any(is_job_folder)
 }
 
 /// Whether the counts of a data file leave it open that `add_files` has [misstated](Column::stored_range_by)
