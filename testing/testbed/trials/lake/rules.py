@@ -11,16 +11,23 @@ ROWS = [
     "2, -7S, 'NaN', 0.5, 'a', TIMESTAMP '1969-03-01 00:00:00', named_struct('x', NULL)",
     "3, NULL, NULL, NULL, NULL, NULL, NULL",
 ]
-ZONES = ["America/Los_Angeles", "America/Havana", "Australia/Lord_Howe", "UTC"]
+# Spark has its JVM's table, which may be old, so these zones have long kept their rules. The Azores skip and repeat midnight.
+ZONES = ["America/Los_Angeles", "Atlantic/Azores", "Australia/Lord_Howe", "UTC"]
 # Most are at a change of those zones' clocks, or a day before one.
 TIMES = [
     "2026-03-07 10:30:00",
     "2026-03-08 10:30:00",
+    "2026-03-28 10:30:00",
+    "2026-03-29 10:30:00",
     "2026-04-04 15:10:00",
     "2026-10-03 15:45:00",
+    "2026-10-24 08:30:00",
+    "2026-10-25 08:30:00",
+    "2026-10-25 09:30:00",
     "2026-10-31 08:30:00",
     "2026-11-01 08:30:00",
     "2026-11-01 09:30:00",
+    "2027-01-01 00:59:59.5",
     "2500-07-01 07:30:00",
 ]
 ROWS += [f"{id}, 1S, 0F, 0, '', TIMESTAMP '{it}Z', NULL" for id, it in enumerate(TIMES, 4)]
