@@ -14,7 +14,7 @@ A plain folder's listing now keeps the time of change too, from the `stat` that 
 | Give plain files ordinary stamps | A table's digest has a stamped file's URL in place of its ETag. Stored digests would stop matching, and a repeated attach would miss a changed file. Hence the second separator in `Object`. |
 
 **Cost.** No request is added. A `chmod`, a `chown` or a new hard link now fails the joins that read the file, until the table is attached again. Nothing short of the old bytes can tell those from a rewrite.
-A plain table that an earlier release attached has no time of change, and is checked as before until it is attached again. HDFS shows none, which is now an assumption of the guarantees.
+A plain table that an earlier release attached has no time of change, and is checked as before until it is attached again. HDFS shows none. We first made that an assumption of the guarantees, but a model that tested the fix found that HDFS's protocol carries a file id, which only our client library hides. So it is a known issue.
 
 `a_join_refuses_an_attached_file_that_was_rewritten_at_its_size_and_time` fails on c19fc0fc, which exits with 0.
 
