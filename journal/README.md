@@ -472,6 +472,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [An empty string in a Delta partition column became null](bug-w25-empty-partition-value.md)
 - [B121: a second `recover` trusts what the first restored](bug-b121-a-second-recovery-trusts-the-first.md)
 - [B230: `recover` took blank disks for workers that knew nothing](bug-b230-recover-trusts-blank-disks.md)
+- [B280 to B284: what the rule for recovery missed](bug-b280-what-the-rule-for-recovery-missed.md)
 - [B78: a draining worker left with the only copy of a job's input](bug-b78-a-drain-leaves-a-job.md)
 - [B79: frequent refreshes kept a worker from retiring](bug-b79-retiring-among-refreshes.md)
 - [B81: a worker that missed an attach was never used for that table](bug-b81-a-returned-holder.md)

@@ -44,6 +44,6 @@ By reading, that alone leaves a race: the one worker with the right disk is slow
 
 **Cost.** A stray disk on one coordinator blocks a restart of the majority if a worker has a stray disk too, if a witness of both clusters is down, or if there is no worker. After a mistaken `init` that has gained a worker, the true disks no longer win by themselves.
 
-**What no rule can see.** If the coordinators with the right disks are away, or every worker has a foreign disk, the rest is just the other cluster restarting. To wait whenever one worker names another cluster and one coordinator is down would end the promise that a foreign disk counts as an empty one. That is an assumption in the guarantees.
+**What no rule can see.** If the coordinators with the right disks are away, or every worker has a foreign disk, the rest is just the other cluster restarting. To wait whenever one worker names another cluster and one coordinator is down would end the promise that a foreign disk counts as an empty one. That was first made an assumption in the guarantees, and [B283](bug-b280-what-the-rule-for-recovery-missed.md) now waits there.
 
 **Tests.** `foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted` in the quorum model, and `another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_aside`.

@@ -19,6 +19,6 @@ To let one blank disk pass, since two workers witness each drop, was rejected to
 
 **Cost.** A loss of all coordinators together with one worker's disk now takes a flag.
 
-**What is left.** A disk stops being blank when it joins a whole catalog, and has that catalog's records and manifests only some seconds later. A loss of every coordinator in between is not asked about.
+**What is left.** A disk stops being blank when it joins a whole catalog, and has that catalog's records and manifests only some seconds later. A loss of every coordinator in between was not asked about, which was [B281](bug-b280-what-the-rule-for-recovery-missed.md).
 
 **Tests.** `a_recovery_serves_nothing_while_workers_run_on_blank_disks` and `a_disk_that_arrives_blank_after_a_partial_recovery_is_asked_about_until_it_is_accepted`, in `choices.rs`.

@@ -41,7 +41,7 @@ A model that triaged the known issues showed that `--min-workers 4 --min-copies 
 | Refuse two of them | It still refuses a script that gives every worker an `--input` and has files on few, as any small table on a large cluster does. |
 | Count them as gaps once `--min-copies` is 2 or more | Chosen. That flag is a count of how many workers may be missed, and it was miscounting. `--min-copies 1` already vouches that no disk is missing. |
 
-With no flag, two such inputs give a warning, and the case stays an assumption of the guarantees. An empty folder that is a mount point is not counted, nor one that the worker saw being emptied.
+With no flag, two such inputs give a warning, and the case stays an assumption of the guarantees. A folder that the worker saw being emptied is not counted. Nor at first was a mount point, which was [B282](bug-b280-what-the-rule-for-recovery-missed.md).
 
 `--accept-input` is needed once. The history of an input has a fixed encoding, so the answer is kept in a state that it could not have before: a path, and no files ever seen.
 

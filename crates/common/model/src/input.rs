@@ -98,9 +98,10 @@ impl InputHistory {
         self.path.as_deref().filter(|&earlier| self.was_occupied && earlier != path)
     }
 
-    /// Whether the input may be the mount point of a disk that has never been seen mounted.
+    /// Whether the input may be the mount point of a disk that has never been seen mounted. That it
+    /// is a mount point shows nothing, since a container's volume is one whatever its host has mounted.
     pub fn is_unproven(&self, state: &InputState) -> bool {
-        matches!(state, InputState::Folder { path, is_mount_point: false, contents: InputContents::Empty }
+        matches!(state, InputState::Folder { path, contents: InputContents::Empty, .. }
             if self.path.as_ref() != Some(path))
     }
 
@@ -211,5 +212,14 @@ mod tests {
         assert!(is_faulty(&[plain(Empty), InputState::NotGiven]));
         assert!(is_faulty(&[mount(Occupied), mount(Empty)]));
         assert!(is_faulty(&[mount(Occupied), plain(Occupied)]));
+    }
+
+    #[test]
+    fn an_input_that_has_always_been_empty_is_unproven_until_it_is_accepted_even_if_mounted() {
+        for is_mount_point in [false, true] {
+            let state = InputState::Folder { path: "/in".into(), is_mount_point, contents: Empty };
+            assert!(InputHistory::default().including(&state).is_unproven(&state));
+            assert!(!InputHistory::accepted(&state).is_unproven(&state));
+        }
     }
 }

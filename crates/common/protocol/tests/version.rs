@@ -17,7 +17,7 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 270168934),
-        ("Order", digest::<Order>(), 1762576959),
+        ("Order", digest::<Order>(), 1459922110),
         ("Event", digest::<Event>(), 2419880409),
         ("DataRequest", digest::<DataRequest>(), 2408745278),
         ("Piece", digest::<Piece>(), 1207827728),

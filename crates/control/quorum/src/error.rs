@@ -158,6 +158,12 @@ pub(crate) fn explain(
                 remedy(None)
             )
         }
+        BootstrapObstacle::Disputed { worker } => format!(
+            "{worker} belongs to another cluster than the coordinators' --data, and an absent \
+             coordinator may too{}, or restart that worker with an empty --data if its own is the \
+             wrong one",
+            remedy(None)
+        ),
         BootstrapObstacle::Behind { node, position } if is_foreign_to(position.cluster) => format!(
             "{node} belongs to another cluster than the coordinators' --data; if those are the wrong \
              ones, move them aside{}{advice}",

@@ -74,9 +74,7 @@ pub async fn answer(
         Question::Witness(position, dropped) => {
             let witness = move || {
                 let recorded = shared.store.drop_records.record(&dropped).map_err(write_fault);
-                if let Err(error) = crate::blank::review(&shared) {
-                    tracing::debug!(%error, "cannot note whether the disk is blank");
-                }
+                crate::blank::review(&shared);
                 // The position exposes old coordinators even if this worker does not count as a witness.
                 shared.witness.sync(position)?;
                 shared.members.save(position.cluster);

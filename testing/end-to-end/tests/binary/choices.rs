@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
-use lazyjoin_testbed::{Cluster, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
-use crate::harness::{Shell, cluster, contents, wait_until};
+use crate::harness::{Shell, cluster, cluster_from, contents, spec, wait_until};
+#[cfg(target_os = "linux")]
+use crate::recovering::refusing_manifests;
 use crate::recovering::{lose_coordinators, start, version};
 
 /// The versions among which `recover` has the operator choose for this name, latest first.
@@ -161,4 +163,60 @@ fn another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_a
     start(&cluster, swapped);
     cluster.wait_until_up().unwrap();
     assert_has_rows_of(&shell, "t", "parcels");
+}
+
+/// The other cluster never had the third worker, so none of its disks lists it.
+#[test]
+fn a_recovery_asks_about_a_worker_that_the_larger_cluster_has_never_had() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    shell.ok("load t scans");
+    let (swapped, own) = ([Node::Worker(0), Node::Worker(1)], Node::Worker(2));
+    cluster.coordinators().chain(swapped).for_each(|node| unmount(&cluster, node));
+    start(&cluster, cluster.coordinators().chain(swapped).chain([own]));
+    shell.ok("init --stall-timeout 10m");
+    wait_until(|| cluster.data_dir(own).join("workers.lazyjoin").exists());
+
+    cluster.coordinators().for_each(|node| cluster.kill(node));
+    swapped.into_iter().for_each(|node| mount(&cluster, node));
+    start(&cluster, swapped);
+    lose_coordinators(&cluster);
+    let address = cluster.address(own).to_string();
+    // A dry run changes nothing, so it can be repeated until every worker has called.
+    wait_until(|| {
+        let report = shell.spawn("recover --dry-run --json").wait().json().unwrap();
+        report["changed_disks"][0]["address"] == address
+    });
+    shell.fails("recover", 3, &["--accept-lost-disk", &address]);
+    shell.ok(&format!("recover --accept-lost-disk {address}"));
+    assert_has_rows_of(&shell, "t", "scans");
+}
+
+/// The leader cannot give the new disks the manifest, as if it had been lost too soon for that.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_disk_that_joins_a_working_cluster_is_blank_until_every_table_has_a_manifest_again() {
+    let (cluster, shell) = refusing_manifests(1);
+    let has = |worker, file| cluster.data_dir(worker).join(file).exists();
+    let rejoin = || {
+        cluster.workers().for_each(|it| cluster.kill(it));
+        cluster.workers().for_each(|it| cluster.wipe(it).unwrap());
+        start(&cluster, cluster.workers());
+        wait_until(|| cluster.workers().all(|it| has(it, "workers.lazyjoin")));
+    };
+    cluster.workers().for_each(|it| unmount(&cluster, it));
+    rejoin();
+    lose_coordinators(&cluster);
+    let report = shell.fails("recover --stall-timeout 5s", 3, &["blank"]);
+    assert_eq!(report["error_kind"], "choice_needed");
+    cluster.workers().for_each(|it| mount(&cluster, it));
+    start(&cluster, cluster.workers());
+    shell.ok("recover");
+    assert_has_rows_of(&shell, "t", "parcels");
+
+    rejoin();
+    assert!(cluster.workers().any(|it| has(it, "blank.lazyjoin")));
+    fs::remove_file(shell.path("refuse")).unwrap();
+    // A new leader offers the manifest again at once.
+    cluster.restart(Node::Coordinator(0)).unwrap();
+    wait_until(|| !cluster.workers().any(|it| has(it, "blank.lazyjoin")));
 }

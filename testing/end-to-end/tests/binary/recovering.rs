@@ -424,7 +424,7 @@ pub fn waits_for_manifest(shell: &Shell, name: &str) -> bool {
 
 /// It has the table `t`, and its workers can store no further manifest.
 #[cfg(target_os = "linux")]
-fn refusing_manifests(coordinators: usize) -> (Cluster, Shell) {
+pub fn refusing_manifests(coordinators: usize) -> (Cluster, Shell) {
     let shell = Shell::new();
     let env = shell.preload(include_str!("no_manifests.c"), "NO_MANIFESTS");
     let cluster =

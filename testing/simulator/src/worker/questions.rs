@@ -107,8 +107,8 @@ pub fn answer(
 
 fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
     let is_empty_folder = hardware.disk.inputs.is_empty();
-    let contents = if is_empty_folder { InputContents::Empty } else { InputContents::Occupied };
     // No simulated input is ever unmounted.
+    let contents = if is_empty_folder { InputContents::Emptied } else { InputContents::Occupied };
     let input = InputState::Folder { path: "/input".into(), is_mount_point: true, contents };
     let (schemas, files) = (vec![data::schema()], Vec::new());
     let mut described = Described { schemas, files, input, is_empty_folder };

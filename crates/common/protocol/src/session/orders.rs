@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, FileStats, InputHistory, JobId, KeyId, Location, RecoveryState, SegmentId, WorkerId,
+    Address, FileStats, InputHistory, JobId, KeyId, Location, SegmentId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +22,9 @@ pub enum Order {
         sent_at: Duration,
         /// Whether any join is running or queued. It may need this worker's files before it is opened here.
         has_joins: bool,
-        /// Only a catalog that needs no recovery can give an empty disk all that its predecessor knew.
-        recovery: RecoveryState,
+        /// Whether the catalog needs no recovery, and some worker is known to have each table's manifest.
+        /// Only then does nothing depend on the disk whose place an empty one has taken.
+        is_whole: bool,
     },
     /// Ends in an [`Event::Answer`](super::Event::Answer) with the same number. Questions do not
     /// wait for each other.

@@ -265,11 +265,14 @@ impl Leader {
     fn announce_heartbeats(&mut self) {
         let is_busy = self.jobs.iter().next().is_some() || self.maintenance.is_repairing();
         let Cluster { log, fleet, outbox, .. } = &mut self.cluster;
-        self.heartbeats.announce(is_busy, log.catalog(), fleet, outbox);
+        let is_whole = self.keepers.is_whole(log.catalog());
+        self.heartbeats.announce(is_busy, is_whole, log.catalog(), fleet, outbox);
     }
 
     fn begin_session(&mut self, worker: WorkerId, retained: RetainedWork) {
-        if !self.sessions.begin(worker, &mut self.cluster.director()) {
+        self.keepers.doubt_list(worker, self.cluster.log.catalog());
+        let is_whole = self.keepers.is_whole(self.cluster.log.catalog());
+        if !self.sessions.begin(worker, is_whole, &mut self.cluster.director()) {
             return;
         }
         let is_last = self.cluster.arrivals.arrive(worker, self.cluster.fleet.now());

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, TableCommand, Version, is_recoverable};
-use lazyjoin_model::{DataLoss, JobId, WorkerId, WorkerState};
+use lazyjoin_model::{DataLoss, JobId, RecoveryState, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
 use crate::cluster::log::Log;
@@ -43,6 +43,8 @@ pub(crate) struct Keepers {
     asked_at: BTreeMap<JobId, Duration>,
     /// The attached tables whose manifests have proved too large to keep.
     too_large: BTreeSet<JobId>,
+    /// Whether some table that has had a manifest has none on the workers in `listed`.
+    lacks_manifest: bool,
     reviewed_at: Duration,
 }
 
@@ -50,6 +52,25 @@ impl Keepers {
     /// Whether some healthy worker has yet to list its manifests.
     pub fn is_listing(cluster: Observer) -> bool {
         is_awaiting(cluster, |topic| *topic == Topic::Manifests)
+    }
+
+    /// Whether a recovery would now find every table on the disks that the workers run with.
+    pub fn is_whole(&self, catalog: &Catalog) -> bool {
+        catalog.recovery().state() == RecoveryState::NotNeeded && !self.lacks_manifest
+    }
+
+    /// The worker is back, perhaps without the disk that it had listed.
+    pub fn doubt_list(&mut self, worker: WorkerId, catalog: &Catalog) {
+        self.listed.remove(&worker);
+        self.note_lack(catalog);
+    }
+
+    fn note_lack(&mut self, catalog: &Catalog) {
+        let lists = self.listed.keys().filter_map(|worker| self.kept.get(worker));
+        let excused = self.too_large.iter().chain(catalog.tables().without_manifest());
+        let known = BTreeSet::from_iter(lists.flatten().chain(excused));
+        let mut named = catalog.tables().all_named().filter(|(name, _)| is_recoverable(name));
+        self.lacks_manifest = named.any(|(_, version)| !known.contains(&version.table.job));
     }
 
     /// The worker's id may go to another.
@@ -96,7 +117,10 @@ impl Keepers {
         self.report_kept(cluster.log);
     }
 
-    fn report_kept(&self, log: &mut Log) {
+    fn report_kept(&mut self, log: &mut Log) {
+        if self.lacks_manifest {
+            self.note_lack(log.catalog());
+        }
         let rivalled = rivalled(log.catalog());
         log.note_kept(|job| self.kept.keys().any(|&it| self.keeps(it, job, &rivalled)));
     }
@@ -225,6 +249,7 @@ impl Keepers {
             self.too_large.extend(asked.is_none().then_some(job));
         }
         self.too_large.retain(|&job| catalog.tables().version(job).is_some());
+        self.note_lack(catalog);
     }
 }
 

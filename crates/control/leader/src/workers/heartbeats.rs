@@ -26,6 +26,7 @@ impl Heartbeats {
     pub fn announce(
         &mut self,
         is_busy: bool,
+        is_whole: bool,
         catalog: &Catalog,
         fleet: &mut Fleet,
         outbox: &mut Outbox,
@@ -52,8 +53,8 @@ impl Heartbeats {
         // on a worker's inbound link is.
         if is_busy || has_changed || now >= self.announced_at + IDLE_INTERVAL {
             (self.announced_at, self.interval, self.had_joins) = (now, interval, has_joins);
-            let (every, recovery) = (interval, catalog.recovery().state());
-            outbox.broadcast(Order::LeaderHeartbeat { every, sent_at: now, has_joins, recovery });
+            let every = interval;
+            outbox.broadcast(Order::LeaderHeartbeat { every, sent_at: now, has_joins, is_whole });
         }
     }
 

@@ -105,7 +105,7 @@ impl Sessions {
 
     /// Tells the worker all that it needs to know of the cluster. Returns false, and does nothing,
     /// unless the worker has been welcomed.
-    pub fn begin(&mut self, worker: WorkerId, cluster: &mut Director) -> bool {
+    pub fn begin(&mut self, worker: WorkerId, is_whole: bool, cluster: &mut Director) -> bool {
         let Some(capacity) = self.welcomed.remove(&worker) else { return false };
         self.announce_newcomers(cluster.log.catalog(), cluster.outbox);
         let Director { log, fleet, outbox, .. } = cluster;
@@ -124,7 +124,7 @@ impl Sessions {
                 every: fleet.heartbeat_interval(),
                 sent_at: fleet.now(),
                 has_joins: has_joins(catalog),
-                recovery: catalog.recovery().state(),
+                is_whole,
             },
         );
         self.directory.orders(catalog).iter().for_each(|it| outbox.order(worker, it.clone()));

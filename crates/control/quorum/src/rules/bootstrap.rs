@@ -145,6 +145,10 @@ pub enum BootstrapObstacle {
     },
     /// The disks are of several clusters, and nothing says which of them is meant.
     SeveralClusters,
+    /// This worker belongs to another cluster, whose log an absent coordinator may have.
+    Disputed {
+        worker: Address,
+    },
     /// This worker or coordinator has seen a later state than the best log has.
     Behind {
         node: Address,
@@ -192,6 +196,10 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
         let new = are_all_present.then_some(BootstrapDecision::NewCluster);
         return new.ok_or(BootstrapObstacle::TooFewCoordinators);
     };
+
+    if !are_all_present && let Some(worker) = evidence.dissenter(log.cluster) {
+        return Err(BootstrapObstacle::Disputed { worker: worker.clone() });
+    }
 
     let witnesses = &reports[at].witnesses;
     let is_majority = |counts: &dyn Fn(&LogReport) -> bool| {
@@ -347,6 +355,15 @@ impl Evidence {
                 self.reports[at].witnesses.members().into_iter().filter(|&it| is_silent(it));
             silent.any(|worker| *claimed.entry(worker).or_insert(log.cluster) != log.cluster)
         })
+    }
+
+    /// A stable worker that names another cluster than this one, unless this one has run on.
+    fn dissenter(&self, cluster: ClusterId) -> Option<&Address> {
+        let has_run_on =
+            self.logs().any(|(at, log)| log.cluster == cluster && self.reports[at].has_caught_up);
+        let is_stable = |worker| !self.reports.iter().any(|it| it.ephemeral.contains(worker));
+        let others = self.witnessed_positions().filter(|it| !has_run_on && it.1.cluster != cluster);
+        others.map(|(worker, _)| worker).find(|&it| is_stable(it))
     }
 
     fn clusters_of_workers(&self) -> BTreeSet<ClusterId> {

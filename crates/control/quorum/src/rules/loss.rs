@@ -23,7 +23,8 @@ pub struct StateLoss {
     /// That log's history, continued through every position that workers have reported. An epoch
     /// that is bootstrapped from it is later than all of those, so workers accept its leader.
     pub history: LogHistory,
-    /// The workers of this cluster that have called, and the best log's witnesses.
+    /// The stable workers that have called, and the best log's witnesses. Those of another cluster are
+    /// among them, so that the operator is asked which one is meant.
     pub workers: BTreeSet<Address>,
     /// If not, the log may be whole, and only witnesses that have not answered could show that.
     pub is_certain: bool,
@@ -57,17 +58,13 @@ pub fn detect_loss(evidence: &Evidence) -> Option<StateLoss> {
         }
     };
 
-    let (ours, foreign_workers): (Vec<_>, Vec<_>) = evidence
-        .witnessed_positions()
-        .partition(|(_, witnessed)| witnessed.cluster == history.cluster);
+    let positions = evidence.witnessed_positions().map(|(_, witnessed)| witnessed);
+    let ours = Vec::from_iter(positions.filter(|it| it.cluster == history.cluster));
     let callers = reports
         .iter()
         .flat_map(|report| report.workers.keys().filter(|it| !report.ephemeral.contains(it)));
-    let mut workers: BTreeSet<_> =
-        callers.chain(reports[bootstrapper].witnesses.members()).cloned().collect();
-    workers.retain(|worker| foreign_workers.iter().all(|(foreign, _)| *foreign != worker));
-    let history =
-        history.continued_through(ours.iter().map(|&(_, witnessed)| LogPosition::from(witnessed)));
+    let workers = callers.chain(reports[bootstrapper].witnesses.members()).cloned().collect();
+    let history = history.continued_through(ours.into_iter().map(LogPosition::from));
     Some(StateLoss { bootstrapper, history, workers, is_certain })
 }
 
@@ -139,7 +136,7 @@ mod tests {
         let witnessed = [ours[0], at(7, 1).in_cluster(ClusterId(2)), ours[1]];
         let reports = [None, Some(at(1, 5)), Some(at(1, 3))].map(|log| report(log, &witnessed));
         let StateLoss { bootstrapper, history, workers, .. } = detect_loss(3, &reports).unwrap();
-        assert_eq!((bootstrapper, workers.len(), history.end()), (1, 2, Some(at(4, 20))));
+        assert_eq!((bootstrapper, workers.len(), history.end()), (1, 3, Some(at(4, 20))));
         assert!(history.contains(at(1, 9)));
     }
 

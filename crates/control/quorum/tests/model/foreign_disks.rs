@@ -102,6 +102,20 @@ fn disks_outvote_a_restarted_cluster(workers: usize) -> Option<String> {
     })
 }
 
+/// Finds an outage in which the earlier cluster wins although a worker names the running one, whose log the
+/// absent coordinator may have.
+fn disks_outrun_a_late_coordinator(workers: usize) -> Option<String> {
+    search(
+        workers,
+        |it| it.role == Role::Witness,
+        |outage @ Outage { coordinators, workers }| {
+            coordinators.contains(&Silent)
+                && workers.iter().any(|it| it.condition.cluster() == Some(RUNNING))
+                && outage.winner(None) == Some(EARLIER)
+        },
+    )
+}
+
 fn search(
     workers: usize,
     is_possible: impl Fn(&Worker) -> bool,
@@ -209,4 +223,9 @@ fn a_cluster_that_was_formed_by_mistake_never_ousts_the_true_one() {
 #[test]
 fn foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted() {
     (1..=4).for_each(|workers| assert_eq!(disks_outvote_a_restarted_cluster(workers), None));
+}
+
+#[test]
+fn foreign_disks_never_win_against_a_worker_while_a_coordinator_is_absent() {
+    (1..=5).for_each(|workers| assert_eq!(disks_outrun_a_late_coordinator(workers), None));
 }

@@ -126,7 +126,7 @@ impl Harness {
                         every,
                         sent_at,
                         has_joins: false,
-                        recovery: Default::default(),
+                        is_whole: true,
                     })
                     .await;
                 return session;

@@ -154,6 +154,11 @@ impl Inventory {
         changed
     }
 
+    /// Whether the worker has answered, from another cluster's disk.
+    pub fn is_foreign(&self, worker: &Address) -> bool {
+        matches!(self.changed_disks.get(worker), Some(Some(_)))
+    }
+
     pub fn has_tried(&self, worker: &Address) -> bool {
         self.absent.contains_key(worker)
     }

@@ -169,7 +169,8 @@ impl Client {
             *status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
             let awaited = inventory.awaited(status);
             if awaited.iter().all(|worker| inventory.has_tried(worker)) {
-                let is_done = awaited.is_empty() && inventory.knows_roster(status);
+                let is_done = awaited.iter().all(|it| inventory.is_foreign(it))
+                    && inventory.knows_roster(status);
                 if is_done || Instant::now() >= until {
                     return Ok(());
                 }
