@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from data import STORE, STORE_TABLES
+from excuses import may_be_unchecked
 from history import (
     OPERATIONS,
     READS,
@@ -113,7 +114,8 @@ def is_excused(history: History, request: Any) -> bool:
     leaps = [it for it in faults if it.kind == "clock leap"]
     if any(is_a_majority(history, set(it.nodes)) for it in leaps):
         return True
-    is_explained = lacks_witnesses(request) or own_reason(history, request)
+    is_unchecked = request.command in SUBMITS and may_be_unchecked(history, request)
+    is_explained = lacks_witnesses(request) or is_unchecked or own_reason(history, request)
     if word in JOBS and request.code == 3 and not is_explained:
         if not may_be_unanswered(history, request, begin):
             return False

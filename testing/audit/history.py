@@ -17,6 +17,7 @@ UNASKED = "this run has added nothing"  # In the error of a job that ended befor
 UNWITNESSED = "too few workers have recorded"  # In the error of a job whose failure is not yet final.
 UNCHECKED = "its table has not said"  # In the error of a failed job whose table gave no answer to this request's look.
 UNCONFIRMED = "cannot be confirmed"  # In the error of a cancel that lacks its witnesses.
+CANCELLED, FORESTALLED = "the job was cancelled", "another writer"  # A failure that is not final gives its kind only in such words.
 LEAP_SECONDS = 4  # A node whose wall clock leaps forward so far counts as restarted.
 UNKNOWN = "unknown rows"  # What a version holds once it has been reported as wrong. It matches anything, so one bug is one violation.
 

@@ -5,7 +5,7 @@ from typing import Any
 
 from data import LAKE_TABLES, STORE, STORE_TABLES
 from excuses import may_be_unchecked, stopped_unasked, stopped_unwitnessed
-from history import READS, RECOVERY_SECONDS, SUBMITS, UNCONFIRMED, History
+from history import CANCELLED, FORESTALLED, READS, RECOVERY_SECONDS, SUBMITS, UNCONFIRMED, History
 
 HARDSHIPS = ["nothing", "a machine", "a rack", "too much"]
 
@@ -120,6 +120,10 @@ def own_reason(history: History, request: Any) -> bool | None:
 
     `one_order`, `outcomes` and `errands` check that those reasons are true."""
     kind, state = request.error_kind, request.reply.get("state")
+    # A doubt explains why a job's exit code is 3 and not 1. It does not explain why the job failed.
+    if request.code == 3 and request.command in SUBMITS:
+        state = "cancelled" if CANCELLED in request.reply.get("error", "") else state
+        kind = "forestalled" if FORESTALLED in request.reply.get("error", "") else kind
     if kind in ("table_exists", "no_such_table", "no_such_job") or state == "committed":
         return True
     if (request.bad_filter or request.promise) and request.code == 2:
@@ -133,7 +137,7 @@ def own_reason(history: History, request: Any) -> bool | None:
         if (
             may_be_given_up
             or stopped_unwitnessed(history, request)
-            or may_be_unchecked(history, request)
+            or (request.command == "cancel" and may_be_unchecked(history, request))
         ):
             return True
     if kind == "too_late":

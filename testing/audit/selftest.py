@@ -9,7 +9,7 @@ import re
 from check import check
 from contest_stories import CONTEST_STORIES, excuse_stories
 from data import Files, Joined, Oracle
-from history import UNCONFIRMED, UNWITNESSED, History
+from history import CANCELLED, UNCHECKED, UNCONFIRMED, UNWITNESSED, History
 
 SETTINGS = {"seed": 1, "coordinators": ["c0", "c1", "c2"], "spare": "c9", "hang_seconds": 240, "racks": {f"w{n}": f"rack{n % 4}" for n in range(9)}, "keys": ["parcel"], "scale": 0.5, "memory_mib": 16, "patience": 20, "settle_seconds": 60}
 SETTINGS["machines"] = {f"w{n}": f"machine{n % 8}" for n in range(9)}
@@ -335,6 +335,9 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P37 a join into S3 fails because some replies are lost": lambda s: s.in_s3().fault(kind="store: lost replies").join("d", RESULT, **DELTA, **STUCK),
     "P37 a join from S3 fails because one worker cannot reach it": lambda s: s.in_s3().fault("w0", kind="store: down").join("k", RESULT, right="parcels7", **STUCK),
     "P37 an attach from S3 fails while one worker is away": lambda s: s.in_s3().fault("w0").ask("attach", None, table="parcels7", kind="parcels", numbers=(1,), holders=[["store"]], job="t", **STUCK).job("t", "failed"),
+    "P37 P43 a join fails at once for one follower, and its table has not answered": lambda s: s.fault("c2").join("d", RESULT, **DELTA, cause=f"10.0.0.1 {UNCHECKED}", **UNKNOWN | {"seconds": 2}),
+    "a join fails while the store is down, and its table has not answered": lambda s: s.in_s3().fault("store", kind="store: down").join("d", RESULT, **DELTA, cause=f"10.0.0.1 {UNCHECKED}", **UNKNOWN),
+    "a join is cancelled, and its table has not answered": lambda s: s.fault("w0").ask("cancel", None, job="d", cause=UNCHECKED, **UNKNOWN).join("d", RESULT, **DELTA, ago=22, cause=f"{CANCELLED}; {UNCHECKED}", **UNKNOWN | {"seconds": 0}),
     "P43 a join into S3 gives up early": lambda s: s.in_s3().fault("store", kind="store: down").join("d", RESULT, code=1, error="stuck", seconds=5, **DELTA),
     "a forced cancel leaves an outcome unknown": lambda s: s.lose_track(**DELTA).ask("cancel", None, job="k", force=True, **UNKNOWN),
     "P37 a plain cancel leaves an outcome unknown": lambda s: s.lose_track(**DELTA).ask("cancel", None, job="k", **UNKNOWN),
