@@ -134,11 +134,8 @@ def own_reason(history: History, request: Any) -> bool | None:
         may_be_given_up = request.command in ("join", "cancel") and (
             was_given_up(history, request) or stopped_unasked(history, request)
         )
-        if (
-            may_be_given_up
-            or stopped_unwitnessed(history, request)
-            or (request.command == "cancel" and may_be_unchecked(history, request))
-        ):
+        is_in_doubt = stopped_unwitnessed(history, request) or may_be_unchecked(history, request)
+        if may_be_given_up or (request.command == "cancel" and is_in_doubt):
             return True
     if kind == "too_late":
         return was_publishing(history, history.jobs[request.job], request)
