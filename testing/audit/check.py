@@ -193,7 +193,7 @@ def copies(history, judged):
         if read.code != 0 or not read.copies or history.changed_during(read.table, read.begin, read.counted):
             continue
         current = history.current(read.table, read.begin, read.counted)
-        losses = [fault for fault in history.faults if set(fault.destroys) & set(history.settings["racks"]) and fault.begin < read.counted and any(fault.end > version.begin for version in current)]
+        losses = [fault for fault in history.faults if set(fault.destroys) & set(history.settings["racks"]) and fault.begin < read.counted and any(fault.end > version.request.begin for version in current)]
         if not current or any(version.request.command == "attach" for version in current) or any(fault.mended > read.begin for fault in losses) or not any(read.copies):
             continue
         judged["counts of copies"] += 1
@@ -201,11 +201,11 @@ def copies(history, judged):
             read.copies = list(filter(None, read.copies))  # An export writes most files of such a table anew.
         if any(len(history.places("machines", holders)) < 2 for holders in read.copies) and current[-1] not in reported:
             reported.add(current[-1])
-            losses = losses or [fault for fault in history.faults_during(current[-1].begin, read.counted) if fault.kind == "retirement"]
+            losses = losses or [fault for fault in history.faults_during(current[-1].request.begin, read.counted) if fault.kind == "retirement"]
             promise = "P27" if not losses else {"unnoticed damage": "P31", "rewritten files": "P96", "retirement": "P53"}.get(losses[-1].kind, "P30")
             yield Violation(promise, f"A table that should be whole has a file on fewer than two machines: {read.copies}.", [current[-1].request, *losses[-1:], read])
         elif any(len(history.places("racks", holders)) < 2 for holders in read.copies) and current[-1] not in reported and all(version.request.across != "machines" for version in current):
-            if all(len(history.places("racks", nodes)) < 3 for nodes in history.troubles(current[-1].begin, read.counted)):
+            if all(len(history.places("racks", nodes)) < 3 for nodes in history.troubles(current[-1].request.begin, read.counted)):
                 in_one_rack.setdefault(current[-1], read)
             else:
                 reported.add(current[-1])
@@ -232,7 +232,7 @@ def completion(history, judged):
             continue
         if request.command in READS and versions and not history.troubled(request.end) & history.coordinators:
             unreadable.update(versions)
-            rack_lost = any(len(history.places("machines", fault.destroys)) > 1 for fault in history.faults_during(versions[0].begin, request.end))
+            rack_lost = any(len(history.places("machines", fault.destroys)) > 1 for fault in history.faults_during(versions[0].request.begin, request.end))
             yield Violation("P29" if lacked == "a rack" or rack_lost else "P28", f"A confirmed table could not be read, while the cluster lacked {lacked}.", [*(version.request for version in versions), request])
         else:
             yield Violation("P29" if lacked == "a rack" else "P37", f"A request failed, while the cluster lacked {lacked}.", [request])
@@ -517,7 +517,7 @@ def replacements(history, judged):
 
 def given_up(history, time):
     """The attached tables whose last holder of some file may have been retired by force."""
-    forced = lambda version: {fault.nodes[0] for fault in history.faults_during(version.begin, time) if fault.force}
+    forced = lambda version: {fault.nodes[0] for fault in history.faults_during(version.request.begin, time) if fault.force}
     return {version.request.table for version in history.attached(time, time) for holders in version.request.holders if set(holders) & forced(version) and set(holders) <= history.unlisted(version, time)}
 
 

@@ -161,12 +161,15 @@ class History:
             if request.begin < end and request.code not in (1, 2):
                 rivals[tuple(request.words)].append(request)
         rows = next((sighting.request.reply["rows"] for sighting in job.sightings if "rows" in sighting.request.reply), None)
+        # Nothing shows while its job still runs, but for a commit in a table's log, which the cluster learns of afterwards.
+        running = [sighting.begin for sighting in job.sightings if sighting.state == "running" and sighting.end < min(end, job.forgotten or inf)]
         versions = []
         for requests in sorted(rivals.values(), key=lambda requests: min(request.end if request.code == 0 else inf for request in requests)):
             first, submitted = requests[0], min(job.known.end if job.known else inf, self.calm_after(max(request.end for request in requests)))
             possible = self.contents(first, submitted)
             fitting = [content for content in possible if rows is None or content is UNKNOWN or self.oracle.digest(content)["rows"] == rows]
-            versions.append(Event(request=first, job=job, begin=first.begin, end=end, submitted=submitted, rows=rows, possible=possible, contents=fitting, heard=any(request.code == 0 for request in requests)))
+            begin = first.begin if first.table in LAKE_TABLES else max([first.begin, *running])
+            versions.append(Event(request=first, job=job, begin=begin, end=end, submitted=submitted, rows=rows, possible=possible, contents=fitting, heard=any(request.code == 0 for request in requests)))
         if all(sighting.state == "absent" for sighting in job.sightings) and rows is None and not any(version.possible for version in versions):
             return []  # It lacked an input, and the cluster never knew of it.
         fitting = [version for version in versions if version.contents]
@@ -212,10 +215,10 @@ class History:
     def unlisted(self, version, time):
         """The workers that the cluster may not count as holders of an attached table: those that have retired since, and those that
         were troubled during its attach. An attach warns of each worker that it did without, so if it gave no warning it asked all."""
-        retired = {fault.nodes[0] for fault in self.faults_during(version.begin, time) if fault.kind == "retirement"}
+        retired = {fault.nodes[0] for fault in self.faults_during(version.request.begin, time) if fault.kind == "retirement"}
         if version.request.code == 0 and version.request.reply.get("warnings") == []:
-            return retired.union(*(fault.nodes for fault in self.faults_during(version.begin - RECOVERY_SECONDS, version.end) if fault.kind == "unmounted input"))
-        return retired.union(*self.troubles(version.begin, version.end))
+            return retired.union(*(fault.nodes for fault in self.faults_during(version.request.begin - RECOVERY_SECONDS, version.end) if fault.kind == "unmounted input"))
+        return retired.union(*self.troubles(version.request.begin, version.end))
 
     def attached(self, begin, end):
         return [version for table in list(filter(None, self.on_table)) for version in self.current(table, begin, end) if version.request.command == "attach"]

@@ -106,6 +106,12 @@ class Story:
         """Job `k` was last seen running, and no client knows how it ended."""
         return self.fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN, **options).job("k", "running").wait(10)
 
+    def during_a_join(self, result, meanwhile, **options):
+        """Job `k` is submitted before all that `meanwhile` tells, and answered after it."""
+        reply = self.join("k", result, seconds=0.2, **options).lines.pop()
+        meanwhile(self).wait(1)
+        return self.add(**reply | {"line": len(self.lines) + 1, "time": self.time, "end": self.time})
+
     def join_of_nothing(self):
         return self.ask("drop", {"state": "dropped"}, table="scans0").fault("c0", "c1", seconds=22).join("k", RESULT, **UNKNOWN)
 
@@ -175,6 +181,9 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P19 two drops of one table succeed": lambda s: s.drop().drop(),
     "P19 during one load, the new version is seen and then the old": lambda s: s.tables(scans0=NEW_SCANS).tables().load("m", NEW_SCANS, ago=2.05),
     "during one load, the old version is seen and then the new": lambda s: s.tables().tables(scans0=NEW_SCANS).load("m", NEW_SCANS, ago=2.05),
+    "P19 a result is listed while its job still runs": lambda s: s.load("m", NEW_SCANS).during_a_join(NEW_RESULT, lambda s: s.tables(scans0=NEW_SCANS, joined0=NEW_RESULT).job("k", "running")),
+    "P1 a result is read while its job still runs": lambda s: s.load("m", NEW_SCANS).during_a_join(NEW_RESULT, lambda s: s.read(NEW_RESULT).job("k", "running")),
+    "a result is read before its job's command ends": lambda s: s.load("m", NEW_SCANS).during_a_join(NEW_RESULT, lambda s: s.job("k", "running").read(NEW_RESULT)),
     "P19 a repeated job runs again": lambda s: s.load("m", NEW_SCANS).load("l", SCANS).tables(),
     "a repeat of a failed job is told that a dropped table exists": lambda s: s.join("k", RESULT, **EXISTS).drop().join("k", RESULT, **EXISTS).job("k", "failed"),
     "P19 a new job is told that a dropped table exists": lambda s: s.drop().join("k", RESULT, **EXISTS).job("k", "failed"),
