@@ -20,6 +20,7 @@ from rival_checks import bouts
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
 HOLD_WRITES = ("store: late writes", "store: silent")
 LANDING_SECONDS = 5  # How long after a fault a write that it held up may land.
+CONFIRMATION_SECONDS = 1  # Copies are confirmed a moment before their commit, and may be lost in between.
 STARVING_SECONDS = 60
 SHOWN_AT_MOST = 4
 INSTANT = 1e-5  # Less than any two times in a record differ by.
@@ -184,6 +185,12 @@ def one_order(history, judged):
             yield Violation(promise, f"An answer about `{table}` fits no order of events. The table could only be: {', '.join(possible)}.", [*dict.fromkeys(evidence), step.request])
 
 
+def exposed(version, fault):
+    """From when this fault can have left the version short. A join makes good the disks that are lost until just before its commit."""
+    is_noticed = version.request.command == "join" and fault.kind in ("wipe", "old disk")
+    return max(version.request.begin, version.begin - CONFIRMATION_SECONDS) if is_noticed else version.request.begin
+
+
 def copies(history, judged):
     """A stored table that is read while no lost copy awaits repair must have each file on two machines, and in two racks."""
     reported, in_one_rack = set(), {}
@@ -193,7 +200,7 @@ def copies(history, judged):
         if read.code != 0 or not read.copies or history.changed_during(read.table, read.begin, read.counted):
             continue
         current = history.current(read.table, read.begin, read.counted)
-        losses = [fault for fault in history.faults if set(fault.destroys) & set(history.settings["racks"]) and fault.begin < read.counted and any(fault.end > version.request.begin for version in current)]
+        losses = [fault for fault in history.faults if set(fault.destroys) & set(history.settings["racks"]) and fault.begin < read.counted and any(fault.end > exposed(version, fault) for version in current)]
         if not current or any(version.request.command == "attach" for version in current) or any(fault.mended > read.begin for fault in losses) or not any(read.copies):
             continue
         judged["counts of copies"] += 1

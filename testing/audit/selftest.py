@@ -221,6 +221,8 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P27 a file is on one machine": lambda s: s.read(RESULT, copies=[["w0", "w1"], ["w2"]]),
     "P27 a file is on two workers of one machine": lambda s: s.read(RESULT, copies=[["w0", "w8"]]),
     "a file is on one machine before its repair": lambda s: s.fault("w0", kind="wipe").read(RESULT, copies=[["w1"]]),
+    "P27 a join commits a copy that was lost while it ran": lambda s: s.during_a_join(RESULT, lambda s: s.fault("w0", kind="wipe", seconds=0.5).wait(3).job("k", "running")).read(RESULT, copies=[["w1"]]),
+    "a copy is lost as its join commits": lambda s: s.during_a_join(RESULT, lambda s: s.job("k", "running").fault("w0", kind="wipe", seconds=0.5)).read(RESULT, copies=[["w1"]]),
     "P28 a table is unreadable without one machine": lambda s: s.fault("w0").read(None, **STUCK),
     "P29 a table is unreadable without one rack": lambda s: s.fault("w0", "w4").read(None, **STUCK),
     "P29 a file is in one rack": lambda s: s.read(RESULT, copies=[["w0", "w4"]]),
