@@ -81,13 +81,16 @@ def submissions(history, job, judged):
     versions = [change for change in history.changes(table) if change.job is job]
     if not versions:
         yield Violation("P24", "A job committed, though every submission said that nothing was published.", [*job.submissions, job.commit.request])
+    counts = [sighting.request for sighting in job.sightings if "rows" in sighting.request.reply]
+    for request in [other for other in counts if other.reply["rows"] != counts[0].reply["rows"] and not (other.command in SUBMITS and counts[0].command in SUBMITS)][:1]:
+        yield Violation("P1", "Two answers about one job have different counts of rows.", [counts[0], request])
     for request in job.submissions if len(versions) == 1 else []:
         version, same = versions[0], request.words == versions[0].request.words
         judged["repeated job ids"] += request is not job.submissions[0]
         superseded = any(change is not version and change.begin < request.end and change.end > version.begin for change in history.changes(table))
         if request.code == 0 and arguments(request) != arguments(version.request) and not any(content in history.contents(request, version.submitted) for content in version.contents):
             yield Violation("P23", "A job id was given other arguments, and reported them as committed.", [version.request, request])
-        elif same and request.code == 0 and request.reply.get("rows") != version.rows:
+        elif arguments(request) == arguments(version.request) and request.code == 0 and request.reply.get("rows") != version.rows:
             yield Violation("P22", "Two submissions of one job reported different results.", [job.commit.request, request])
         elif same and request.code in (1, 2) and request.begin > job.known.end and not (superseded and (request.end > job.commit.end or request is job.commit.request)):
             yield Violation("P22" if request.code == 2 else "P24", "A job committed, but a repeat of it reported a failure.", [job.known.request, request, job.commit.request])

@@ -153,6 +153,8 @@ CONFLICT, OUTDATED = {"code": 1, "error": "forestalled"}, {"code": 2, "error": "
 STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "nothing else happens": lambda s: s.tables().add("end", garbage=[], changed_inputs=[]),
     "P1 a join has one row too many": lambda s: s.join("k", RESULT, rows=ORACLE.digest(RESULT)["rows"] + 1),
+    "P1 `job` gives another count than the join": lambda s: s.ask("job", {"state": "committed", "rows": 5}, job="j"),
+    "P22 a repeat with another priority gives another count": lambda s: s.join("k", RESULT, words=["join", "--priority", "low"]).join("k", RESULT, rows=5, **URGENT),
     "P1 a value differs, with the right count": lambda s: s.read(RESULT, changed={"sum": "1"}),
     "P1 a column has another type": lambda s: s.read(RESULT, changed={"columns": ORACLE.digest(RESULT)["columns"].replace("BIGINT", "DOUBLE")}),
     "P2 a join reads a replaced input": lambda s: s.load("m", NEW_SCANS).join("k", RESULT),
