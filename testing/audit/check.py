@@ -170,7 +170,7 @@ def one_order(history, judged):
             elif request.table == table and request.error_kind == "table_exists":
                 saw(request, lambda *_: True, history.failed_since(request))
             elif request.error_kind == "no_such_table" and table in (request.table, request.left, request.right) and table in request.reply["error"]:
-                saw(request, None, history.failed_since(request))
+                saw(request, None, history.failed_since(request), history.found_its_inputs(request))
             elif request.table == table and is_outdated(request):
                 # The job has committed by the end of this refusal, so just after it some later change must have taken effect too.
                 own = [change for change in history.changes(table) if change.job is history.jobs[request.job] and change.request.words == request.words]

@@ -136,6 +136,12 @@ class History:
         is_spent = job and all(sighting.state == "failed" for sighting in job.sightings if sighting.begin > request.end)
         return job.submissions[0].begin if is_spent else request.begin
 
+    def found_its_inputs(self, request):
+        """By then this request had looked for its tables. A job that is seen running has found them, and keeps them."""
+        job = self.jobs.get(request.job)
+        is_running = job and job.known and job.known.state == "running" and not job.forgotten and all(other.words == request.words for other in job.submissions)
+        return job.known.end if is_running and self.failed_since(request) < job.known.end < request.end else request.end
+
     def calm_after(self, time):
         """By then, no request that was sent before `time` can still be on its way."""
         return next((event.time for event in self.events["settled"] if event.time > time + 30 and not event.away), inf)

@@ -150,6 +150,7 @@ EXISTS = {"code": 2, "error": "table_exists", "replace": False}
 UNKNOWN = {"code": 3, "error": "outcome_unknown", "seconds": 21}
 DELTA, FORGOTTEN = {"table": "delta0"}, {"code": 2, "error": "no_such_job"}
 CONFLICT, OUTDATED = {"code": 1, "error": "forestalled"}, {"code": 2, "error": "job_outdated"}
+NO_SCANS = {"code": 2, "error": "no_such_table", "cause": "scans0", "table": "joined1"}
 STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "nothing else happens": lambda s: s.tables().add("end", garbage=[], changed_inputs=[]),
     "P1 a join has one row too many": lambda s: s.join("k", RESULT, rows=ORACLE.digest(RESULT)["rows"] + 1),
@@ -177,6 +178,8 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P19 a replaced version is listed": lambda s: s.load("m", NEW_SCANS).tables(),
     "P19 a table vanishes": lambda s: s.tables(joined0=None),
     "P19 an export is told that there is no such table": lambda s: s.read(None, code=2, error="no_such_table"),
+    "P19 a running join misses an input that is dropped": lambda s: s.during_a_join(RESULT, lambda s: s.job("k", "running").ask("drop", {"state": "dropped"}, table="scans0"), **NO_SCANS).job("k", "failed"),
+    "a join misses an input that is dropped as it is submitted": lambda s: s.during_a_join(RESULT, lambda s: s.ask("drop", {"state": "dropped"}, table="scans0"), **NO_SCANS),
     "P19 a dropped table is listed": lambda s: s.drop().tables(),
     "P19 a drop that failed took effect": lambda s: s.fault("c0", "c1").drop(**STUCK).tables(joined0=None),
     "a drop whose outcome was unknown took effect": lambda s: s.fault("c0", "c1").drop(**UNKNOWN).tables().tables(joined0=None),
