@@ -209,14 +209,14 @@ class History:
     def changed_during(self, table, begin, end):
         return any(change.begin < end and change.end > begin for change in self.changes(table))
 
-    def troubled(self, time, recovery=RECOVERY_SECONDS):
+    def troubled(self, time, recovery=RECOVERY_SECONDS, harmless=()):
         """The nodes that are under a fault, or whose lost data has not yet been made good."""
         nodes = {node for fault in self.faults if fault.begin <= time <= fault.end + recovery for node in fault.nodes}
-        return nodes | {node for fault in self.faults if fault.begin <= time <= fault.mended for node in fault.destroys}
+        return nodes | {node for fault in self.faults if fault.begin <= time <= fault.mended and fault not in harmless for node in fault.destroys}
 
-    def troubles(self, begin, end):
+    def troubles(self, begin, end, harmless=()):
         """The troubled nodes at each of the worst moments of this span."""
-        return [self.troubled(time) for time in [begin, *(fault.begin for fault in self.faults if begin < fault.begin < end)]]
+        return [self.troubled(time, harmless=harmless) for time in [begin, *(fault.begin for fault in self.faults if begin < fault.begin < end)]]
 
     def unlisted(self, version, time):
         """The workers that the cluster may not count as holders of an attached table: those that have retired since, and those that

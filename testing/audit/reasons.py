@@ -59,9 +59,26 @@ def stalls(history: History, begin: float, end: float) -> list[float]:
     return [it.seconds for it in history.events["stall"] if begin < it.time < end + it.seconds]
 
 
+def harmless(history: History, request: Any, versions: list[Any]) -> list[Any]:
+    """The emptied disks that held nothing of these versions, which are attached or were made later.
+
+    A refresh keeps older files, and a quorum that has been struck needs its witnesses' disks."""
+    stored = [it.request for it in versions if it.request.command != "attach"]
+    if not versions or any("--refresh" in it.words for it in [request, *stored]):
+        return []
+    return [
+        fault
+        for fault in history.faults
+        if fault.kind == "wipe"
+        and all(fault.end < it.begin for it in stored)
+        and not struck_a_coordinator(history, fault.begin - RECOVERY_SECONDS, request.end)
+    ]
+
+
 def hardship(history: History, request: Any, begin: float, versions: list[Any]) -> str:
     """How much the cluster lacked at its worst, from `begin` until the request ended."""
-    found = hardships(history, request, begin, versions, history.troubles(begin, request.end))
+    troubles = history.troubles(begin, request.end, harmless(history, request, versions))
+    found = hardships(history, request, begin, versions, troubles)
     return "too much" if stalls(history, begin, request.end) else max(found, key=HARDSHIPS.index)
 
 
@@ -70,7 +87,8 @@ def seconds_lacking(history: History, request: Any, begin: float, versions: list
     changes = [time for it in history.faults for time in (it.begin, it.end, it.mended)]
     edges = sorted({begin, request.end, *(it for it in changes if begin < it < request.end)})
     spans = list(itertools.pairwise(edges))
-    troubles = [history.troubled(sum(span) / 2, recovery=0) for span in spans]
+    spared = harmless(history, request, versions)
+    troubles = [history.troubled(sum(span) / 2, recovery=0, harmless=spared) for span in spans]
     found = zip(spans, hardships(history, request, begin, versions, troubles), strict=True)
     lacking = sum(last - first for (first, last), lacked in found if lacked == "too much")
     return float(lacking + sum(stalls(history, begin, request.end)))
