@@ -7,10 +7,11 @@ import itertools
 import re
 from collections import Counter
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 from data import STORE, STORE_TABLES
-from excuses import may_be_unchecked
+from excuses import may_be_unchecked, seconds_unheld
 from history import (
     OPERATIONS,
     READS,
@@ -169,10 +170,12 @@ def seconds_allowed(history: History, request: Any, begin: float, end: float) ->
 
 
 def lateness(history: History, judged: Counter[str]) -> Iterator[Violation]:
-    """A command's time starts again whenever a fault begins or ends. It has any time if it must share what is scarce."""
+    """A command's time starts again whenever a fault begins or ends, and stands still while a more urgent join may hold it.
+
+    It has any time if it must share what is scarce."""
     everyone = len(history.settings["racks"])
     for request in history.requests:
-        if request.code is None or request.was_held or request.end < request.begin + GRACE_SECONDS:
+        if request.code is None or request.end < request.begin + GRACE_SECONDS:
             continue
         faults = history.faults_during(request.begin, request.end)
         if any(
@@ -186,5 +189,9 @@ def lateness(history: History, judged: Counter[str]) -> Iterator[Violation]:
         changes = [time for it in faults for time in (it.begin, it.end)]
         inside = [time for time in changes if request.begin < time < request.end]
         spans = itertools.pairwise(sorted([request.begin, request.end, *inside]))
-        if any(end - begin > seconds_allowed(history, request, begin, end) for begin, end in spans):
+        unheld = partial(seconds_unheld, history, request)
+        if any(
+            unheld(end) - unheld(begin) > seconds_allowed(history, request, begin, end)
+            for begin, end in spans
+        ):
             yield Violation("P39", "A command outlasted its stall timeout.", [request])

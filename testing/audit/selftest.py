@@ -243,6 +243,8 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "a running job is forgotten when most disks go back": lambda s: s.fault("c0", "c1").join("k", RESULT, **UNKNOWN).job("k", "running").fault("c0", "c1", kind="old coordinators").job("k", None, code=2, error="no_such_job"),
     "P33 an input file is gone": lambda s: s.add("end", changed_inputs=["w0/files/README"]),
     "P39 a join takes minutes with no fault": lambda s: s.join("k", RESULT, seconds=91),
+    "P39 a join that was held for a moment takes minutes": lambda s: s.join("u", RESULT, **URGENT).join("k", RESULT, ago=1, seconds=200, was_held=True),
+    "a join is held for half of two minutes": lambda s: s.join("u", RESULT, seconds=60, **URGENT).join("k", RESULT, ago=60, seconds=60, was_held=True),
     "P39 a doomed join fails late": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, words=["join", "--stall-timeout", "20s"], **STUCK | {"seconds": 51}),
     "a client waits for an outcome to be confirmed": lambda s: s.fault("w0", "w1", seconds=99).join("k", RESULT, cause=f"10.0.0.1 {UNCONFIRMED}", **UNKNOWN | {"seconds": 61}),
     "P39 a client waits twice for a quorum": lambda s: s.fault("c0", "c1", seconds=99).join("k", RESULT, **UNKNOWN | {"seconds": 61}),
