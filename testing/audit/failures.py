@@ -24,7 +24,7 @@ from history import (
     Violation,
     stall_timeout,
 )
-from reasons import is_a_majority, own_reason, seconds_lacking
+from reasons import is_a_majority, own_reason, seconds_lacking, stalls
 
 # Beyond its stall timeout, a command may need this long to do what it still can, and to say that it failed.
 GRACE_SECONDS = 30
@@ -97,15 +97,22 @@ def had_no_quorum(history: History, request: Any) -> bool:
     return any(is_a_majority(history, out) or request.client in out for out in outs)
 
 
+def has_too_few_witnesses(history: History, begin: float, end: float) -> bool:
+    """A commit needs two fifths of the workers, and may wait for a second one."""
+    workers = set(history.settings["racks"])
+    fewest = min(len(workers - nodes) for nodes in history.troubles(begin, end))
+    return fewest < max(2, 2 * len(workers) / 5) or bool(stalls(history, begin, end))
+
+
 def is_excused(history: History, request: Any) -> bool:
     word, begin = request.words[0], attempts(history, request)[0].begin
     tables = [request.table] if request.command in READS else [request.left, request.right]
     versions = [it for name in tables if name for it in history.current(name, begin, request.end)]
     lacking = seconds_lacking(history, request, begin, versions)
     if word not in (*JOBS, *READS):
-        awaits_witnesses = word in ("drop", "cancel") or UNCONFIRMED in request.reply.get(
-            "error", ""
-        )
+        awaits_witnesses = word == "cancel" or UNCONFIRMED in request.reply.get("error", "")
+        if word == "drop":
+            awaits_witnesses = has_too_few_witnesses(history, begin, request.end)
         needs_workers = awaits_witnesses or may_be_unanswered(history, request, begin)
         return had_no_quorum(history, request) or (needs_workers and lacking > QUESTION_SECONDS / 4)
     if request.code == 2:

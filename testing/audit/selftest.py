@@ -262,6 +262,8 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P37 a repeat fails for no reason": lambda s: s.join("k", RESULT, code=-9).kill_the_client().join("k", RESULT, **STUCK),
     "P37 a read fails for a brief lack": lambda s: s.wait(1).fault("w0", "w1", seconds=4).read(None, **STUCK),
     "P37 a drop is left unknown by one coordinator": lambda s: s.fault("c0").drop(**UNKNOWN),
+    "P37 a drop is left unknown by two workers": lambda s: s.fault("w0", "w1").drop(**UNKNOWN),
+    "a drop is left unknown by six workers of nine": lambda s: s.fault(*(f"w{n}" for n in range(6))).drop(**UNKNOWN),
     "P37 a status fails for lack of workers": lambda s: s.fault("w0", "w1").ask("status", None, **STUCK),
     "a status fails for lack of workers after the quorum has restarted": lambda s: s.fault("w0", "w1").fault("c0", "c1", seconds=1).wait(9).ask("status", None, **STUCK),
     "P40 a failure of another kind names nothing": lambda s: s.fault("w0", "w1").join("k", RESULT, cause="", **STUCK | {"error": "io"}),
