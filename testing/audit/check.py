@@ -13,6 +13,7 @@ from deaths import censuses
 from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_be_unchecked, may_lack_witnesses, seconds_unheld
 from failures import blame, enough, lateness
 from history import OPERATIONS, READS, SUBMITS, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open, stall_timeout
+from kept import kept_results
 from order import ABSENT, misfits
 from reasons import hardship, has_a_reason, lost_to_an_append
 from rival_checks import bouts
@@ -569,7 +570,7 @@ def nodes(history, judged):
             yield Violation("P36", f"{len(end.garbage)} stored files outlived every table and job by two minutes.", [end])
 
 
-CHECKS = [replies, outcomes, rows, one_order, listings, copies, completion, blame, lateness, patience, orphans, carrying_on, in_vain, expectations, errands, bouts, censuses, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
+CHECKS = [replies, outcomes, rows, one_order, listings, copies, kept_results, completion, blame, lateness, patience, orphans, carrying_on, in_vain, expectations, errands, bouts, censuses, refreshes, priorities, summaries, recoveries, lake, losses, hints, store, retirements, replacements, nodes]
 
 
 def check(history):

@@ -45,6 +45,7 @@ class Workload:
         self.cluster, self.settings, self.record = cluster, cluster.settings, cluster.record
         self.numbers, self.jobs, self.job_ids, self.running, self.placed = itertools.count(), [], [], {}, {}
         self.attached = defaultdict(lambda: deque(maxlen=5))  # The latest folders of each table.
+        self.kept = []  # The results that errands have left for the end of the round.
         self.orphans = set()  # Joins into the cluster whose clients have not seen them end.
         self.turns = {name: threading.Lock() for name in cluster.clients}
         self.confirmed, self.ending = threading.Event(), threading.Event()

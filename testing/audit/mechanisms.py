@@ -13,7 +13,9 @@ from threading import Event, get_ident
 from typing import Any
 
 from clients import HOWS
+from data import digest
 from errands import Errand
+from kept import Kept
 from mixtures import mixture
 from nemesis import Fault, Nemesis, a_round
 
@@ -44,7 +46,7 @@ def shaped_joins(
     is_loaded: bool = False,
     begin: Callable[[], object] = lambda: None,
 ) -> None:
-    """Two joins, which call `begin` first. One has predicates, and chooses its columns."""
+    """Two joins, which call `begin` first. One has predicates, and chooses its columns. The last result is kept."""
     scan_key, parcel_key, ratio = SHAPES[shape]
     n = megabytes * 18_000
     rows = f"FROM (SELECT range AS i, {n // ratio} AS m FROM range({{}}))".format
@@ -84,6 +86,8 @@ def shaped_joins(
             "a small shuffle": not is_narrowed and told.get("shuffled_bytes", 0) < scanned / 4,
         }
         it.load.record.add("reached", mechanisms=[name for name, sign in signs.items() if sign])
+    it.tables.remove(last := it.table("joined"))
+    it.load.kept.append(Kept(it.name, last, digest(it.db.from_arrow(truth))))
 
 
 class Logs:

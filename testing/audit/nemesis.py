@@ -22,6 +22,7 @@ from cluster import PORT, fingerprint, shell
 from contests import CONTESTS
 from data import LAKE_TABLES, ROWS_AT_MOST, STORE
 from errands import ERRANDS, Errand, every_copy_away
+from kept import read_kept
 from nights import nights
 from queries import statements
 from sharing import a_backfill_among_urgent_joins, appends_that_outlive_their_nodes, ephemeral_workers
@@ -471,7 +472,11 @@ class Nemesis:
         if not away and not short:
             with self.killed(self.sharing("racks")):
                 self.read_everything()
+                for kept in self.load.kept:
+                    read_kept(self.operator, kept)
             away, short = self.settle()
+        while self.load.kept:
+            self.operator.ask(["drop", (kept := self.load.kept.pop()).table], errand=kept.errand)
         while self.results:
             self.operator.ask(["drop", table := self.results.pop()], table=table)
         for table in LAKE_TABLES:

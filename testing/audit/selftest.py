@@ -378,6 +378,8 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "the version hint has a job": lambda s: s.in_s3().join("d", RESULT, table="iceberg0").hint("d"),
     "P133 the version hint lacks a job": lambda s: s.in_s3().join("d", RESULT, table="iceberg0").hint(),
     "P111 an errand finds other rows": lambda s: s.add("claim", promise="P111", what="a stream", found={"rows": 1}, truth={"rows": 2}),
+    "a kept result is whole": lambda s: s.add("kept", found={"rows": 2}, truth={"rows": 2}),
+    "P5 a kept result lacks rows": lambda s: s.add("kept", found={"rows": 1}, truth={"rows": 2}),
     "an errand finds the true rows": lambda s: s.add("claim", promise="P111", what="a stream", found={"rows": 2}, truth={"rows": 2}),
     "P9 an errand's bad request is accepted": lambda s: s.ask("join in an errand", {"state": "committed"}, promise="P9", refused=True),
     "an errand's bad request is refused": lambda s: s.ask("join in an errand", None, code=2, error="usage", promise="P9", refused=True),
