@@ -60,6 +60,11 @@ fn promises_hold_while_links_are_cut_in_namespaces() {
 }
 
 #[test]
+fn promises_hold_while_a_link_is_slow_in_namespaces() {
+    keeps_every_promise("--seed 17 --no-racks --only slow_link:worker");
+}
+
+#[test]
 fn promises_hold_with_sick_disks_and_lost_power_in_namespaces() {
     keeps_every_promise(
         "--seed 4 --no-racks --only full_disk:leader hung_disk:leader power_loss quick_scrub",
