@@ -1,7 +1,7 @@
 """A cluster of real processes on loopback, for trials whose tables only Python's libraries can write.
 
 The testbed's Rust library starts and stops the nodes. `testbed trial NAME` runs a trial with the
-address of a socket on which that library takes requests, as src/cluster/remote.rs describes.
+address of a socket on which that library takes requests, as src/remote.rs describes.
 """
 
 import json
