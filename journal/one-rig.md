@@ -115,7 +115,7 @@ A name of the form `action:target` is a round of `mixtures.py`. As in the chaos 
 Three differences remain, and each follows from what the audit does besides.
 
 - The chaos run counted a copy with a flipped bit as found, and then dropped the table. The audit counts no copies until the round's damage is repaired, and then demands two sound ones.
-- The audit's joins have priorities, and one that says that it is held has no bound on its time. P184 judges it instead.
+- The audit's joins have priorities, and a held one's time stands still while a more urgent one runs. P184 judges that time.
 - If the audit's own process stands still for over 2 s, those seconds count as a lack.
 
 ### The promises that the chaos run listed and did not check
@@ -167,7 +167,7 @@ One scratch build had all six, and an environment variable chose among them. Eac
 
 ## The short runs
 
-`audit.rs` has eleven runs, of up to four rounds or of eight races. They begin with every kind of fault that the chaos run's eleven short tests fired, and add a loss of power and sleeping holders. A slow link comes only as one of a round's further faults.
+`audit.rs` has twelve runs, of up to four rounds or of eight races. They begin with every kind of fault that the chaos run's eleven short tests fired, and add a loss of power and sleeping holders. The run that begins with a slow link was added after the review.
 With a debug build and a load of 80 to 280 on 32 cores, each took 125 to 235 s. Those that were measured took about 150 s of CPU.
 
 ## What it found
@@ -197,7 +197,7 @@ Five doctored records changed, since the stricter checks rightly reject them as 
 A model that wrote none of this read c19fc0fc's chaos run, cases and `./test` against commit b28b1fec. It built nothing and started no cluster.
 It wrote 27 doctored records, many after the chaos run's `tests/doctored.rs`, and gave them to the audit's checks.
 
-**Its verdict is that the bar is not met yet.** Every kind of fault has a round, and no case is lost. But the checks below are lost or looser, and the tables above name only those of row 8.
+**Its verdict is that the bar is not met yet.** Every kind of fault has a round, and no case is lost. But the checks below are lost or looser, and the tables above name only those of row 8. [Most have since been restored](#what-was-restored).
 
 ### Checks that are lost or looser
 
@@ -243,3 +243,29 @@ The chaos run's first faults for seed 1 were worked out from its shuffle. Its fu
 - P23 may ignore `--priority`. A repeat with another priority is then held to nothing, not even to the same count of rows, so `submissions` should compare `arguments` for P22 too.
 - The five changed records are right, and so are the six mendings of new checks. No short run recovers before its end, so each still judges the folders.
 - `expectations` rightly takes exit code 3 for 1 when witnesses are lacking. The fault is in row 4.
+
+### What was restored
+
+Another model then mended the audit, with a commit for each row. `selftest.py` has 25 more records. The 16 of them that must be rejected were all accepted before.
+
+| Row | Now | What still differs |
+|---|---|---|
+| 1 | An input may be missed only until its job is first seen running. | An id with two sets of arguments, or one that a recovery forgot, is judged as before. |
+| 2 | A version begins at its job's last sighting as running. | Not in Delta or Iceberg, whose log has the commit before the cluster knows. |
+| 3 | An emptied or old disk excuses a join's result only from a second before that sighting. | Other damage excuses it from the submission. See also the blind spot below. |
+| 4, 5 | A doubt explains only why the exit code is 3. The failure needs its own reason, or a lasting lack, the whole stall timeout and a named cause. | Any fault still excuses the doubt about a table itself. |
+| 6 | All counts of a job's rows must agree, also those of a repeat with another priority. | Such a repeat may still be refused. |
+| 7 | An emptied disk excuses no attached table, and none that was made later. | It still does for a refresh, and once a coordinator has been struck. Old disks and flipped bits excuse every table. |
+| 8 | A held join is excused only while a more urgent one runs. Beside a sound quorum, a drop may fail only with fewer than two workers, or two fifths of them. | |
+| 9 | The last result of each `shaped_joins` stays until its round ends, and is read with a rack down. | **Its copies are not counted.** The first result is replaced before then, and none meets the eight scripts. |
+
+A short run now begins with a slow link. The other thinner faults, workloads and runs are as the review found them.
+
+The new checks were quiet on 27 real records, which cover every run of `audit.rs`, and also `too_little`, `store_outage` and `scarce_uplinks`.
+In the first 22, with 20,435 requests, 256 versions began later than their submission, 129 joins were held, and five jobs lacked witnesses. One job outlived a lost disk by over a second.
+No drop failed, and no job's own command said that its table had not answered, so only doctored records have tried those two checks.
+
+**A blind spot: the copies of most joins' results are never counted.** The audit finds a copy by the bytes of an exported file, and skips a table of which it finds none. But an export writes most of these results anew, as one file.
+In three runs it found copies in 1 of 196 exports of `joined*`, and in 34 of 87 of `rejoined*`. The chaos run skipped such files in the same way.
+We noticed because a count for row 9 was written, passed, and had found no copy in any of 14 results. It was taken out again.
+So P27 rests, for those joins, on the read with one rack down and on `deaths.py`. The mending is to count the files that a version's manifest lists.
