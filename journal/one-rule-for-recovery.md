@@ -50,4 +50,4 @@ The simulator has no recovery.
 
 The state of the catalog first went to workers in an order of its own, at the start of each session. That one message shifts the simulator's random draws, and three of its tests then failed, none of them about recovery:
 `a_full_disk_may_take_longer_than_the_stall_timeout_to_hand_over_the_last_segment`, `every_promise_holds_when_segments_are_accepted_as_soon_as_they_are_written` (seed 600000297 hangs), and seed 90001690, in which `rival-0` hangs beside other jobs.
-The state now rides on the heartbeat, which also needs no broadcast at the end of a recovery. That explains none of the three: the shifted runs are as legal as the usual ones, and were not looked into.
+The state now rides on the heartbeat, which also needs no broadcast at the end of a recovery. That explains none of the three: the shifted runs are as legal as the usual ones, and were not looked into. `runs/recovery-with-an-extra-order.patch.xz` has that design, and applies to 12a6999c.
