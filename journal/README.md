@@ -78,6 +78,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [What a reader's key can reach](authorizing-reads.md)
 - [Revoking and replacing keys](rotating-keys.md)
 - [True outcomes: exit code 1 only for a failure that is final](true-outcomes.md)
+- [B310: a client that cannot reach the leader is not served](bug-b310-a-client-that-cannot-reach-the-leader.md)
 
 ## Using it
 

@@ -137,11 +137,14 @@ class Nemesis:
             self.cluster.send(nodes, signal.SIGCONT)
 
     @contextmanager
-    def cut(self, nodes, kind=None, only_from=None):
+    def cut(self, nodes, kind=None, only_from=None, may_last=False):
         others = only_from or [name for name in self.cluster.hosts if name not in nodes]
         kind = kind or self.rng.choice(["both ways", "inbound", "outbound", "calls in", "calls out", "resets", "lossy"])
         if partial := kind != "in two" and self.rng.random() < 0.4:
             others = self.rng.choice([self.rng.sample(others, self.rng.randint(1, len(others) // 2)), [name for name in others if name in self.workers] or others])
+            # A client waits for a leader that the nodes reach and it does not (B310), so `cut_from_clients` makes that cut, and ends it.
+            if may_last and set(nodes) & set(self.coordinators):
+                others = [name for name in others if name in self.cluster.nodes] or self.workers
         rule = {"calls in": f"tcp dport {PORT} drop", "calls out": f"tcp dport {PORT} drop", "resets": "meta l4proto tcp reject with tcp reset", "lossy": "numgen random mod 100 < 20 drop"}
         blocks = [(others, node) for node in nodes if kind not in ("outbound", "calls out")] + [(nodes, other) for other in others if kind not in ("inbound", "calls in")]
         with self.fault(f"cut {kind}", nodes, others=others if partial or only_from else "all") as line:
