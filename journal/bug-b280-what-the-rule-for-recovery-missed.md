@@ -33,7 +33,7 @@ The heartbeat now says that the cluster is whole only while each table has a man
 
 [K9's rule](bug-k9-a-file-with-no-holder-in-sight.md) spared an empty `--input` that is a mount point. But a container's volume is one even if the host's disk was never mounted. With two such bind mounts, `--min-workers 4 --min-copies 2` committed with no warning. The exception is deleted.
 
-**Cost.** A new, empty disk needs `--accept-input` once too. The simulator's empty inputs now say that they were seen being emptied, so it still does not exercise this rule.
+**Cost.** A new, empty disk needs `--accept-input` once too. The simulator's empty inputs now say that they were seen being emptied, so it still does not exercise this rule. At first that went for inputs that a fault had wiped too, which hid the gap that those leave; a model's review noticed it.
 **What is left.** An unmounted `--input` with a file or an empty subfolder in it passed too, and still does. It equals the input of a worker that holds other tables only, and to ask about every empty table folder would refuse each small table every night.
 **Test.** `an_input_that_has_always_been_empty_is_unproven_until_it_is_accepted_even_if_mounted`.
 

@@ -12,6 +12,8 @@ use crate::data::Content;
 pub struct Disk {
     /// The user's files under `--input`, by path.
     pub inputs: BTreeMap<String, File>,
+    /// Whether a fault has taken files from under `--input`.
+    pub has_lost_inputs: bool,
     /// The files of loaded tables and of join results.
     pub store: BTreeMap<SegmentId, File>,
     pub witnessed_position: Option<WitnessedPosition>,

@@ -181,6 +181,7 @@ fn inject(world: &mut World, fault: InjectedFault) -> bool {
         EmptyDisk => disk.empty(env.now),
         EmptyMachine | LostForGood => {
             disk.empty(env.now);
+            disk.has_lost_inputs |= !disk.inputs.is_empty();
             env.history.has_lost_input |= kind == EmptyMachine;
             env.history.emptied_hosts.extend((!disk.inputs.is_empty()).then_some(number));
             env.history

@@ -119,6 +119,23 @@ fn three_of_five_find_a_leader_while_the_old_one_still_reaches_one_in_namespaces
     wait_until(|| cluster.run(&["tables"]).unwrap().succeeded().is_ok());
 }
 
+#[test]
+fn a_client_that_reaches_only_the_followers_is_answered_in_namespaces() {
+    let links = Some(Links::new(Rate::mbit(1000.0), 1500));
+    let (cluster, _shell) = cluster_from(ClusterSpec { coordinators: 3, links, ..spec(2) });
+    // A leader may be replaced for reasons of its own, so it is enough that one goes unheard.
+    let is_answered = |_| {
+        let leader = cluster.host(cluster.leader().unwrap());
+        let cuts = Cut::between(&[leader], &[cluster.client_host()]);
+        cluster.network().unwrap().cut(&cuts).unwrap();
+        let outcome = cluster.run(&["tables"]).unwrap();
+        cluster.network().unwrap().heal(&cuts).unwrap();
+        !outcome.stderr.contains("no coordinator took the request")
+    };
+    let is_always_answered = (0..3).all(is_answered);
+    lazyjoin_testbed::known_issue("B310", "no answer", || assert!(is_always_answered, "no answer"));
+}
+
 /// Only the cut-off coordinator has the last table, so the others can neither wait for it to lead nor
 /// leave its log out.
 #[test]

@@ -107,8 +107,12 @@ pub fn answer(
 
 fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
     let is_empty_folder = hardware.disk.inputs.is_empty();
-    // No simulated input is ever unmounted.
-    let contents = if is_empty_folder { InputContents::Emptied } else { InputContents::Occupied };
+    let contents = match (is_empty_folder, hardware.disk.has_lost_inputs) {
+        (false, _) => InputContents::Occupied,
+        (true, true) => InputContents::Empty,
+        // It was given no file. No simulated operator would accept an input that may be unmounted.
+        (true, false) => InputContents::Emptied,
+    };
     let input = InputState::Folder { path: "/input".into(), is_mount_point: true, contents };
     let (schemas, files) = (vec![data::schema()], Vec::new());
     let mut described = Described { schemas, files, input, is_empty_folder };
