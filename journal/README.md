@@ -342,6 +342,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A differential review of values](differential-review.md)
 - [An independent comparison with Spark and DuckDB](comparing-with-spark-and-duckdb.md)
 - [What stays of the work after 0.1](what-stays.md)
+- [What the fixes of c19fc0fc cost](cost-of-the-fixes-of-c19fc0fc.md)
 
 ## Decisions behind the fixes of 48ea14f5
 

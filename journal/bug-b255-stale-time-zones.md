@@ -10,3 +10,5 @@
 
 **A test whose oracle was stale too.** The trial that compares generated columns with Spark's then failed for Havana from 1 November 2026 on. Spark uses its JVM's table, which still had the old rule, and DuckDB agrees with ours.
 Havana was there because its clocks skipped and repeated midnight. The Azores do the same and have kept their rules, so they replace it, with times on their own days of change. So a table that Spark and lazyjoin both write needs a JVM with a current table.
+
+A model that reviewed that accepted it. It asks for `DATE '2026-03-29'` among the literals, and a row at 00:30 UTC on 25 October, which are not there yet.

@@ -46,3 +46,17 @@ An ordinary end-to-end test weighs three quarters, so 42 run at once on 32 cores
 
 The new script was not timed as a whole when this was written, and nor were `--quick` and the disk, since no quiet machine was free.
 The simulator alone needs 36 s of 32 cores, and its seeds were not cut. With the rebuild of the leader and the simulator, `--quick` probably takes more than 60 s.
+
+## The first whole runs
+
+| Run | Build | Queue | In all | Disk |
+|---|--:|--:|--:|--:|
+| A fresh clone, with another test run beside its build and two builds beside its queue | 556 s | 865 s | 24 min | 16 GB |
+
+That run used 416 CPU minutes, or 13 minutes of all 32 cores. So the bar of 18 minutes needs less work, and not only a better order.
+
+`a_delta_commit_that_is_larger_than_the_memory_is_read_within_it` passed its limit of 180 s in both runs. Its log names 10,000 files that do not exist, and since B208's fix each costs a HEAD and a GET.
+The test's S3 server is one thread of Python, which needs 120 s for those on an idle machine. The test is unchanged, and now runs first with only its neighbour beside it, which adds two minutes.
+An attach that stamped files from a listing would save those, and one request for each file of a real table too.
+
+On a quiet machine, one release build of the binary alone took 66 CPU minutes, against 104 for c19fc0fc.
