@@ -53,12 +53,13 @@ def devices(folders):
 def device_counters(devices):
     """The kernel's running totals for these devices, which include what other programs do."""
     rows = [list(map(int, (device / "stat").read_text().split())) for device in devices]
-    reads, _, read_sectors, _, writes, _, written_sectors = (sum(row[column] for row in rows) for column in range(7))
+    reads, _, read_sectors, _, writes, _, written_sectors, _, _, busy_millis = (sum(row[column] for row in rows) for column in range(10))
     return {
         "device_reads": reads,
         "device_read_bytes": read_sectors * SECTOR_BYTES,
         "device_writes": writes,
         "device_written_bytes": written_sectors * SECTOR_BYTES,
+        "device_busy_seconds": busy_millis / 1000,
     }
 
 

@@ -5,6 +5,8 @@ from statistics import mean
 
 import dataset
 import digest
+import duckdb
+from board import in_parallel
 
 COLUMNS = 20
 # The counters whose growth is summed over the workers.
@@ -47,13 +49,27 @@ def record(machine, outcome, summary, reports):
     }
     with open(machine.logs / "runs.jsonl", "a") as runs:
         print(json.dumps(figures), file=runs)
-    (machine.logs / f"{outcome['run']}.json").write_text(json.dumps({"summary": summary, "samples": {host: r["samples"] for host, r in reports.items()}}))
+    keep_record(machine, figures | {"summary": summary}, reports)
     describe(figures)
     victims = [reports[host] for host in outcome["victims"]]
     healthy = [reports[host] for host in machine.workers if host not in outcome["victims"]]
     # In a small fleet, every worker can be a victim at some time.
     draw(healthy or victims, victims, machine.options.mbit * 1e6 / 8, outcome["seconds"])
     return not problems
+
+
+def keep_record(machine, figures, reports):
+    """Writes the folder from which `breakdown.py` makes its table."""
+    run = figures["run"]
+    folder, draft = machine.logs / run, machine.work / "rows.json"
+    (folder / "events").mkdir(parents=True)
+    (folder / "figures.json").write_text(json.dumps(figures))
+    in_parallel(lambda host: (folder / f"events/{host}.parquet").write_bytes(machine.board.fetch(host, f"{run}/events")), reports)
+    machines = [{"host": host, **{name: r[name] for name in ("worker", "cores", "speed")}} for host, r in reports.items()]
+    samples = [{"host": host, **sample} for host, r in reports.items() for sample in r["samples"]]
+    for name, rows in (("machines", machines), ("samples", samples)):
+        draft.write_text("\n".join(map(json.dumps, rows)))
+        duckdb.execute(f"COPY (FROM read_json({digest.quote(draft)}, sample_size = -1)) TO {digest.quote(folder / (name + '.parquet'))} (COMPRESSION zstd)")
 
 
 def describe(f):

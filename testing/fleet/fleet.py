@@ -7,6 +7,7 @@ import shutil
 import sys
 from pathlib import Path
 
+import breakdown
 import dataset
 import digest
 from machine import Machine
@@ -74,7 +75,10 @@ def main():
             for scenario in options.scenarios:
                 refuse_unsupported(machine, scenario)
             runs = [(scenario, f"{options.label}-{number}-{scenario}") for number, scenario in enumerate(options.scenarios)]
-            return all([run_scenario(machine, scenario, run, options.placement) for scenario, run in runs])
+            are_right = all([run_scenario(machine, scenario, run, options.placement) for scenario, run in runs])
+            if machine.is_client and are_right:
+                print(breakdown.table([machine.logs / run for _, run in runs]))
+            return are_right
         case "form":
             form_cluster(machine, options.label)
         case "start":

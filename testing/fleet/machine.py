@@ -7,11 +7,13 @@ import signal
 import subprocess
 import sys
 import time
+import zlib
 from contextlib import suppress
 from pathlib import Path
 
 from board import Board
 from cold import device_counters, devices
+from events import LOGGING
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "testbed/checker"))
 from peak_memory import PeakMemory
@@ -36,6 +38,8 @@ class Machine:
         self.logs = options.logs or options.work / "logs"
         # The process that limits the node's CPU time. It lifts the limit when its standard input closes.
         self.cpu_limit = None
+        # The link's rates in bytes a second, and whether any fault is in force.
+        self.health = {}
         # Of each node that this process has started since the last wipe.
         self.peaks = []
         self.board = Board(options.work / "board", options.port + 1)
@@ -88,7 +92,7 @@ class Machine:
     def spawn(self, name, command, log):
         if self.pid(name) is None:
             with open(self.logs / f"{log}.log", "a") as output:
-                child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
+                child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=os.environ | LOGGING, start_new_session=True)
             (self.work / f"{name}.pid").write_text(f"{child.pid} {process_fields(child.pid)[STARTED]}")
 
     def pid(self, name):
@@ -109,6 +113,9 @@ class Machine:
 
     def set_health(self, inbound=1, outbound=1, cpu=1, is_paused=False, is_lost=False, **_):
         """Brings a worker to the state that a plan's step gives it. With no arguments it is made healthy again."""
+        rate = self.options.mbit * 1e6 / 8
+        has_fault = min(inbound, outbound, cpu) < 1 or is_paused or is_lost
+        self.health = {"in_rate": rate * inbound, "out_rate": rate * outbound, "has_fault": has_fault}
         if self.is_worker and self.options.device:
             self.shape(self.options.mbit * inbound, self.options.mbit * outbound)
         if self.cpu_limit:
@@ -148,7 +155,10 @@ class Machine:
         sent = lambda device: int(Path(f"/sys/class/net/{device}/statistics/tx_bytes").read_text())
         device = self.options.device
         user, nice, system, _, disk_wait, irq, soft_irq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+        names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
         counters = {
+            **self.health,
+            "retransmitted_segments": int(values[names.index("RetransSegs")]),
             "in_bytes": sent(INBOUND_DEVICE) if device and self.is_worker else 0,
             "out_bytes": sent(device) if device else 0,
             "machine_cpu_seconds": (user + nice + system + irq + soft_irq) / TICKS_PER_SECOND,
@@ -165,6 +175,14 @@ class Machine:
 
     def peak_memory_bytes(self):
         return 1024 * max((peak.kib() for peak in self.peaks), default=0)
+
+
+def processor_speed():
+    """How many MB one core compresses in a second of CPU time. It serves only to compare machines."""
+    data = " ".join(str(number * number) for number in range(300_000)).encode()
+    began = time.thread_time()
+    zlib.compress(data)
+    return len(data) / 1e6 / (time.thread_time() - began)
 
 
 def process_fields(pid):

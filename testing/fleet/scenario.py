@@ -20,8 +20,10 @@ from contextlib import nullcontext
 
 import dataset
 import digest
+import events
 import figures
 from cold import cold
+from machine import processor_speed
 
 SAMPLE_SECONDS = 1.0
 # The join starts this long after its start time is posted, so that every machine has read it.
@@ -119,7 +121,7 @@ def run_as_node(machine, scenario, run):
     board = machine.board
     plan = draw_plan(machine, scenario, run)
     time_of = lambda step: timing["start"] + step["at"] * timing["calm_seconds"]
-    samples = []
+    samples, speed = [], processor_speed()
     is_cold = machine.options.cold and machine.is_worker
     # The memory is given back before the result is checked, since DuckDB needs it.
     with cold([machine.work, machine.data.parent], machine.options.memory) if is_cold else nullcontext(), ThreadPoolExecutor(1) as pool:
@@ -132,9 +134,11 @@ def run_as_node(machine, scenario, run):
             while steps and time_of(steps[0]) <= due and not wait([end], max(0, time_of(steps[0]) - time.time())).done:
                 machine.set_health(**steps.pop(0)["health"])
             wait([end], max(0, due - time.time()))
-            samples.append(machine.counters())
+            samples.append({"second": len(samples), "seconds": time.time() - timing["start"], **machine.counters()})
     machine.set_health()
-    report = {"samples": samples, "peak_memory_bytes": machine.peak_memory_bytes(), "cores": os.cpu_count(), "segments": {}}
+    report = {"samples": samples, "peak_memory_bytes": machine.peak_memory_bytes(), "cores": os.cpu_count(), "speed": speed, "segments": {}}
+    report["worker"] = events.convert(machine.logs / f"{run}.log", timing["start"], machine.work / "events.parquet")
+    board.post_file(f"{run}/events", machine.work / "events.parquet")
     version = board.read(machine.client, f"{run}/version")
     if machine.is_worker and version:
         time.sleep(SETTLE_SECONDS)

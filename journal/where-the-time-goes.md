@@ -1,0 +1,86 @@
+# Where the time goes
+
+The full join on 400 separate machines takes 1.27 times the least that its links need, calm or with 20 links at a tenth.
+Machines hardly wait for each other. Of the calm night's 56 s over the limit, 30 are lost while the scan fills the cores, and 19 in the tail.
+
+## The size
+
+**This is 501 GB, and not the 64 TB of the real job.** The machines that we could rent have 32 GiB of disk each, and each must hold two shares of the input, its runs and two shares of the result.
+About 4 GB a worker would fit. We kept the 1.25 GB of [the earlier runs](four-hundred-machines.md), so that they compare, and so that a run takes five minutes.
+The number of workers is the real one. Each has one core, a link of 64 Mbit/s with an MTU of 9000, and `--memory 256MiB`. Keys are Zipf, and the input and the result have two copies.
+A real worker has 128 times the data, so its pulls are far larger and its start and tail count for less. Its page cache also helps it less.
+
+Traffic goes through tunnels on the workers' own cores. The processors of the middle 80% of the machines differ by a factor of 1.26, and the slowest has 0.38 of the fastest's speed. Speeds vary between runs too. Every column is a single run.
+
+## The table, at cf155d66
+
+```sh
+fleet prepare --input-per-worker 1250MB     # with --mbit 64 --memory 256MiB
+fleet scenario first calm slow-both
+```
+
+[The driver's page](../docs/development/fleet.md#where-the-time-goes) says how each row is counted. In short, the limit is the largest of three times: the bytes that had to cross the links, over their summed rate; the engine's CPU seconds over the cores; and the time for which a disk was busy.
+
+|  | 400, calm | 400, 20 links at a tenth | 20, calm |
+| --- | --- | --- | --- |
+| Workers, and input | 400, 500.6 GB | 400, 500.6 GB | 20, 25.0 GB |
+| Result | 11,109,561,434 rows, exact | 11,109,561,434 rows, exact | 564,157,367 rows, exact |
+| **Time** | **263.7 s** | **278.1 s** | **213.4 s** |
+| **The limit**, and the time over it | **207.2 s, 1.27** | **218.9 s, 1.27** | **177.2 s, 1.20** |
+| Limit of the links | 207.2 s for 663.1 GB | 218.9 s for 668.9 GB | 177.2 s for 28.4 GB |
+| Limit of the cores | 77.5 s | 80.3 s | 44.9 s |
+| Limit of the disks | 2.5 s | 2.6 s | 2.0 s |
+| Sent again, over the input | 1.0% | 2.6% | 0.1% |
+| Splits scanned again | 3.2% | 8.1% | 0.0% |
+| Moves; sound links ever called slow | 783; 71 | 1,432; 52 | 3; 0 |
+| Scan ended: 50%, 90%, last | 31.5, 44.4, 57.8 s | 31.2, 45.1, 93.1 s | 17.2, 21.4, 24.1 s |
+| Shuffle ended: 50%, 90%, last | 223.1, 231.3, 251.5 s | 243.1, 245.4, 273.0 s | 183.7, 196.1, 211.2 s |
+| Join ended: 50%, 90%, last | 223.5, 231.6, 251.6 s | 243.4, 245.6, 273.1 s | 183.9, 196.2, 206.4 s |
+| Second copy ended: 50%, 90%, last | 248.3, 252.0, 259.2 s | 269.0, 271.9, 275.0 s | 201.0, 210.6, 211.4 s |
+| Read-back ended: 50%, 90%, last | 261.0, 264.0, 265.0 s | 276.0, 279.0, 279.0 s | 213.0, 214.0, 214.0 s |
+| Pulls, and their median size | 6,627,601, 20 KB | 6,781,422, 20 KB | 46,526, 73 KB |
+| A pull: median, slowest 1% | 165 ms, 1,207 ms | 167 ms, 1,315 ms | 146 ms, 2,309 ms |
+| Its first byte: median, slowest 1% | 125 ms, 1,002 ms | 121 ms, 1,136 ms | 98 ms, 367 ms |
+| A copy: median, slowest 1% | 38,030 ms, 88,620 ms | 34,451 ms, 83,975 ms | 12,277 ms, 26,066 ms |
+| **Up to the 90%** of the copies (and of the scan) | 252 s (44 s) | 272 s (45 s) | 211 s (21 s) |
+| Computing | 25.0% (79%) | 24.6% (76%) | 9.8% (72%) |
+| Sending or receiving | 72.0% (16%) | 71.5% (19%) | 83.2% (21%) |
+| On disk | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) |
+| Waiting for a sender whose cores are full | 0.3% (2%) | 0.3% (2%) | 0.1% (1%) |
+| Waiting for a sender whose link is full | 0.9% (2%) | 1.0% (2%) | 0.5% (1%) |
+| Waiting for a sender that has a fault | 0.0% (0%) | 0.1% (0%) | 0.0% (0%) |
+| Waiting for a sender with time to spare | 0.1% (0%) | 0.1% (0%) | 0.0% (0%) |
+| Waiting for others' scans, with too little to pull | 0.1% (1%) | 0.4% (1%) | 0.6% (6%) |
+| Waiting with too little to pull, after the scan | 0.1% (0%) | 0.8% (0%) | 0.7% (0%) |
+| Waiting for others to finish | 1.6% (0%) | 1.2% (0%) | 5.2% (0%) |
+| Use of the inbound links | 84.1% (46%) | 81.8% (47%) | 85.1% (54%) |
+| Use of the cores: the engine | 30.5% (51%) | 29.4% (50%) | 21.1% (60%) |
+| Use of the cores: all else | 28.6% (26%) | 28.1% (25%) | 20.8% (17%) |
+| Use of the cores: stolen | 8.4% (13%) | 9.3% (13%) | 9.1% (8%) |
+| Use of the disks | 0.7% (1%) | 0.7% (1%) | 0.6% (2%) |
+| Scan: why the last tenth were last | more work for its cores 31, a slower machine 5, more work for its link 3, waiting for others 1. The very last: a slower machine (bytes 0.92, speed 0.82 of the median's) | more work for its cores 28, a slower machine 11, waiting for others 1. The very last: more work for its cores (bytes 0.98, speed 0.88 of the median's) | a slower machine 1, more work for its cores 1. The very last: a slower machine (bytes 0.82, speed 0.76 of the median's) |
+| Shuffle: why the last tenth were last | more work for its link 30, waiting for others 10. The very last: waiting for others (bytes 1.02, speed 0.80 of the median's) | more work for its link 40. The very last: more work for its link (bytes 1.09, speed 0.86 of the median's) | waiting for others 2. The very last: waiting for others (bytes 1.00, speed 1.19 of the median's) |
+| Join: why the last tenth were last | more work for its link 31, waiting for others 9. The very last: waiting for others (bytes 1.03, speed 0.80 of the median's) | more work for its link 37, a slower machine 1. The very last: more work for its link (bytes 1.08, speed 0.86 of the median's) | waiting for others 2. The very last: waiting for others (bytes 1.07, speed 1.16 of the median's) |
+| Second copy: why the last tenth were last | waiting for others 21, more work for its link 19. The very last: more work for its link (bytes 1.08, speed 0.86 of the median's) | waiting for others 21, more work for its link 17. The very last: more work for its link (bytes 1.03, speed 0.97 of the median's) | waiting for others 2. The very last: waiting for others (bytes 0.99, speed 1.00 of the median's) |
+| Read-back: why the last tenth were last | waiting for others 40. The very last: waiting for others (bytes 1.01, speed 0.96 of the median's) | waiting for others 39. The very last: waiting for others (bytes 1.00, speed 1.05 of the median's) | waiting for others 2. The very last: waiting for others (bytes 0.94, speed 0.93 of the median's) |
+
+## What it says
+
+- **The links are the limit, and they are 96% full from 68 s to 240 s.** Waiting of all kinds is 3% of the machines' time. So coordination is not the trouble. Fewer bytes, and fuller links at both ends of the run, are all that can help.
+- **The scan costs 30 s.** Until 44 s the cores are full and the links 46% used. A worker may open only 128 MiB of tasks that wait for the scan, which is three of them, so there is too little to pull.
+  The rows of popular keys need no other worker's scan, but only 2 of their tasks were joined in the first 20 s.
+- **The tail costs 19 s.** Half of the workers had their last copy at 248 s and the last at 259 s. That one's inbound link was full for its last 36 s, with six copies of 40 MB. Targets were chosen by their number of flows, and one that had just ended its pulls looked idle. The read-back took 4 s more.
+- **The limit itself holds 30 s that 20 workers do not need.** The shuffle is 0.63 of the input on 400, and 0.42 on 20. Fewer keys are popular enough to pay for sending their small rows to every worker, and smaller blocks compress worse. We did not measure how that divides.
+- **No design could go under 110 s here** with a result of this size, since its second copy alone is 351 GB. The calm night took 2.4 times that.
+- **The false verdicts have two causes.** From 35 s, 30 inbound links were rated at 1 to 40% while their workers sent at full rate. Those workers were pulling the few small rows of their popular keys, in pulls of 1 KB that were weighed as pulls of 128 KB.
+  And at 5 s, 12 outbound links were rated low amid the first 400 handshakes. They lost their splits, so had nothing by which to show that they were sound, and kept their rating for 35 to 55 s.
+- "Computing" includes the kernel, the tunnels and stolen time. The engine had about half of a core during the scan, and the tunnels and the kernel a quarter.
+- The calm run on 20 had a tail of 15 s behind one worker, whose outbound link had been half idle earlier. With a slow link, the same 20 took 205.8 s.
+
+## The questions for separate machines
+
+Four hundred workers on one machine share 32 cores, so they measure that machine and not the design. These questions need a core, a kernel and a link for each worker:
+
+1. How far from its hardware's limit is the full join on 400 workers, calm and with 20 links at a tenth? In which phase is the time lost, and what do workers wait for then?
+2. [An earlier run](four-hundred-machines.md) left a minute unexplained, in which sound links were called slow and 4.5% of the input was sent again. Which verdicts cause that, and what were those workers really doing?
+3. What do 20 workers with the same share and the same build do differently?
