@@ -73,6 +73,7 @@ fn scan(file: &Path, planned: &Planned, setting: Setting) -> Vec<Run> {
         partition_values: PartitionValues::NONE,
         deletes: &[],
         test: None,
+        guide: None,
         page_spiller: &lazyjoin_rows::page_spiller_in_memory(),
     };
     let partitioning = &planned.partitioning;

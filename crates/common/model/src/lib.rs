@@ -25,6 +25,7 @@ mod input;
 mod job;
 mod join;
 mod keys;
+mod maps;
 mod membership;
 mod objects;
 mod output;
@@ -88,6 +89,7 @@ pub use input::{InputChange, InputContents, InputHistory, InputState, Inputs};
 pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work, as_try};
 pub use join::{Encodings, JoinSpec, JoinType, KeyPair, Policy};
 pub use keys::{KeyId, KeyInfo, KeyRecord, Role};
+pub use maps::{ClassMap, HashRange, Listing, MappedFile};
 pub use membership::Membership;
 pub use objects::{
     DELTA_LOG_FOLDER, FILE_LIST_NAME, HIDDEN_FILE_PREFIX, HIDDEN_FOLDER, JOB_FOLDER_PREFIX, Object,

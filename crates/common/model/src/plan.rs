@@ -68,4 +68,7 @@ pub struct Split {
     /// Whether a scan keeps only the rows whose class is in the stage's dirty set.
     #[serde(default)]
     pub only_dirty: bool,
+    /// What a stage's maps and lists call the file.
+    #[serde(default)]
+    pub number: Option<u32>,
 }

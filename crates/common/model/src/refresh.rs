@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checksum, DeletionVector, JobId, JoinSpec, Location, RowChecksum, Side, Sides};
+use crate::{
+    Checksum, ClassMap, DeletionVector, JobId, JoinSpec, Location, RowChecksum, Side, Sides,
+};
 
 /// It is stored with the version of the table that it describes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +32,9 @@ pub struct Record {
     /// A hash of the [`FileIdentity`]s of each table that rows were looked up in.
     #[serde(default)]
     pub lookups: Vec<Checksum>,
+    /// There are none unless a recent refresh had more dirty classes than a worker can hold.
+    #[serde(default)]
+    pub maps: Vec<ClassMap>,
 }
 
 /// Some files of the big table, and the result's files that hold their rows and no others.
@@ -146,6 +151,14 @@ pub enum RefreshKind {
     Written,
 }
 
+impl Classes {
+    /// The least hash of that class. It decides which partition of a tally has the class.
+    #[inline]
+    pub fn hash_of(self, class: u64) -> u64 {
+        class << (64 - self.bits.clamp(1, 64))
+    }
+}
+
 impl Record {
     /// That of a query which is always run in full has no keys, groups or classes, and only lists its files.
     pub fn has_classes(&self) -> bool {
@@ -166,10 +179,15 @@ impl Record {
         parts.flat_map(|part| &mut part.files)
     }
 
+    /// The files of the index and of the maps, which only a refresh reads.
+    pub fn own_files(&self) -> impl Iterator<Item = &Location> {
+        self.index.iter().chain(self.maps.iter().flat_map(|map| &map.files).map(|(it, _)| it))
+    }
+
     /// Every file that it names.
     pub fn locations(&self) -> impl Iterator<Item = &Location> {
         let vectors = self.result_files().filter_map(|it| Some(&it.vector.as_ref()?.file));
-        self.result_files().map(|it| &it.file).chain(vectors).chain(&self.index)
+        self.result_files().map(|it| &it.file).chain(vectors).chain(self.own_files())
     }
 
     /// Every place where it names a file.
@@ -179,6 +197,7 @@ impl Record {
             parts.flat_map(|part| &mut part.files).flat_map(|ResultFile { file, vector }| {
                 std::iter::once(file).chain(vector.as_mut().map(|vector| &mut vector.file))
             });
-        named.chain(&mut self.index)
+        let of_maps = self.maps.iter_mut().flat_map(|map| &mut map.files).map(|(it, _)| it);
+        named.chain(&mut self.index).chain(of_maps)
     }
 }

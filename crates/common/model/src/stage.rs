@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Classes, FileStats, JobId, JoinType, Location, RowChecksum, Schema, Side, Sides};
+use crate::{
+    Classes, FileStats, JobId, JoinType, Listing, Location, RowChecksum, Schema, Side, Sides,
+};
 
 /// The first byte of a strike's segment, which makes it a file of deletion vectors as Delta has them.
 pub const VECTORS_HEADER: [u8; 1] = [1];
@@ -22,12 +24,16 @@ pub struct StagePlan {
     /// Whether the result's Delta or Iceberg table may give back a key otherwise than it was joined.
     #[serde(rename = "is_conformed")]
     pub may_alter_keys: bool,
-    /// A table whose classes are the dirty set. `None` is the empty set.
+    /// A table whose classes are the dirty set, or that has the lists of the splits with a number. `None`
+    /// is the empty set.
     pub dirty: Option<JobId>,
     /// A table of more classes that the small side keeps, where its splits keep only dirty rows.
     pub wanted: Option<JobId>,
     #[serde(default)]
     pub hints: StageHints,
+    /// Present if the stage makes lists, or if its scans follow them.
+    #[serde(default)]
+    pub listing: Option<Listing>,
 }
 
 /// What makes a stage cheaper. It has the same result without them.
@@ -36,8 +42,11 @@ pub struct StageHints {
     /// The wrapping sum of the dirty set's classes. It checks a read of only their column.
     pub dirty_sum: Option<u64>,
     pub dirty_classes: u64,
-    /// For a tally, [`Record::index_middles`](crate::Record::index_middles).
+    /// The [middle](crate::Span::middle) of each right file's range of classes, if it has one.
     pub index_middles: Vec<u32>,
+    /// The same for the left files.
+    #[serde(default)]
+    pub left_middles: Vec<u32>,
     /// A hash of the name of the table that is refreshed.
     pub target: u64,
 }
@@ -56,6 +65,11 @@ pub enum StageKind {
     /// Yields a deletion vector for each of the result's files, on the left: its dead and dirty rows.
     Strike,
     Join(Emits),
+    /// Yields a [map](crate::ClassMap) of some files of this input, on the left, and of the result.
+    Map(Side),
+    /// Yields a list for each file in some maps. It has the file's dirty classes, and for the small table,
+    /// whose map is on the right, the wanted ones too.
+    Lists,
 }
 
 /// *Lone rows* are those that the small side emits without a partner.
@@ -71,7 +85,8 @@ pub enum Emits {
 pub struct StageTotals {
     /// The checksum of the dirty set that it used.
     pub set: u64,
-    /// For a tally, the wrapping sum of the split's digests.
+    /// For a tally, the wrapping sum of the split's digests. For a map, that of a hash of each row's class
+    /// and its file's number, which is taken from the keys when it is made, and from its entries when it is read.
     pub digest_sum: u64,
     /// For a strike, the live rows outside the dirty set and in it, with the sums of their classes.
     pub kept: RowChecksum,
@@ -79,6 +94,27 @@ pub struct StageTotals {
     /// The rows in the file's new deletion vector, and its size.
     pub dead_rows: u64,
     pub vector_bytes: u64,
+    /// That sum of a map, but only of the rows in lists. It is taken from the entries when the lists are
+    /// made, and from the keys when they are followed.
+    #[serde(default)]
+    pub listed_sum: u64,
+}
+
+impl StageKind {
+    /// Whether its files outlast the job, so that each range of classes should stay with one worker.
+    pub fn has_homes(self) -> bool {
+        matches!(self, StageKind::Tally | StageKind::Map(_) | StageKind::Lists)
+    }
+
+    /// Whether its scans read much, and send next to nothing.
+    pub fn is_search(self) -> bool {
+        matches!(self, StageKind::Strike | StageKind::Lists)
+    }
+}
+
+impl StageTotals {
+    /// The [`StageTotals::set`] of a scan that has followed its file's list.
+    pub const LISTED: u64 = 1;
 }
 
 impl StagePlan {
@@ -87,6 +123,7 @@ impl StagePlan {
         let keeping = |side| if side == Side::Left { JoinType::Left } else { JoinType::Right };
         match self.kind {
             StageKind::Tally | StageKind::Keys | StageKind::Strike => JoinType::Full,
+            StageKind::Map(_) | StageKind::Lists => JoinType::Full,
             StageKind::Join(emits) if emits == Emits::All || !self.how.emits_pairs() => self.how,
             StageKind::Join(emits) => {
                 let side = if emits == Emits::NoLoneRows { self.big } else { self.big.other() };
@@ -99,6 +136,9 @@ impl StagePlan {
     pub fn set_bytes(rows: u64) -> u64 {
         rows.saturating_mul(4)
     }
+
+    /// What a scan holds for each class of its list.
+    pub const LISTED_CLASS_BYTES: u64 = 12;
 
     /// A guess at the part of a side's rows that pass the sets, if the small table has so many.
     pub fn dirty_part(&self, side: Side, small_rows: u64) -> f64 {

@@ -81,7 +81,7 @@ impl Table {
         };
         let files = record.result_files().map(file).collect::<Option<_>>()?;
         let vectors = record.result_files().filter_map(|it| Some(&it.vector.as_ref()?.file));
-        let hidden = BTreeSet::from_iter(vectors.chain(&record.index));
+        let hidden = BTreeSet::from_iter(vectors.chain(record.own_files()));
         let hidden = hidden.into_iter().map(|it| find(it).cloned()).collect::<Option<_>>()?;
         Some(Table { hidden, ..Table::new(job, schema, files) })
     }

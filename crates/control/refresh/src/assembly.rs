@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_ledger::StoredVector;
 use lazyjoin_model::{
-    Change, DeletionVector, Files, Reason, Record, ResultFile, RowChecksum, Side, Split, SplitId,
+    Change, ClassMap, DeletionVector, Files, Reason, Record, ResultFile, RowChecksum, Side,
     StageTotals,
 };
 
@@ -18,6 +18,13 @@ use crate::{Course, Finished, Purpose, Stages};
 pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
     let mut record = course.record.clone();
     check_keys_listed(record.big, finished)?;
+    if let Some(mapping) = &course.mapping {
+        record.maps = mapping.maps(&course.record, finished);
+        check_lists(&record.maps, record.big, finished)?;
+    }
+    if !course.keeps_maps() {
+        record.maps.clear();
+    }
     if lone_classes(course, finished).is_none() {
         record.lone = Files::default();
     }
@@ -33,7 +40,7 @@ pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
         add_rows(join, &mut record)?;
     }
     if let Some(tally) = finished.get(Purpose::Index).or(finished.get(Purpose::Tally)) {
-        add_to_index(tally, &mut record)?;
+        add_to_index(tally, &mut record);
     }
     Ok(Change { record, is_incremental: course.full.is_none() })
 }
@@ -56,11 +63,40 @@ fn check_keys_listed(big: Side, finished: &Stages) -> Result<(), Reason> {
     )
 }
 
+/// Holds the maps and the lists against the keys that the files really have.
+///
+/// The entries that were searched must add up to the keys from which the maps were made, or a dirty row might
+/// be in no list. And the rows that scans have found through their lists must add up to the entries in those.
+fn check_lists(maps: &[ClassMap], big: Side, finished: &Stages) -> Result<(), Reason> {
+    let scans =
+        |purpose, side| finished.get(purpose).into_iter().flat_map(move |it| it.totals(side));
+    let sieved = |side| scans(Purpose::Join, side).filter(|(split, _)| split.only_dirty);
+    let of_old = Vec::from_iter(scans(Purpose::Strike, Side::Left).chain(sieved(big)));
+    let of_small = Vec::from_iter(sieved(big.other()));
+    require(of_old.iter().chain(&of_small).all(|(_, it)| it.set == StageTotals::LISTED))?;
+
+    let numbers = BTreeSet::from_iter(of_old.iter().map(|(split, _)| split.number));
+    let mapped = maps.iter().flat_map(|map| &map.mapped);
+    let mapped = Vec::from_iter(mapped.filter(|it| numbers.contains(&Some(it.number))));
+    require(mapped.len() == numbers.len())?;
+    let small_map = finished.get(Purpose::MapSmall).filter(|_| !of_small.is_empty());
+    for (side, keys_sum, followers) in [
+        (Side::Left, sum(mapped.iter().map(|it| it.sum)), of_old),
+        (Side::Right, small_map.map_or(0, |it| digest_sum(it, Side::Left)), of_small),
+    ] {
+        let searches = || scans(Purpose::Lists, side).map(|(_, totals)| totals);
+        require(sum(searches().map(|it| it.digest_sum)) == keys_sum)?;
+        let found = sum(followers.iter().map(|(_, totals)| totals.listed_sum));
+        require(sum(searches().map(|it| it.listed_sum)) == found)?;
+    }
+    Ok(())
+}
+
 /// Rows would be lost or doubled if any scan had no set, or another than the rest.
 fn check_same_set(strike: &Finished, join: Option<&Finished>) -> Result<(), Reason> {
     let scans = [strike].into_iter().chain(join).flat_map(|stage| {
         let is_strike = !stage.purpose.makes_rows();
-        let scans = Side::BOTH.into_iter().flat_map(|side| totals(stage, side));
+        let scans = Side::BOTH.into_iter().flat_map(|side| stage.totals(side));
         scans.filter(move |(split, _)| is_strike || split.only_dirty)
     });
     let sets = BTreeSet::from_iter(scans.map(|(_, totals)| totals.set));
@@ -75,7 +111,7 @@ fn apply<'a>(
     strike: &Finished,
     parts: impl IntoIterator<Item = &'a mut Files>,
 ) -> Result<(), Reason> {
-    let found = BTreeMap::from_iter(totals(strike, Side::Left).map(|(split, it)| (split.file, it)));
+    let found = BTreeMap::from_iter(strike.totals(Side::Left).map(|(split, it)| (split.file, it)));
     let written = BTreeMap::from_iter(strike.segments.iter().zip(&strike.table.files));
     let mut vectors = BTreeMap::new();
     for StoredVector { split, segment, offset, bytes, rows } in strike.ledger.vectors() {
@@ -130,29 +166,23 @@ fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
     require(join.table.rows() == join.ledger.segments().map(|it| it.segment.stats.rows).sum())
 }
 
-fn add_to_index(tally: &Finished, record: &mut Record) -> Result<(), Reason> {
+fn add_to_index(tally: &Finished, record: &mut Record) {
     if tally.purpose == Purpose::Index {
         (record.index, record.index_middles) = Default::default();
     }
-    for (file, &id) in tally.table.files.iter().zip(tally.segments).filter(|it| it.0.stats.rows > 0)
-    {
-        let cover = tally.ledger.segment(id).ok_or(Reason::Mismatch)?.segment.cover;
+    for (file, range) in tally.ranged_files() {
         record.index.push(file.location.clone());
-        record.index_middles.push(cover.partitions.middle(tally.plan.partitioning.partitions));
+        record.index_middles.push(range.middle());
     }
     record.index_sum = digest_sum(tally, Side::Left);
-    Ok(())
 }
 
 fn digest_sum(tally: &Finished, side: Side) -> u64 {
-    totals(tally, side).fold(0, |sum, (_, totals)| sum.wrapping_add(totals.digest_sum))
+    sum(tally.totals(side).map(|(_, totals)| totals.digest_sum))
 }
 
-fn totals<'a>(stage: &'a Finished, side: Side) -> impl Iterator<Item = (Split, StageTotals)> + 'a {
-    stage.plan.splits[side].iter().zip(0..).map(move |(&split, index)| {
-        let totals = stage.ledger.totals(SplitId { side, index });
-        (split, totals.and_then(|it| it.stage).unwrap_or_default())
-    })
+fn sum(values: impl IntoIterator<Item = u64>) -> u64 {
+    values.into_iter().fold(0, u64::wrapping_add)
 }
 
 fn require(holds: bool) -> Result<(), Reason> {

@@ -5,8 +5,9 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::maps::Mapping;
 use crate::waste::Candidate;
-use crate::{Base, Inputs, RELEASE, grouping, waste};
+use crate::{Base, Inputs, RELEASE, grouping, maps, waste};
 
 /// A refresh that would join more of the big table's rows than this joins them all.
 const SHARE_MAX: f64 = 0.6;
@@ -15,6 +16,8 @@ const GROWTH_BITS_MAX: u8 = 4;
 const GROUPS_MAX: usize = 1000;
 /// Finding all lone rows again reads only the big table's keys. As a share of a full join:
 const LONE_COST: f64 = 0.25;
+/// Maps are dear to make, so they are given up only once a worker could hold so many times the dirty classes.
+const SPARE_ROOM_MIN: u64 = 4;
 
 /// What one refresh is to do. It is logged, so that every leader runs the same stages.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +37,9 @@ pub struct Course {
     pub(crate) lost_groups: u32,
     /// See [`Base::set_max`].
     pub(crate) set_max: u64,
+    /// Present if the groups' dirty rows are found through maps and lists.
+    #[serde(default)]
+    pub(crate) mapping: Option<Mapping>,
 }
 
 /// A file of the big table.
@@ -88,6 +94,7 @@ impl Course {
             groups,
             lone: Files::default(),
             lookups: inputs.lookup_digests().unwrap_or_default(),
+            maps: Vec::new(),
         };
         Course {
             full: Some(reason),
@@ -99,6 +106,7 @@ impl Course {
             dirty: Some(0),
             lost_groups: 0,
             set_max: 0,
+            mapping: None,
         }
     }
 
@@ -133,6 +141,7 @@ impl Course {
             dirty: None,
             lost_groups: lost.len() as u32,
             set_max: base.set_max,
+            mapping: None,
         };
         if old.spec.how.emits_alone(small) && !lost.is_empty() {
             // A row may have lost its last partner. Only the result still has the keys of those.
@@ -146,6 +155,7 @@ impl Course {
         *are_gone.last_mut().expect("the lone rows come last") |=
             !course.dropped.is_empty() && !lost.iter().all(|it| base.has_all(it));
         course.join_again(&are_gone);
+        maps::prune(&mut course.record, base, inputs);
 
         if course.shares(inputs).iter().sum::<f64>() < 1.0 - SHARE_MAX && !course.members.is_empty()
         {
@@ -155,6 +165,8 @@ impl Course {
         } else if course.record.small == old.small && inputs.is_proved(small) {
             course.tallied(0, base, inputs)
         } else {
+            // Tonight is likely to be as last night was, and maps need not wait for the tally.
+            course.mapping = (!old.maps.is_empty()).then(|| Mapping::new(&course, base, inputs));
             Ok(course)
         }
     }
@@ -169,7 +181,7 @@ impl Course {
         let index = || base.record.index.iter().filter_map(|it| base.file(it));
         let index_rows: u64 = index().map(|file| file.stats.rows).sum();
         let struck = dirty as f64 / index_rows.max(dirty).max(1) as f64;
-        if struck > SHARE_MAX || dirty > self.set_max {
+        if struck > SHARE_MAX {
             return Err(Reason::MostKeys);
         }
         self.dirty = Some(dirty);
@@ -183,7 +195,23 @@ impl Course {
             self.renews_index =
                 dirty > 0 && is_stale(index(), dirty, inputs.rows(self.record.big.other()));
         }
-        Ok(self)
+        if dirty > self.set_max && self.mapping.is_none() {
+            self.mapping = Some(Mapping::new(&self, base, inputs));
+        }
+        match &self.mapping {
+            Some(mapping) if mapping.is_too_slow(&self, struck, inputs) => Err(Reason::MostKeys),
+            _ => Ok(self),
+        }
+    }
+
+    /// Whether the next refresh may well need maps, if this one has some.
+    pub(crate) fn keeps_maps(&self) -> bool {
+        self.dirty.is_none_or(|dirty| dirty == 0 || dirty > self.set_max / SPARE_ROOM_MIN)
+    }
+
+    /// Whether the groups have any files. Those of a semi or anti join with the small table on the left do not.
+    pub(crate) fn has_rows(&self) -> bool {
+        self.record.spec.how.emits_pairs() || self.record.big == Side::Left
     }
 
     /// Gives up the result's files of those [parts](Record::parts) that are `chosen`.
@@ -238,6 +266,9 @@ impl Course {
             text += &format!(", and {again} to compact or mend the result");
         }
         text + &match self.dirty {
+            Some(keys) if self.mapping.is_some() => {
+                format!("; changed keys in the {small} table: {keys}, found through maps")
+            }
             Some(keys) => format!("; changed keys in the {small} table: {keys}"),
             None => format!("; it will be full if most keys of the {small} table have changed"),
         }

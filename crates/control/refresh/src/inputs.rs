@@ -91,6 +91,12 @@ fn identity(table: &Table, file: &TableFile) -> FileIdentity {
     FileIdentity(hash(&(bytes, &file.partition_values, table.deletes_of(file))))
 }
 
+/// It leaves out the deletion vector, since a map has a result's dead rows too.
+pub(crate) fn identity_of_result(file: &TableFile) -> FileIdentity {
+    let object = if let Location::Object(it) = &file.location { Some(it) } else { None };
+    FileIdentity(hash(&("result", file.stats.bytes, file.stats.checksum, object)))
+}
+
 /// Whether a file of the same identity has the same rows.
 fn is_proved(table: &Table, file: &TableFile) -> bool {
     let is_known = |location: &Location| match location {

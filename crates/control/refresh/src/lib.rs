@@ -9,12 +9,14 @@
 //!    `-----> Keys --------------+--> LoneStrike, LoneJoin'
 //! ```
 //!
+//! If no worker can hold the dirty classes, `Map` and `MapSmall` run beside the tally, and `Lists` after it.
 //! A full refresh has only a `Join`, and an `Index` beside it.
 
 mod assembly;
 mod course;
 mod grouping;
 mod inputs;
+mod maps;
 mod stages;
 mod waste;
 
@@ -38,6 +40,8 @@ pub struct Base<'a> {
     pub is_reachable: &'a dyn Fn(&TableFile) -> bool,
     /// The most classes that every worker has the memory to keep as a set.
     pub set_max: u64,
+    /// The most that each of its scans has room for, as a piece of a list.
+    pub list_max: u64,
 }
 
 #[derive(Debug)]
@@ -76,12 +80,10 @@ fn follow(
         assembly::check_tally(course, tally)?;
         return Ok(Next::Follow(course.clone().tallied(tally.table.rows(), base, inputs)?.into()));
     }
-    if course.is_idle() && base.is_some_and(|it| it.is_current) {
-        return Ok(Next::Unchanged);
-    }
-    let mut due = stages::ready(course, base, inputs, finished);
+    let mut due = stages::ready(course, base, inputs, finished)?;
     due.retain(|stage| finished.get(stage.purpose).is_none());
     match due.is_empty() {
+        true if course.is_idle() && base.is_some_and(|it| it.is_current) => Ok(Next::Unchanged),
         true => Ok(Next::Commit(assemble(course, finished)?.into())),
         false => Ok(Next::Run(due)),
     }

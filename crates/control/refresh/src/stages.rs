@@ -1,12 +1,19 @@
 //! The stages of a course: what each reads, and which must have ended first.
 
+use std::collections::BTreeMap;
+
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
-    Emits, Files, Location, Plan, RowChecksum, SegmentId, Side, Sides, StageKind, Table, TableFile,
+    Emits, Files, HashRange, Listing, Location, Plan, Reason, RowChecksum, SegmentId, Side, Sides,
+    Split, SplitId, StageKind, StageTotals, Table, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::maps::{Mapping, Numbers, spans_of};
 use crate::{Base, Course, Inputs, JoinedRows};
+
+/// The stages that find the classes whose partners the small table must send, besides the dirty ones.
+const WANTED: [Purpose; 2] = [Purpose::Keys, Purpose::KeysAgain];
 
 /// A job has at most one stage for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,6 +33,12 @@ pub enum Purpose {
     LoneJoin,
     /// The stage of a query at this position. All of those end before a refresh has a course.
     Earlier(u32),
+    /// Maps the old files of the big table and of the result that have no map yet.
+    Map,
+    /// Maps the small table, for this refresh alone.
+    MapSmall,
+    /// Looks up the dirty and the wanted classes in the maps.
+    Lists,
 }
 
 impl Purpose {
@@ -44,6 +57,14 @@ pub struct Stage {
     pub dirty: Vec<TableFile>,
     /// The small table's rows of these files' classes are taken too.
     pub wanted: Vec<TableFile>,
+    /// How many classes are dirty.
+    pub dirty_classes: u64,
+    /// See [`StagePlan::listing`](lazyjoin_model::StagePlan::listing).
+    pub listing: Option<Listing>,
+    /// The [numbers](Split::number) of the files at some positions in its tables.
+    pub numbers: Sides<BTreeMap<u32, u32>>,
+    /// For each file of a table that lies by ranges of classes, the middle of its range.
+    pub middles: Sides<Vec<u32>>,
 }
 
 #[derive(Debug)]
@@ -51,7 +72,7 @@ pub enum StageInput {
     /// The positions of some files of one of the user's tables, each with whether only the rows of the
     /// stage's classes are taken.
     Input(Side, Vec<(u32, bool)>),
-    /// Some files of the base.
+    /// Some files of the base, or of other stages.
     Base(Vec<TableFile>),
 }
 
@@ -63,6 +84,26 @@ pub struct Finished<'a> {
     pub table: &'a Table,
     /// For each file of the table, a segment of the same group.
     pub segments: &'a [SegmentId],
+}
+
+impl Finished<'_> {
+    /// What the scan of each split has found.
+    pub(crate) fn totals(&self, side: Side) -> impl Iterator<Item = (Split, StageTotals)> {
+        self.plan.splits[side].iter().zip(0..).map(move |(&split, index)| {
+            let totals = self.ledger.totals(SplitId { side, index });
+            (split, totals.and_then(|it| it.stage).unwrap_or_default())
+        })
+    }
+
+    /// Its files with rows. It must be a stage that merges none.
+    pub(crate) fn ranged_files(&self) -> impl Iterator<Item = (&TableFile, HashRange)> {
+        let files = self.table.files.iter().zip(self.segments).filter(|it| it.0.stats.rows > 0);
+        files.map(|(file, &id)| {
+            let cover = self.ledger.segment(id).expect("it is in the manifest").segment.cover;
+            let count = self.plan.partitioning.partitions;
+            (file, HashRange { partitions: cover.partitions, count })
+        })
+    }
 }
 
 pub struct Stages<'a>(pub Vec<Finished<'a>>);
@@ -87,6 +128,12 @@ impl Stages<'_> {
         let files = purposes.iter().filter_map(|&it| self.get(it)).flat_map(|it| &it.table.files);
         files.filter(|file| file.stats.rows > 0).cloned().collect()
     }
+
+    /// The range of each of those [files](Self::files).
+    fn ranges(&self, purposes: &[Purpose]) -> Vec<HashRange> {
+        let stages = purposes.iter().filter_map(|&it| self.get(it));
+        stages.flat_map(Finished::ranged_files).map(|(_, range)| range).collect()
+    }
 }
 
 /// The stages that wait for no other, whether they have run or not. The course is complete once all of
@@ -96,23 +143,30 @@ pub(crate) fn ready(
     base: Option<&Base>,
     inputs: &Inputs,
     finished: &Stages,
-) -> Vec<Stage> {
+) -> Result<Vec<Stage>, Reason> {
     let mut planner = Planner { course, base, inputs, finished, stages: Vec::new() };
     if course.renews_index {
         planner.add(Purpose::Index, StageKind::Tally, planner.small(false), nothing());
     }
     if course.full.is_some() {
         planner.join(Purpose::Join, Emits::All, planner.big(|_| Some(false)), false);
-        return planner.stages;
+        return Ok(planner.stages);
     }
+    let mapping = course.mapping.as_ref().zip(base);
     planner.find_classes();
+    if let Some((mapping, base)) = mapping {
+        planner.make_maps(mapping, base);
+    }
     let is_awaited =
         |it: &Stage| it.purpose != Purpose::Index && finished.get(it.purpose).is_none();
     if !planner.stages.iter().any(is_awaited) {
-        planner.renew_groups();
+        match mapping {
+            Some((mapping, base)) => planner.renew_groups_by_lists(mapping, base)?,
+            None => planner.renew_groups(),
+        }
         planner.renew_lone_rows();
     }
-    planner.stages
+    Ok(planner.stages)
 }
 
 /// The files of the classes whose lone rows may have changed, or `None` if all are to be found again.
@@ -133,7 +187,9 @@ impl Planner<'_> {
     fn find_classes(&mut self) {
         let Course { record, dirty, dropped, .. } = self.course;
         if dirty.is_none() {
-            self.add(Purpose::Tally, StageKind::Tally, self.small(false), self.kept(&record.index));
+            let (small, index) = (self.small(false), self.kept(&record.index));
+            self.add(Purpose::Tally, StageKind::Tally, small, index).middles.right =
+                record.index_middles.clone();
         }
         let whole = |part| self.big(|it| (it == part).then_some(false));
         let (new, again) = (whole(JoinedRows::New), whole(JoinedRows::Again));
@@ -146,21 +202,103 @@ impl Planner<'_> {
         }
     }
 
+    fn make_maps(&mut self, mapping: &Mapping, base: &Base) {
+        let (course, inputs, record) = (self.course, self.inputs, &self.course.record);
+        let Numbers { big, result } = mapping.to_map(course, base, inputs);
+        if !big.is_empty() || !result.is_empty() {
+            let files = Vec::from_iter(record.groups.iter().flat_map(|group| &group.files.files));
+            let files = self.of_base(result.keys().map(|&at| &files[at as usize].file));
+            let files = files.into_iter().map(|file| TableFile { deletes: Vec::new(), ..file });
+            let left = StageInput::Input(record.big, big.keys().map(|&it| (it, false)).collect());
+            let right = StageInput::Base(files.collect());
+            self.add(Purpose::Map, StageKind::Map(record.big), left, right).numbers =
+                Sides { left: big, right: (0..).zip(result.into_values()).collect() };
+        }
+        if course.has_rows() {
+            let kind = StageKind::Map(record.big.other());
+            self.add(Purpose::MapSmall, kind, self.small(false), nothing()).numbers.left =
+                mapping.small_numbers(record, inputs);
+        }
+    }
+
+    /// Every worker holds the dirty classes, and the wanted ones if those fit too.
     fn renew_groups(&mut self) {
         let (record, dirty) = (&self.course.record, self.finished.files(&[Purpose::Tally]));
         self.strike(Purpose::Strike, record.groups.iter().map(|group| &group.files), &dirty);
-
-        let has_rows = record.spec.how.emits_pairs() || record.big == Side::Left;
-        let takes_dirty = self.has(JoinedRows::Dirty) && !dirty.is_empty();
-        if has_rows && (takes_dirty || self.has(JoinedRows::New) || self.has(JoinedRows::Again)) {
-            let wanted = self.finished.files(&[Purpose::Keys, Purpose::KeysAgain]);
+        if let Some(big) = self.joined_files() {
+            let wanted = self.finished.files(&WANTED);
             let sieves_small = rows(&dirty) + rows(&wanted) <= self.course.set_max;
-            let big = self.big(|it| {
-                (it != JoinedRows::Dirty || takes_dirty).then_some(it == JoinedRows::Dirty)
-            });
             let join = self.join(Purpose::Join, Emits::NoLoneRows, big, sieves_small);
-            (join.dirty, join.wanted) = (dirty, if sieves_small { wanted } else { Vec::new() });
+            (join.dirty_classes, join.dirty) = (rows(&dirty), dirty);
+            join.wanted = if sieves_small { wanted } else { Vec::new() };
         }
+    }
+
+    /// A scan holds only the classes that its own file has.
+    fn renew_groups_by_lists(&mut self, mapping: &Mapping, base: &Base) -> Result<(), Reason> {
+        let (course, finished, record) = (self.course, self.finished, &self.course.record);
+        let (maps, joined) = (mapping.maps(record, finished), self.joined_files());
+        let (dirty, piece_classes_max) =
+            (finished.files(&[Purpose::Tally]), mapping.piece_classes_max);
+        let numbers = match dirty.is_empty() {
+            true => Numbers::default(),
+            false => Numbers::of_all(&maps, course, base, self.inputs)?,
+        };
+        let (listed, dirty_classes) = (numbers.all(), rows(&dirty));
+        if listed.is_empty() && joined.is_none() {
+            return Ok(());
+        }
+
+        let made = finished.files(&[Purpose::Map]);
+        let made = BTreeMap::from_iter(made.iter().map(|file| (&file.location, file)));
+        let find =
+            |file| made.get(file).copied().or(base.file(file)).expect("the course checked it");
+        let read =
+            maps.iter().filter(|map| map.mapped.iter().any(|it| listed.contains(&it.number)));
+        let (left, left_middles) =
+            read.flat_map(|map| &map.files).map(|(it, middle)| (find(it).clone(), *middle)).unzip();
+        let of_small = finished.get(Purpose::MapSmall).filter(|_| joined.is_some());
+        let of_small = of_small.into_iter().flat_map(Finished::ranged_files);
+        let (right, right_middles) =
+            of_small.map(|(it, range)| (it.clone(), range.middle())).unzip();
+        let (left, right) = (StageInput::Base(left), StageInput::Base(right));
+        let lists = self.add(Purpose::Lists, StageKind::Lists, left, right);
+        (lists.dirty, lists.wanted) = (dirty, finished.files(&WANTED));
+        lists.middles = Sides { left: left_middles, right: right_middles };
+        let (dirty, wanted) = (finished.ranges(&[Purpose::Tally]), finished.ranges(&WANTED));
+        lists.listing =
+            Some(Listing { dirty, wanted, numbers: spans_of(&listed), piece_classes_max });
+        if finished.get(Purpose::Lists).is_none() {
+            return Ok(());
+        }
+
+        let follow = |stage: &mut Stage, numbers| {
+            let dirty = finished.ranges(&[Purpose::Lists]);
+            stage.listing = Some(Listing { dirty, piece_classes_max, ..Listing::default() });
+            (stage.dirty, stage.numbers) = (finished.files(&[Purpose::Lists]), numbers);
+            stage.dirty_classes = dirty_classes;
+        };
+        if !numbers.result.is_empty() {
+            let files = record.groups.iter().flat_map(|it| &it.files.files).map(|it| &it.file);
+            let strike = self.add(Purpose::Strike, StageKind::Strike, self.kept(files), nothing());
+            follow(strike, Sides { left: numbers.result, right: BTreeMap::new() });
+        }
+        if let Some(big) = joined {
+            let mut of_sides = Sides::default();
+            of_sides[record.big] = numbers.big;
+            of_sides[record.big.other()] = mapping.small_numbers(record, self.inputs);
+            follow(self.join(Purpose::Join, Emits::NoLoneRows, big, true), of_sides);
+        }
+        Ok(())
+    }
+
+    /// The files of the big table from which the groups get new rows, unless there are none.
+    fn joined_files(&self) -> Option<StageInput> {
+        let takes_dirty = self.has(JoinedRows::Dirty) && self.course.dirty != Some(0);
+        let has_any = takes_dirty || self.has(JoinedRows::New) || self.has(JoinedRows::Again);
+        let is_sieved =
+            |it| (it != JoinedRows::Dirty || takes_dirty).then_some(it == JoinedRows::Dirty);
+        (has_any && self.course.has_rows()).then(|| self.big(is_sieved))
     }
 
     fn renew_lone_rows(&mut self) {
@@ -169,7 +307,8 @@ impl Planner<'_> {
         if record.spec.how.emits_alone(record.big.other()) && !(is_partial && classes.is_empty()) {
             self.strike(Purpose::LoneStrike, [&record.lone].into_iter(), &classes);
             let big = self.big(|_| Some(is_partial));
-            self.join(Purpose::LoneJoin, Emits::OnlyLoneRows, big, is_partial).dirty = classes;
+            let join = self.join(Purpose::LoneJoin, Emits::OnlyLoneRows, big, is_partial);
+            (join.dirty_classes, join.dirty) = (rows(&classes), classes);
         }
     }
 
@@ -207,8 +346,19 @@ impl Planner<'_> {
         left: StageInput,
         right: StageInput,
     ) -> &mut Stage {
-        let (sources, dirty, wanted) = (Sides { left, right }, Vec::new(), Vec::new());
-        self.stages.push_mut(Stage { purpose, kind, sources, dirty, wanted })
+        let (dirty, wanted, dirty_classes, listing, numbers, middles) = Default::default();
+        let sources = Sides { left, right };
+        self.stages.push_mut(Stage {
+            purpose,
+            kind,
+            sources,
+            dirty,
+            wanted,
+            dirty_classes,
+            listing,
+            numbers,
+            middles,
+        })
     }
 
     fn has(&self, part: JoinedRows) -> bool {
@@ -227,10 +377,12 @@ impl Planner<'_> {
     }
 
     fn kept<'l>(&self, files: impl IntoIterator<Item = &'l Location>) -> StageInput {
+        StageInput::Base(self.of_base(files))
+    }
+
+    fn of_base<'l>(&self, files: impl IntoIterator<Item = &'l Location>) -> Vec<TableFile> {
         let find = |it| self.base?.file(it).cloned();
-        StageInput::Base(
-            files.into_iter().map(|it| find(it).expect("the course checked it")).collect(),
-        )
+        files.into_iter().map(|it| find(it).expect("the course checked it")).collect()
     }
 }
 

@@ -42,7 +42,8 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
         inputs: Sides::from_fn(|_| JobId(0)),
         result: Schema::default(),
         partitioning: Partitioning { popular, ..Partitioning::plain(0, 1) },
-        splits: found.map(|it| vec![Split { file: 0, part, only_dirty: it.set != 0 }]),
+        splits: found
+            .map(|it| vec![Split { file: 0, part, only_dirty: it.set != 0, number: None }]),
         estimates: Sides::default(),
         local_hot_sets: None,
         stage: None,
@@ -97,7 +98,14 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
     (group.live, group.largest_batch) = (kept + struck, (10_000, 10_000));
 
     let (record, table, is_reachable) = (&record, &result, &|_: &_| true);
-    let base = Ok(Base { record, table, is_current: true, is_reachable, set_max: u64::MAX });
+    let base = Ok(Base {
+        record,
+        table,
+        is_current: true,
+        is_reachable,
+        set_max: u64::MAX,
+        list_max: u64::MAX,
+    });
     let stages = Vec::from_iter((6..).zip(found).map(|(job, found)| stage(job, found)));
     let purposes = [Purpose::Tally, Purpose::Strike, Purpose::Join];
     let finished = stages.iter().zip(purposes).map(|((plan, ledger, table, segments), purpose)| {

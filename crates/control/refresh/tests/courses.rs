@@ -49,7 +49,14 @@ fn second(before: &Table, after: &Table) -> Result<String, Reason> {
     };
     let record = &Course::new(&Err(Reason::NoTable), &inputs(before)).record;
     let table = &table("", 0);
-    let base = Base { record, table, is_current: true, is_reachable: &|_| true, set_max: u64::MAX };
+    let base = Base {
+        record,
+        table,
+        is_current: true,
+        is_reachable: &|_| true,
+        set_max: u64::MAX,
+        list_max: u64::MAX,
+    };
     let course = Course::new(&Ok(base), &inputs(after));
     let mark = |part| if part == JoinedRows::Dirty { "" } else { "+" };
     let files = course.members.iter().map(|it| format!("{}{}", it.group, mark(it.part)));

@@ -1,10 +1,10 @@
 //! Gives each worker the same range of a tally's classes every night.
 //!
 //! The worker that added up a range holds that part of the index. If it scans that part and adds up the
-//! range again, the index crosses no link. This is only a preference: others take over from a worker that
+//! range again, the index crosses no link. Its maps lie there too, so it needs only that range's dirty classes. This is only a preference: others take over from a worker that
 //! is lost, slow, or among the last.
 
-use lazyjoin_model::{Plan, Roster, Span, StageKind, WorkerId};
+use lazyjoin_model::{Plan, Roster, Span, WorkerId};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Homes {
@@ -14,9 +14,9 @@ pub(crate) struct Homes {
 }
 
 impl Homes {
-    /// `None` unless the plan is of a tally.
+    /// `None` unless the plan is of such a stage.
     pub fn of(plan: &Plan, roster: &Roster) -> Option<Homes> {
-        plan.stage.as_ref().filter(|stage| stage.kind == StageKind::Tally)?;
+        plan.stage.as_ref().filter(|stage| stage.kind.has_homes())?;
         let workers = Vec::from_iter(roster.staying().map(|(worker, _)| worker));
         let partitions = plan.partitioning.partitions;
         (!workers.is_empty()).then_some(Homes { workers, partitions })

@@ -102,7 +102,7 @@ pub use oversized::{
     set_oversized_bytes_max, set_oversized_reserve,
 };
 pub use partition_values::{add_partition_columns, partition_value_arrays, with_plain_names};
-pub use refresh::{ClassSet, KeyTest, VECTOR_MAGIC};
+pub use refresh::{ClassSet, Guide, KeyTest, ListPiece, SortedClasses, VECTOR_MAGIC, read_classes};
 pub use resolved::{
     AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_items,
     split_keys, with_class_column,

@@ -502,6 +502,7 @@ fn adoption(table: Table, incarnations: impl IntoIterator<Item = (usize, u8)>) -
         small,
         index,
         index_middles: Vec::new(),
+        maps: Vec::new(),
         index_sum,
         groups,
         lone,

@@ -356,7 +356,7 @@ impl State {
 /// A join of [`INPUT`] with itself, in two partitions.
 pub fn plan() -> Plan {
     let splits = Sides::from_fn(|_| {
-        vec![Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false }]
+        vec![Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false, number: None }]
     });
     let inputs = Sides::from_fn(|_| INPUT);
     let partitioning = Partitioning::plain(0, 2);

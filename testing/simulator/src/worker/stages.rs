@@ -14,6 +14,7 @@ const ROWS_PER_VECTOR_BYTE: u64 = 8;
 
 pub fn totals(stage: &StageDescriptor, scan: &Scan, file: &Content) -> StageTotals {
     let set = stage.dirty.iter().map(|it| it.stats.checksum.0).fold(0, u64::wrapping_add);
+    let set = if scan.number.is_some() { StageTotals::LISTED } else { set };
     let mut totals = StageTotals { set, ..StageTotals::default() };
     if stage.plan.kind == StageKind::Strike {
         totals.struck = classes(scan.stats.rows / ROWS_PER_DIRTY_ROW);
@@ -31,7 +32,10 @@ pub fn classes(rows: u64) -> RowChecksum {
 /// The share of a split's bytes that its scan ships, unless that is all.
 pub fn kept_share(stage: &StageDescriptor, scan: &Scan) -> Option<f64> {
     match stage.plan.kind {
-        StageKind::Tally | StageKind::Keys => Some(BYTES_PER_CLASS / BYTES_PER_ROW as f64),
+        StageKind::Lists => Some(1.0 / ROWS_PER_DIRTY_ROW as f64),
+        StageKind::Tally | StageKind::Keys | StageKind::Map(_) => {
+            Some(BYTES_PER_CLASS / BYTES_PER_ROW as f64)
+        }
         StageKind::Strike => Some(1.0 / (ROWS_PER_VECTOR_BYTE * BYTES_PER_ROW) as f64),
         StageKind::Join(_) => scan.only_dirty.then_some(1.0 / ROWS_PER_DIRTY_ROW as f64),
     }

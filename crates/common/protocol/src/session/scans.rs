@@ -18,13 +18,19 @@ pub struct Scan {
     pub part: Part,
     /// Whether to keep only the rows whose class is in the stage's dirty set.
     pub only_dirty: bool,
+    /// See [`Split::number`].
+    pub number: Option<u32>,
     /// Whether the runs are to keep nothing but keys.
     pub keys_only: bool,
 }
 
 impl Scan {
     /// For whole rows, from where the table has the file.
-    pub fn of(split: SplitId, Split { file, part, only_dirty }: Split, table: &Table) -> Scan {
+    pub fn of(
+        split: SplitId,
+        Split { file, part, only_dirty, number }: Split,
+        table: &Table,
+    ) -> Scan {
         let file = &table.files[file as usize];
         let (deletes, vector_file) =
             (table.deletes_of(file), table.vector_file_of(file).cloned().map(Box::new));
@@ -38,6 +44,7 @@ impl Scan {
             vector_file,
             part,
             only_dirty,
+            number,
             keys_only: false,
         }
     }

@@ -155,7 +155,8 @@ fn may_get_further(
     cluster: Observer,
 ) -> bool {
     let Some(base) = base.as_ref().ok().filter(|_| !is_full(job)) else { return false };
-    let reads_base = !matches!(purpose, Purpose::Index | Purpose::Join | Purpose::LoneJoin);
+    let reads_base =
+        !matches!(purpose, Purpose::Index | Purpose::MapSmall | Purpose::Join | Purpose::LoneJoin);
     if !matches!(failure, Failure::Stuck { .. }) {
         return reads_base;
     }
@@ -214,15 +215,20 @@ fn with_base<T>(
 ) -> T {
     let fleet = cluster.fleet;
     let is_reachable = |file: &TableFile| patience.is_worth_waiting_for(file);
-    let room = fleet.live().filter_map(|it| fleet.capacity(it)).map(|it| it.task_bytes_max).min();
-    let set_max = room.map_or(u64::MAX, |bytes| bytes / StagePlan::set_bytes(1));
-    let set_max = set_max.min(cluster.settings.changed_keys_max.unwrap_or(u64::MAX));
+    let room = |class_bytes: fn(u64) -> u64| {
+        let capacities = fleet.live().filter_map(|it| fleet.capacity(it));
+        let classes = capacities.map(|it| it.task_bytes_max / class_bytes(it.scans.max(1).into()));
+        classes.chain(cluster.settings.changed_keys_max).min().unwrap_or(u64::MAX)
+    };
+    let set_max = room(|_| StagePlan::set_bytes(1));
+    let list_max = room(|scans| scans * StagePlan::LISTED_CLASS_BYTES);
     then(&base.map(|(record, table, is_current)| Base {
         record,
         table,
         is_current,
         is_reachable: &is_reachable,
         set_max,
+        list_max,
     }))
 }
 

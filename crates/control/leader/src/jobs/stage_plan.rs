@@ -83,13 +83,12 @@ pub(super) fn plan_stage(
         wanted: wanted.as_ref().map(|view| view.job),
         hints: StageHints {
             dirty_sum: Some(catalog.finished_stages(job).class_sum(&stage.dirty)),
-            dirty_classes: dirty.as_ref().map_or(0, Table::rows),
-            index_middles: match stage.purpose {
-                Purpose::Tally => course.record.index_middles.clone(),
-                _ => Vec::new(),
-            },
+            dirty_classes: stage.dirty_classes,
+            index_middles: stage.middles.right,
+            left_middles: stage.middles.left,
             target: BuildHasherDefault::<DefaultHasher>::new().hash_one(&job.request.into),
         },
+        listing: stage.listing,
     });
     if matches!(stage.kind, StageKind::Join(_)) {
         Side::BOTH.into_iter().for_each(|side| draft.only_dirty(side, sieved[side].clone()));
@@ -99,9 +98,14 @@ pub(super) fn plan_stage(
         course.members.iter().for_each(|member| groups[member.file as usize] = member.group);
         draft.cut_by(course.record.big, groups);
     }
-    let plan = match (stage.purpose, course.full) {
+    let mut plan = match (stage.purpose, course.full) {
         (Purpose::Join, Some(_)) => draft.plan_like(full),
         _ => draft.plan(full.result.clone(), seed, &[]),
     };
+    for side in Side::BOTH {
+        for split in &mut plan.splits[side] {
+            split.number = stage.numbers[side].get(&split.file).copied();
+        }
+    }
     Some((plan, [views.left, views.right, dirty, wanted].into_iter().flatten().collect()))
 }

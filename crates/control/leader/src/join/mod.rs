@@ -450,7 +450,12 @@ fn describe_lookups(job: JobId, catalog: &Catalog) -> Vec<Vec<(Scan, Vec<WorkerI
         let table = catalog.tables().table(id).expect("lookups are kept");
         let files = (0..).zip(&table.files).filter(|(_, file)| file.stats.rows > 0);
         Vec::from_iter(files.map(|(index, file)| {
-            let whole = Split { file: index, part: Part { index: 0, count: 1 }, only_dirty: false };
+            let whole = Split {
+                file: index,
+                part: Part { index: 0, count: 1 },
+                only_dirty: false,
+                number: None,
+            };
             (Scan::of(SplitId { side: Side::Right, index }, whole, table), file.holders.clone())
         }))
     };

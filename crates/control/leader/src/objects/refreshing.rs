@@ -86,7 +86,7 @@ pub(crate) fn seal_refresh(
 pub(super) fn successor(job: JobId, sealed: &Sealed, catalog: &Catalog) -> Option<Successor> {
     let (record, known) = (catalog.change_of(job)?.record, known_files(job, catalog));
     let Summary { files, rows, bytes, .. } = sealed.summary;
-    let index = record.index.iter().map(|it| known[it].clone()).collect();
+    let index = record.own_files().map(|it| known[it].clone()).collect();
     Some(Successor { record, index, totals: Commit { files, rows, bytes, ..Commit::default() } })
 }
 

@@ -273,7 +273,12 @@ impl<'a> Draft<'a> {
                 let parts_max =
                     if self.keeps_files_whole() { 1 } else { parts_max(entry, scanners_per_group) };
                 let count = wanted.min(parts_max.into()).max(1) as u32;
-                (0..count).map(move |index| Split { file, part: Part { index, count }, only_dirty })
+                (0..count).map(move |index| Split {
+                    file,
+                    part: Part { index, count },
+                    only_dirty,
+                    number: None,
+                })
             })
             .collect()
     }

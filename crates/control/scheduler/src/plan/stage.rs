@@ -1,12 +1,17 @@
 //! What differs in the plan of a refresh's stage.
 
-use lazyjoin_model::{Emits, Side, StageKind, StagePlan, TableFile};
+use lazyjoin_model::{Emits, Side, Sides, StageKind, StagePlan, TableFile};
 
 use super::{Draft, TASK_BYTES_MIN};
 
 /// A class and its digest, on a link and while a task sorts them.
 const TALLY_ROW_BYTES: u64 = 12;
 const SORTED_ROW_BYTES: u64 = 20;
+/// The same for an entry of a map. Most rows of an input have one of their own.
+const MAP_ROW_BYTES: u64 = 6;
+const SORTED_MAP_ROW_BYTES: u64 = 28;
+/// A guess at how many entries of maps there are for each that gets into a list.
+const ENTRIES_PER_LISTED: u64 = 16;
 /// A deletion vector takes at most about a bit for each row of its file.
 const ROWS_PER_VECTOR_BYTE: u64 = 8;
 /// A guess, for the big table.
@@ -25,7 +30,15 @@ impl Draft<'_> {
                 StageKind::Tally | StageKind::Keys => estimate.stored_rows * TALLY_ROW_BYTES,
                 StageKind::Strike => estimate.stored_rows.div_ceil(ROWS_PER_VECTOR_BYTE),
                 StageKind::Join(_) => u64::MAX,
+                StageKind::Map(_) => estimate.stored_rows * MAP_ROW_BYTES,
+                StageKind::Lists => {
+                    estimate.stored_rows.div_ceil(ENTRIES_PER_LISTED) * MAP_ROW_BYTES
+                }
             });
+        }
+        if stage.kind == StageKind::Lists {
+            // A class that two tasks both put in a file's list would have its rows taken twice.
+            self.needs.uncut = Sides::from_fn(|_| true);
         }
         self.how = stage.scheduled_as();
         self.stage = Some(stage);
@@ -80,15 +93,19 @@ impl Draft<'_> {
 
     /// `None` if the plan is of a join.
     pub(super) fn partitions_of_stage(&self, join_memory_bytes: u64) -> Option<u64> {
+        let rows = self.estimates.left.rows + self.estimates.right.rows;
         let held_bytes = match self.stage.as_ref()?.kind {
             StageKind::Join(_) => return None,
             StageKind::Strike => self.bytes(),
-            StageKind::Tally | StageKind::Keys => {
-                (self.estimates.left.rows + self.estimates.right.rows) * SORTED_ROW_BYTES
-            }
+            StageKind::Tally | StageKind::Keys => rows * SORTED_ROW_BYTES,
+            StageKind::Map(_) => rows * SORTED_MAP_ROW_BYTES,
+            StageKind::Lists => rows / ENTRIES_PER_LISTED * SORTED_MAP_ROW_BYTES,
         };
         // Every worker reads every file of a set, and the index keeps them, so they should be few.
         let to_spread = (self.bytes() / TASK_BYTES_MIN).min(self.workers());
+        // A scan of a map holds the dirty classes of the map's range, so even a small map has many.
+        let is_map = self.stage.as_ref().is_some_and(|it| matches!(it.kind, StageKind::Map(_)));
+        let to_spread = if is_map { self.workers() } else { to_spread };
         let count = (held_bytes / join_memory_bytes + 1).max(to_spread);
         Some(count.next_multiple_of(count.min(self.workers())))
     }

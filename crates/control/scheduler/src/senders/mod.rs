@@ -21,8 +21,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lazyjoin_model::{
-    JobId, LARGE_CLUSTER_WORKERS_MIN, Location, Plan, Side, Sides, Span, Split, SplitId, StageKind,
-    Table, TableFile, WorkerId,
+    JobId, LARGE_CLUSTER_WORKERS_MIN, Location, Plan, Side, Sides, Span, Split, SplitId, Table,
+    TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{JobOrder, Order, Scan, Scanned};
 use smallvec::SmallVec;
@@ -141,7 +141,7 @@ struct Sender {
 impl Senders {
     pub fn new(job: JobId, plan: &Plan, tables: Sides<&Table>) -> Senders {
         let small = plan.estimates.big_side().other();
-        let is_strike = plan.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Strike);
+        let is_search = plan.stage.as_ref().is_some_and(|stage| stage.kind.is_search());
         let (mut splits, mut first) = (Vec::new(), Sides::default());
         for side in [small, small.other()] {
             first[side] = splits.len();
@@ -154,7 +154,7 @@ impl Senders {
                     _ => 0.0,
                 },
                 tests_keys: split.only_dirty
-                    || is_strike
+                    || is_search
                     || plan.sieve.is_some_and(|it| it.side == side),
                 owner: None,
                 keeper: None,

@@ -1,6 +1,6 @@
 //! Who scans the splits of a refresh's stage, and when its tasks may begin.
 
-use lazyjoin_model::{Direction, Plan, Side, StageKind, StagePlan, WorkerId};
+use lazyjoin_model::{Direction, Plan, Sides, StagePlan, WorkerId};
 
 use super::{Senders, SplitState};
 use crate::by_worker::ByWorker;
@@ -17,15 +17,16 @@ impl Senders {
         let Some(stage) = &plan.stage else { return self };
         self.find_keepers(stage, view);
         self.discount_clean_rows(stage, plan);
-        // Each part of an index is scanned by the worker that is to add it up.
-        for state in self.splits.iter_mut().filter(|state| state.id.side == Side::Right) {
-            let middle = stage.hints.index_middles.get(state.split.file as usize);
+        // Each part of an index or of a map is scanned by the worker of its range.
+        let middles = Sides { left: &stage.hints.left_middles, right: &stage.hints.index_middles };
+        for state in &mut self.splits {
+            let middle = middles[state.id.side].get(state.split.file as usize);
             state.owner = homes.zip(middle).map(|(homes, &it)| homes.at(it)).or(state.owner);
         }
         let small = self.splits.iter().filter(|it| it.id.side != stage.big && it.tests_keys);
         (self.key_tests_awaited, self.scans_ahead) = match stage.kind {
             // Its tasks are tiny, and would only make many pulls and then seem overdue.
-            StageKind::Strike => (self.splits.len(), STRIKES_AHEAD),
+            kind if kind.is_search() => (self.splits.len(), STRIKES_AHEAD),
             _ => (small.count() / 2, self.scans_ahead),
         };
         self

@@ -10,7 +10,7 @@ mod groups;
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Cover, Extent, Plan, Side, Sides, Span, StageKind};
+use lazyjoin_model::{Cover, Extent, Plan, Side, Sides, Span};
 use lazyjoin_protocol::session::Scanned;
 
 use self::excess::Excess;
@@ -91,7 +91,7 @@ impl Sizes {
         let kinds = [plan.partitioning.shuffled(), plan.partitioning.local_hot()];
         let (extent, (hot, written_cost, written_bytes)) = (plan.extent(), Default::default());
         let groups = GroupSizes::new(plan, &split_bytes[cut_side(plan)]);
-        let is_even = plan.stage.as_ref().is_some_and(|stage| stage.kind == StageKind::Tally);
+        let is_even = plan.stage.as_ref().is_some_and(|stage| stage.kind.has_homes());
         Sizes {
             extent,
             uncut: plan.uncut,

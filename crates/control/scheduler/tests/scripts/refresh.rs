@@ -13,7 +13,18 @@ fn stage(kind: StageKind) -> StagePlan {
     let (how, big, classes) = (JoinType::Inner, Side::Left, Classes { seed: 0, bits: 32 });
     let index_middles = Vec::from_iter((kind == StageKind::Tally).then_some(3 << 30));
     let hints = StageHints { index_middles, ..StageHints::default() };
-    StagePlan { kind, how, schemas, big, classes, may_alter_keys, dirty, wanted, hints }
+    StagePlan {
+        kind,
+        how,
+        schemas,
+        big,
+        classes,
+        may_alter_keys,
+        dirty,
+        wanted,
+        hints,
+        listing: None,
+    }
 }
 
 impl Script {

@@ -69,7 +69,12 @@ impl Script {
         sieve: Option<Sieve>,
         redundancy: Redundancy,
     ) -> Script {
-        let split = |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false };
+        let split = |file| Split {
+            file,
+            part: Part { index: 0, count: 1 },
+            only_dirty: false,
+            number: None,
+        };
         let owners = vec![(WORKERS[0], Span::new(0, 10)), (WORKERS[1], Span::new(10, 20))];
         let plan = Plan {
             inputs: tables.map(|table| table.job),

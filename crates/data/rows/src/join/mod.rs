@@ -29,7 +29,7 @@ use crate::block::{BLOCK_BYTES_MAX, LIGHT_BYTES_MAX, Subject};
 use crate::layout::LayoutWriter;
 use crate::output::{EncodingCache, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
-use crate::refresh::{write_tally, write_vectors};
+use crate::refresh::{write_lists, write_tally, write_vectors};
 use crate::steps::{self, Pipeline};
 use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
 pub(crate) use blocks::Blocks;
@@ -169,6 +169,10 @@ pub fn join<H: BlockHandle>(
     if kind == Some(StageKind::Strike) {
         return sum_up(resolved, input, context, |blocks| write_vectors(blocks, owns, &mut out));
     }
+    if kind == Some(StageKind::Lists) {
+        let bytes = shares(context.memory_bytes).1;
+        return sum_up(resolved, input, context, |it| write_lists(it, owns, bytes, &mut out));
+    }
     let (task, context) = (context, without_steps(resolved, context));
     let (mut format, own_cache) = (resolved.file_format(), EncodingCache::default());
     // The shared cache holds whatever this worker happens to have written before.
@@ -177,7 +181,7 @@ pub fn join<H: BlockHandle>(
     }
     let mut writer =
         SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
-    if let Some(kind @ (StageKind::Tally | StageKind::Keys)) = kind {
+    if let Some(kind @ (StageKind::Tally | StageKind::Keys | StageKind::Map(_))) = kind {
         let (bytes, mut classes) = (shares(context.memory_bytes).1, RowChecksum::default());
         let write = |it: &mut Blocks| write_tally(kind, it, owns, bytes, writer, &mut classes);
         return sum_up(resolved, input, context, write).map(|it| Joined { classes, ..it });

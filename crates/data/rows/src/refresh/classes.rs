@@ -26,6 +26,14 @@ pub struct KeyTest {
 }
 
 impl KeyTest {
+    /// Passes exactly these classes, which must ascend.
+    pub(super) fn exactly(members: Vec<u64>, classes: Classes) -> KeyTest {
+        let mut set = ClassSet::with_room(members.len() as u64, classes);
+        members.iter().for_each(|&class| set.insert(class));
+        let set = Arc::new(ClassSet { members: Some(members), ..set });
+        KeyTest { classes, set, other_set: None, sieve: None }
+    }
+
     /// Which of the first `rows` rows pass.
     pub(crate) fn hits(&self, keys: &[Column], rows: usize) -> Vec<usize> {
         self.hits_among(&classes_of(keys, rows, self.classes))
@@ -48,6 +56,8 @@ pub struct ClassSet {
     /// They are in the order of their classes, so sorted classes are inserted with few cache misses.
     blocks: Vec<[u64; 2]>,
     unused_bits: u8,
+    /// If present, it has these classes and no others.
+    members: Option<Vec<u64>>,
     checksum: std::sync::OnceLock<u64>,
 }
 
@@ -60,7 +70,8 @@ impl ClassSet {
     pub(crate) fn of_bytes(bytes: u64, classes: Classes) -> ClassSet {
         let blocks = bytes.div_ceil(size_of::<[u64; 2]>() as u64);
         let blocks = vec![[0; 2]; blocks.clamp(1, u32::MAX.into()) as usize];
-        ClassSet { blocks, unused_bits: unused_bits(classes), checksum: Default::default() }
+        let (members, checksum) = Default::default();
+        ClassSet { blocks, unused_bits: unused_bits(classes), members, checksum }
     }
 
     #[inline]
@@ -87,7 +98,11 @@ impl ClassSet {
         );
         let has_rest =
             |class| four_bits(mix(class) >> 16) & !self.blocks[self.block_of(class)][1] == 0;
-        (0..classes.len()).filter(|&at| lacking[at] == 0 && has_rest(classes[at])).collect()
+        let is_member =
+            |class| self.members.as_ref().is_none_or(|it| it.binary_search(class).is_ok());
+        let passes =
+            |&at: &usize| lacking[at] == 0 && has_rest(classes[at]) && is_member(&classes[at]);
+        (0..classes.len()).filter(passes).collect()
     }
 
     /// Nothing may be added afterwards.
@@ -144,7 +159,7 @@ pub(super) fn classes_at(keys: &[Column], rows: impl Rows, classes: Classes) -> 
     all_hashes
 }
 
-pub(crate) fn unused_bits(classes: Classes) -> u8 {
+fn unused_bits(classes: Classes) -> u8 {
     64 - classes.bits.clamp(1, 64)
 }
 

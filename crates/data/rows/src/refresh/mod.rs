@@ -3,6 +3,8 @@
 //! ```text
 //! stage        a scan ships                     a task writes
 //! tally, keys  (class, sum of digests)          each class's total, as Parquet
+//! map          (class, rows, file's number)     each class's rows in each file, as Parquet
+//! lists        those entries that are dirty     each file's classes, and a directory
 //! strike       (split, its deletion vector)     those vectors, end to end
 //! join         rows, or only the dirty ones     the join's rows, and sums their classes
 //! ```
@@ -11,15 +13,20 @@
 
 mod classes;
 mod emitted;
+mod lists;
+mod maps;
 mod reader;
 mod repeats;
 mod sinks;
 mod strike;
 mod tally;
 
+pub(crate) use classes::classes_of;
 pub use classes::{ClassSet, KeyTest};
-pub(crate) use classes::{classes_of, unused_bits};
 pub(crate) use emitted::EmittedClasses;
+pub use lists::ListPiece;
+pub use maps::{Guide, SortedClasses};
 pub(crate) use reader::StageReader;
-pub(crate) use sinks::{write_tally, write_vectors};
+pub use reader::read_classes;
+pub(crate) use sinks::{write_lists, write_tally, write_vectors};
 pub use strike::VECTOR_MAGIC;

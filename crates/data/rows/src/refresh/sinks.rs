@@ -1,13 +1,14 @@
-//! What the tasks of a tally and of a strike write.
+//! What the tasks of the stages that join nothing write.
 //!
-//! Each takes only the rows of the sides that it owns, and exactly one task owns any row. So both are
+//! Each takes only the rows of the sides that it owns, and exactly one task owns any row. So all but lists are
 //! right under any cut. A tally that is cut along its splits only finds more classes dirty.
 
 use std::io::Write;
 
 use lazyjoin_model::{FileStats, RowChecksum, Side, Sides, StageKind, VECTORS_HEADER};
 
-use super::tally::push_entry;
+use super::lists::ListWriter;
+use super::maps::push_row;
 use crate::column::hash::{mix, reduce};
 use crate::column::{Batch, Kind};
 use crate::join::Blocks;
@@ -16,10 +17,7 @@ use crate::{Checksummer, ChunkSums, JoinError};
 
 const WRITTEN_ROWS: usize = 4096;
 
-/// Writes each class whose sum is not zero, and adds it to `written`.
-///
-/// A partition that exceeds `memory_bytes` is read several
-/// times, each time for a part of its classes.
+/// Writes each class whose sum is not zero, and adds it to `written`. A map has a sum for each file too.
 pub(crate) fn write_tally(
     kind: StageKind,
     blocks: &mut Blocks<'_>,
@@ -28,7 +26,60 @@ pub(crate) fn write_tally(
     mut writer: SegmentWriter<'_>,
     written: &mut RowChecksum,
 ) -> Result<(FileStats, ChunkSums), JoinError> {
-    let entries_max = (memory_bytes / size_of::<(u64, u64)>()).max(WRITTEN_ROWS);
+    if let StageKind::Map(_) = kind {
+        let key = |batch: &Batch, row| (word(batch, 0, row), word(batch, 2, row));
+        sum_by(blocks, owns, memory_bytes, None, key, |entries| {
+            append(entries, |&((class, number), rows)| [class, rows, number], &mut writer)
+        })?;
+    } else {
+        let subtracted = (kind == StageKind::Tally).then_some(Side::Right);
+        let key = |batch: &Batch, row| word(batch, 0, row);
+        sum_by(blocks, owns, memory_bytes, subtracted, key, |entries| {
+            *written += entries.iter().map(|it| RowChecksum { rows: 1, hash_sum: it.0 }).sum();
+            append(entries, |&(class, sum)| [class, subtracted.map_or(1, |_| sum)], &mut writer)
+        })?;
+    }
+    writer.finish_file().map(|(file, _)| (file.stats, file.sums))
+}
+
+/// Writes the list of each number. The task must have all entries of its numbers.
+pub(crate) fn write_lists(
+    blocks: &mut Blocks<'_>,
+    owns: Sides<bool>,
+    memory_bytes: usize,
+    out: &mut dyn Write,
+) -> Result<(FileStats, ChunkSums), JoinError> {
+    let stage = blocks.resolved.stage().expect("it makes lists");
+    let classes_max = stage.listing.piece_classes_max.clamp(1, u32::MAX.into()) as usize;
+    let mut writer = ListWriter::new(out);
+    let key = |batch: &Batch, row| (word(batch, 2, row), word(batch, 0, row));
+    sum_by(blocks, owns, memory_bytes, None, key, |entries| {
+        let lists = entries.chunk_by(|one, next| one.0.0 == next.0.0);
+        lists.flat_map(|list| list.chunks(classes_max)).try_for_each(|piece| {
+            writer.add(piece[0].0.0 as u32, piece.iter().map(|&((_, class), rows)| (class, rows)))
+        })
+    })?;
+    writer.finish()
+}
+
+#[inline]
+fn word(batch: &Batch, column: usize, row: usize) -> u64 {
+    batch.columns[column].values.words[row]
+}
+
+/// Adds up the second column for each `key`, and passes on each partition's sums that are not zero, in the
+/// order of their keys.
+///
+/// A partition that exceeds `memory_bytes` is read several times, each time for a part of its classes.
+fn sum_by<K: Copy + Ord>(
+    blocks: &mut Blocks<'_>,
+    owns: Sides<bool>,
+    memory_bytes: usize,
+    subtracted: Option<Side>,
+    key: impl Fn(&Batch, usize) -> K,
+    mut sink: impl FnMut(&[(K, u64)]) -> Result<(), JoinError>,
+) -> Result<(), JoinError> {
+    let entries_max = (memory_bytes / size_of::<(K, u64)>()).max(WRITTEN_ROWS);
     let mut start = 0;
     while let Some(partition) = blocks.partition_at(start) {
         let owned = Side::BOTH.into_iter().filter(|&side| owns[side]);
@@ -37,42 +88,47 @@ pub(crate) fn write_tally(
         for round in 0..rounds {
             let mut entries = Vec::with_capacity(entries_max.min(rows as usize));
             for side in owned.clone() {
-                let is_negative = kind == StageKind::Tally && side == Side::Right;
+                let signed =
+                    |it: u64| if subtracted == Some(side) { it.wrapping_neg() } else { it };
                 for block in partition.rows[side].clone() {
                     let batch = blocks.decode(block)?;
-                    let [classes, sums] = [0, 1].map(|at| &batch.columns[at].values.words);
-                    if entries.len() + classes.len() > entries_max {
+                    if entries.len() + batch.rows() > entries_max {
                         add_up(&mut entries);
                     }
-                    let signed = |sum: u64| if is_negative { sum.wrapping_neg() } else { sum };
-                    let all = classes.iter().zip(sums).map(|(&class, &sum)| (class, signed(sum)));
-                    entries.extend(all.filter(|entry| reduce(mix(entry.0), rounds) == round));
+                    let is_due = |&row: &usize| reduce(mix(word(&batch, 0, row)), rounds) == round;
+                    let entry = |row| (key(&batch, row), signed(word(&batch, 1, row)));
+                    entries.extend((0..batch.rows()).filter(is_due).map(entry));
                 }
             }
             add_up(&mut entries);
-            for entries in entries.chunks(WRITTEN_ROWS) {
-                let mut batch = Batch::new(&[Kind::Integer; 2]);
-                for &(class, sum) in entries {
-                    *written += RowChecksum { rows: 1, hash_sum: class };
-                    push_entry((class, if kind == StageKind::Tally { sum } else { 1 }), &mut batch);
-                }
-                writer.append_rows(&batch, &Vec::from_iter(0..entries.len() as u32))?;
-            }
+            sink(&entries)?;
         }
         blocks.checksum_unread(start..partition.keys.right.end)?;
         start = partition.keys.right.end;
     }
-    writer.finish_file().map(|(file, _)| (file.stats, file.sums))
+    Ok(())
 }
 
-/// Leaves one entry for each class whose sum is not zero, in the order of the classes.
-fn add_up(entries: &mut Vec<(u64, u64)>) {
-    entries.sort_unstable_by_key(|&(class, _)| class);
+/// Leaves one entry for each key whose sum is not zero, in the order of the keys.
+fn add_up<K: Copy + Ord>(entries: &mut Vec<(K, u64)>) {
+    entries.sort_unstable_by_key(|&(key, _)| key);
     entries.dedup_by(|later, kept| {
         kept.1 = kept.1.wrapping_add(if later.0 == kept.0 { later.1 } else { 0 });
         later.0 == kept.0
     });
     entries.retain(|&(_, sum)| sum != 0);
+}
+
+fn append<T, const WIDTH: usize>(
+    entries: &[T],
+    row: impl Fn(&T) -> [u64; WIDTH],
+    writer: &mut SegmentWriter<'_>,
+) -> Result<(), JoinError> {
+    entries.chunks(WRITTEN_ROWS).try_for_each(|entries| {
+        let mut batch = Batch::new(&[Kind::Integer; WIDTH]);
+        entries.iter().for_each(|entry| push_row(row(entry), &mut batch));
+        writer.append_rows(&batch, &Vec::from_iter(0..entries.len() as u32))
+    })
 }
 
 /// Writes the vectors in the order by which the ledger finds them.

@@ -4,6 +4,7 @@ use lazyjoin_model::{RowChecksum, StageTotals};
 use roaring::RoaringTreemap;
 
 use super::KeyTest;
+use super::maps::mark;
 use crate::column::Batch;
 use crate::input::{FileError, check_row, corrupt, deleted_positions};
 use crate::resolved::ResolvedStage;
@@ -12,11 +13,13 @@ use crate::scan::Split;
 /// What precedes the bitmap in a deletion vector.
 pub const VECTOR_MAGIC: [u8; 4] = 1_681_511_377_u32.to_le_bytes();
 
-/// It must be given every row of the file, the dead ones too.
+/// It must be given every row of the file, the dead ones too, and once for each piece of a list.
 pub struct Strike<'a> {
     stage: &'a ResolvedStage,
-    test: Option<&'a KeyTest>,
     split: u32,
+    /// The file's, if it has a list.
+    number: Option<u32>,
+    is_first_pass: bool,
     position: u64,
     dead: RoaringTreemap,
     struck: RoaringTreemap,
@@ -24,24 +27,38 @@ pub struct Strike<'a> {
 }
 
 impl<'a> Strike<'a> {
-    pub fn new(stage: &'a ResolvedStage, split: Split<'a>) -> Result<Strike<'a>, FileError> {
+    pub fn new(
+        stage: &'a ResolvedStage,
+        split: Split<'a>,
+        number: Option<u32>,
+    ) -> Result<Strike<'a>, FileError> {
         assert_eq!(split.part.count, 1, "a strike reads whole files");
         let (dead, (struck, totals)) = (deleted_positions(split.deletes)?, Default::default());
-        let (test, split) = (split.test, split.id.index);
-        Ok(Strike { stage, test, split, position: 0, dead, struck, totals })
+        let split = split.id.index;
+        Ok(Strike { stage, split, number, is_first_pass: true, position: 0, dead, struck, totals })
     }
 
-    pub fn add(&mut self, batch: &Batch, rows: usize) {
+    /// The file's rows are about to come again.
+    pub fn rewind(&mut self) {
+        (self.position, self.is_first_pass) = (0, false);
+    }
+
+    pub fn add(&mut self, batch: &Batch, rows: usize, test: Option<&KeyTest>) {
         let classes = self.stage.classes_in_result(batch, rows);
         let (start, end) = (self.position, self.position + rows as u64);
         let row =
             |position: u64| RowChecksum { rows: 1, hash_sum: classes[(position - start) as usize] };
-        let hash_sum = classes.iter().copied().fold(0, u64::wrapping_add);
-        self.totals.kept += RowChecksum { rows: rows as u64, hash_sum };
-        let mut dead = self.dead.iter();
-        dead.advance_to(start);
-        self.totals.kept += -dead.take_while(|&it| it < end).map(row).sum::<RowChecksum>();
-        for hit in self.test.map_or(Vec::new(), |test| test.hits_among(&classes)) {
+        if self.is_first_pass {
+            let hash_sum = classes.iter().copied().fold(0, u64::wrapping_add);
+            self.totals.kept += RowChecksum { rows: rows as u64, hash_sum };
+            let mut dead = self.dead.iter();
+            dead.advance_to(start);
+            self.totals.kept += -dead.take_while(|&it| it < end).map(row).sum::<RowChecksum>();
+        }
+        for hit in test.map_or(Vec::new(), |test| test.hits_among(&classes)) {
+            // A map has the dead rows too.
+            let listed = self.number.map_or(0, |number| mark(classes[hit], number));
+            self.totals.listed_sum = self.totals.listed_sum.wrapping_add(listed);
             let position = start + hit as u64;
             if !self.dead.contains(position) {
                 self.struck.insert(position);

@@ -1,6 +1,7 @@
 //! Turns a split's rows into classes and sums of digests.
 
 use super::classes::{classes_of, digests_of};
+use super::maps::push_row;
 use crate::column::{Batch, Column};
 use crate::resolved::{Digests, ResolvedStage};
 
@@ -60,14 +61,6 @@ impl<'a> Tally<'a> {
 #[inline]
 fn ship((class, sum): (u64, u64), out: &mut Batch) {
     if sum != 0 {
-        push_entry((class, sum), out);
-    }
-}
-
-#[inline]
-pub fn push_entry((class, sum): (u64, u64), out: &mut Batch) {
-    for (column, word) in out.columns.iter_mut().zip([class, sum]) {
-        column.values.words.push(word);
-        column.nulls.push(false);
+        push_row([class, sum], out);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Classes, Emits, JoinSpec, JoinType, Layout, Schema, Side, Sides, StageKind, StagePlan,
+    Classes, Emits, JoinSpec, JoinType, Layout, Listing, Schema, Side, Sides, StageKind, StagePlan,
     Transform,
 };
 use lazyjoin_predicate::Names;
@@ -12,7 +12,7 @@ use parquet::schema::types::Type;
 
 use super::{AnalysisError, Parts, ResolvedJoin, ResultLeaf, Shipped};
 use crate::column::Batch;
-use crate::refresh::{classes_of, unused_bits};
+use crate::refresh::classes_of;
 use crate::schema::{self, Field, Leaf, SchemaError};
 
 /// The last column of a refreshed table's files, if its keys cannot be read back from them. The table's
@@ -26,6 +26,10 @@ pub(crate) struct ResolvedStage {
     pub classes: Classes,
     /// For each key of the join that is refreshed.
     pub null_safe: Vec<bool>,
+    /// It is empty unless the stage makes or follows lists.
+    pub listing: Listing,
+    /// A bit for each of [`Listing::numbers`].
+    listed: Vec<u64>,
     keeps_small_null_keys: bool,
     stores_classes: bool,
     /// The columns that scans decode, if those are not what they ship.
@@ -70,10 +74,12 @@ impl ResolvedJoin {
                 (Some((parts.shipped[small].clone(), index_columns())), Some(small))
             }
             StageKind::Strike => (Some((in_result(Side::Left)?, Vec::new())), None),
-            StageKind::Keys => {
+            StageKind::Lists => (None, None),
+            StageKind::Keys | StageKind::Map(_) => {
+                let input = if let StageKind::Map(input) = stage.kind { input } else { big };
                 // A table with no files may have any schema.
                 let right = in_result(Side::Right).unwrap_or_else(|_| index_columns());
-                (Some((parts.shipped[big][..null_safe.len()].to_vec(), right)), Some(big))
+                (Some((parts.shipped[input][..null_safe.len()].to_vec(), right)), Some(input))
             }
         };
         if let StageKind::Join(emits) = stage.kind {
@@ -93,16 +99,25 @@ impl ResolvedJoin {
                 StageKind::Strike => {
                     columns([("split", Storage::INT64), ("vector", Storage::BYTE_ARRAY)])
                 }
+                StageKind::Map(_) | StageKind::Lists => {
+                    columns(["class", "rows", "number"].map(|name| (name, Storage::INT64)))
+                }
                 _ => index_columns(),
             });
         }
         parts.how = stage.scheduled_as();
         parts.kinds = super::kinds_of(&parts.shipped);
+        let listing = stage.listing.clone().unwrap_or_default();
+        let numbers = listing.numbers.iter().flat_map(|it| it.iter()).map(|it| it as usize);
+        let mut listed = vec![0; numbers.clone().max().map_or(0, |last| last / 64 + 1)];
+        numbers.for_each(|number| listed[number / 64] |= 1 << (number % 64));
         parts.stage = Some(ResolvedStage {
             kind: stage.kind,
             big,
             classes: stage.classes,
             null_safe,
+            listing,
+            listed,
             keeps_small_null_keys: stage.how.keeps_unmatched(small),
             stores_classes,
             read: read.map(|(left, right)| Sides { left, right }),
@@ -129,6 +144,10 @@ impl ResolvedJoin {
 
     pub(crate) fn stage(&self) -> Option<&ResolvedStage> {
         self.0.stage.as_ref()
+    }
+
+    pub(crate) fn is_strike(&self) -> bool {
+        self.stage().is_some_and(|stage| stage.kind == StageKind::Strike)
     }
 
     /// The columns that a side's scans decode.
@@ -175,7 +194,8 @@ impl Parts {
     fn ship_only(&mut self, columns: Vec<Shipped>) {
         self.null_safe = vec![false];
         self.result = columns.iter().map(|it| it.source.clone()).collect();
-        self.result_leaves = vec![ResultLeaf::Key(0), ResultLeaf::Payload(Side::Left, 1)];
+        let others = (1..columns.len()).map(|at| ResultLeaf::Payload(Side::Left, at));
+        self.result_leaves = [ResultLeaf::Key(0)].into_iter().chain(others).collect();
         self.result_keys.clear();
         self.steps.clear();
         self.shipped = Sides::from_fn(|_| columns.clone());
@@ -191,16 +211,35 @@ impl ResolvedStage {
             (StageKind::Tally, Side::Right) => Some(Digests::Stored),
             (StageKind::Keys, Side::Left) => Some(Digests::OfKeys),
             (StageKind::Keys, Side::Right) => Some(Digests::OfResult),
-            (StageKind::Strike | StageKind::Join(_), _) => None,
+            (StageKind::Strike | StageKind::Join(_) | StageKind::Map(_) | StageKind::Lists, _) => {
+                None
+            }
         }
     }
 
+    /// Whether the side's scans take no notice of deletion vectors. A map then stays true of a result's file.
+    pub fn reads_dead_rows(&self, side: Side) -> bool {
+        matches!((self.kind, side), (StageKind::Strike, _) | (StageKind::Map(_), Side::Right))
+    }
+
+    /// Whether a list is made for this file of the big table or of the result.
+    #[inline]
+    pub fn gets_list(&self, number: u32) -> bool {
+        self.listed.get(number as usize / 64).is_some_and(|bits| bits >> (number % 64) & 1 == 1)
+    }
+
     /// The hashes by which the rows that a tally ships are routed. They make each partition a range of
-    /// classes, which is the same every night, and whose sorted classes lie close together.
+    /// classes, which is the same every night, and whose sorted classes lie close together. The
+    /// entries of lists go by their file instead.
     pub fn class_hashes(&self, batch: &Batch, rows: usize) -> Option<Vec<u64>> {
-        self.digests(Side::Left)?;
-        let (classes, shift) = (&batch.columns[0].values.words[..rows], unused_bits(self.classes));
-        Some(classes.iter().map(|class| class << shift).collect())
+        let words = |column: usize| batch.columns[column].values.words[..rows].iter();
+        match self.kind {
+            StageKind::Tally | StageKind::Keys | StageKind::Map(_) => {
+                Some(words(0).map(|&class| self.classes.hash_of(class)).collect())
+            }
+            StageKind::Lists => Some(words(2).map(|&it| Listing::hash_of(it as u32)).collect()),
+            StageKind::Strike | StageKind::Join(_) => None,
+        }
     }
 
     /// The classes of rows that were read from the result's files.
@@ -227,7 +266,7 @@ fn class_field() -> Field {
     required(CLASS_COLUMN, Storage::INT64).with(CLASS_COLUMN, true)
 }
 
-fn columns(columns: [(&str, Storage); 2]) -> Vec<Shipped> {
+fn columns<const WIDTH: usize>(columns: [(&str, Storage); WIDTH]) -> Vec<Shipped> {
     columns.map(|(name, storage)| Shipped::whole(&required(name, storage))).into()
 }
 

@@ -56,6 +56,7 @@ impl RowFilter {
             deletes,
             page_spiller: &page_spiller_in_memory(),
             test: None,
+            guide: None,
         };
         let (page_bytes, batch_bytes) =
             (MEMORY_BYTES / PAGES_DIVISOR, MEMORY_BYTES / BATCH_DIVISOR);

@@ -24,7 +24,7 @@ use lazyjoin_model::{Deletes, Part, PartitionValues, Partitioning, Span, SplitId
 use crate::column::Batch;
 use crate::input::{FileError, Origin, Prefetched};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
-use crate::refresh::{KeyTest, StageReader};
+use crate::refresh::{Guide, KeyTest, StageReader};
 use crate::resolved::ResolvedStage;
 use crate::run::{Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
@@ -62,6 +62,7 @@ pub struct Split<'a> {
     pub deletes: &'a [Deletes],
     /// Rows whose keys fail it are dropped. A strike strikes those that pass.
     pub test: Option<&'a KeyTest>,
+    pub guide: Option<Guide<'a>>,
     pub page_spiller: &'a PageSpiller,
 }
 
@@ -135,8 +136,9 @@ pub fn scan(
         .min(2 << 20)
         .max(wide_bytes.min(2 * memory_bytes / BATCH_DIVISOR).min(8 << 20));
     // Most scans of a refresh ship little, so their pages get a part of the run's share.
-    let is_sparse =
-        |it: &ResolvedStage| split.test.is_some() || it.digests(split.id.side).is_some();
+    let is_sparse = |it: &ResolvedStage| {
+        split.test.is_some() || split.guide.is_some() || it.digests(split.id.side).is_some()
+    };
     let page_bytes = memory_bytes / PAGES_DIVISOR;
     let page_bytes =
         page_bytes + if resolved.stage().is_some_and(is_sparse) { page_bytes / 3 } else { 0 };

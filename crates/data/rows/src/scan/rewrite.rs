@@ -88,6 +88,7 @@ fn open<'a>(
         deletes,
         page_spiller: &page_spiller_in_memory(),
         test: None,
+        guide: None,
     };
     let (page_bytes, batch_bytes) = (memory_bytes / PAGES_DIVISOR, memory_bytes / BATCH_DIVISOR);
     SplitReader::open(None, split, columns, page_bytes, batch_bytes, cancelled)

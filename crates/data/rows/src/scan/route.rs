@@ -6,7 +6,7 @@
 //! the same answer.
 
 use lazyjoin_model::{
-    Fingerprint, Partitioning, RowChecksum, Side, Span, SplitId, SplitTotals, StageKind, StagePlan,
+    Fingerprint, Partitioning, RowChecksum, Side, Span, SplitId, SplitTotals, StagePlan,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -43,12 +43,11 @@ impl Router {
         let name = u64::from(split.index) << 1 | u64::from(split.side == Side::Right);
         let or_all =
             |span: Span| if span.is_empty() { Span::new(0, partitioning.partitions) } else { span };
-        let is_strike = resolved.stage().is_some_and(|stage| stage.kind == StageKind::Strike);
         let of_vector = StagePlan::vector_partition(split.index, partitioning.partitions);
         Router {
             resolved: resolved.clone(),
             seed: partitioning.seed,
-            shuffled: if is_strike {
+            shuffled: if resolved.is_strike() {
                 Span::single(of_vector)
             } else {
                 or_all(partitioning.shuffled())

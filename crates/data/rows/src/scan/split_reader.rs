@@ -41,7 +41,7 @@ pub(crate) struct SplitReader<'a> {
     reader: Reader,
     condition: Option<&'a Condition>,
     /// A test of keys that the reader cannot make, and how many of the outputs are keys.
-    test: Option<(&'a KeyTest, usize)>,
+    test: Option<(KeyTest, usize)>,
     cancelled: &'a AtomicBool,
     /// Where each output leaf comes from, and each operand of the predicate.
     outputs: Vec<OutputSource>,
@@ -188,13 +188,13 @@ impl<'a> SplitReader<'a> {
     }
 
     /// Has it yield only the rows whose first `keys` columns pass `test`.
-    pub fn testing(self, test: Option<&'a KeyTest>, keys: usize) -> SplitReader<'a> {
+    pub fn testing(self, test: Option<&KeyTest>, keys: usize) -> SplitReader<'a> {
         let Some(test) = test else { return self };
         let is_stored = |at| matches!(self.outputs[at], OutputSource::Read(LeafSource::Leaf(leaf)) if leaf == at);
         match (0..keys).all(is_stored) {
             true => SplitReader { reader: self.reader.testing(test.clone(), keys), ..self },
             // A computed key may fail on the rows that the predicate drops.
-            false => SplitReader { test: Some((test, keys)), ..self },
+            false => SplitReader { test: Some((test.clone(), keys)), ..self },
         }
     }
 
@@ -272,7 +272,7 @@ impl<'a> SplitReader<'a> {
                     Ok(())
                 }
             };
-            if let Some((test, count)) = self.test {
+            if let Some((ref test, count)) = self.test {
                 let kinds = self.output.columns[..count].iter().map(|it| it.values.kind);
                 let mut keys = Vec::from_iter(kinds.map(Column::new));
                 for (source, column) in self.outputs.iter().zip(&mut keys) {

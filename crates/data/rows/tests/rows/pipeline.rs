@@ -158,6 +158,7 @@ impl Job {
             partition_values: PartitionValues::NONE,
             deletes: self.deletes.get(&SplitId { side, index }).map_or(&[], std::slice::from_ref),
             test: self.tests[side].as_ref(),
+            guide: None,
             page_spiller: &self.page_spiller,
         }
     }

@@ -30,8 +30,18 @@ impl Refresh {
         let schemas = plain_job(&tables.map(|it| vec![it.clone()]), &spec).schemas;
         let (kind, how, classes) = (StageKind::Tally, spec.how, Classes { seed: 7, bits });
         let (may_alter_keys, dirty, wanted, hints) = Default::default();
-        let stage =
-            StagePlan { kind, how, schemas, big, classes, may_alter_keys, dirty, wanted, hints };
+        let stage = StagePlan {
+            kind,
+            how,
+            schemas,
+            big,
+            classes,
+            may_alter_keys,
+            dirty,
+            wanted,
+            hints,
+            listing: None,
+        };
         Refresh { spec, stage }
     }
 

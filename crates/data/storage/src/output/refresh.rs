@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! _lazyjoin/lazyjoin-JOB/record-HASH                    what that job's commit made of the table
-//! _lazyjoin/lazyjoin-JOB/lazyjoin-STAGE/hidden-SERIAL   a part of the index, or a strike's vectors
+//! _lazyjoin/lazyjoin-JOB/lazyjoin-STAGE/hidden-SERIAL   a part of the index or of a map, or a strike's vectors
 //! ```
 //!
 //! A commit names its job in the table's own metadata. That job's record counts only if the table's live
@@ -253,9 +253,8 @@ impl<'a> HiddenFiles<'a> {
     /// No vacuum looks here, so it adds what was abandoned by jobs that were killed or could not clean up. Of
     /// that it spares what a recent record needs, since Iceberg tables can share a folder.
     pub async fn obsolete(&self, job: JobId, successor: Option<&Record>) -> Result<Vec<Url>> {
-        let index = |record: &Record| {
-            Vec::from_iter(record.index.iter().filter_map(Location::url).cloned())
-        };
+        let index =
+            |record: &Record| Vec::from_iter(record.own_files().filter_map(Location::url).cloned());
         let replaced = self.records(self.files_of(job)).await?;
         let mut files = HashSet::<_>::from_iter(self.stored.keys().cloned());
         if replaced.iter().any(|it| it.is_ok()) {

@@ -14,6 +14,7 @@ use lazyjoin_rows::{ClassSet, ExecContext, KeyTest, Origin, Remote};
 use rand::seq::SliceRandom;
 use tokio::sync::OnceCell;
 
+use super::class_lists::{Guidance, RangedFiles};
 use super::{Steps, file_fault, page_spiller};
 use crate::held;
 use crate::node::Node;
@@ -36,8 +37,10 @@ pub struct ClassSets(Mutex<Vec<Weak<SharedSet>>>);
 #[derive(Clone)]
 pub struct StageSets {
     classes: Classes,
-    pub is_strike: bool,
+    pub kind: StageKind,
     small: Side,
+    /// Present if scans load only what they need of the sets.
+    ranged: Option<Arc<RangedFiles>>,
     dirty: Arc<SharedSet>,
     wanted: Arc<SharedSet>,
 }
@@ -51,11 +54,14 @@ struct SharedSet {
 }
 
 impl ClassSets {
-    pub fn of(&self, StageDescriptor { plan, dirty, wanted }: &StageDescriptor) -> StageSets {
+    pub fn of(
+        &self,
+        stage @ StageDescriptor { plan, dirty, wanted }: &StageDescriptor,
+    ) -> StageSets {
         let dirty = self.shared(dirty, plan.classes, plan.hints.dirty_sum);
         let wanted = self.shared(wanted, plan.classes, None);
-        let is_strike = plan.kind == StageKind::Strike;
-        StageSets { classes: plan.classes, is_strike, small: plan.big.other(), dirty, wanted }
+        let (small, ranged) = (plan.big.other(), RangedFiles::of(stage).map(Arc::new));
+        StageSets { classes: plan.classes, kind: plan.kind, small, ranged, dirty, wanted }
     }
 
     fn shared(&self, files: &[TableFile], classes: Classes, sum: Option<u64>) -> Arc<SharedSet> {
@@ -72,7 +78,16 @@ impl ClassSets {
 
 impl StageSets {
     pub fn apply_to(&self, scan: &Scan) -> bool {
-        self.is_strike || scan.only_dirty
+        self.kind.is_search() || scan.only_dirty || scan.number.is_some()
+    }
+
+    /// `None` if the scan needs whole sets instead.
+    pub async fn guidance(&self, scan: &Scan, node: &Arc<Node>) -> Result<Option<Guidance>, Fault> {
+        Ok(match (self.kind, &self.ranged, scan.number) {
+            (StageKind::Map(_), _, Some(number)) => Some(Guidance::Map(number)),
+            (_, Some(files), Some(number)) => Some(Guidance::List(files.list(number, node).await?)),
+            (_, files, _) => files.clone().map(Guidance::Ranges),
+        })
     }
 
     /// One scan loads a set, on a compute thread. The others wait for it without one.
@@ -84,7 +99,7 @@ impl StageSets {
         steps: &Steps,
     ) -> Result<KeyTest, Fault> {
         let dirty = self.dirty.get(node, terms.clone(), steps).await?;
-        let wanted = match side == self.small && !self.is_strike {
+        let wanted = match side == self.small && self.kind != StageKind::Strike {
             true => Some(self.wanted.get(node, terms, steps).await?),
             false => None,
         };
@@ -144,13 +159,7 @@ fn load(
     loop {
         under_way.extend(readings.next());
         let Some((file, reading)) = under_way.pop_front() else { break };
-        let of_the_set = |fault| match fault {
-            // The leader would take these to be about the file that is scanned.
-            Fault::Changed | Fault::Missing | Fault::Unreadable(_) => {
-                Fault::Unreadable(format!("the changed keys in `{}`: {fault}", file.location))
-            }
-            fault => fault,
-        };
+        let of_the_set = |fault| of_the_set(file, fault);
         let remote: Rc<dyn Remote> = match reading {
             Ok(reading) => Rc::new(wait(reading).map_err(of_the_set)?),
             Err(large) => Download::of(node, large, file.stats.bytes, cancelled, steps),
@@ -161,6 +170,16 @@ fn load(
     }
     tracing::debug!(classes = rows, is_partial = sum.is_some(), "set");
     sum.is_none_or(|it| it == found_sum).then(|| (Arc::new(set), memory)).ok_or(Fault::Changed)
+}
+
+/// The leader would take these faults to be about the file that is scanned.
+pub fn of_the_set(file: &TableFile, fault: Fault) -> Fault {
+    match fault {
+        Fault::Changed | Fault::Missing | Fault::Unreadable(_) => {
+            Fault::Unreadable(format!("the changed keys in `{}`: {fault}", file.location))
+        }
+        fault => fault,
+    }
 }
 
 /// The file, with zeros in place of all but its classes and its footer. Nothing is checked.

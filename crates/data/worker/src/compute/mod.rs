@@ -1,6 +1,7 @@
 //! Scans and joins, which run on the compute pool. Each has one workspace of memory while it runs.
 //! It waits for nothing but the disk, or for its input, and gives way if that hangs ([`crate::waits`]).
 
+mod class_lists;
 mod class_sets;
 pub mod isolation;
 mod join;

@@ -7,14 +7,17 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use lazyjoin_model::{Estimate, JoinSpec, KeySample, Location, MIB, Schema, Sides, Span, WorkerId};
+use lazyjoin_model::{
+    Estimate, JoinSpec, KeySample, Location, MIB, Schema, Sides, Span, StageKind, WorkerId,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{JobDescriptor, Sample, Scan, Scanned, StageDescriptor};
 use lazyjoin_rows::{
-    AnalysisError, Content, ExecContext, FileError, Keep, KeyTest, Origin, Prefetched,
+    AnalysisError, Content, ExecContext, FileError, Guide, Keep, KeyTest, Origin, Prefetched,
     ResolvedJoin, ScanError, Split, cancellable,
 };
 
+use super::class_lists::Guidance;
 use super::isolation::{Work, try_isolated};
 use super::scan_file::{ScanFile, file_fault, page_spiller};
 use super::{StageSets, Steps};
@@ -73,6 +76,7 @@ pub type ScanOutcome = Result<(Scanned, Vec<Arc<RunSlot>>), Fault>;
 struct Downloaded {
     prefetched: Option<Prefetched>,
     test: Option<KeyTest>,
+    guidance: Option<Arc<Guidance>>,
     steps: u64,
 }
 
@@ -107,7 +111,11 @@ impl ScanWork {
         let fetch_and_decode = async move {
             let mut downloaded =
                 OptionFuture::from(downloading).await.transpose()?.unwrap_or_default();
-            if let Some(keys) = &self.keys {
+            if let Some(KeptKeys::Sets(sets)) = &self.keys {
+                let guidance = self.watch.around(sets.guidance(&self.scan, &node)).await?;
+                downloaded.guidance = guidance.map(Arc::new);
+            }
+            if let Some(keys) = self.keys.as_ref().filter(|_| downloaded.guidance.is_none()) {
                 let (side, terms) = (self.scan.split.side, self.yielding(&node.compute));
                 downloaded.test = Some(match keys {
                     KeptKeys::Sets(sets) => sets.test(side, &node, terms, &self.steps).await?,
@@ -154,7 +162,7 @@ impl ScanWork {
                 lazyjoin_rows::prefetch(&self.resolved, split, cancelled).map_err(file_fault)?;
             // Work that waits for a thread reports no steps, or the leader would take it for hung.
             let steps = self.steps.swap(0, Ordering::Relaxed);
-            Ok(Downloaded { prefetched, test: None, steps })
+            Ok(Downloaded { prefetched, steps, ..Downloaded::default() })
         })
     }
 
@@ -164,15 +172,20 @@ impl ScanWork {
         sink: RunSink,
         downloaded: Downloaded,
     ) -> impl Future<Output = ScanOutcome> + use<> {
+        let (test, guidance) = (downloaded.test.clone(), downloaded.guidance.clone());
         let (shared, queued, mut first) = (node.clone(), Instant::now(), Some((sink, downloaded)));
         let mut terms = self.yielding(&node.compute);
         // A strike sends next to nothing, so it is best done while the join beside it waits for links.
-        if matches!(&self.keys, Some(KeptKeys::Sets(sets)) if sets.is_strike && !self.descriptor.overtakes)
+        if matches!(&self.keys, Some(KeptKeys::Sets(sets)) if sets.kind == StageKind::Strike && !self.descriptor.overtakes)
         {
             terms.lane = Lane::Deferred;
         }
         terms.run(move |cancelled| {
-            let afresh = || (self.sink(&shared), Downloaded::default());
+            // A scan that has given way downloads again, but must still choose the same rows.
+            let afresh = || {
+                let (test, guidance) = (test.clone(), guidance.clone());
+                (self.sink(&shared), Downloaded { test, guidance, ..Downloaded::default() })
+            };
             let (sink, downloaded) = first.take().unwrap_or_else(afresh);
             let (split, waited) = (self.scan.split, queued.elapsed());
             let used_bytes = shared.budget.scan_bytes_for(self.resolved.width(split.side));
@@ -216,8 +229,14 @@ impl ScanWork {
         }
         let keep = Keep { partitions: pass, content: content_of(&scan) };
         let push = |run, bytes| sink.push(run, bytes).map_err(io::Error::other);
-        let scanned =
-            lazyjoin_rows::scan(&resolved, &descriptor.partitioning, split, keep, context, push);
+        let read = |guide: Option<Guide<'_>>| {
+            let split = Split { guide, ..split };
+            lazyjoin_rows::scan(&resolved, &descriptor.partitioning, split, keep, context, push)
+        };
+        let scanned = match &downloaded.guidance {
+            Some(guidance) => guidance.guide(node, context, |guide| read(Some(guide))),
+            None => read(None),
+        };
         let lazyjoin_rows::Scanned { totals, run_bytes, local_hot_run_bytes, heavy } = scanned
             .map_err(|error| match error {
                 ScanError::File(FileError::Changed) => scan_file.report_damaged(),

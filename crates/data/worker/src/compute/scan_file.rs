@@ -105,6 +105,7 @@ pub fn split_of<'a>(
         deletes: &scan.deletes,
         page_spiller,
         test: None,
+        guide: None,
     }
 }
 

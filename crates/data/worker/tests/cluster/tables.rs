@@ -57,6 +57,7 @@ impl Job {
                     vector_file: None,
                     part: Part { index: 0, count: 1 },
                     only_dirty: false,
+                    number: None,
                 },
             ));
         }

@@ -159,6 +159,10 @@ fn use_of(job: &JobDescriptor, scan: &Scan) -> Option<Use> {
         StageKind::Strike => (Role::Result, true),
         StageKind::Tally if side == Side::Right => (Role::Index, true),
         StageKind::Tally => (Role::Small, true),
+        StageKind::Lists if side == Side::Right => return None,
+        StageKind::Lists => (Role::Maps, true),
+        StageKind::Map(_) if side == Side::Right => (Role::Result, false),
+        StageKind::Map(input) => (if input == plan.big { Role::Big } else { Role::Small }, false),
         _ if side == plan.big => (Role::Big, scan.only_dirty),
         _ => (Role::Small, false),
     };

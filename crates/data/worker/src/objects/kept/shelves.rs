@@ -39,6 +39,7 @@ pub enum Role {
     Big,
     Small,
     Index,
+    Maps,
     Result,
 }
 
