@@ -59,7 +59,7 @@ pub use oracle::{Promise, Violation};
 pub use priorities::PRIORITY_SEEDS;
 pub use queries::QUERY_SEEDS;
 pub use racks::RACK_SEEDS;
-pub use refreshes::REFRESH_SEEDS;
+pub use refreshes::{MAP_SEEDS, REFRESH_SEEDS};
 pub use scenario::{ONE_COPY_SEEDS, SLOW_CPU_SEEDS_FROM};
 pub use sweep::{Sweep, in_parallel, sweep};
 pub use table::TABLE_SEEDS;

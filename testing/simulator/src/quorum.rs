@@ -35,6 +35,7 @@ pub struct Quorum {
     /// The coordinators that believe that they lead.
     pub terms: Vec<Term>,
     pub keeps_one_copy: bool,
+    changed_keys_max: Option<u64>,
     /// The number of the latest term.
     newest: u64,
     /// No new leader is elected before this time.
@@ -60,8 +61,8 @@ pub struct Term {
 }
 
 impl Quorum {
-    pub fn new(keeps_one_copy: bool) -> Quorum {
-        Quorum { keeps_one_copy, ..Quorum::default() }
+    pub fn new(keeps_one_copy: bool, changed_keys_max: Option<u64>) -> Quorum {
+        Quorum { keeps_one_copy, changed_keys_max, ..Quorum::default() }
     }
 
     /// A random one of the coordinators that answer as the leader of `term_min` or a later term.
@@ -144,7 +145,7 @@ fn elect(world: &mut World) {
         cluster: CLUSTER,
         one_copy,
         is_hosted: false,
-        changed_keys_max: None,
+        changed_keys_max: quorum.changed_keys_max,
         seed,
         began_at,
     };

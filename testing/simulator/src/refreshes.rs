@@ -18,14 +18,18 @@ use crate::scenario::{InputFile, Scenario};
 use crate::{DEPARTURE_SEEDS, RACK_SEEDS};
 
 pub const REFRESH_SEEDS: Range<u64> = 80_000_000..90_000_000;
+/// Those of them in which no worker may hold the changed keys, so that refreshes go by maps and lists.
+pub const MAP_SEEDS: Range<u64> = 85_000_000..90_000_000;
 /// A table is so many times larger than the file that it gains.
 const BYTES_PER_NEW_BYTE: u64 = 8;
+const CHANGED_KEYS_MAX: u64 = 100;
 
 impl Scenario {
     pub fn draw_with_refreshes(seed: u64) -> Scenario {
         let families = [0, DEPARTURE_SEEDS.start, 0, RACK_SEEDS.start];
         let (number, random) = (seed - REFRESH_SEEDS.start, &mut StdRng::seed_from_u64(seed));
         let mut scenario = Scenario::draw(families[number as usize % families.len()] + number);
+        scenario.changed_keys_max = MAP_SEEDS.contains(&seed).then_some(CHANGED_KEYS_MAX);
         for request in scenario.clients.iter_mut().flat_map(|client| client.requests_mut()) {
             request.refresh = matches!(request.work, Work::Join(_));
         }

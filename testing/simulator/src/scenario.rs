@@ -52,6 +52,8 @@ pub struct Scenario {
     /// progress.
     pub has_slow_cpu: bool,
     pub keeps_one_copy: bool,
+    /// The coordinators' `--changed-keys-max`.
+    pub changed_keys_max: Option<u64>,
     pub message_delay_max: Duration,
     pub hosts: Vec<HostSpec>,
     /// The first so many hosts are in the cluster from the start, and the rest are spares.
@@ -137,6 +139,7 @@ impl Scenario {
             seed: generator.random.random(),
             has_slow_cpu,
             keeps_one_copy: ONE_COPY_SEEDS.contains(&seed),
+            changed_keys_max: None,
             message_delay_max: Duration::from_millis(generator.pick(&[0, 20, 40, 120])),
             hosts: generator.hosts(),
             initial_workers,

@@ -46,7 +46,7 @@ impl World {
             }
         }
         let (clients, pending_faults) = (scenario.clients, scenario.faults);
-        let quorum = Quorum::new(scenario.keeps_one_copy);
+        let quorum = Quorum::new(scenario.keeps_one_copy, scenario.changed_keys_max);
         World { env, hosts, quorum, clients, pending_faults, active_faults: Vec::new() }
     }
 

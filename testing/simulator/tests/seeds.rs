@@ -1,9 +1,9 @@
 //! A sample of each family of random seeds. `simulate seeds` runs many more.
 
 use lazyjoin_simulator::{
-    DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, ONE_COPY_SEEDS,
-    PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, REFRESH_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep,
-    TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
+    DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
+    ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, REFRESH_SEEDS, SLOW_CPU_SEEDS_FROM,
+    Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -121,6 +121,12 @@ fn every_kind_of_refresh_succeeds_only_with_two_sound_copies_while_workers_die()
     let kinds = ["was full", "was incremental", "was unchanged"];
     let stages = ["ended: Tally", "ended: Strike", "ended: Keys", "ended: LoneJoin"];
     keeps_every_promise(REFRESH_SEEDS.start, 400, &[&kinds[..], &stages].concat());
+}
+
+#[test]
+fn a_refresh_by_maps_succeeds_only_with_two_sound_copies_while_workers_die() {
+    let stages = ["ended: Map", "ended: MapSmall", "ended: Lists", "ended: Strike"];
+    keeps_every_promise(MAP_SEEDS.start, 400, &stages);
 }
 
 /// Most of the table has one key, and lies with two of four workers whose links are slow.

@@ -24,6 +24,7 @@ struct Request {
     workers: usize,
     memory_bytes: u64,
     worker_args: Vec<String>,
+    coordinator_args: Vec<String>,
     env: Vec<(String, String)>,
 }
 
@@ -50,7 +51,7 @@ pub(crate) fn serve_clusters(socket: &Path) -> Result<()> {
 fn serve(mut trial: &UnixStream) -> Result<()> {
     let mut lines = BufReader::new(trial).lines().map_while(std::io::Result::ok);
     let request = serde_json::from_str(&lines.next().unwrap_or_default());
-    let Request { binary, home, workers, memory_bytes, worker_args, env } =
+    let Request { binary, home, workers, memory_bytes, worker_args, coordinator_args, env } =
         request.expect("cluster.py sends a valid request");
     let cluster = Cluster::start(ClusterSpec {
         coordinators: 1,
@@ -58,6 +59,7 @@ fn serve(mut trial: &UnixStream) -> Result<()> {
         // This is a worker's own default, under which its memory is hardest to keep in bounds.
         threads: thread::available_parallelism().map_or(1, usize::from),
         worker_args,
+        coordinator_args,
         env,
         shared_input: Some(home.join("input")),
         work_dir: home,

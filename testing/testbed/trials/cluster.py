@@ -14,11 +14,11 @@ from pathlib import Path
 class Cluster:
     """One coordinator and some workers, which all hold every file under `home`/input."""
 
-    def __init__(self, binary, home, workers, memory_mib, *worker_args, env=None):
+    def __init__(self, binary, home, workers, memory_mib, *worker_args, env=None, coordinator_args=()):
         self.binary, self.home = Path(binary).resolve(), home
         self.testbed = socket.socket(socket.AF_UNIX)
         self.testbed.connect(os.environ["LAZYJOIN_TESTBED_SOCKET"])
-        request = {"binary": self.binary, "home": home, "workers": workers, "memory_bytes": memory_mib << 20, "worker_args": worker_args, "env": list((env or {}).items())}
+        request = {"binary": self.binary, "home": home, "workers": workers, "memory_bytes": memory_mib << 20, "worker_args": worker_args, "coordinator_args": coordinator_args, "env": list((env or {}).items())}
         self.env = os.environ | dict(self.exchange(request))
 
     def __enter__(self):

@@ -29,6 +29,11 @@ def main():
     )
     parser.add_argument("--nights", type=int, default=6)
     parser.add_argument("--only", default="", help="run only the cases with this in their names")
+    parser.add_argument(
+        "--changed-keys-max",
+        type=int,
+        help="run every history on a cluster whose workers may hold only so many changed keys",
+    )
     options = parser.parse_args()
     warnings.simplefilter("ignore")
 
@@ -42,8 +47,12 @@ def main():
         home, env = Path(home), lake.aws | lake.variables()
         for folder in ["input", "shared"]:
             (home / folder).mkdir()
+        room = options.changed_keys_max
+        shared, limits = f"--shared={home}/shared", [f"--changed-keys-max={room}"] * bool(room)
         with (
-            Cluster(options.binary, home, 3, 256, f"--shared={home}/shared", env=env) as cluster,
+            Cluster(
+                options.binary, home, 3, 256, shared, env=env, coordinator_args=limits
+            ) as cluster,
             ThreadPoolExecutor(CASES_AT_ONCE) as pool,
         ):
             engine = Engine(Path(options.binary).resolve(), home, env)
@@ -51,7 +60,11 @@ def main():
                 name: value for name, value in cluster.env.items() if name.startswith("LAZYJOIN_")
             }
             trial = SimpleNamespace(
-                home=home, lake=lake, engine=engine, on_cluster=engine.using(env | nodes)
+                home=home,
+                lake=lake,
+                engine=engine,
+                on_cluster=engine.using(env | nodes),
+                changed_keys_max=room,
             )
             outcomes = list(pool.map(functools.partial(passes, trial), cases, cases.values()))
     sys.exit(not (outcomes and all(outcomes)))

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use lazyjoin_testbed::Cluster;
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::Value;
 
 use crate::harness::{JOIN, Shell, cluster_with_tables, parquet_files, spec, wait_until};
@@ -19,7 +19,17 @@ struct Nights {
 
 impl Nights {
     fn start(left: &str, how: &str, right: &str) -> Nights {
-        let cluster = Cluster::start(spec(3)).unwrap();
+        Nights::on(spec(3), left, how, right)
+    }
+
+    /// No worker may hold a night's changed keys, nor even all those that one file has.
+    fn by_maps(left: &str, how: &str, right: &str) -> Nights {
+        let coordinator_args = vec!["--changed-keys-max=8".into()];
+        Nights::on(ClusterSpec { coordinator_args, ..spec(3) }, left, how, right)
+    }
+
+    fn on(spec: ClusterSpec, left: &str, how: &str, right: &str) -> Nights {
+        let cluster = Cluster::start(spec).unwrap();
         let shell = Shell::empty().on(&cluster);
         let join = format!("{left} {right} --on id --how {how}");
         let sql = format!("FROM {left} {how} JOIN {right} USING (id)");
@@ -121,6 +131,25 @@ impl Nights {
         self.refresh(after_a_loss);
     }
 
+    /// The first night makes all maps, and each later one adds those of the files that are new since.
+    fn run_by_maps(&self) {
+        self.refresh("full");
+        for night in 6..9 {
+            self.set_parcels(night - 5);
+            self.add_scans(&[(night, night), (night - 2, night)]);
+            if night > 6 {
+                self.remove_scans(&format!("day={0}/{0}.parquet", 4 * (night - 7)));
+            }
+            self.refresh_by_maps();
+        }
+    }
+
+    #[track_caller]
+    fn refresh_by_maps(&self) {
+        let reason = self.refresh("incremental")["refresh_reason"].to_string();
+        assert!(reason.contains("through maps"), "{reason}");
+    }
+
     /// Waits until no stage or version has left a file.
     fn drop_all(&self) {
         for table in self.shell.tables() {
@@ -150,6 +179,42 @@ fn outer_joins_that_keep_the_small_table_follow_every_change() {
 fn a_semi_or_anti_join_of_the_small_table_is_full_only_when_the_big_one_loses_rows() {
     Nights::start("parcels", "semi", "scans").run("full");
     Nights::start("parcels", "anti", "scans").run("full");
+}
+
+#[test]
+fn joins_without_lone_rows_stay_incremental_when_no_worker_can_hold_the_changed_keys() {
+    for how in ["inner", "left", "semi", "anti"] {
+        Nights::by_maps("scans", how, "parcels").run_by_maps();
+    }
+}
+
+#[test]
+fn joins_with_lone_rows_stay_incremental_when_no_worker_can_hold_the_changed_keys() {
+    Nights::by_maps("parcels", "left", "scans").run_by_maps();
+    let mut nights = Nights::by_maps("scans", "full", "parcels");
+    nights.join += " --select scan,city --left-where `scan > '2'` --right-where `city <> 'city 1'`";
+    nights.sql = "SELECT scan, city FROM (FROM scans WHERE scan > '2')
+                  FULL JOIN (FROM parcels WHERE city <> 'city 1') USING (id)"
+        .into();
+    nights.run_by_maps();
+    nights.drop_all();
+}
+
+#[test]
+fn maps_outlast_nights_that_do_not_need_them() {
+    let nights = Nights::by_maps("scans", "inner", "parcels");
+    nights.refresh("full");
+    nights.set_parcels(1);
+    nights.refresh_by_maps();
+    nights.set_parcels(1);
+    nights.refresh("unchanged");
+    nights.add_scans(&[(6, 6)]);
+    nights.refresh_by_maps();
+    nights.add_scans(&[(3, 7)]);
+    assert!(!nights.refresh("incremental")["refresh_reason"].to_string().contains("maps"));
+    nights.set_parcels(2);
+    nights.refresh_by_maps();
+    nights.drop_all();
 }
 
 #[test]

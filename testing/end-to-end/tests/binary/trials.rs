@@ -39,6 +39,11 @@ fn refreshes_agree_with_duckdb_after_every_night_of_random_histories() {
 }
 
 #[test]
+fn refreshes_by_maps_agree_with_duckdb_after_every_night_of_random_histories() {
+    passes("refresh", "--only history --seed 100 --changed-keys-max 3");
+}
+
+#[test]
 fn refreshes_agree_with_duckdb_after_rewritten_inputs_damaged_results_and_crashes() {
     passes("refresh", "--only mishaps --histories 6");
 }

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 from dataclasses import dataclass, replace
 
 import duckdb
@@ -322,7 +323,7 @@ def random_history(seed, nights, trial):
         results.DeltaInS3,
         results.IcebergInCatalog,
     ][seed % 5]
-    has_cluster = result is results.OnCluster or draw.random() < 0.5
+    has_cluster = result is results.OnCluster or bool(trial.changed_keys_max) or draw.random() < 0.5
     kinds = [
         inputs.InS3,
         inputs.Delta,
@@ -366,6 +367,9 @@ def random_history(seed, nights, trial):
             + ["unchanged"] * (night > 0)
             + ["full"] * bool(has_lost_keys or set(changes) & set(UPHEAVALS))
         )
-        history.night(*changes, expect=expect)
+        reason = history.night(*changes, expect=expect)["refresh_reason"]
+        if trial.changed_keys_max and (keys := re.search(r"changed keys in .*: (\d+)", reason)):
+            assert int(keys[1]) <= trial.changed_keys_max or "maps" in reason, reason
+        assert "do not add up" not in reason and "damaged" not in reason, reason
         if draw.random() < 0.3:
             history.result.maintain()
