@@ -339,7 +339,7 @@ fn a_refresh_whose_scans_give_way_still_takes_only_the_changed_keys() {
     let (_cluster, shell) = hanging_cluster(shell, ClusterSpec { shared_input, ..spec(2) });
     shell.ok("attach scans scans");
     shell.ok("load parcels parcels");
-    shell.ok("load scans other");
+    shell.ok("load other scans");
     let refresh = "join scans parcels --on id --into kept --refresh";
     shell.ok(&format!("{refresh} --right-where `id <> 700`"));
 
