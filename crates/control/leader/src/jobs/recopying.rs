@@ -1,6 +1,6 @@
 //! Makes new copies for a job whose files are all written, but have lost holders before its commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::{Policy, SegmentId, WorkerId};
@@ -9,12 +9,14 @@ use lazyjoin_protocol::session::{Heartbeat, Order};
 use lazyjoin_scheduler::{Copies, Shares, Step};
 
 use crate::cluster::views::Director;
-use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
+use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Watermark};
 
 #[derive(Default)]
 pub(super) struct Recopying {
     pub copies: Copies,
     watermarks: BTreeMap<SegmentId, Watermark>,
+    /// The workers whose disks have refused their last copy.
+    refusing: BTreeSet<WorkerId>,
 }
 
 impl Recopying {
@@ -26,13 +28,14 @@ impl Recopying {
     }
 
     /// Returns whether the heartbeat shows progress. A copy may take longer than the stall timeout,
-    /// but must not keep breaking for ever.
+    /// but must not keep breaking for ever. What a disk has refused once is not progress when it is sent again.
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) -> bool {
         self.copies.hear(worker, heartbeat, now);
         let mut has_advanced = false;
         for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
             let rise = self.watermarks.entry(copy.id).or_default().note(copy.bytes, now);
-            has_advanced |= rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX);
+            let is_new = |it: Rise| it.furthest_for.is_some() || !self.refusing.contains(&worker);
+            has_advanced |= rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX && is_new(it));
         }
         has_advanced
     }
@@ -46,6 +49,11 @@ impl Recopying {
         cluster: &mut Director,
     ) -> bool {
         let (mut steps, is_copied) = (Vec::new(), result.is_ok());
+        match result {
+            Ok(()) => _ = self.refusing.remove(&worker),
+            Err(Fault::DiskFull | Fault::Disk(_)) => _ = self.refusing.insert(worker),
+            Err(_) => {}
+        }
         self.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
         carry_out(steps, cluster);
         is_copied

@@ -314,8 +314,12 @@ impl Sizes {
         Some(cover)
     }
 
-    /// Cuts a partition, hot or not, whose blocks would be more than `room_bytes`.
+    /// Cuts a cover whose blocks would be more than `room_bytes`. Only a single partition, hot or not, is
+    /// cut along its splits, since that repeats the other side.
     pub fn fit(&self, mut cover: Cover, room_bytes: f64) -> Cover {
+        while self.bytes(cover) > room_bytes && cover.partitions.len() > 1 {
+            cover.partitions.end -= cover.partitions.len() / 2;
+        }
         while self.bytes(cover) > room_bytes
             && let Some(half) = self.halve(cover)
         {
