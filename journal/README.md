@@ -130,6 +130,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Where a night's time goes](a-faster-night.md)
 - [Scattered rows in a store: kept objects, or the result's pages](kept-objects.md)
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
+- [Maps and lists: a refresh whose changed keys fit in no worker](maps-and-lists.md)
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
@@ -630,6 +631,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B204: a partition column shadows a stored one](bug-b204-a-partition-shadows-a-column.md)
 - [B205: a percent sign changes an input's digest](bug-b205-a-percent-changes-a-digest.md)
 - [B206: an append fails after its table's log was made again](bug-b206-an-append-after-a-new-log.md)
+- [B340, B341: a scan that gave way forgot its keys, and a refused copy counted as progress](bug-b340-a-scan-forgets-its-keys.md)
 - [B207: an Iceberg table is refused after a refresh that only deleted rows](bug-b207-an-iceberg-refresh-that-only-deleted.md)
 - [B208: a gateway's 404 is believed of a Delta log](bug-b208-a-gateways-404-on-a-delta-log.md)
 - [B209: refreshes on scarce scratch fail as stuck](bug-b209-refreshes-on-scarce-scratch.md)

@@ -7,7 +7,7 @@ Fixing those on top of 10,000 unreleased lines would have meant showing each bug
 
 | Not in the product | Its entry in the patch |
 |---|---|
-| Refreshes whose changed keys fit in no worker | `many-changed-keys.md` |
+| Probes, for refreshes whose changed keys fit in no worker. [Maps](maps-and-lists.md) took their place. | `many-changed-keys.md` |
 | Fewer passes over a row, and aligned writes | `passes-of-a-row.md` |
 | Fewer round trips to a store, and faster checkpoints | `round-trips-to-a-store.md`, `long-delta-logs.md` |
 | Larger tasks, and a larger share of their memory, for partial aggregates. A review listed the shares as a fix that was not taken, but their entry gives only speed as the reason. | `queries.md` |

@@ -307,7 +307,7 @@ pub struct CoordinatorArgs {
     /// Every coordinator of the quorum [default: --coordinators]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     pub peers: Vec<Address>,
-    /// For benchmarks: the most changed keys that a refresh may have one worker hold at once
+    /// For benchmarks: the most changed keys that a refresh may send to every worker, or have one scan of a table hold
     #[arg(long, hide = true, value_name = "N")]
     pub changed_keys_max: Option<u64>,
 }

@@ -102,6 +102,10 @@ impl StoredRecord {
                 .get(&object.url)
                 .is_some_and(|it| it.object == **object && it.bytes == stats.bytes)
         };
+        // A refresh makes a map again if it lacks one of its files.
+        let of_maps =
+            BTreeSet::from_iter(record.maps.iter().flat_map(|it| &it.files).map(|it| &it.0));
+        table.hidden.retain(|file| is_intact(file) || !of_maps.contains(&file.location));
         if table.all_files().all(is_intact) { Ok((record, table)) } else { Err(Reason::Damaged) }
     }
 
