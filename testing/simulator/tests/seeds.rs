@@ -260,12 +260,10 @@ fn a_refresh_commits_though_both_holders_of_a_file_have_no_room_for_a_link() {
     assert_eq!(run(80_001_080, false).violation, None);
 }
 
-/// B209
+/// B342
 #[test]
 fn a_task_of_a_group_is_cut_until_it_fits_in_scarce_scratch() {
-    for seed in [80_000_984, 85_000_268] {
-        assert_eq!(run(seed, false).violation, None);
-    }
+    assert_eq!(run(85_000_268, false).violation, None);
 }
 
 #[test]

@@ -11,6 +11,9 @@ use lazyjoin_scheduler::{Copies, Shares, Step};
 use crate::cluster::views::Director;
 use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Watermark};
 
+/// Heartbeats catch each attempt at another point, so one must stay beyond the others for this long.
+const BEYOND_MIN: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(super) struct Recopying {
     pub copies: Copies,
@@ -34,7 +37,8 @@ impl Recopying {
         let mut has_advanced = false;
         for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
             let rise = self.watermarks.entry(copy.id).or_default().note(copy.bytes, now);
-            let is_new = |it: Rise| it.furthest_for.is_some() || !self.refusing.contains(&worker);
+            let is_new =
+                |it: Rise| it.furthest_for >= Some(BEYOND_MIN) || !self.refusing.contains(&worker);
             has_advanced |= rise.is_some_and(|it| it.times_done <= ATTEMPTS_MAX && is_new(it));
         }
         has_advanced
