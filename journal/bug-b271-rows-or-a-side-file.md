@@ -16,6 +16,6 @@ Words such as `stats`, `index` and `log` also end the names of tables. They now 
 | Be strict only within a `key=value` folder | Side files lie there too, and a flat folder would gain nothing. |
 | Refuse a partition that has files but no Parquet | It would catch a spreadsheet, and is the best next step. All four listings would have to keep a state for each folder. It was not tried. |
 
-**Cost and remainder.** `orders_stats.csv` is now refused, since nothing tells it from `daily_stats.csv`. The error names three remedies. A spreadsheet, one JSON array, JSON lines whose first is over 4 KiB, and delimited text under a free name and an unlisted extension are still left out.
+**Cost and remainder.** `orders_stats.csv` is now refused, since nothing tells it from `daily_stats.csv`. The error names three remedies. A spreadsheet, one JSON array, JSON lines whose first is over 4 KiB, and delimited text under a free name and an unlisted extension were still left out, which was [B311](bug-b311-only-a-name-leaves-a-file-out.md).
 
 The new names in `data_files_of_other_formats_are_refused` and `side_files_are_left_out` are these cases.

@@ -2,7 +2,9 @@
 //! storage.
 //!
 //! Hive, Impala and Trino write Parquet under other suffixes or none, so a name alone never rules
-//! out a finished file: its rows would go missing with no error.
+//! out a finished file: its rows would go missing with no error. Nor do a file's bytes show that it has no
+//! rows, since a note can be a table of one column. So a file that is not Parquet is left out only if its
+//! name says that it is a side file, and is an error otherwise.
 
 use crate::JOB_FOLDER_PREFIX;
 
@@ -12,8 +14,8 @@ pub const WORKER_STAMP: &str = "worker-format-1";
 /// The file that marks a worker's store if that lies outside its `--data`, or where locks may not work.
 pub const STORE_CLAIM: &str = ".lazyjoin-claim";
 
-/// How many of a file's first bytes [`is_table_file`] needs. They hold the first row of most files of JSON lines.
-pub const MARKER_BYTES: u64 = 4096;
+/// How many of a file's first bytes [`is_table_file`] needs.
+pub const MARKER_BYTES: u64 = 64;
 
 /// Parquet's magic numbers. The second is that of an encrypted file, which is recognised so that
 /// the reader can refuse it with a clear error.
@@ -26,16 +28,20 @@ const UNFINISHED_SUFFIXES: [&str; 4] = ["._COPYING_", ".copying", ".inprogress",
 /// How ORC, Avro, Arrow, Feather, SequenceFile and RCFile begin. ORC's is checked apart, since a word can begin so.
 const OTHER_MARKERS: [&[u8]; 5] = [b"Obj\x01", b"ARROW1", b"FEA1", b"SEQ\x06", b"RCF\x01"];
 const OTHER_EXTENSIONS: [&str; 5] = ["orc", "avro", "arrow", "arrows", "feather"];
-const TEXT_ROWS_EXTENSIONS: [&str; 6] = ["csv", "tsv", "psv", "tbl", "jsonl", "ndjson"];
+/// Those of documents, pictures, programs, settings, checksums, flags, the state of Spark's streams, and Iceberg's statistics.
+const SIDE_EXTENSIONS: &str = "adoc doc docx htm html md odt pdf pptx rst rtf gif jpeg jpg png svg bat hql ipynb jar \
+     java py pyc r scala sh sql avsc cfg conf ddl ini properties proto thrift toml yaml yml asc crc crc32 md5 \
+     sha1 sha256 sha512 sig done lock log ok pid changelog compact delta snapshot puffin";
 const CODECS: [&str; 14] = [
     "gz", "gzip", "bz2", "xz", "zst", "zstd", "lz4", "lzo", "snappy", "sz", "br", "brotli",
     "deflate", "zip",
 ];
 /// A name that ends with one of these is that of a file about the table, such as `orders_schema.csv`.
-const DESCRIPTIONS: &str = "checksum checksums codebook datadictionary dictionary manifest md5sums metadata readme schema \
-     sha256sums";
+const DESCRIPTIONS: &str = "changelog checksum checksums codebook config datadictionary description dictionary docs licence \
+     license makefile manifest md5sums metadata readme schema sha256sums stderr stdout success";
 /// These also end the names of tables, such as `price_index.csv`, so they count only alone or after [`SUBJECTS`].
-const REPORTS: &str = "columns counts files index list log logs notes statistics stats summary";
+const REPORTS: &str = "columns counts done files index info list log logs notes params partitions report settings \
+     statistics stats summary thumbs version";
 const SUBJECTS: &str = "column data dataset etl export file job load manifest partition row run \
                         summary table";
 
@@ -98,40 +104,36 @@ pub fn is_table_file(name: &str, head: &[u8]) -> Result<bool, &'static str> {
             Err("it is compressed as a whole, so its rows cannot be read; decompress it, or \
                  begin its name with `_` to leave it out")
         }
-        false if has_other_rows(unpacked.unwrap_or(&name), unpacked.is_some(), head) => {
-            Err("it is a data file that is not Parquet, so its rows would be missing; convert it \
-                 to Parquet, begin its name with `_` to leave it out, or join or attach a glob \
-                 such as `FOLDER/**/*.parquet`")
-        }
-        false => Ok(false),
+        false if is_side_file(unpacked.unwrap_or(&name), head) => Ok(false),
+        false => Err(
+            "it may be a data file that is not Parquet, so its rows would be missing; convert it \
+             to Parquet, begin its name with `_` to leave it out, or join or attach a glob \
+             such as `FOLDER/**/*.parquet`",
+        ),
     }
 }
 
-/// Tells rows in another format from a side file, such as a manifest or a checksum. `name` is in lower case,
-/// and lacks the suffix of any codec.
-fn has_other_rows(name: &str, is_compressed: bool, head: &[u8]) -> bool {
+/// Whether a file says that it has no rows of the table, as a manifest or a checksum does. `name` is in lower
+/// case, and lacks the suffix of any codec.
+fn is_side_file(name: &str, head: &[u8]) -> bool {
     let (stem, extension) = name.rsplit_once('.').unwrap_or((name, ""));
     let is_orc = matches!(head, [b'O', b'R', b'C', rest @ ..] if rest.iter().any(|&it| it < b'\t'));
-    if is_orc
+    let has_rows = is_orc
         || OTHER_MARKERS.iter().any(|it| head.starts_with(it))
-        || OTHER_EXTENSIONS.contains(&extension)
-    {
-        return true;
-    }
-    if is_about_the_table(stem) || is_named_parquet(stem) {
-        return false;
-    }
-    // `20270101_020000.txt` is more often the report of a run than a file of Trino's.
-    let is_part = is_numbered_part(stem) || is_named_by_hive(stem) && stem.starts_with('0');
-    match extension {
-        // No writer of rows puts a brace on a line of its own.
-        "json" if head.starts_with(b"{\n") || head.starts_with(b"{\r") => false,
-        "json" => is_part || is_compressed || is_json_rows(head),
-        "" if is_compressed && stem.contains(|it: char| it.is_ascii_digit()) => true,
-        "" => is_part || is_named_by_hive(stem) || is_json_rows(head),
-        "txt" | "dat" | "xml" => is_part || is_json_rows(head),
-        _ => TEXT_ROWS_EXTENSIONS.contains(&extension),
-    }
+        || OTHER_EXTENSIONS.contains(&extension);
+    // Spark's streams number the entries of a checkpoint, which often lies in the table's folder.
+    let is_checkpoint =
+        is_number(name) && [b"v1\n", b"v2\n"].iter().any(|it| head.starts_with(*it));
+    !has_rows
+        && (is_checkpoint
+            || is_named_parquet(stem)
+            || is_about_the_table(stem)
+            || is_in(SIDE_EXTENSIONS, extension)
+            || is_in(DESCRIPTIONS, extension))
+}
+
+fn is_in(list: &str, word: &str) -> bool {
+    list.split(' ').any(|it| it == word)
 }
 
 fn words(stem: &str) -> Vec<&str> {
@@ -143,42 +145,18 @@ fn is_number(word: &str) -> bool {
 }
 
 fn is_about_the_table(stem: &str) -> bool {
-    let is_in = |list: &str, word: &str| list.split(' ').any(|it| it == word);
     match words(stem).as_slice() {
+        // Amazon RDS writes these beside the tables of an export.
+        ["export", "info", ..] | ["export", "tables", "info", ..] => true,
+        ["deletion", "vector", ..] => true,
         [.., last] if is_in(DESCRIPTIONS, last) => true,
         [first, date @ ..] if is_in(DESCRIPTIONS, first) && date.iter().all(|it| is_number(it)) => {
             true
         }
+        [date @ .., "notes"] if date.iter().all(|it| is_number(it)) => true,
         [before @ .., last] => is_in(REPORTS, last) && before.iter().all(|it| is_in(SUBJECTS, it)),
         [] => false,
     }
-}
-
-/// As engines name the files of one result.
-fn is_numbered_part(stem: &str) -> bool {
-    let words = words(stem);
-    let is_numbered = |it: &str| it.starts_with(|it: char| it.is_ascii_digit());
-    // Spark, Hadoop, Flink, Dask, pyarrow, Glue and Redshift.
-    let after_part = words.iter().skip_while(|&&it| it != "part").skip(1);
-    after_part.copied().find(|it| !["m", "r"].contains(it)).is_some_and(is_numbered)
-        || match words.as_slice() {
-            // DuckDB and Snowflake.
-            ["data", first, ..] if is_numbered(first) => {
-                words.last().is_some_and(|it| is_number(it))
-            }
-            // BigQuery, Kafka Connect and Redshift's `PARALLEL OFF`. Six digits could be a time of day.
-            [.., last] => is_number(last) && last.starts_with("00") && last.len() != 6,
-            [] => false,
-        }
-}
-
-/// A JSON document has one value, so no object that ends is followed at once by another.
-fn is_json_rows(head: &[u8]) -> bool {
-    let mut lines = head.split(|&it| it == b'\n').map(<[u8]>::trim_ascii);
-    let first = lines.next().unwrap_or_default();
-    // Firehose puts nothing between its rows.
-    first.starts_with(b"{") && first.windows(3).any(|it| it == b"}{\"")
-        || first.ends_with(b"}") && lines.next().is_some_and(|it| it.starts_with(b"{"))
 }
 
 #[cfg(test)]
@@ -220,6 +198,19 @@ mod tests {
             ("clicks-1-2027-01-01-10-30-00-3f2a", b"{\"id\":1}{\"id\":2}"),
             ("clicks-1-2027-01-01-10-30-00-3f2a.gz", GZIP),
             ("events.txt", b"{\"id\": 1}\n{\"id\": 2}\n"),
+            ("march.xlsx", b"PK\x03\x04"),
+            ("march.xls", b"\xd0\xcf\x11\xe0"),
+            ("march.zip", b"PK\x03\x04"),
+            ("march.sqlite", b"SQLite format 3\0"),
+            ("march.json", b"[{\"id\": 1}]"),
+            ("march.json", b"{\n  \"data\": [\n"),
+            ("march.txt", b"1|a\n"),
+            ("march.out", b"1\n"),
+            ("march", b"1\x01a\n"),
+            ("0", b"1,a\n"),
+            ("20270101_003000.json", b"{\"rows\": 3}"),
+            ("20270101_003000.txt", b"Done."),
+            ("part-0.json", b"{\n  \"rows\": 3\n}\n"),
         ] {
             assert!(is_table_file(name, head).is_err(), "{name}");
         }
@@ -254,10 +245,11 @@ mod tests {
             ("job.log", b"{}\n{}\n"),
             ("stderr.gz", GZIP),
             ("manifest_2027-01-01.csv", b"s3://lake/0.parquet\n"),
-            ("20270101_003000.json", b"{\"rows\": 3}"),
-            ("20270101_003000.txt", b"Done."),
             ("data_2027_description.txt", b"Parcels."),
-            ("part-0.json", b"{\n  \"rows\": 3\n}\n"),
+            ("data_dictionary.xlsx", b"PK\x03\x04"),
+            ("LICENSE", b"Anyone may"),
+            ("load.py", b"import os"),
+            ("3f2a.csv.metadata", b"\n\x1b"),
             ("0", b"v1\n{}\n{}\n"),
         ] {
             assert_eq!(is_table_file(name, head), Ok(false), "{name}");

@@ -394,7 +394,8 @@ fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, Pa
     }
 }
 
-/// Whether it is a segment or a draft of one. Their rows are those of other tables, or of none.
+/// Whether it is a segment, a draft of one, or a note in a worker's `--data`. Their rows are those of other
+/// tables, or of none.
 fn is_kept_by_worker(real: &Path) -> bool {
     let above = |steps| real.ancestors().nth(steps).unwrap_or(Path::new("/"));
     let is_id = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
@@ -404,7 +405,10 @@ fn is_kept_by_worker(real: &Path) -> bool {
             || above(2).join(STORE_CLAIM).exists()
     };
     let draft = name(0).strip_suffix(".lazyjoin").and_then(|stem| stem.rsplit_once('-'));
-    draft.is_some_and(|(_, id)| is_id(id)) || is_id(name(1)) && is_store()
+    let is_note = name(0).ends_with(".lazyjoin") || name(0) == "coordinators";
+    draft.is_some_and(|(_, id)| is_id(id))
+        || is_id(name(1)) && is_store()
+        || is_note && above(1).join(WORKER_STAMP).exists()
 }
 
 fn hash(real: &Path) -> u128 {
