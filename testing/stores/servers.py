@@ -39,6 +39,10 @@ class Store:
     stop_data_node: Callable[[], object] | None = None
     # The report of `hdfs fsck -files -blocks` on a folder.
     fsck: Callable[[str], str] | None = None
+    # Gives a file other bytes, as a new file or in place, and puts its time back.
+    rewrite: Callable[[str, bytes, bool], None] | None = None
+    # Changes a file's permissions and its number of replicas, but none of its bytes.
+    retouch: Callable[[str], None] | None = None
 
 
 def free_port():
@@ -164,6 +168,19 @@ def mini_hdfs(tools, home):
             data_node = json.loads(request("PUT", address(key, "CREATE&overwrite=true&noredirect=true")))["Location"]
             request("PUT", data_node, data)
 
+        def rewrite(key: str, data: bytes, is_in_place: bool) -> None:
+            before = json.loads(request("GET", address(key, "GETFILESTATUS")))["FileStatus"]
+            if is_in_place:
+                request("POST", address(key, "TRUNCATE&newlength=0"))
+                request("POST", json.loads(request("POST", address(key, "APPEND&noredirect=true")))["Location"], data)
+            else:
+                put(key, data)
+            request("PUT", address(key, f"SETTIMES&modificationtime={before['modificationTime']}"))
+
+        def retouch(key: str) -> None:
+            request("PUT", address(key, "SETPERMISSION&permission=640"))
+            request("PUT", address(key, "SETREPLICATION&replication=2"))
+
         def syncs(command: str = "") -> list[int]:
             print(command, file=process.stdin, flush=True)
             counts = next(line for line in process.stdout if line.startswith("replicas "))
@@ -171,6 +188,8 @@ def mini_hdfs(tools, home):
 
         yield Store(
             syncs=syncs,
+            rewrite=rewrite,
+            retouch=retouch,
             stop_data_node=lambda: syncs("k"),
             fsck=lambda key: request("GET", f"{web}/fsck?ugi={user}&files=1&blocks=1&openforwrite=1&path=/{key}").decode(),
             rename=lambda key, to: request("PUT", address(key, f"RENAME&destination=/{to}&renameoptions=OVERWRITE")),

@@ -15,7 +15,7 @@ from pathlib import Path
 import duckdb
 from deltalake import DeltaTable, write_deltalake
 
-from servers import SERVERS
+from servers import SERVERS, Store
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "testbed/checker"))
 from peak_memory import PeakMemory
@@ -166,6 +166,24 @@ def check_dead_data_node(store, home, client):
         assert {(wanted, live) for wanted, blocks in files for live in re.findall(r"Live_repl=(\d+)", blocks)} == {("3", "2")}, report
 
 
+def check_rewrites(store: Store, home: Path, client: dict[str, str]) -> None:
+    """A file of an attached table gets other bytes of the same length, and its old time."""
+    assert store.rewrite and store.retouch
+    store.put("rewritten/plain/0.parquet", data := (home / "parcels.parquet").read_bytes())
+    write_deltalake(home / "logged", duckdb.read_parquet(f"{home}/parcels.parquet").arrow())
+    for file in (home / "logged").rglob("*.*"):
+        store.put(f"rewritten/logged/{file.relative_to(home / 'logged')}", file.read_bytes())
+    [logged] = (home / "logged").glob("*.parquet")
+    for table, name, content in [("plain", "0.parquet", data), ("logged", logged.name, logged.read_bytes())]:
+        key, join = f"rewritten/{table}/{name}", "join rewritten rewritten --on id --how semi --into twice --replace"
+        for is_in_place in [False, True]:
+            lazyjoin(client, f"attach rewritten {store.url}/rewritten/{table} --replace")
+            store.retouch(key)
+            lazyjoin(client, join)
+            store.rewrite(key, content.replace(b"version", b"Version"), is_in_place)
+            lazyjoin(client, join, 2, f"{key}` has changed or gone")
+
+
 def check_pinning(store, home, client):
     key, file = "in/scans/day=1/data_0.parquet", home / "scans/day=1/data_0.parquet"
     into = f"{store.url}/unpublished" if store.for_deltalake else "unpublished"
@@ -189,6 +207,8 @@ for name in sys.argv[3:] or SERVERS:
                 if store.for_deltalake:
                     check_writing(store, home, client)
                 check_pinning(store, home, client)
+                if store.rewrite:
+                    check_rewrites(store, home, client)
                 if store.rename:
                     check_replacements(store, home)
                 if store.stop_data_node:

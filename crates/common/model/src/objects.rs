@@ -29,6 +29,13 @@ pub struct Object {
     pub etag: String,
 }
 
+impl StoreKind {
+    /// Whether it has folders, and files that can change while they are read.
+    pub fn is_file_system(self) -> bool {
+        matches!(self, StoreKind::SharedFolder | StoreKind::Hdfs)
+    }
+}
+
 impl Object {
     /// A file whose name is not meant to be written twice, such as one of an Iceberg table. It has no
     /// ETag, and reads check only its size. So no later job may take it for the same file.
@@ -37,12 +44,12 @@ impl Object {
     }
 
     /// Such a file with its *stamp*: the ETag that its store gave when it was asked, and in a shared folder
-    /// its time of change, which no program can put back.
+    /// its time of change, which no program can put back. In HDFS, a hash of its blocks stands for that time.
     pub fn stamped(url: Url, etag: &str, changed: &str) -> Object {
         Object { url, etag: format!("{etag}{STAMP_SEPARATOR}{changed}") }
     }
 
-    /// A file of a plain table in a shared folder, with the time of change that it had when it was listed.
+    /// A file of a plain table in a file system, with the time of change that it had when it was listed.
     pub fn listed_on_disk(url: Url, etag: &str, changed: &str) -> Object {
         Object { url, etag: format!("{etag}{LISTED_SEPARATOR}{changed}") }
     }
@@ -62,13 +69,14 @@ impl Object {
     }
 
     pub fn is_in_file_system(&self) -> bool {
-        matches!(self.url.store(), StoreKind::SharedFolder | StoreKind::Hdfs)
+        self.url.store().is_file_system()
     }
 
     /// Whether an equal object, listed at another time, has the same bytes. A time of modification and a
-    /// size do not show that, since programs that copy files keep both, and HDFS tells no more.
+    /// size do not show that, since programs that copy files keep both.
     pub fn identifies_bytes(&self) -> bool {
         match self.url.store() {
+            // An earlier release stamped files there without their blocks.
             StoreKind::Hdfs => false,
             StoreKind::SharedFolder => self.is_stamped(),
             _ => self.pinned_etag().is_some(),

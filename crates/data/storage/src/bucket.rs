@@ -311,7 +311,7 @@ fn check_version(found: &ObjectMeta, listed: &Object, size: u64) -> Result<()> {
     if is_same && is_untouched && found.size == size { Ok(()) } else { Err(Fault::Changed) }
 }
 
-fn read_fault(error: Error) -> Fault {
+pub(crate) fn read_fault(error: Error) -> Fault {
     match error {
         Error::NotFound { .. } | Error::Precondition { .. } => Fault::Changed,
         error => fault(error),

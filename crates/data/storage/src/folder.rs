@@ -17,7 +17,7 @@ use object_store::{Error, ObjectMeta, ObjectStoreExt};
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::bucket::{Entry, path};
+use crate::bucket::{Entry, path, read_fault};
 use crate::fault::fault;
 use crate::formats::check_names;
 use crate::found::{Found, WAITING_FILES_MAX};
@@ -211,6 +211,11 @@ impl Bucket {
             is_table_file(name, &self.head(&object, bytes).await?)
                 .map_err(|why| Fault::Unreadable(format!("`{}`: {why}", object.url)))?
         };
+        if is_wanted && object.url.store() == StoreKind::Hdfs {
+            // A listing does not show a file's blocks.
+            let meta = self.store.head(&path(&object.url)?).await.map_err(read_fault)?;
+            return listed(object.url, meta).map(Some);
+        }
         Ok(is_wanted.then_some(ListedObject { object, bytes }))
     }
 
@@ -277,7 +282,7 @@ pub(crate) fn listed(url: Url, meta: ObjectMeta) -> Result<ListedObject> {
     let untagged =
         || Fault::StorageRefused("the server gives no ETags, so changes would go unseen".into());
     let etag = meta.e_tag.ok_or_else(untagged)?;
-    let object = match meta.version.filter(|_| url.store() == StoreKind::SharedFolder) {
+    let object = match meta.version.filter(|_| url.store().is_file_system()) {
         Some(changed) => Object::listed_on_disk(url, &etag, &changed),
         None => Object { url, etag },
     };

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::future::ready;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Object, StoreKind, Url};
+use lazyjoin_model::{Object, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::ListedObject;
 use object_store::{Error, ObjectMeta, ObjectStoreExt};
@@ -51,8 +51,8 @@ impl Bucket {
             let files = self.entries(&job)?.map_ok(|it| stamped(job.join(&it.relative), it.meta));
             files.try_filter_map(by_url).try_collect::<Vec<_>>().await
         };
-        // A shared folder's listings lack the time of change, and a server may leave out the ETags.
-        let jobs = urls.iter().filter(|_| folder.store() != StoreKind::SharedFolder);
+        // A file system's listings lack the time of change or the blocks, and a server may leave out the ETags.
+        let jobs = urls.iter().filter(|_| !folder.store().is_file_system());
         let jobs = stream::iter(HashSet::<_>::from_iter(jobs.filter_map(job_of)));
         let listed = jobs.map(list).buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
         let mut files =
@@ -78,7 +78,7 @@ impl Bucket {
 /// conditional read matches.
 fn stamped(url: Url, meta: ObjectMeta) -> Option<ListedObject> {
     // An object store's ETag changes with the bytes, and its listings have no versions.
-    let changed = meta.version.filter(|_| url.store() == StoreKind::SharedFolder);
+    let changed = meta.version.filter(|_| url.store().is_file_system());
     let etag = meta.e_tag.filter(|it| !it.starts_with("W/"))?;
     let object = Object::stamped(url, &etag, &changed.unwrap_or_default());
     Some(ListedObject { object, bytes: meta.size })

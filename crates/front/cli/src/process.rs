@@ -95,7 +95,9 @@ pub fn start_logging(level: Level, format: LogFormat) -> CliResult<()> {
         LogFormat::Text => lines.with_ansi(false).boxed(),
         LogFormat::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
     };
-    tracing_subscriber::registry().with(lines.with_filter(filter)).init();
+    // `init` could also take the logger of the `log` crate, which the store for HDFS needs.
+    let subscriber = tracing_subscriber::registry().with(lines.with_filter(filter));
+    tracing::subscriber::set_global_default(subscriber).expect("it is set once");
     Ok(())
 }
 

@@ -9,8 +9,8 @@
 //! | S3 | `If-Match` on its ETag | `If-None-Match: *` |
 //! | Google Cloud Storage | the same | `x-goog-if-generation-match: 0` |
 //! | Azure | the same | `If-None-Match: *` |
-//! | HDFS | its time and size, before and after the read | a rename, which may not overwrite, of a file whose blocks are synced |
-//! | a shared folder | the same | a hard link to a synced file |
+//! | HDFS | its time, size and blocks, before and after the read | a rename, which may not overwrite, of a file whose blocks are synced |
+//! | a shared folder | the same, with its time of change for the blocks | a hard link to a synced file |
 
 mod absence;
 mod aws_profile;

@@ -2,6 +2,7 @@
 //! If the file is replaced in between, it reads the new one up to the old one's length, or panics. And its writes
 //! fail for as long as the name node chooses a dead data node.
 
+mod blocks;
 mod patience;
 mod writer;
 
@@ -51,9 +52,9 @@ impl Hdfs {
     async fn begin_read(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         for _ in 0..TRIES_MAX {
             let found = self.files.get_opts(location, options.clone().with_head(true)).await?;
-            let (size, opened) = (found.meta.size, self.client.read(&format!("/{location}")).await);
-            let file = match opened {
-                Ok(file) if file.file_length() as u64 == size => file,
+            let size = found.meta.size;
+            let (file, version) = match blocks::open(&self.client, &format!("/{location}")).await {
+                Ok(opened) if opened.0.file_length() as u64 == size => opened,
                 Ok(_) | Err(HdfsError::FileNotFound(_)) => continue,
                 Err(error) => return Err(failure(error)),
             };
@@ -69,7 +70,8 @@ impl Hdfs {
                 .boxed();
             let pieces = stream::iter(pieces.next().await).chain(pieces);
             let payload = GetResultPayload::Stream(pieces.map_err(failure).boxed());
-            return Ok(GetResult { payload, range, ..found });
+            let meta = ObjectMeta { version: Some(version), ..found.meta };
+            return Ok(GetResult { payload, range, meta, ..found });
         }
         Err(transient("the file keeps changing, or is still being written"))
     }
@@ -79,7 +81,19 @@ impl Hdfs {
 impl ObjectStore for Hdfs {
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         if options.head {
-            return self.files.get_opts(location, options).await;
+            let mut found = self.files.get_opts(location, options).await?;
+            let opened = blocks::open(&self.client, &format!("/{location}")).await;
+            found.meta.version = Some(
+                opened
+                    .map_err(|error| match error {
+                        HdfsError::FileNotFound(path) => {
+                            Error::NotFound { path, source: "it is gone".into() }
+                        }
+                        error => failure(error),
+                    })?
+                    .1,
+            );
+            return Ok(found);
         }
         // Each time it is asked, the name node lists equally near replicas in another order.
         let reads = (0..READS_AT_ONCE_MAX).map(|_| self.begin_read(location, options.clone()));
@@ -89,12 +103,12 @@ impl ObjectStore for Hdfs {
     async fn put_opts(&self, to: &Path, body: PutPayload, how: PutOptions) -> Result<PutResult> {
         let may_overwrite = match how.mode {
             PutMode::Overwrite => true,
-            PutMode::Create if self.head(to).await.is_err() => false,
+            PutMode::Create if self.files.head(to).await.is_err() => false,
             PutMode::Create => return Err(failure(HdfsError::AlreadyExists(to.to_string()))),
             PutMode::Update(_) => return Err(refusal("a file cannot be updated on a condition")),
         };
         self.writer.put(to, body, may_overwrite).await.map_err(failure)?;
-        let e_tag = self.head(to).await?.e_tag;
+        let e_tag = self.files.head(to).await?.e_tag;
         Ok(PutResult { e_tag, version: None, extensions: Default::default() })
     }
 
