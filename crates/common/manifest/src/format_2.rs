@@ -47,6 +47,8 @@ pub struct Contents {
     origin_files: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin_name: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_uuid: Option<String>,
     /// This and `record` are serialized from the model's own types, as they are in the quorum's log.
     /// If a later release has added to one, it is left out, and the table can still be recovered.
     request: serde_json::Value,
@@ -161,6 +163,7 @@ impl From<&Manifest> for Contents {
             delete_files: delete_files.iter().map(DeleteFileList::from).collect(),
             origin: origin.map(|it| [it.table.0, it.version].map(|it| format!("{it:016x}"))),
             origin_files: origin.and_then(|it| it.files).map(|it| format!("{:016x}", it.0)),
+            origin_uuid: origin.and_then(|it| it.uuid).map(|it| format!("{:016x}", it.0)),
             origin_name: origin.and_then(|it| it.name).map(|it| format!("{:016x}", it.0)),
             request: serde_json::to_value(request).unwrap_or_default(),
             input_digests: input_digests
@@ -249,6 +252,7 @@ impl TryFrom<Contents> for Manifest {
                 table: TableIdentity(number(&table)?),
                 version: number(&version)?,
                 files: contents.origin_files.as_deref().map(number).transpose()?.map(Checksum),
+                uuid: contents.origin_uuid.as_deref().map(number).transpose()?.map(Checksum),
                 name: contents.origin_name.as_deref().map(number).transpose()?.map(Checksum),
             }),
             None => None,

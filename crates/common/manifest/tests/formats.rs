@@ -173,9 +173,11 @@ fn every_rule_for_copies_has_golden_bytes() {
 #[test]
 fn an_origin_is_read_whole_with_or_without_its_files_and_name() {
     let bare = Origin::bare(TableIdentity(u64::MAX), 3);
-    for origin in
-        [bare, Origin { files: Some(Checksum(0)), name: Some(Checksum(u64::MAX)), ..bare }]
-    {
+    for origin in [
+        bare,
+        Origin { files: Some(Checksum(0)), name: Some(Checksum(u64::MAX)), ..bare },
+        Origin { uuid: Some(Checksum(1)), ..bare },
+    ] {
         let mut manifest = sample();
         manifest.table.origin = Some(origin);
         let text = manifest.encode();

@@ -42,12 +42,16 @@ pub struct Origin {
     /// table is moved or made again.
     #[serde(default)]
     pub name: Option<Checksum>,
+    /// For Iceberg, a hash of the table's UUID and the branch. It stays the same if the table is moved and
+    /// renamed, but a copy has it too.
+    #[serde(default)]
+    pub uuid: Option<Checksum>,
 }
 
 impl Origin {
     /// A version of which nothing else is known, as releases up to c19fc0fc stored every one.
     pub fn bare(table: TableIdentity, version: u64) -> Origin {
-        Origin { table, version, files: None, name: None }
+        Origin { table, version, files: None, name: None, uuid: None }
     }
 
     pub fn is_bare(&self) -> bool {

@@ -191,6 +191,8 @@ pub struct TableWrite {
     pub other_inputs: Vec<(Checksum, Option<Origin>)>,
     /// One file of each input that has an origin, to show where that input lies.
     pub input_files: Vec<(Origin, Url)>,
+    /// The name by which each such input was attached, if that was before the job.
+    pub input_names: Vec<(Origin, Url)>,
     /// See [`JobRequest::statement_order`](lazyjoin_model::JobRequest::statement_order).
     pub statement_order: Vec<usize>,
     pub result: Schema,

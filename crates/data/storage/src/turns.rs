@@ -340,6 +340,7 @@ mod tests {
                 statement_order: Vec::new(),
                 other_inputs: Vec::new(),
                 input_files: Vec::new(),
+                input_names: Vec::new(),
                 job: JobId(1),
                 job_name: "j".into(),
                 is_name_generated: false,

@@ -92,28 +92,35 @@ fn replace_an_iceberg_input_after(change: &str, into: &str) {
 }
 
 /// Attaches an Iceberg table with the ids 1 and 2 by this `name`, makes this `change`, and then appends the id 3.
-/// The catalog is also known as `alias`.
 fn replace_an_iceberg_input(name: &str, change: &str, into: &str) {
+    let append = format!("catalog.load_table('db.{into}').append(pa.table({{'id': [3]}}))");
+    let (lake, _cluster) = with_attached_iceberg_input(name, &format!("{change}\n{append}"));
+    let line = format!("join t t --on id --into iceberg:lake.db.{into} --replace");
+    lake.shell.fails(&line, 1, &["changed rows that this job would remove"]);
+    lake.shell.ok(&format!("attach t iceberg:lake.db.{into} --replace"));
+    assert_eq!(lake.shell.json(&line)["rows"], 3);
+}
+
+/// The catalog is also known as `alias`, under another address.
+fn with_attached_iceberg_input(name: &str, change: &str) -> (Lake, Cluster) {
     let Lake { s3, mut shell } = with_ids(lake_with_catalog());
     let of_catalog = shell.env.iter().filter(|it| it.0.contains("__LAKE__"));
-    let alias = of_catalog.map(|(name, it)| (name.replace("__LAKE__", "__ALIAS__"), it.clone()));
+    let alias = of_catalog.map(|(name, it)| {
+        (name.replace("__LAKE__", "__ALIAS__"), it.replace("127.0.0.1", "localhost"))
+    });
     let alias = Vec::from_iter(alias);
     shell.env.extend(alias);
     let cluster = Cluster::start(ClusterSpec { env: shell.env.clone(), ..spec(2) }).unwrap();
     let lake = Lake { s3, shell: shell.on(&cluster) };
     lake.shell.ok(&copy_ids("iceberg:lake.db.out", ""));
     lake.shell.ok(&format!("attach t {name}"));
-    let table = format!("catalog.load_table('db.{into}')");
     let prelude = "from pyiceberg.table.update import SetLocationUpdate
 table = iceberg(); catalog = table.catalog
 def rename(*names):
     source, destination = ({'namespace': ['db'], 'name': it} for it in names)
     catalog._session.post(f'{uri}/catalog/v1/tables/rename', json={'source': source, 'destination': destination})";
-    python(&lake, &format!("{prelude}\n{change}\n{table}.append(pa.table({{'id': [3]}}))"));
-    let line = format!("join t t --on id --into iceberg:lake.db.{into} --replace");
-    lake.shell.fails(&line, 1, &["changed rows that this job would remove"]);
-    lake.shell.ok(&format!("attach t iceberg:lake.db.{into} --replace"));
-    assert_eq!(lake.shell.json(&line)["rows"], 3);
+    python(&lake, &format!("{prelude}\n{change}"));
+    (lake, cluster)
 }
 
 const MOVE: &str =
@@ -136,6 +143,35 @@ table.overwrite(table.scan().to_arrow())
 table.maintenance.expire_snapshots().by_id(old).commit()
 assert iceberg().snapshot_by_id(old) is None";
     replace_an_iceberg_input_after(&format!("{MOVE}; {expire}; rename('out', 'new')"), "new");
+}
+
+/// No path in its metadata shows where it has been.
+const LEAVE_NO_TRACE: &str = "old = table.current_snapshot().snapshot_id
+table = catalog.load_table('db.new')
+table.transaction().set_properties({'write.metadata.previous-versions-max': '1'}).commit_transaction()
+table.overwrite(table.scan().to_arrow())
+table.maintenance.expire_snapshots().by_id(old).commit()
+assert 's3://lake/out/' not in catalog.load_table('db.new').metadata.model_dump_json()";
+
+#[test]
+fn an_iceberg_input_that_was_moved_and_renamed_is_known_with_no_trace_of_its_first_location() {
+    let change = format!("{MOVE}; rename('out', 'new'); {LEAVE_NO_TRACE}");
+    replace_an_iceberg_input_after(&change, "new");
+    let successor = "with catalog.create_table_transaction('db.out', table.schema()): pass";
+    replace_an_iceberg_input_after(&format!("{change}\n{successor}"), "new");
+}
+
+#[test]
+fn an_iceberg_input_may_replace_another_table_whether_or_not_its_name_is_left() {
+    let other = "with catalog.create_table_transaction('db.other', table.schema()) as new:
+    new.append(table.scan().to_arrow().slice(1))";
+    let (lake, _cluster) = with_attached_iceberg_input("iceberg:alias.db.out", other);
+    let line = "join t t --on id --into iceberg:lake.db.other --replace";
+    assert_eq!(lake.shell.json(line)["rows"], 2);
+    let names = "({'namespace': ['db'], 'name': it} for it in ['out', 'old'])";
+    python(&lake, &format!("source, destination = {names}
+iceberg().catalog._session.post(f'{{uri}}/catalog/v1/tables/rename', json={{'source': source, 'destination': destination}}).raise_for_status()"));
+    assert_eq!(lake.shell.json(line)["rows"], 2);
 }
 
 const MAKE_AGAIN: &str = "rows = table.scan().to_arrow(); rename('out', 'old')

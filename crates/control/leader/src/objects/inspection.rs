@@ -5,7 +5,9 @@ use std::hash::Hasher;
 use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, ObjectCommand};
-use lazyjoin_model::{Checksum, JobId, JobRequest, Output, Schema, Sides, Table, Work, WorkerId};
+use lazyjoin_model::{
+    Checksum, JobId, JobRequest, Output, Schema, Sides, Table, Url, Work, WorkerId,
+};
 use lazyjoin_protocol::objects::{Refreshable, StorageRequest, StorageResponse, TableWrite};
 use lazyjoin_protocol::session::Answer;
 use xxhash_rust::xxh3::Xxh3;
@@ -94,8 +96,11 @@ pub(super) fn table_write(
     let (mode, partition_by) = (request.mode(), request.write.partition_by.clone());
     let table = |input| catalog.tables().table(input);
     let sides = [inputs.left, inputs.right].into_iter().filter_map(|(_, input)| table(input));
+    let read = sides.chain(other_inputs.iter().copied());
     let first_file = |it: &Table| Some((it.origin?, it.objects().next()?.url.clone()));
-    let input_files = sides.chain(other_inputs.iter().copied()).filter_map(first_file).collect();
+    let input_files = read.clone().filter_map(first_file).collect();
+    let input_names =
+        read.filter_map(|it| Some((it.origin?, attached_from(it, catalog)?))).collect();
     let inputs = inputs.map(|&(digest, input)| (digest, table(input).and_then(|it| it.origin)));
     Arc::new(TableWrite {
         job,
@@ -106,6 +111,7 @@ pub(super) fn table_write(
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
         input_files,
+        input_names,
         statement_order: request.statement_order(),
         result: result.clone(),
         table: request.destination().expect("the job has a destination"),
@@ -121,6 +127,15 @@ pub(super) fn table_write(
             },
         ),
     })
+}
+
+/// The name of a table in a store that a user has attached. A join's own listing is too recent to doubt.
+fn attached_from(table: &Table, catalog: &Catalog) -> Option<Url> {
+    let request = &catalog.jobs().ended(table.job)?.job.request;
+    match &request.work {
+        Work::Attach { folder, .. } if !Url::is_meant_by(&request.into) => Url::parse(folder).ok(),
+        _ => None,
+    }
 }
 
 pub(super) fn hash_of_arguments(request: &JobRequest) -> u64 {

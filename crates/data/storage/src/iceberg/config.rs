@@ -56,18 +56,6 @@ pub(super) fn catalog(name: &str) -> Result<Properties> {
     )))
 }
 
-/// A catalog's name, and then every other that is configured for the same warehouse of the same service.
-pub(super) fn aliases(name: &str) -> Result<Vec<String>> {
-    let (name, mut others) = (normalised(name), catalogs()?);
-    let address = |it: &Properties| {
-        ["uri", "warehouse", "prefix"]
-            .map(|key| Some(it.get(key)?.trim_end_matches('/').to_owned()))
-    };
-    let own = others.remove(&name).as_ref().map(address);
-    others.retain(|_, it| Some(address(it)) == own);
-    Ok([name].into_iter().chain(others.into_keys()).collect())
-}
-
 /// Adds to the `AWS_*` settings of a bucket what the catalogs' `s3.*` properties say about it.
 ///
 /// A scan knows only its file's URL, and not which catalog named it. So a catalog decides for the
@@ -214,7 +202,7 @@ fn scalar(yaml: &Yaml) -> Option<String> {
 }
 
 /// A variable's name can have neither lower case nor a dash.
-fn normalised(name: &str) -> String {
+pub(super) fn normalised(name: &str) -> String {
     name.to_lowercase().replace('_', "-")
 }
 

@@ -79,8 +79,8 @@ async fn list(
         Some(id) => snapshot = metadata.choose(Some(&id.to_string()))?.0,
     }
     let version = snapshot.map_or(0, |it| it.snapshot_id() as u64);
-    let name = table.names(branch).await?.first().copied();
-    let origin = identity.map(|table| Origin { name, ..Origin::bare(table, version) });
+    let (name, uuid) = (Some(table.name(branch).await?), Some(metadata.uuid_of(branch)));
+    let origin = identity.map(|table| Origin { name, uuid, ..Origin::bare(table, version) });
     let version = Some(version);
     let columns = Columns::for_reading(metadata.name_mapping()?);
     let schema = columns.declare(iceberg_schema.as_struct().fields())?;

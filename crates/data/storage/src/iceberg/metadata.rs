@@ -9,7 +9,7 @@ use iceberg::spec::{
     MAIN_BRANCH, ManifestEntry, NameMapping, NestedFieldRef, PartitionSpecRef, PrimitiveType,
     SchemaRef, SnapshotRef, SnapshotReference, TableMetadata, Type,
 };
-use lazyjoin_model::{Origin, TableIdentity};
+use lazyjoin_model::{Checksum, Origin, TableIdentity};
 use lazyjoin_predicate::excerpt;
 use lazyjoin_protocol::Fault;
 use serde::Deserialize;
@@ -255,6 +255,11 @@ impl Metadata {
     /// A copy of a table has its UUID too, but another location.
     pub fn identity(&self, branch: &str) -> TableIdentity {
         self.identity_at(self.table.location(), branch)
+    }
+
+    /// The [`Origin::uuid`] of one of its branches.
+    pub fn uuid_of(&self, branch: &str) -> Checksum {
+        Checksum(xxh3_64(format!("{} {branch}", self.table.uuid()).as_bytes()))
     }
 
     /// Whether `origin` is a snapshot of this table's main branch, from before its location was changed.

@@ -88,23 +88,20 @@ impl Table {
         }
     }
 
-    /// The [`Origin::name`](lazyjoin_model::Origin::name) of one of its branches, and then what that is under
-    /// its catalog's other names.
-    pub async fn names(&self, branch: &str) -> Result<Vec<Checksum>> {
-        let names = match self {
+    /// The [`Origin::name`](lazyjoin_model::Origin::name) of one of its branches.
+    pub async fn name(&self, branch: &str) -> Result<Checksum> {
+        let name = match self {
             Table::InCatalog { catalog, namespace, name } => {
                 // Hive and Glue ignore the case of a name.
                 let table = format!("{}.{name}", namespace.join(".")).to_ascii_lowercase();
-                let catalog = catalog.name().to_owned();
-                let aliases = blocking(move || config::aliases(&catalog)).await?;
-                aliases.iter().map(|it| format!("{it}.{table}")).collect()
+                format!("{}.{table}", config::normalised(catalog.name()))
             }
             Table::InFolder(url) | Table::MetadataFile(url) => {
                 let url = url.clone();
-                vec![blocking(move || Ok(place(&url))).await?]
+                blocking(move || Ok(place(&url))).await?
             }
         };
-        Ok(names.iter().map(|it| Checksum(xxh3_64(format!("{it}@{branch}").as_bytes()))).collect())
+        Ok(Checksum(xxh3_64(format!("{name}@{branch}").as_bytes())))
     }
 
     /// The table's current metadata for a commit, or `None` if there is no such table.

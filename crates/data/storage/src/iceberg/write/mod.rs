@@ -18,6 +18,7 @@ mod intend;
 mod lineage;
 mod manifests;
 mod named;
+mod own_inputs;
 mod prepare;
 mod publish;
 mod rivals;

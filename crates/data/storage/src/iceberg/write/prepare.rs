@@ -19,6 +19,7 @@ use uuid::Uuid;
 
 use super::hint::STAGED_HINT;
 use super::lineage::{begins_a_history, last_refresh};
+use super::own_inputs::own_inputs;
 use super::{
     Base, EARLIER_FILES_MAX, Existing, JOB_NAME, Numbered, committed_earlier, definition, encode,
     refused, rivals, secure, summary,
@@ -29,7 +30,7 @@ use crate::iceberg::table::{
     Table, VERSION_HINT, is_metadata_file, latest_file, parse_loaded, version_hint,
 };
 use crate::iceberg::{file_bytes_max, parse, url};
-use crate::output::{Found, Standing, origins, origins_in, read_version};
+use crate::output::{Found, Standing, read_version};
 use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
@@ -63,7 +64,7 @@ pub(crate) async fn prepare(
                 return Err(refused(write, MANAGED));
             }
             super::check_defaults(write, &metadata.table)?;
-            let own = own_inputs(write, &table, &metadata).await?;
+            let own = own_inputs(buckets, write, &table, &metadata).await?;
             let base = existing_table(write, &metadata, own)?;
             check_right_to_commit(&table).await?;
             warnings = rivals::check(buckets, write, &table, &metadata).await?;
@@ -232,26 +233,6 @@ async fn is_managed(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Re
     let is_just_created = metadata.table.metadata_log().is_empty()
         && metadata.table.current_snapshot().is_some_and(|it| summary(it, JOB_NAME).is_some());
     Ok(!is_just_created && version_hint(buckets, folder).await?.is_none())
-}
-
-/// The snapshots that a job reads of the table that it writes. A snapshot from before the table was made again is
-/// not in its history, so a job that removes rows then conflicts.
-async fn own_inputs(write: &TableWrite, table: &Table, metadata: &Metadata) -> Result<Vec<u64>> {
-    let folder = url(metadata.table.location().trim_end_matches('/'))?;
-    let mut inside = origins_in(write, &folder);
-    // In a catalog, a table that has been renamed can share its folder with the one that has taken its name.
-    inside.retain(|it| it.is_bare() || matches!(table, Table::InFolder(_)));
-    let mut names = table.names(MAIN_BRANCH).await?;
-    names.extend(Table::InFolder(folder).names(MAIN_BRANCH).await?);
-    let is_forerunner = |it: &Origin| {
-        it.name.is_some_and(|name| names.contains(&name))
-            || inside.contains(it)
-            || metadata.has_moved_from(it)
-    };
-    let identity = metadata.identity(MAIN_BRANCH);
-    let has_rows = metadata.table.current_snapshot_id().is_some();
-    let own = origins(write).filter(|it| it.table == identity || has_rows && is_forerunner(it));
-    Ok(own.map(|it| it.version).collect())
 }
 
 fn existing_table(write: &TableWrite, metadata: &Metadata, own_inputs: Vec<u64>) -> Result<Base> {
