@@ -47,3 +47,32 @@ By reading, that alone leaves a race: the one worker with the right disk is slow
 **What no rule can see.** If the coordinators with the right disks are away, or every worker has a foreign disk, the rest is just the other cluster restarting. To wait whenever one worker names another cluster and one coordinator is down would end the promise that a foreign disk counts as an empty one. That was first made an assumption in the guarantees, and [B283](bug-b280-what-the-rule-for-recovery-missed.md) now waits there.
 
 **Tests.** `foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted` in the quorum model, and `another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_aside`.
+
+## One worker's objection is enough
+
+[B283](bug-b280-what-the-rule-for-recovery-missed.md#b283-the-right-coordinator-was-late) left two cases. In the first, every coordinator answers with a foreign or an empty disk, most witnesses have foreign disks, and one worker names the true cluster. The foreign tables were served.
+
+That was called a trade, since one stray disk among 400 would block every restart. But the other side of it is a wrong answer, and the disagreement is in sight. So coordinators that have all restarted now wait while any stable worker names another cluster.
+
+| Narrower rule | Why not |
+|---|---|
+| Only a worker that the log knows may object | [B280](bug-b280-what-the-rule-for-recovery-missed.md) had a true worker that the earlier cluster never had. |
+| Only a worker that has run on may object | A power cut restarts it too. |
+| The younger cluster wins | A mistaken `init` makes the younger one, and only clocks give the order. |
+
+A log that is unfit anyway is still reported as that, so `recover` can replace it and ask about the worker.
+
+**Cost.** A worker with a stray disk holds up a restart of all coordinators until an operator empties or stops it. It never holds up a cluster in which one coordinator has run on. Such a worker is refused and logs that from its start, and it needs the cluster's own keys to be heard at all.
+
+**Tests.** The model's `foreign_disks_never_win_against_a_worker_that_answers` replaces the search that needed an absent coordinator, and covers all that one did. `another_clusters_disks_on_every_coordinator_stop_a_restart_while_a_worker_objects` has real processes.
+
+### The second case is K3
+
+No node with a disk of the true cluster X answers, and most coordinators and witnesses have disks of the earlier cluster Y. Take two histories.
+
+1. Y stops. X is founded on those machines, perhaps with more, and commits. X stops, and Y's disks return. Every machine that still has a disk of X is down.
+2. Y stops, and restarts. X never was, and the same machines are down or do not exist.
+
+Every disk and message is the same in both, so whatever restarts in the second does in the first. To wait for every worker of Y would not help, since X's survivors can be machines that Y never had. And X's worker that calls later cannot stop the running Y, or any stray worker could stop any cluster.
+
+This is [K3](bug-k3-old-disks-forget-a-commit.md)'s first form word for word: coordinators and witnesses return together to an earlier state of their disks, and no node that answers knows better. It is now listed there, and needs an independent review.

@@ -159,9 +159,9 @@ pub(crate) fn explain(
             )
         }
         BootstrapObstacle::Disputed { worker } => format!(
-            "{worker} belongs to another cluster than the coordinators' --data, and an absent \
-             coordinator may too{}, or restart that worker with an empty --data if its own is the \
-             wrong one",
+            "{worker} belongs to another cluster than the coordinators' --data{}. If theirs are the \
+             wrong ones, move them aside. If its own is, restart it with an empty --data, or stop it and \
+             restart the coordinators",
             remedy(None)
         ),
         BootstrapObstacle::Behind { node, position } if is_foreign_to(position.cluster) => format!(

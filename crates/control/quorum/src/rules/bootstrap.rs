@@ -145,7 +145,7 @@ pub enum BootstrapObstacle {
     },
     /// The disks are of several clusters, and nothing says which of them is meant.
     SeveralClusters,
-    /// This worker belongs to another cluster, whose log an absent coordinator may have.
+    /// This worker belongs to another cluster, which may be the one that is meant.
     Disputed {
         worker: Address,
     },
@@ -197,8 +197,13 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
         return new.ok_or(BootstrapObstacle::TooFewCoordinators);
     };
 
-    if !are_all_present && let Some(worker) = evidence.dissenter(log.cluster) {
-        return Err(BootstrapObstacle::Disputed { worker: worker.clone() });
+    // A log that is unfit anyway is reported as that, so that a recovery may replace it.
+    let undisputed = || match evidence.dissenter(log.cluster) {
+        Some(worker) => Err(BootstrapObstacle::Disputed { worker: worker.clone() }),
+        None => Ok(()),
+    };
+    if !are_all_present {
+        undisputed()?;
     }
 
     let witnesses = &reports[at].witnesses;
@@ -209,12 +214,14 @@ fn decide(evidence: &Evidence) -> Result<BootstrapDecision, BootstrapObstacle> {
         evidence.is_known_to(report, log, &reports[at]) || report.has_vouchers(log, &reports[at])
     };
     if is_majority(&backs) {
-        return Ok(BootstrapDecision::Bootstrapper { at, is_verified: true });
+        return undisputed().map(|()| BootstrapDecision::Bootstrapper { at, is_verified: true });
     }
     if are_all_present && is_majority(&|it| backs(it) || it.has_heard(witnesses)) {
         return match evidence.shows_fork(log) {
             true => Err(BootstrapObstacle::Forked),
-            false => Ok(BootstrapDecision::Bootstrapper { at, is_verified: false }),
+            false => {
+                undisputed().map(|()| BootstrapDecision::Bootstrapper { at, is_verified: false })
+            }
         };
     }
     let is_silent = |worker: &&Address| !is_majority(&|it| it.current(worker).is_some());

@@ -102,15 +102,14 @@ fn disks_outvote_a_restarted_cluster(workers: usize) -> Option<String> {
     })
 }
 
-/// Finds an outage in which the earlier cluster wins although a worker names the running one, whose log the
-/// absent coordinator may have.
-fn disks_outrun_a_late_coordinator(workers: usize) -> Option<String> {
+/// Finds an outage in which the earlier cluster wins although a worker names the running one. No coordinator
+/// need have a log of that one left.
+fn disks_overrule_a_worker(workers: usize) -> Option<String> {
     search(
         workers,
         |it| it.role == Role::Witness,
-        |outage @ Outage { coordinators, workers }| {
-            coordinators.contains(&Silent)
-                && workers.iter().any(|it| it.condition.cluster() == Some(RUNNING))
+        |outage @ Outage { workers, .. }| {
+            workers.iter().any(|it| it.condition.cluster() == Some(RUNNING))
                 && outage.winner(None) == Some(EARLIER)
         },
     )
@@ -226,6 +225,6 @@ fn foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted()
 }
 
 #[test]
-fn foreign_disks_never_win_against_a_worker_while_a_coordinator_is_absent() {
-    (1..=5).for_each(|workers| assert_eq!(disks_outrun_a_late_coordinator(workers), None));
+fn foreign_disks_never_win_against_a_worker_that_answers() {
+    (1..=5).for_each(|workers| assert_eq!(disks_overrule_a_worker(workers), None));
 }
