@@ -39,7 +39,7 @@ def replaced(it: Nemesis, nodes: list[str], outage: Any = None) -> Iterator[None
 
 
 def cut_one_way(it: Nemesis, nodes: list[str]) -> Any:
-    return it.cut(nodes, it.rng.choice(["inbound", "outbound"]), may_last=True)
+    return it.cut(nodes, it.rng.choice(["inbound", "outbound"]))
 
 
 def cut_from_some(it: Nemesis, nodes: list[str]) -> Any:
@@ -79,13 +79,11 @@ ACTIONS = {
     "cut_off": Action(lambda it, nodes: it.cut(nodes, "in two"), ANY),
     "cut_one_way": Action(cut_one_way, f"{ANY} follower"),
     "cut_from_some": Action(cut_from_some, ANY),
-    "cut_port": Action(lambda it, nodes: it.cut(nodes, "calls in", may_last=True), ANY),
+    "cut_port": Action(lambda it, nodes: it.cut(nodes, "calls in"), ANY),
     "cut_from_nodes": Action(cut_from_nodes, "leader_and_worker rack"),
     "cut_from_workers": Action(lambda it, nodes: it.cut(nodes, "in two", it.workers), "leader"),
     "cut_from_clients": Action(
-        lambda it, nodes: it.cut(nodes, "in two", [*it.cluster.clients, "operator"]),
-        "leader",
-        may_last=False,
+        lambda it, nodes: it.cut(nodes, "in two", [*it.cluster.clients, "operator"]), "leader"
     ),
     "random_bytes": Action(partial(bad_traffic, "random bytes"), "everyone", False, harms=False),
     "huge_lengths": Action(partial(bad_traffic, "huge lengths"), "everyone", False, harms=False),

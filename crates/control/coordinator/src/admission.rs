@@ -100,6 +100,11 @@ impl Admission {
         budget.decoded_bytes.acquire_many(charge(decoded_bytes_max(bytes))?).await.ok()
     }
 
+    /// Waits for the memory to pass on a reply of this size.
+    pub async fn reply_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        self.budget(role).reply_bytes.acquire_many(charge(bytes)?).await.ok()
+    }
+
     /// Returns the reply's frame, and the memory to hold while it is sent. It returns `None` if too
     /// many of this role have asked for large replies and are not taking them.
     pub async fn encode(

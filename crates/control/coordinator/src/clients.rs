@@ -12,19 +12,35 @@ use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::timeout;
 
 use crate::term::Call;
-use crate::{FRAME_BYTES_MAX, Node, admission};
+use crate::{FRAME_BYTES_MAX, Node, admission, relay};
 
-const IDLE_MAX: Duration = Duration::from_secs(120);
+pub(crate) const IDLE_MAX: Duration = Duration::from_secs(120);
 /// A little more than the largest dry run that the leader accepts.
 const READER_BYTES_MAX: usize = 5 << 18;
 
+/// Whom the requests on a connection are from, if not from its peer.
+struct Relayed(Option<KeyInfo>);
+
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(), WireError> {
-    let (role, caller) = (connection.role(), connection.key().cloned());
-    let Some(_admitted) = node.admission.connection(role) else { return Ok(()) };
+    let mut caller = connection.key().cloned();
+    while let Some(Relayed(client)) = serve_caller(node, &mut connection, caller).await? {
+        caller = client;
+    }
+    Ok(())
+}
+
+/// Returns early if the peer is a follower, and names the client for which it relays.
+async fn serve_caller(
+    node: &Node,
+    connection: &mut Connection,
+    caller: Option<KeyInfo>,
+) -> Result<Option<Relayed>, WireError> {
+    let role = caller.as_ref().map_or(Role::Node, |key| key.role);
+    let Some(_admitted) = node.admission.connection(role) else { return Ok(None) };
     // What a client sends may have to fit, with its plan, in one entry of the log.
     let bytes_max = if role == Role::Reader { READER_BYTES_MAX } else { FRAME_BYTES_MAX / 4 };
     connection.set_frame_limit(bytes_max);
-    while let Ok(received) = timeout(IDLE_MAX, receive(node, &mut connection)).await {
+    while let Ok(received) = timeout(IDLE_MAX, receive(node, connection, role)).await {
         let (frame, request_memory) = received?;
         let request = admission::decode(frame).await;
         let (is_read_only, mut turn) = (request.as_ref().is_ok_and(Request::is_read_only), None);
@@ -36,6 +52,14 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
             Ok(it) if role == Role::Reader && !it.is_for_readers() => Err(Refusal::Forbidden),
             Ok(it) if role != Role::Node && it.is_for_operators() => Err(Refusal::Forbidden),
             Ok(Request::RevokedKeys) => Ok(Response::RevokedKeys(node.security.revoked())),
+            Ok(Request::RelayedFrom(client)) => return Ok(Some(Relayed(client))),
+            Ok(Request::Relay) => match relay::connect(node, caller.clone()).await {
+                Ok(leader) => {
+                    drop(request_memory);
+                    return relay::run(node, role, connection, leader).await.map(|()| None);
+                }
+                Err(refusal) => Err(refusal),
+            },
             Ok(Request::Init) => init(node).await,
             Ok(Request::ReplaceCoordinator { old, new }) => replace(node, &old, &new).await,
             Ok(Request::Recover(step)) => recover(node, step, caller.clone()).await,
@@ -73,7 +97,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
         let Ok(sent) = timeout(IDLE_MAX, sending).await else { break };
         sent?;
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Reads a request's frame once the budget of its sender's role has room for it, and then waits for
@@ -81,11 +105,12 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
 async fn receive<'a>(
     node: &'a Node,
     connection: &mut Connection,
+    role: Role,
 ) -> Result<(impl AsRef<[u8]> + Send + use<>, [Option<SemaphorePermit<'a>>; 2]), WireError> {
     let bytes = connection.next_frame_bytes().await?;
-    let memory = node.admission.request_memory(connection.role(), bytes).await;
+    let memory = node.admission.request_memory(role, bytes).await;
     let frame = connection.recv_bytes().await?;
-    let decoded_memory = node.admission.decoded_memory(connection.role(), bytes).await;
+    let decoded_memory = node.admission.decoded_memory(role, bytes).await;
     Ok((frame, [memory, decoded_memory]))
 }
 

@@ -8,11 +8,13 @@
 //! ```
 //!
 //! A coordinator that does not lead only replicates the catalog, and redirects workers and clients.
+//! For a client that cannot reach the leader, it [relays](relay).
 
 mod admission;
 mod callers;
 mod clients;
 mod probe;
+mod relay;
 mod runtime;
 mod sessions;
 mod term;

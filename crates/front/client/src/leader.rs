@@ -4,6 +4,9 @@
 //! or is late, it asks every coordinator it knows in parallel, and repeats until one answers or the
 //! search times out. Every request is idempotent, so the first real answer wins.
 //!
+//! If a follower names a leader that takes no connection from this client, the request goes through that
+//! follower too.
+//!
 //! [`Call`] sends the attempts, and tracks whether one may have taken effect unanswered. [`Search`]
 //! records the coordinators' replies, and decides when to give up.
 
@@ -33,6 +36,10 @@ pub(crate) const SEARCH_TIME: Duration = Duration::from_secs(14);
 const UNCONFIRMED_WAIT_MIN: Duration = DOWN_AFTER.saturating_mul(2);
 /// How late the last known leader may be before the other coordinators are asked too.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
+/// How long the leader has to answer after a follower has named it, before the route to it is tested.
+const RELAY_PAUSE: Duration = Duration::from_millis(500);
+/// How long that test waits for a connection. One that succeeds is not repeated any sooner.
+const ROUTE_TEST_TIME: Duration = Duration::from_secs(1);
 const CONNECT_TIME: Duration = Duration::from_secs(5);
 const ANSWER_TIME: Duration = Duration::from_secs(10);
 /// For a message that lists all the files of a table.
@@ -67,8 +74,22 @@ pub struct Client {
     /// See [`Client::with_marks`].
     pub(crate) marks: Marks,
     /// The connection that gave the last answer.
-    leader: Mutex<Option<(Address, Connection)>>,
+    leader: Mutex<Option<(Route, Connection)>>,
     pub(crate) idle_links: crate::read::IdleLinks,
+}
+
+/// The way to one coordinator.
+#[derive(Clone)]
+struct Route {
+    to: Address,
+    /// The follower that relays, if any.
+    via: Option<Address>,
+}
+
+impl Route {
+    fn direct(to: Address) -> Route {
+        Route { to, via: None }
+    }
 }
 
 /// How long to look for a leader.
@@ -153,10 +174,14 @@ impl Client {
         let mut search = Search::new(timeouts);
         let mut attempts = FuturesUnordered::new();
         let mut others_start = Instant::now();
-        if let Some((address, connection)) = self.leader.lock().expect("not poisoned").take() {
-            search.members.insert(address.clone());
-            search.admit(&address);
-            attempts.push(call.attempt(address, Some(connection), Duration::ZERO));
+        let mut relay = Relay::default();
+        if let Some((route, connection)) = self.leader.lock().expect("not poisoned").take() {
+            search.members.insert(route.to.clone());
+            match &route.via {
+                Some(follower) => relay.begin(follower),
+                None => search.admit(&route.to),
+            };
+            attempts.push(call.attempt(route, Some(connection), Duration::ZERO));
             others_start += call.hold_time() + HEDGE_DELAY;
         }
         let mut others = self.members.lock().expect("not poisoned").clone();
@@ -165,12 +190,12 @@ impl Client {
         loop {
             search.wake(&call.last_move);
             let wake_at = search.deadline(call.in_doubt()).min(search.woke_at + WAKE_INTERVAL);
-            let (address, outcome) = tokio::select! {
+            let (route, outcome) = tokio::select! {
                 biased;
                 Some(ended) = attempts.next() => ended,
                 () = sleep_until(others_start), if !others.is_empty() => {
                     for address in others.drain(..).filter(|address| search.admit(address)) {
-                        attempts.push(call.attempt(address, None, Duration::ZERO));
+                        attempts.push(call.attempt(Route::direct(address), None, Duration::ZERO));
                     }
                     continue;
                 }
@@ -187,16 +212,21 @@ impl Client {
                     while call.may_yet_be_settled()
                         && let Ok(Some(ended)) = timeout_at(last_moment, attempts.next()).await
                     {
-                        if let (_, Ok((_, Ok(response)))) = ended {
+                        if let (_, Some(Ok((_, Ok(response))))) = ended {
                             return Ok(response);
                         }
                     }
                     return Err(search.give_up(call.in_doubt()));
                 }
             };
+            let (address, is_relayed) = (route.to.clone(), route.via.is_some());
+            let Some(outcome) = outcome else {
+                relay.end();
+                continue;
+            };
             let connection = match outcome {
                 Ok((connection, Ok(response))) => {
-                    *self.leader.lock().expect("not poisoned") = Some((address, connection));
+                    *self.leader.lock().expect("not poisoned") = Some((route, connection));
                     self.note_members(&response);
                     return Ok(response);
                 }
@@ -204,7 +234,7 @@ impl Client {
                     // The refusal says nothing of the other attempts, so those are heard out.
                     call.is_refused.store(true, Relaxed);
                     while call.in_doubt() && call.in_flight.load(Relaxed) > 0 {
-                        if let Some((_, Ok((_, Ok(response))))) = attempts.next().await {
+                        if let Some((_, Some(Ok((_, Ok(response)))))) = attempts.next().await {
                             return Ok(response);
                         }
                     }
@@ -227,19 +257,59 @@ impl Client {
                 }
                 Ok((connection, Err(refusal))) => {
                     search.refused(&address, &refusal);
-                    if let Refusal::NotLeader { leader: Some(leader) } = refusal {
-                        others.push(leader);
+                    if let Refusal::NotLeader { leader: Some(leader) } = &refusal {
+                        others.push(leader.clone());
+                        if !is_relayed && relay.begin(&address) {
+                            let route = Route { to: leader.clone(), via: Some(address) };
+                            attempts.push(call.attempt(route, None, RELAY_PAUSE));
+                        }
                     }
-                    Some(connection)
+                    // A relay stays with the coordinator that led when it began.
+                    Some(connection).filter(|_| !is_relayed || is_from_a_leader(&refusal))
                 }
+                // The error is of the connection to the follower, which is being asked directly too.
+                Err(_) if is_relayed => None,
                 Err(error) => {
                     search.failed(&address, error);
                     None
                 }
             };
             others_start = others_start.min(search.started);
-            attempts.push(call.attempt(address, connection, RETRY_PAUSE));
+            match connection {
+                None if is_relayed => relay.end(),
+                connection => attempts.push(call.attempt(route, connection, RETRY_PAUSE)),
+            }
         }
+    }
+}
+
+/// Whether the coordinator may still lead, and so is worth asking again.
+fn is_from_a_leader(refusal: &Refusal) -> bool {
+    matches!(
+        refusal,
+        Refusal::NotReady(_) | Refusal::Unconfirmed(_) | Refusal::Rereading | Refusal::CatalogLost
+    )
+}
+
+/// Lets one follower at a time relay a request, so that the leader does not get a copy from each.
+#[derive(Default)]
+struct Relay {
+    is_under_way: bool,
+    last: Option<Address>,
+}
+
+impl Relay {
+    /// Whether it is this follower's turn. The last one is passed over once, since another may reach the leader.
+    fn begin(&mut self, follower: &Address) -> bool {
+        if self.is_under_way || self.last.take_if(|it| it == follower).is_some() {
+            return false;
+        }
+        (self.is_under_way, self.last) = (true, Some(follower.clone()));
+        true
+    }
+
+    fn end(&mut self) {
+        self.is_under_way = false;
     }
 }
 
@@ -259,17 +329,40 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
+    /// It has no outcome if a relay is not needed, or cannot be had.
     async fn attempt(
         &self,
-        address: Address,
+        route: Route,
         connection: Option<Connection>,
         pause: Duration,
-    ) -> (Address, Result<(Connection, Reply), WireError>) {
+    ) -> (Route, Option<Result<(Connection, Reply), WireError>>) {
         if !pause.is_zero() {
             sleep(pause).await;
         }
-        let outcome = self.exchange(&address, connection).await;
-        (address, outcome)
+        let connection = match (connection, &route.via) {
+            (None, Some(follower)) => match self.open_relay(&route.to, follower).await {
+                None => return (route, None),
+                relayed => relayed,
+            },
+            (connection, _) => connection,
+        };
+        let outcome = self.exchange(&route.to, connection).await;
+        (route, Some(outcome))
+    }
+
+    /// A leader that is merely slow to answer gets no second copy of the request.
+    async fn open_relay(&self, leader: &Address, follower: &Address) -> Option<Connection> {
+        if self.security.connect_within(leader, Purpose::Client, ROUTE_TEST_TIME).await.is_ok() {
+            sleep(ROUTE_TEST_TIME).await;
+            return None;
+        }
+        let mut connection = self.connect(follower).await.ok()?;
+        let asking = async {
+            connection.send(&Request::Relay).await?;
+            connection.recv::<Reply>().await
+        };
+        let reply = timeout(ANSWER_TIME, asking).await;
+        matches!(reply, Ok(Ok(Ok(Response::Relaying)))).then_some(connection)
     }
 
     async fn exchange(

@@ -104,6 +104,12 @@ pub enum Request {
     // Gateways
     /// Looks up a version of a table, and keeps it readable for a while even if it is replaced.
     Lease(LeaseRequest),
+
+    // Clients that cannot reach the leader
+    /// Has a follower pass every later request on this connection to its present leader, and each reply back.
+    Relay,
+    /// From that follower: every later request on this connection is from the holder of this key.
+    RelayedFrom(Option<KeyInfo>),
 }
 
 impl Request {
@@ -118,6 +124,7 @@ impl Request {
                 | Request::ReplaceCoordinator { .. }
                 | Request::Recover(_)
                 | Request::Lease(_)
+                | Request::RelayedFrom(_)
         )
     }
 
@@ -132,6 +139,7 @@ impl Request {
             self,
             Request::Status
                 | Request::RevokedKeys
+                | Request::Relay
                 | Request::Forecast(_)
                 | Request::Retirement(_)
                 | Request::Overview(_)

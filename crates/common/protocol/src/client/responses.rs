@@ -47,4 +47,7 @@ pub enum Response {
     // Gateways
     /// With the table and the roster, if the request wants the files.
     Leased(Lease, Option<(Table, Vec<WorkerStatus>)>),
+
+    // Clients that cannot reach the leader
+    Relaying,
 }

@@ -601,7 +601,11 @@ impl Leader {
             }
             Request::Keys(issued) => self.keys.list(&issued, &mut cluster.proposer()),
             Request::RevokeKey(key) => self.keys.revoke(key, &mut cluster.decider()),
-            Request::Init | Request::ReplaceCoordinator { .. } | Request::RevokedKeys => {
+            Request::Init
+            | Request::ReplaceCoordinator { .. }
+            | Request::RevokedKeys
+            | Request::Relay
+            | Request::RelayedFrom(_) => {
                 unreachable!("the coordinator answers these itself")
             }
         };
