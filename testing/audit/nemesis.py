@@ -137,14 +137,11 @@ class Nemesis:
             self.cluster.send(nodes, signal.SIGCONT)
 
     @contextmanager
-    def cut(self, nodes, kind=None, only_from=None, may_last=False):
+    def cut(self, nodes, kind=None, only_from=None):
         others = only_from or [name for name in self.cluster.hosts if name not in nodes]
         kind = kind or self.rng.choice(["both ways", "inbound", "outbound", "calls in", "calls out", "resets", "lossy"])
         if partial := kind != "in two" and self.rng.random() < 0.4:
             others = self.rng.choice([self.rng.sample(others, self.rng.randint(1, len(others) // 2)), [name for name in others if name in self.workers] or others])
-            # A client waits for a leader that the nodes reach and it does not (B310), so `cut_from_clients` makes that cut, and ends it.
-            if may_last and set(nodes) & set(self.coordinators):
-                others = [name for name in others if name in self.cluster.nodes] or self.workers
         rule = {"calls in": f"tcp dport {PORT} drop", "calls out": f"tcp dport {PORT} drop", "resets": "meta l4proto tcp reject with tcp reset", "lossy": "numgen random mod 100 < 20 drop"}
         blocks = [(others, node) for node in nodes if kind not in ("outbound", "calls out")] + [(nodes, other) for other in others if kind not in ("inbound", "calls in")]
         with self.fault(f"cut {kind}", nodes, others=others if partial or only_from else "all") as line:
@@ -717,28 +714,29 @@ class Nemesis:
         self.claim("P99", "the versions after a recovery", versions(), before)
         self.settle()
 
-    def ask_to_recover(self, *flags, is_at_rest=False):
+    def ask_to_recover(self, *flags, is_at_rest=False, away=()):
         """Answers what `recover` asks, as an operator who knows which disks were lost and wants the latest versions. Returns its last answer.
 
         Exit code 3 counts as 0 if it has missed only machines that are gone for good. It waits for those in vain, and so has less time.
+        The operator also goes on without the workers that are `away`, but without no other.
         """
         patience = ["--stall-timeout", "20s"] if self.cluster.gone else self.operator.patience
-        for _ in range(3):
+        for _ in range(4):
             code, reply = self.operator.ask(["recover", *flags, *patience])
-            if reply.get("error_kind") != "choice_needed":
+            if reply.get("error_kind") != "choice_needed" or set(reply["unseen_disks"]) - self.cluster.gone - set(map(self.cluster.address, away)):
                 break
             blank = [disk["address"] for disk in reply["changed_disks"]]
             latest = [dispute["versions"][0]["version"] for dispute in reply["disputes"]]
             self.claim("P99", "the disks that `recover` asks about, though they were not lost", sorted(set(blank) - set(map(self.cluster.address, self.lost_disks))), [])
             self.claim("P99", "the versions that `recover` asks about, though no change was under way", latest * is_at_rest, [])
-            flags += (*(f"--accept-lost-disk={address}" for address in blank), *(f"--choose={version}" for version in latest))
+            flags += (*(f"--accept-lost-disk={address}" for address in blank + reply["unseen_disks"]), *(f"--choose={version}" for version in latest))
         absent = {worker["address"] for worker in reply.get("absent_workers", [])}
         return 0 if code == 3 and absent and absent <= self.cluster.gone and reply.get("error_kind") != "choice_needed" else code, reply
 
     def recover(self, is_at_rest=False):
         """The command may first miss a worker, or be struck. Afterwards the operator deletes what it lists as files of no table."""
-        def ask(*flags, expected=None):
-            code, reply = self.ask_to_recover(*flags, is_at_rest=is_at_rest)
+        def ask(*flags, expected=None, away=()):
+            code, reply = self.ask_to_recover(*flags, is_at_rest=is_at_rest, away=away)
             if expected:
                 self.claim(expected[0], f"whether `recover` exited with one of {expected[1]}: {code}, {reply.get('error')}", code in expected[1], True)
             return code, reply
@@ -746,8 +744,8 @@ class Nemesis:
         self.has_recovered = True
         report, mishap = ask("--dry-run", expected=("P99", [0]))[1], None if is_at_rest else self.rng.choice([None, "absent worker", "struck"])
         if mishap == "absent worker":
-            with self.killed(self.some(self.workers, 1)):
-                ask(expected=("P101", [3]))
+            with self.killed(away := self.some(self.workers, 1)):
+                ask(expected=("P101", [3]), away=away)
         elif mishap == "struck":
             with ThreadPoolExecutor() as pool:
                 pool.submit(ask)

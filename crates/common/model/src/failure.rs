@@ -194,6 +194,10 @@ pub enum ForgottenState {
     /// Its outcome was never learned, or its name is like the generated ones that were forgotten.
     #[strum(serialize = "may have committed")]
     Unknown,
+    /// A recovery has found the record of its failure, but not which table in object storage could show
+    /// a commit of another run.
+    #[strum(serialize = "was stopped")]
+    Stopped,
 }
 
 impl Failure {

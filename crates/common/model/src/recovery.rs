@@ -25,6 +25,14 @@ pub enum Fact {
     Renamed(JobId),
     /// A recovery has kept this version in spite of a [`Fact::MaybeDropped`].
     Kept(JobId),
+    /// The job of this name has failed, so the name must not run again. Any sign of its commit overrules this.
+    Failed {
+        name: NameHash,
+        /// Generated names are many, and must not push out the others.
+        is_generated: bool,
+        /// A result in object storage can have a commit that no worker knows of.
+        is_for_store: bool,
+    },
 }
 
 /// The hash of a task's name, and the number of the try. That is 0 if the job's name has none.

@@ -30,7 +30,7 @@ pub enum RecoveryStep {
     Finish { is_complete: bool },
     /// Only on the operator's word: lets the workers delete the files of a job that made no table.
     Discard(JobId),
-    /// Tells the catalog of spent job names, revoked keys, and the versions that are renamed or kept. It comes before `Prepare`.
+    /// Tells the catalog of spent and failed job names, revoked keys, and the versions that are renamed or kept. It comes before `Prepare`.
     Recall(Vec<Fact>),
     /// Changes nothing. Asks which stored files a table needs, if no worker has its manifest.
     Files(JobId),

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{ForgottenState, JobRequest, NameHash, Outcome, as_try};
+use lazyjoin_model::{Fact, ForgottenState, JobRequest, NameHash, Outcome, as_try};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same, Seq};
 use xxhash_rust::xxh3::xxh3_128;
@@ -31,6 +31,21 @@ impl Forgotten {
         self.chosen.insert(name, ForgottenState::Committed);
     }
 
+    /// Takes a worker's [`Fact::Failed`], unless more is known of the name.
+    pub fn add_failed(&mut self, name: NameHash, is_for_store: bool) {
+        let state = if is_for_store { ForgottenState::Stopped } else { ForgottenState::Failed };
+        self.chosen.entry(name).or_insert(state);
+    }
+
+    pub fn failures(&self) -> impl Iterator<Item = Fact> {
+        let failed = self.chosen.iter().filter(|it| !may_have_committed(*it.1));
+        failed.map(|(&name, &state)| Fact::Failed {
+            name,
+            is_generated: false,
+            is_for_store: state == ForgottenState::Stopped,
+        })
+    }
+
     pub fn committed(&self) -> impl Iterator<Item = NameHash> {
         self.chosen.iter().filter(|it| *it.1 == ForgottenState::Committed).map(|it| *it.0)
     }
@@ -51,6 +66,20 @@ impl Forgotten {
         let tries = self.chosen.range((task, 1)..=(task, u32::MAX));
         tries.map(|(&(_, number), &state)| (number, state))
     }
+}
+
+/// Whether a try that ended so keeps its task from getting another. One for a store looks in its table first.
+pub(crate) fn may_have_committed(state: ForgottenState) -> bool {
+    matches!(state, ForgottenState::Committed | ForgottenState::Unknown)
+}
+
+/// What workers record of a job that has failed and has used up its name.
+pub(crate) fn failure_of(request: &JobRequest, outcome: &Outcome) -> Option<Fact> {
+    (matches!(outcome, Outcome::Failed(_)) && !outcome.leaves_name_open()).then(|| Fact::Failed {
+        name: key(&request.name),
+        is_generated: request.is_name_generated,
+        is_for_store: request.destination().is_some(),
+    })
 }
 
 pub(crate) fn state_of(outcome: &Outcome) -> ForgottenState {

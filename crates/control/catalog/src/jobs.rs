@@ -11,7 +11,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::abridged::{abridged, request_bytes};
-use crate::forgotten::{Forgotten, state_of};
+use crate::forgotten::{Forgotten, may_have_committed, state_of};
 use crate::tasks::Tasks;
 use crate::{Denial, Earlier, Fallback, Refresh, StageOf, Stages, Writing};
 
@@ -304,14 +304,14 @@ impl Jobs {
     }
 
     /// The one of `TASK.1`, `TASK.2`, ... that has or may have committed, or else the one that is
-    /// running or is to run again, or else the one after the last. There may be gaps, since a recovery restores no
+    /// running or is to run again, or else the one after the last. There may be gaps, since a recovery may miss a
     /// failed job. A try that `may_resume` counts as running.
     pub fn next_name_for(&self, task: &str, may_resume: impl Fn(JobId) -> bool) -> String {
         let number = |name: &str| Some(as_try(name).filter(|it| it.0 == task)?.1);
         let ended = self.ended.iter();
         let ended = ended.filter_map(|(name, it)| Some((number(name)?, state_of(&it.outcome))));
         let ended = BTreeMap::from_iter(self.forgotten.tries(task).chain(ended));
-        let committed = ended.iter().find(|it| *it.1 != ForgottenState::Failed).map(|it| *it.0);
+        let committed = ended.iter().find(|it| may_have_committed(*it.1)).map(|it| *it.0);
         let stopped =
             self.ended.values().filter(|it| number(&it.job.request.name).is_some()).filter(|it| {
                 it.outcome == Outcome::Failed(Failure::Upgraded) || may_resume(it.job.id)

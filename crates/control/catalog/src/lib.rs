@@ -177,12 +177,22 @@ impl Catalog {
     }
 
     fn end(&mut self, job: JobId, outcome: Outcome) {
-        if matches!(outcome, Outcome::Failed(_)) {
-            self.unwitnessed_failures.note(job, self.sequence);
-        }
+        let has_failed = matches!(outcome, Outcome::Failed(_));
         self.discard_work(job, &outcome);
         self.jobs.end(job, outcome);
+        if has_failed {
+            self.note_failure(job);
+        }
         self.tombstone_unused();
+    }
+
+    /// Call this once the job has ended as failed.
+    fn note_failure(&mut self, job: JobId) {
+        self.unwitnessed_failures.note(job, self.sequence);
+        let ended = self.jobs.ended(job).expect("it has just ended");
+        if let Some(failure) = forgotten::failure_of(&ended.job.request, &ended.outcome) {
+            self.recovery.note_failure(failure, self.sequence);
+        }
     }
 
     /// Unless the job's result is now a table on the workers, what they store of it gets a
@@ -238,7 +248,13 @@ impl Catalog {
         self.mark_generated(self.recovery.unrecorded_drops(sequence))
     }
 
-    /// The same, without the versions that were only replaced.
+    /// The failures up to `sequence` that a majority of the workers, or a quorum of the witnesses, may lack.
+    pub fn unrecorded_failures(&self, sequence: u64) -> impl Iterator<Item = Fact> {
+        let witnessed = self.unwitnessed_failures.oldest().map_or(u64::MAX, |it| it - 1);
+        self.recovery.failures_between(witnessed.min(self.recovery.drops_recorded()), sequence)
+    }
+
+    /// As [`Catalog::unrecorded_drops`], without the versions that were only replaced.
     pub fn unrecorded_requested_drops(&self, sequence: u64) -> Vec<Fact> {
         let is_requested = |version| self.drops.is_dropped_by(version, sequence);
         self.mark_generated(self.recovery.unrecorded_drops_of(sequence, is_requested))
@@ -264,9 +280,18 @@ impl Catalog {
             .chain(renamed.into_iter().flatten())
             .chain(drops)
             .chain(names.into_iter().flatten());
-        self.mark_generated(
-            facts.take(page.end.min(EARLIER_RECORDS_MAX)).skip(page.start).collect(),
-        )
+        // An earlier release recorded no failure, so a disk that has nothing gets all that the jobs show.
+        let failures: Box<dyn Iterator<Item = Fact>> = match after {
+            Some(after) => Box::new(self.recovery.failures_between(after, until)),
+            None => {
+                let failure = |it: &Ended| forgotten::failure_of(&it.job.request, &it.outcome);
+                Box::new(
+                    self.jobs.all_ended().filter_map(failure).chain(self.jobs.forgotten.failures()),
+                )
+            }
+        };
+        let facts = facts.take(EARLIER_RECORDS_MAX).chain(failures.take(EARLIER_RECORDS_MAX));
+        self.mark_generated(facts.take(page.end).skip(page.start).collect())
     }
 
     fn mark_generated(&self, mut facts: Vec<Fact>) -> Vec<Fact> {

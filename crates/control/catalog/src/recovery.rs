@@ -14,6 +14,8 @@ use std::collections::VecDeque;
 use lazyjoin_model::{Fact, JobId, NameHash, RecoveryState, Url};
 use serde::{Deserialize, Serialize};
 
+use crate::jobs::ENDED_MAX;
+
 /// As many as there are tombstones.
 const DROPPED_MAX: usize = 20_000;
 
@@ -26,7 +28,7 @@ pub struct Recovery {
     /// The versions that were dropped or replaced, oldest first. A recovery must not bring them
     /// back. A refresh that wrote no version counts too, since no manifest tells that it has run.
     dropped: VecDeque<Dropped>,
-    /// A majority of the workers has a record of the drops and revocations up to this sequence.
+    /// A majority of the workers has a record of the drops, failures and revocations up to this sequence.
     drops_recorded: u64,
     /// The sequence of the latest revocation.
     revoked_at: u64,
@@ -34,6 +36,9 @@ pub struct Recovery {
     /// as they do drops.
     #[serde(default)]
     rulings: VecDeque<(u64, Fact)>,
+    /// Each [`Fact::Failed`] with its sequence, oldest first.
+    #[serde(default)]
+    failures: VecDeque<(u64, Fact)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,6 +106,17 @@ impl Recovery {
         let rulings = self.rulings.iter().rev().take_while(move |it| it.0 > after);
         let rulings = rulings.filter(move |it| it.0 <= until).map(|it| it.1);
         rulings.chain(later.filter(move |it| it.sequence <= until).flat_map(Dropped::facts))
+    }
+
+    /// The failures after one sequence and up to another, latest first.
+    pub(crate) fn failures_between(&self, after: u64, until: u64) -> impl Iterator<Item = Fact> {
+        let later = self.failures.iter().rev().take_while(move |it| it.0 > after);
+        later.filter(move |it| it.0 <= until).map(|it| it.1)
+    }
+
+    pub(crate) fn note_failure(&mut self, failure: Fact, sequence: u64) {
+        self.failures.push_back((sequence, failure));
+        self.failures.drain(..self.failures.len().saturating_sub(ENDED_MAX));
     }
 
     pub fn has_unrecorded_revocation(&self) -> bool {

@@ -17,8 +17,12 @@ impl UnwitnessedFailures {
         self.0.iter().rfind(|it| it.1 == job).map(|it| it.0)
     }
 
+    pub(crate) fn oldest(&self) -> Option<u64> {
+        self.0.front().map(|it| it.0)
+    }
+
     pub fn any_until(&self, sequence: u64) -> bool {
-        self.0.front().is_some_and(|it| it.0 <= sequence)
+        self.oldest().is_some_and(|it| it <= sequence)
     }
 
     pub(crate) fn note(&mut self, job: JobId, sequence: u64) {

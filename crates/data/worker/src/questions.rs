@@ -71,9 +71,9 @@ pub async fn answer(
         Question::VerifyInputs(files) => {
             Ok(Answer::InputsVerified(verify(&node, files, &watch).await))
         }
-        Question::Witness(position, dropped) => {
+        Question::Witness(position, facts) => {
             let witness = move || {
-                let recorded = shared.store.drop_records.record(&dropped).map_err(write_fault);
+                let recorded = shared.store.drop_records.witness(&facts).map_err(write_fault);
                 crate::blank::review(&shared);
                 // The position exposes old coordinators even if this worker does not count as a witness.
                 shared.witness.sync(position)?;
@@ -81,7 +81,7 @@ pub async fn answer(
                 shared.mount.restore_history(&shared.disk);
                 recorded
             };
-            file_ops.run(witness).await.map(|()| Answer::Synced)
+            file_ops.run(witness).await
         }
         Question::Manifests => {
             let manifests = file_ops.run(move || shared.store.manifests.list_checked()).await;

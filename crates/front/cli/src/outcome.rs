@@ -112,7 +112,9 @@ pub fn state_after(failure: &Failure) -> &'static str {
     match failure {
         Failure::Cancelled => "cancelled",
         Failure::JobForgotten { state: ForgottenState::Committed, .. } => "committed",
-        Failure::JobForgotten { state: ForgottenState::Unknown, .. } => "unknown",
+        Failure::JobForgotten {
+            state: ForgottenState::Unknown | ForgottenState::Stopped, ..
+        } => "unknown",
         _ => "failed",
     }
 }

@@ -39,7 +39,8 @@ pub struct RecoverArgs {
     /// Check only the length of each stored file now, and leave the checksums to later reads
     #[arg(long)]
     skip_checksums: bool,
-    /// State that the earlier --data of these workers is gone for good, with whatever only it knew
+    /// State that the earlier --data of these blank, foreign or absent workers is gone for good, with
+    /// whatever only it knew
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     accept_lost_disk: Vec<Address>,
     /// Give these versions their disputed names. The others are kept as NAME.VERSION
@@ -94,8 +95,8 @@ pub async fn recover(client: &Client, args: &RecoverArgs) -> CliResult {
     }
 }
 
-/// Says what the disks leave open, with the command for each answer. Changed disks come first, since
-/// mounting the right ones may settle the names.
+/// Says what the disks leave open, with the command for each answer. Disks come first, since
+/// starting or mounting the right ones may settle the names.
 fn request_choices(found: &RecoveryReport, args: &RecoverArgs) -> CliError {
     let command = format!(
         "lazyjoin recover{}{}{}",
@@ -104,7 +105,8 @@ fn request_choices(found: &RecoveryReport, args: &RecoverArgs) -> CliError {
         flag("set-aside", &args.set_aside)
     );
     let (mut text, message);
-    if found.changed_disks.is_empty() {
+    let disks = Vec::from_iter(found.changed_disks.keys().chain(&found.unseen_disks));
+    if disks.is_empty() {
         text = String::new();
         for (name, claimants) in &found.disputes {
             let ways = claimants.iter().map(|it| {
@@ -120,17 +122,26 @@ fn request_choices(found: &RecoveryReport, args: &RecoverArgs) -> CliError {
             count(found.disputes.len() as u64, "name")
         );
     } else {
-        let disks = found.changed_disks.iter().map(|(worker, cluster)| match cluster {
+        let changed = found.changed_disks.iter().map(|(worker, cluster)| match cluster {
             None => format!("{worker} has a blank disk"),
             Some(other) => format!("{worker} has a disk of cluster {other}, not {}", found.cluster),
         });
-        text = section("the disks of these workers may hide later commits and drops", disks);
+        let unseen = found.unseen_disks.iter().map(|worker| format!("{worker} does not answer"));
+        text = section(
+            "the disks of these workers may hide later commits and drops",
+            changed.chain(unseen),
+        );
+        let fault = match (found.changed_disks.is_empty(), found.unseen_disks.is_empty()) {
+            (true, _) => "did not answer",
+            (_, true) => "started with a blank --data or another cluster's",
+            _ => "did not answer, or started with a blank --data or another cluster's",
+        };
         message = format!(
-            "{} started with a blank --data or another cluster's, so nothing was recovered; restart \
+            "{} {fault}, so nothing was recovered; start \
              each on its own disk and run this again, or, if it is new or its disk is gone for good, \
              run `{command}{}`",
-            count(found.changed_disks.len() as u64, "worker"),
-            flag("accept-lost-disk", found.changed_disks.keys())
+            count(disks.len() as u64, "worker"),
+            flag("accept-lost-disk", disks)
         );
     }
     text += &section("could not look at", found.absent.values().cloned());
@@ -259,6 +270,7 @@ fn json(found: &RecoveryReport, is_dry_run: bool) -> Value {
     let tables = found.tables.iter().filter(|_| !found.needs_choice());
     json!({
         "changed_disks": changed.collect::<Value>(),
+        "unseen_disks": found.unseen_disks,
         "disputes": disputes.collect::<Value>(),
         "state": if is_dry_run { "recoverable" } else { "recovered" },
         "dry_run": is_dry_run,

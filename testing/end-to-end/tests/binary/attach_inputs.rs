@@ -90,9 +90,13 @@ fn an_input_that_a_backup_knows_as_empty_is_missed_though_its_worker_returns_aft
     unmount(&cluster, 3);
     backup.restore(&cluster, cluster.coordinators());
     start(&cluster, cluster.coordinators());
+    let line = format!(
+        "recover --stall-timeout 3s --json{}",
+        crate::choices::accepting(&cluster, &[late])
+    );
     // On a busy machine, it can give up before it has done anything.
     wait_until(|| {
-        let recover = shell.command("recover --stall-timeout 3s --json").output().unwrap();
+        let recover = shell.command(&line).output().unwrap();
         String::from_utf8_lossy(&recover.stdout).contains("parcels")
     });
 

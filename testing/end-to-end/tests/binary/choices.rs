@@ -83,25 +83,48 @@ fn a_recovery_serves_nothing_while_workers_run_on_blank_disks() {
     assert_has_rows_of(&shell, "t", "parcels");
 }
 
+#[test]
+fn a_recovery_serves_nothing_while_the_workers_that_may_know_of_a_replacement_are_absent() {
+    let (cluster, shell) = with_unmounted_witnesses();
+    let [first, second] = WITNESSES.map(|it| cluster.address(it).to_string());
+    let unseen = |flags: &str| {
+        let report = once_seen(&shell, flags, 1);
+        assert_eq!(report["error_kind"], "choice_needed", "{report}");
+        report["unseen_disks"].clone()
+    };
+    assert_eq!(unseen(""), serde_json::json!([first, second]));
+    assert_eq!(unseen(&accepting(&cluster, &WITNESSES[..1])), serde_json::json!([second]));
+
+    WITNESSES.into_iter().for_each(|it| mount(&cluster, it));
+    start(&cluster, WITNESSES);
+    shell.fails("tables", 1, &["`lazyjoin recover`"]);
+    shell.ok("recover");
+    assert_has_rows_of(&shell, "t", "parcels");
+}
+
+/// The report of the first `recover` that looks at so many workers. Its wait is so short that it may end before
+/// one has called.
+fn once_seen(shell: &Shell, flags: &str, workers: usize) -> serde_json::Value {
+    let command = format!("recover --stall-timeout 1s --json {flags}");
+    let mut report = serde_json::Value::Null;
+    wait_until(|| {
+        report = shell.spawn(&command).wait().json().unwrap();
+        report["workers_seen"] == workers
+    });
+    report
+}
+
 /// By then the leader has put its own files on the disk.
 #[test]
 fn a_disk_that_arrives_blank_after_a_partial_recovery_is_asked_about_until_it_is_accepted() {
     let (cluster, shell) = with_unmounted_witnesses();
-    // A run with so short a wait may end before a worker has called.
-    wait_until(|| shell.spawn("recover --stall-timeout 1s").wait().stdout.starts_with("recovered"));
+    let partial = once_seen(&shell, &accepting(&cluster, &WITNESSES), 1);
+    assert_eq!(partial["error_kind"], "workers_absent");
     let [blank, absent] = WITNESSES;
     start(&cluster, [blank]);
     wait_until(|| cluster.data_dir(blank).join("workers.lazyjoin").exists());
     cluster.restart(blank).unwrap();
-    let ends_as = |flags: &str| {
-        let command = format!("recover --stall-timeout 1s --json {flags}");
-        let mut report = serde_json::Value::Null;
-        wait_until(|| {
-            report = shell.spawn(&command).wait().json().unwrap();
-            report["workers_seen"] == 2
-        });
-        report["error_kind"].take()
-    };
+    let ends_as = |flags: &str| once_seen(&shell, flags, 2)["error_kind"].take();
     assert_eq!(ends_as(""), "choice_needed");
     assert_eq!(ends_as(&accepting(&cluster, &[blank])), "workers_absent");
     assert_eq!(ends_as(""), "workers_absent");
@@ -163,6 +186,35 @@ fn another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_a
     start(&cluster, swapped);
     cluster.wait_until_up().unwrap();
     assert_has_rows_of(&shell, "t", "parcels");
+}
+
+/// Only the third worker has a disk of the present cluster left.
+#[test]
+fn another_clusters_disks_on_every_coordinator_stop_a_restart_while_a_worker_objects() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    shell.ok("load t scans");
+    let swapped = Vec::from_iter(cluster.coordinators().chain([Node::Worker(0), Node::Worker(1)]));
+    let own = Node::Worker(2);
+    swapped.iter().for_each(|&node| unmount(&cluster, node));
+    start(&cluster, swapped.iter().copied().chain([own]));
+    shell.ok("init --stall-timeout 10m");
+    wait_until(|| cluster.data_dir(own).join("workers.lazyjoin").exists());
+    shell.ok("load t parcels");
+
+    swapped.iter().for_each(|&node| cluster.kill(node));
+    swapped.iter().for_each(|&node| mount(&cluster, node));
+    start(&cluster, cluster.coordinators());
+    // Until the other workers start, no log can be vouched for, so the objection cannot come too late.
+    wait_until(|| cluster.log(Node::Coordinator(0)).contains("must hear from more nodes"));
+    start(&cluster, [Node::Worker(0), Node::Worker(1)]);
+    let objection = format!("{} belongs to another cluster", cluster.address(own));
+    shell.fails("tables", 1, &[&objection]);
+
+    // The operator decides that the third disk is the stray one.
+    cluster.wipe(own).unwrap();
+    start(&cluster, [own]);
+    cluster.wait_until_up().unwrap();
+    assert_has_rows_of(&shell, "t", "scans");
 }
 
 /// The other cluster never had the third worker, so none of its disks lists it.

@@ -7,7 +7,7 @@ use lazyjoin_testbed::{Cluster, Node};
 use crate::harness::{JOIN, Shell, cluster};
 
 /// Makes a folder with the keys of `role` alone, under the names of `posing_as`.
-fn key_folder_flag(shell: &Shell, cluster: &Cluster, role: &str, posing_as: &str) -> String {
+pub fn key_folder_flag(shell: &Shell, cluster: &Cluster, role: &str, posing_as: &str) -> String {
     let (name, keys) = (format!("{role}-as-{posing_as}"), cluster.keys_dir());
     let folder = shell.path(&name);
     fs::create_dir(&folder).unwrap();

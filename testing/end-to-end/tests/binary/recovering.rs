@@ -10,7 +10,7 @@ use lazyjoin_testbed::shim::Health;
 use lazyjoin_testbed::{Cluster, Node};
 use serde_json::{Value, json};
 
-use crate::choices::disputed;
+use crate::choices::{accepting, disputed};
 #[cfg(target_os = "linux")]
 use crate::disks::set_health;
 use crate::harness::{
@@ -28,6 +28,17 @@ pub fn lose_coordinators(cluster: &Cluster) {
     cluster.coordinators().for_each(|node| cluster.kill(node));
     cluster.coordinators().for_each(|node| cluster.wipe(node).unwrap());
     start(cluster, cluster.coordinators());
+}
+
+/// `recover` asks about just these absent workers, and is told to go on without them. Returns its report.
+pub fn recover_without(cluster: &Cluster, shell: &Shell, absent: &[Node]) -> Value {
+    let workers = format!("{} worker", absent.len());
+    let line = "recover --stall-timeout 3s";
+    assert_eq!(shell.fails(line, 3, &[&workers, "again"])["error_kind"], "choice_needed");
+    let report =
+        shell.fails(&format!("{line}{}", accepting(cluster, absent)), 3, &[&workers, "again"]);
+    assert_eq!(report["error_kind"], "workers_absent");
+    report
 }
 
 /// A copy of every coordinator's `--data`, taken at one moment.
@@ -150,7 +161,8 @@ fn a_forgotten_commit_that_a_recovery_has_believed_gives_way_to_the_one_whose_fi
     start(&cluster, others);
     // A run with so short a wait may end before a worker has called.
     wait_until(|| {
-        let output = shell.command("recover --stall-timeout 1s").output().unwrap();
+        let line = format!("recover --stall-timeout 1s{}", accepting(&cluster, &away));
+        let output = shell.command(&line).output().unwrap();
         String::from_utf8_lossy(&output.stdout).contains("missing or damaged")
     });
     start(&cluster, away);
@@ -344,7 +356,7 @@ fn absent_workers_are_not_assumed_empty_and_a_second_run_finds_their_tables() {
     }
     lose_coordinators(&cluster);
 
-    let report = shell.fails("recover --stall-timeout 3s", 3, &["3 workers", "again"]);
+    let report = recover_without(&cluster, &shell, &hidden);
     assert_eq!(states(&report), [("scans", "recovered")]);
     assert_eq!(report["absent_workers"].as_array().unwrap().len(), 3);
     assert_eq!(shell.json("status")["workers"].as_array().unwrap().len(), 7);
@@ -380,7 +392,7 @@ fn a_recovery_waits_for_a_worker_that_came_after_the_last_commit_until_it_is_ret
     lose_coordinators(&cluster);
 
     // Nothing may be deleted, and no attach may go on, without the files that only it has.
-    shell.fails("recover --stall-timeout 3s", 3, &["again"]);
+    recover_without(&cluster, &shell, &[late]);
     assert!(shell.json("status")["workers"].to_string().contains(&format!("\"{address}\"")));
 
     shell.ok(&format!("retire {address} --force"));
@@ -404,7 +416,7 @@ fn a_worker_that_a_recovery_could_not_look_at_is_not_retired_with_what_only_it_h
         hidden.iter().for_each(|&node| cluster.kill(node));
         shell.ok("load scans scans");
         lose_coordinators(&cluster);
-        shell.fails("recover --stall-timeout 3s", 3, &["again"]);
+        recover_without(&cluster, &shell, &hidden);
 
         let line = format!("retire {} --stall-timeout 10m", cluster.address(hidden[0]));
         let mut retiring = shell.spawn(&line);
@@ -751,6 +763,40 @@ fn the_id_of_a_job_whose_table_was_replaced_does_not_run_again_after_a_recovery(
         shell.ok("load t parcels --replace --job-id tuesday");
         assert_eq!(shell.tables(), ["t"]);
         assert!(exports(&shell, &["t"]) == before);
+    }
+}
+
+#[test]
+fn the_id_of_a_job_that_failed_does_not_run_again_after_a_recovery() {
+    let (cluster, shell) = cluster_with_tables(2);
+    let failing = format!("{JOIN} --min-rows 1000000000");
+    shell.fails(&format!("{failing} --job-id night.1"), 1, &[]);
+    let generated = shell.fails(&failing, 1, &[])["job"].as_str().unwrap().to_owned();
+    let assert_is_refused = |job: &str| {
+        // A command that had to send its request twice exits with 3.
+        wait_until(|| {
+            let outcome = shell.spawn(&format!("{JOIN} --job-id {job}")).wait();
+            assert!(outcome.stderr.contains(&format!("`{job}` failed")), "{outcome:?}");
+            outcome.code == Some(2)
+        })
+    };
+    // The second time, no disk that witnessed the failures is left.
+    for is_replacing_disks in [false, true] {
+        for worker in cluster.workers().filter(|_| is_replacing_disks) {
+            cluster.wipe(worker).unwrap();
+            start(&cluster, [worker]);
+            let (data, tables) = (cluster.data_dir(worker), ["parcels", "scans"]);
+            wait_until(|| fs::read_dir(data.join("failed")).is_ok_and(|it| it.count() == 2));
+            for table in tables.map(|it| version(&shell, it)) {
+                wait_until(|| manifest_holders(&cluster, &table).len() == 2);
+                wait_until(|| copies(&cluster, &table).values().all(|it| it.len() == 2));
+            }
+        }
+        lose_coordinators(&cluster);
+        shell.ok("recover");
+        ["night.1", &generated].into_iter().for_each(assert_is_refused);
+        assert_eq!(shell.json("job-id-for night")["job"], "night.2");
+        assert_eq!(shell.tables(), ["parcels", "scans"]);
     }
 }
 

@@ -7,6 +7,7 @@ use lazyjoin_testbed::network::{Cut, Links, Rate};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::credentials::key_folder_flag;
 use crate::harness::{Shell, cluster, cluster_from, copy_folder, entries, spec, wait_until};
 use crate::recovering::start;
 use crate::samples;
@@ -122,18 +123,23 @@ fn three_of_five_find_a_leader_while_the_old_one_still_reaches_one_in_namespaces
 #[test]
 fn a_client_that_reaches_only_the_followers_is_answered_in_namespaces() {
     let links = Some(Links::new(Rate::mbit(1000.0), 1500));
-    let (cluster, _shell) = cluster_from(ClusterSpec { coordinators: 3, links, ..spec(2) });
-    // A leader may be replaced for reasons of its own, so it is enough that one goes unheard.
-    let is_answered = |_| {
+    let (cluster, shell) = cluster_from(ClusterSpec { coordinators: 3, links, ..spec(2) });
+    let folder = shell.path("scans").display().to_string();
+    let reader = key_folder_flag(&shell, &cluster, "reader", "reader");
+    let reader = shell.path(reader.strip_prefix("--keys ").unwrap()).display().to_string();
+    // A leader may be replaced for reasons of its own, so the cut is made several times.
+    for table in ["first", "second", "third"] {
         let leader = cluster.host(cluster.leader().unwrap());
         let cuts = Cut::between(&[leader], &[cluster.client_host()]);
         cluster.network().unwrap().cut(&cuts).unwrap();
-        let outcome = cluster.run(&["tables"]).unwrap();
+        cluster.run(&["load", table, &folder]).unwrap().succeeded().unwrap();
+        // The leader must go by the client's key, and not by the follower's.
+        let refused = cluster.run(&["drop", table, "--keys", &reader]).unwrap();
+        assert!(refused.code == Some(2) && refused.stderr.contains("read-only"), "{refused:?}");
+        let tables = cluster.run(&["tables", "--keys", &reader]).unwrap().succeeded().unwrap();
+        assert!(tables.stdout.contains(table), "{tables:?}");
         cluster.network().unwrap().heal(&cuts).unwrap();
-        !outcome.stderr.contains("no coordinator took the request")
-    };
-    let is_always_answered = (0..3).all(is_answered);
-    lazyjoin_testbed::known_issue("B310", "no answer", || assert!(is_always_answered, "no answer"));
+    }
 }
 
 /// Only the cut-off coordinator has the last table, so the others can neither wait for it to lead nor
@@ -201,7 +207,7 @@ fn a_restart_waits_for_absent_witnesses_until_an_operator_recovers_without_them(
     start(&cluster, [Node::Coordinator(0)]);
 
     wait_until(|| waits_for(&cluster, &dead).contains("any commit or drop that only they know of"));
-    let report = shell.fails("recover --stall-timeout 5s", 3, &["2 workers"]);
+    let report = crate::recovering::recover_without(&cluster, &shell, &dead);
     assert_eq!(report["absent_workers"].as_array().unwrap().len(), 2);
     assert_eq!(shell.tables(), ["scans"]);
     shell.ok("load parcels parcels --stall-timeout 10m");

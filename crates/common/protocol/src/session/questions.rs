@@ -100,6 +100,8 @@ pub enum Answer {
 
     // Witnesses and manifests
     Synced,
+    /// A witness has synced the position and every fact but the failures, for which its disk has no room.
+    SyncedWithoutFailures,
     /// The worker is ready for the next piece of a manifest, and keeps nothing yet.
     Appended,
     /// Every job that has a folder in the store: those whose manifests are intact, those whose

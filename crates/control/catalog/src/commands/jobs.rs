@@ -103,7 +103,7 @@ impl Catalog {
             Refuse { job, request, failure } => {
                 self.jobs
                     .refuse(Job::new(job, *request, Redundancy::TwoMachines, None), failure)?;
-                self.unwitnessed_failures.note(job, self.sequence);
+                self.note_failure(job);
                 self.tombstone_unused();
                 self.note_end(job);
             }

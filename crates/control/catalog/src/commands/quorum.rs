@@ -34,6 +34,8 @@ pub enum QuorumCommand {
     StandStill { job: JobId, seconds: u64 },
     /// The same for [`Job::repeated_seconds`](crate::Job).
     Repeat { job: JobId, seconds: u64 },
+    /// As [`QuorumCommand::Witnessed`], but too few of those workers had room to record the failures.
+    WitnessedWithoutFailures(u64),
 }
 
 impl Subject for QuorumCommand {
@@ -49,6 +51,7 @@ impl Subject for QuorumCommand {
             | Self::StandStill { .. }
             | Self::Repeat { .. }
             | Self::Witnessed(_)
+            | Self::WitnessedWithoutFailures(_)
             | Self::AwaitClient(_)
             | Self::Claim(_) => Witnessing::NotNeeded,
         }
@@ -86,11 +89,16 @@ impl Catalog {
                 self.witnesses = witnesses;
             }
             Witnessed(sequence) => {
-                self.unconfirmed.confirm(sequence);
                 self.unwitnessed_failures.confirm(sequence);
-                self.unwitnessed_decision.take_if(|decision| *decision <= sequence);
-                self.unwitnessed_commit.take_if(|commit| *commit <= sequence);
+                self.confirm_decisions(sequence);
             }
+            WitnessedWithoutFailures(sequence) => self.confirm_decisions(sequence),
         }
+    }
+
+    fn confirm_decisions(&mut self, sequence: u64) {
+        self.unconfirmed.confirm(sequence);
+        self.unwitnessed_decision.take_if(|decision| *decision <= sequence);
+        self.unwitnessed_commit.take_if(|commit| *commit <= sequence);
     }
 }

@@ -83,6 +83,9 @@ impl Catalog {
             Fact::Spent(name) | Fact::SpentGenerated(name) => {
                 self.jobs.forgotten.add_committed(name)
             }
+            Fact::Failed { name, is_for_store, .. } => {
+                self.jobs.forgotten.add_failed(name, is_for_store)
+            }
             Fact::Revoked { id, role, expires_at } => {
                 let key = KeyInfo { id, role, name: "unknown".into(), expires_at };
                 self.keys.register(key, Timestamp::default());

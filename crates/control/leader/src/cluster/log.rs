@@ -72,8 +72,8 @@ pub(crate) struct Log {
     witnessed: u64,
     /// The same without the rounds that ended because the quorum of witnesses was out of reach.
     witnessed_by_quorum: u64,
-    /// The same with the round under way, if it has that quorum and waits for something else.
-    recorded_by_quorum: u64,
+    /// That quorum has recorded the failures up to this sequence, perhaps in the round under way.
+    failures_recorded: u64,
     /// Replies that are refused unless that quorum has the log up to their sequence.
     awaiting_quorum: Vec<(u64, Action)>,
     /// No round begins before this only for the failures that have been told without witnesses.
@@ -177,7 +177,7 @@ impl Log {
     /// Whether the job has failed, and fewer workers have recorded that than a commit would need.
     pub fn is_failure_unwitnessed(&self, job: JobId) -> bool {
         let failed_at = self.catalog.unwitnessed_failures().sequence_of(job);
-        failed_at.is_some_and(|it| it > self.recorded_by_quorum)
+        failed_at.is_some_and(|it| it > self.failures_recorded)
     }
 
     /// The sequence up to which enough workers have witnessed the log.
@@ -283,7 +283,7 @@ impl Log {
     }
 
     pub fn witnessed(&mut self, worker: WorkerId, topic: &Topic, answer: &Answer) {
-        self.changes.hear(worker, matches!(answer, Answer::Synced));
+        self.changes.hear(worker, matches!(answer, Answer::Synced | Answer::SyncedWithoutFailures));
         self.rounds().for_each(|round| round.witnesses.hear(worker, topic, answer));
     }
 
@@ -321,7 +321,10 @@ impl Log {
         }
         if let Some(position) = self.position {
             // Later drops wait for their own round.
-            let question = Question::Witness(position, facts(&self.catalog, self.witnessed, true));
+            let question = Question::Witness(
+                position,
+                facts(&self.catalog, self.witnessed, self.logged, true),
+            );
             outbox.ask(worker, question, Topic::Witness(self.logged));
         }
     }
@@ -467,6 +470,7 @@ impl Log {
         let facts = facts(
             &self.catalog,
             self.witnessed,
+            sequence,
             self.catalog.recovery().has_unrecorded_revocation(),
         );
         let context = Context { fleet, catalog: &self.catalog, awaited: 0 };
@@ -478,8 +482,8 @@ impl Log {
         let Some((round, manifests)) = &mut self.round else { return };
         let (roster, decision) = (self.catalog.roster(), self.catalog.unwitnessed_decision());
         let context = Context { fleet, catalog: &self.catalog, awaited };
-        if round.witnesses.shortfall(context) == 0 {
-            self.recorded_by_quorum = round.witnesses.sequence;
+        if round.witnesses.have_recorded_failures(context) {
+            self.failures_recorded = round.witnesses.sequence;
         }
         if !round.witnesses.are_enough(context) {
             return round.witnesses.retry(fleet.now(), outbox);
@@ -494,20 +498,24 @@ impl Log {
             return;
         }
         if has_drops && round.phase == Phase::Settled {
-            let facts = facts(&self.catalog, sequence, recovery.has_unrecorded_revocation());
+            let facts =
+                facts(&self.catalog, sequence, sequence, recovery.has_unrecorded_revocation());
             round.record(facts, Topic::Records, context, outbox);
             return self.end_round(fleet, awaited, outbox);
         }
         let witnesses = &round.witnesses;
         tracing::debug!(position = ?witnesses.position, "witnessed");
         let previous = std::mem::replace(&mut self.witnessed, witnesses.sequence);
+        let has_failures = self.failures_recorded >= self.witnessed;
+        if !has_failures {
+            self.failures_due_at = fleet.now() + FAILURES_RETRY_PAUSE;
+        }
         if witnesses.shortfall(context) == 0 {
             self.witnessed_by_quorum = self.witnessed;
             if matches!(self.changes.phase, ChangePhase::Witnessing(at) if at <= self.witnessed) {
                 self.changes.phase = ChangePhase::Witnessed;
             }
         } else {
-            self.failures_due_at = fleet.now() + FAILURES_RETRY_PAUSE;
             for (_, reply) in self.awaiting_quorum.extract_if(.., |it| it.0 <= sequence) {
                 refuse(
                     reply,
@@ -529,11 +537,14 @@ impl Log {
             self.changes.ask_for(Review::AfterDecision);
         }
         if decision.is_some_and(|newest| newest <= self.witnessed || !covers_none)
-            || self.catalog.unwitnessed_failures().any_until(self.witnessed_by_quorum)
+            || has_failures && self.catalog.unwitnessed_failures().any_until(self.witnessed)
         {
             // This is logged before any client hears of the commit or the failure. A later leader can
             // then tell of it with however few workers are left.
-            self.must_apply(QuorumCommand::Witnessed(self.witnessed));
+            self.must_apply(match has_failures {
+                true => QuorumCommand::Witnessed(self.witnessed),
+                false => QuorumCommand::WitnessedWithoutFailures(self.witnessed),
+            });
             for held in self.held.iter_mut().filter(|held| held.witnessed_min > previous) {
                 held.logged_min = self.catalog.sequence();
             }
@@ -555,9 +566,16 @@ fn refuse(reply: Action, obstacle: &str, outbox: &mut Outbox) {
     }
 }
 
-/// What each witness must record, so that no recovery undoes it.
-fn facts(catalog: &Catalog, drops_until: u64, with_revocations: bool) -> Vec<Fact> {
+/// What each witness must record, so that no recovery undoes it. A failure need not be settled first,
+/// since a commit of its job would overrule the record.
+fn facts(
+    catalog: &Catalog,
+    drops_until: u64,
+    failures_until: u64,
+    with_revocations: bool,
+) -> Vec<Fact> {
     let mut facts = catalog.unrecorded_drops(drops_until);
+    facts.extend(catalog.unrecorded_failures(failures_until));
     if with_revocations {
         facts.extend(catalog.keys().facts());
     }

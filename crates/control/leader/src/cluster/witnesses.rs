@@ -37,7 +37,7 @@ const ADVICE: &str = "repair or start those workers. If they were shut down for 
 /// The workers' answers about one position of the log.
 pub(crate) struct Witnesses {
     pub position: WitnessedPosition,
-    /// The drops and revocations, of which each witness keeps a record.
+    /// The drops, failures and revocations, of which each witness keeps a record.
     drops: Vec<Fact>,
     /// The sequence of the last command at that position.
     pub sequence: u64,
@@ -46,6 +46,8 @@ pub(crate) struct Witnesses {
     began_at: Duration,
     retried_at: Duration,
     synced: BTreeSet<WorkerId>,
+    /// Those of them that have the failures on record too.
+    with_failures: BTreeSet<WorkerId>,
     /// The latest error of each worker whose syncs have all failed.
     failed: BTreeMap<WorkerId, String>,
 }
@@ -89,9 +91,19 @@ impl Witnesses {
         now: Duration,
         outbox: &mut Outbox,
     ) -> Witnesses {
-        let (synced, failed, began_at, retried_at) = (BTreeSet::new(), BTreeMap::new(), now, now);
-        let witnesses =
-            Witnesses { position, drops, sequence, topic, began_at, retried_at, synced, failed };
+        let ((synced, with_failures, failed), began_at, retried_at) =
+            (Default::default(), now, now);
+        let witnesses = Witnesses {
+            position,
+            drops,
+            sequence,
+            topic,
+            began_at,
+            retried_at,
+            synced,
+            with_failures,
+            failed,
+        };
         outbox.sessions().into_iter().for_each(|worker| witnesses.ask_worker(worker, outbox));
         witnesses
     }
@@ -111,7 +123,8 @@ impl Witnesses {
     pub fn hear(&mut self, worker: WorkerId, topic: &Topic, answer: &Answer) {
         match answer {
             _ if !self.is_answered_by(topic) => {}
-            Answer::Synced => {
+            Answer::Synced | Answer::SyncedWithoutFailures => {
+                self.with_failures.extend((*answer == Answer::Synced).then_some(worker));
                 self.failed.remove(&worker);
                 self.synced.insert(worker);
             }
@@ -152,6 +165,14 @@ impl Witnesses {
     /// How many more of the catalog's witnesses it takes to make their quorum.
     pub fn shortfall(&self, context: Context) -> usize {
         context.catalog.witness_shortfall(|&worker| self.counts(worker, context))
+    }
+
+    /// Whether that quorum has recorded the failures, so that no recovery lets their jobs run again.
+    pub fn have_recorded_failures(&self, Context { fleet, catalog, .. }: Context) -> bool {
+        let counts = |&it: &WorkerId| {
+            self.with_failures.contains(&it) || is_given_up(it, catalog.roster(), fleet)
+        };
+        catalog.witness_shortfall(counts) == 0
     }
 
     fn counts(&self, worker: WorkerId, Context { fleet, catalog, .. }: Context) -> bool {

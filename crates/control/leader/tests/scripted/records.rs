@@ -1,15 +1,16 @@
 //! Which records of drops a worker is sent.
 
+use lazyjoin_catalog::{Command, QuorumCommand};
 use lazyjoin_leader::{Input, Ticket};
 use lazyjoin_model::*;
-use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::client::{Request, Response};
 use lazyjoin_protocol::recovery::RecoveryStep;
 use lazyjoin_protocol::session::{Answer, Event, Question, RecordsCursor, RecordsMark};
 
 use crate::copies::{loaded, settle};
 use crate::script::{Script, ask};
 use crate::trimming::SOUND;
-use crate::{confirms, keeps, uploaded};
+use crate::{confirms, keeps, uploaded, witnesses};
 
 /// Plays one round of a worker that has the records up to a mark, and returns the pages.
 fn round(script: &mut Script, has: &mut Option<RecordsMark>) -> Vec<Vec<Fact>> {
@@ -74,6 +75,51 @@ fn a_worker_is_sent_what_a_recovery_has_recalled() {
     assert_eq!(round(&mut script, &mut has), [[]]);
     recover(&mut script, &names(2));
     assert_eq!(round(&mut script.with_next_leader(), &mut has).concat(), names(2));
+}
+
+#[track_caller]
+fn witness_failure(script: &mut Script, answer: Answer) {
+    let has_failure = |question: &Question| {
+        let Question::Witness(_, facts) = question else { return false };
+        facts.iter().any(|it| matches!(it, Fact::Failed { .. }))
+    };
+    script.feed([Input::Tick]);
+    let mut was_asked = false;
+    while let Some(worker) = script.asked_of(witnesses) {
+        was_asked |= script.asked_of(has_failure).is_some();
+        script.answer(worker, witnesses, answer.clone());
+        script.confirm();
+    }
+    assert!(was_asked);
+}
+
+#[test]
+fn a_failure_is_final_only_once_witnesses_have_recorded_its_name() {
+    let is_final = |script: &mut Script| {
+        let job = Request::Job { name: "t".into(), wait: Default::default() };
+        let reply = script.reply_without_witnesses(job);
+        let Some(Ok(Response::Job(job))) = reply else { panic!("{reply:?}") };
+        !job.is_unwitnessed
+    };
+    let (mut script, _) = uploaded();
+    script.witness_and_confirm();
+    script.feed([ask(Request::Cancel("t".into()))]);
+    witness_failure(&mut script, Answer::SyncedWithoutFailures);
+    assert!(!is_final(&mut script));
+
+    // A decision goes ahead, and does not make the failure final.
+    script.feed([Input::Request(Ticket(0), Role::Node, Request::RevokeKey(KeyId(7)))]);
+    witness_failure(&mut script, Answer::SyncedWithoutFailures);
+    let passed =
+        |it: &Command| matches!(it, Command::Quorum(QuorumCommand::WitnessedWithoutFailures(_)));
+    assert!(script.commands().any(passed));
+    script.confirm();
+    assert!(!is_final(&mut script));
+
+    script.read_slowly(2, 2);
+    witness_failure(&mut script, Answer::Synced);
+    assert!(is_final(&mut script));
+    assert!(matches!(round(&mut script, &mut None).concat()[..], [.., Fact::Failed { .. }]));
 }
 
 /// A log may yet go on without an entry that is not both witnessed and confirmed.

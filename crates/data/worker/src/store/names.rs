@@ -48,13 +48,20 @@ pub fn jobs(data: &Path) -> io::Result<Vec<JobId>> {
 }
 
 /// The folders of `--data` with the records of each kind of [`Fact`].
-pub const FACT_FOLDERS: [&str; 5] =
-    ["dropped", "spent", REVOKED_FOLDER, "spent-generated", "recovered"];
+pub const FACT_FOLDERS: [&str; 7] = [
+    "dropped",
+    "spent",
+    REVOKED_FOLDER,
+    "spent-generated",
+    "recovered",
+    "failed",
+    "failed-generated",
+];
 pub const REVOKED_FOLDER: &str = "revoked";
 
 /// The folder and the name of a fact's record.
 pub fn of_fact(fact: Fact) -> (&'static str, String) {
-    let [dropped, spent, revoked, generated, recovered] = FACT_FOLDERS;
+    let [dropped, spent, revoked, generated, recovered, failed, failed_generated] = FACT_FOLDERS;
     let of_name = |(task, number)| format!("{:032x}-{number}", u128::from_le_bytes(task));
     match fact {
         Fact::Dropped(job) => (dropped, format!("{job}-settled")),
@@ -63,6 +70,10 @@ pub fn of_fact(fact: Fact) -> (&'static str, String) {
         Fact::Kept(job) => (recovered, format!("{job}-kept")),
         Fact::Spent(name) => (spent, of_name(name)),
         Fact::SpentGenerated(name) => (generated, of_name(name)),
+        Fact::Failed { name, is_generated, is_for_store } => (
+            if is_generated { failed_generated } else { failed },
+            of_name(name) + if is_for_store { "-store" } else { "" },
+        ),
         Fact::Revoked { id, role, expires_at } => {
             (revoked, format!("{id}-{role}-{}", expires_at.0))
         }
@@ -94,10 +105,13 @@ fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
         [job, "settled"] => Fact::Dropped(JobId(hex(job)?)),
         [job, "renamed"] => Fact::Renamed(JobId(hex(job)?)),
         [job, "kept"] => Fact::Kept(JobId(hex(job)?)),
-        [task, number] => {
+        ref words @ ([task, number] | [task, number, "store"]) => {
             let task = u128::from_str_radix(task, 16).ok()?;
             let name = (task.to_le_bytes(), number.parse().ok()?);
-            let kinds = [Fact::Spent(name), Fact::SpentGenerated(name)];
+            let failed =
+                |is_generated| Fact::Failed { name, is_generated, is_for_store: words.len() > 2 };
+            let kinds =
+                [Fact::Spent(name), Fact::SpentGenerated(name), failed(false), failed(true)];
             kinds.into_iter().find(|&it| of_fact(it).0 == folder)?
         }
         [id, role, expires_at] => Fact::Revoked {

@@ -1,4 +1,4 @@
-//! A record of every drop, replacement or revocation that this worker has witnessed, which a recovery
+//! A record of every drop, replacement, failure or revocation that this worker has witnessed, which a recovery
 //! would otherwise undo. Calls block.
 //!
 //! A record is an empty file such as `dropped/JOB-settled`, which has no contents to be damaged. Dropping a table
@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use lazyjoin_model::{Fact, KeyId, WORKER_STAMP};
+use lazyjoin_protocol::session::Answer;
 
 use super::names;
 use crate::disk::Disk;
@@ -24,6 +25,8 @@ use crate::pool::lock;
 const DROPPED_MAX: usize = 20_000;
 /// A drop takes two. All their names fit in a folder's first block of 4 KiB, so no rename needs room.
 const SPARES: usize = 64;
+/// Jobs fail on a full disk, and must leave most spares to the drops that free it.
+const STAND_INS_FOR_FAILURES_MAX: usize = 16;
 /// A disk that was full before it had a reserve may take an empty file but no folder, so stand-ins then
 /// lie in `--data` itself. Many would leave that folder no room to rename the worker's mark.
 const LOOSE_STAND_INS_MAX: usize = 8;
@@ -46,8 +49,16 @@ impl DropRecords {
         DropRecords { disk, reserve, is_stocked, moving }
     }
 
+    /// Records what the leader asks for. A disk that has no room for failures is still a witness of the rest.
+    pub fn witness(&self, facts: &[Fact]) -> io::Result<Answer> {
+        let (failures, others): (Vec<_>, Vec<_>) = facts.iter().copied().partition(is_failure);
+        self.record(&others)?;
+        let has_failures = failures.is_empty() || self.record(&failures).is_ok();
+        Ok(if has_failures { Answer::Synced } else { Answer::SyncedWithoutFailures })
+    }
+
     /// It succeeds only if every fact would survive a power cut. Call it with none too, which fills the reserve.
-    pub fn record(&self, facts: &[Fact]) -> io::Result<()> {
+    fn record(&self, facts: &[Fact]) -> io::Result<()> {
         if facts.is_empty() && self.is_stocked.load(Ordering::Relaxed) {
             return Ok(());
         }
@@ -132,7 +143,12 @@ impl DropRecords {
         let present = HashSet::<_>::from_iter(self.stand_ins()?.into_iter().map(|it| it.0));
         let mut loose = names::stand_ins(&self.disk.data)?.len();
         let mut spares = self.spares().filter(|it| it.exists());
+        let mut failures = present.iter().copied().filter(is_failure).count();
         for &fact in facts.iter().filter(|it| !present.contains(it)) {
+            failures += usize::from(is_failure(&fact));
+            if is_failure(&fact) && failures > STAND_INS_FOR_FAILURES_MAX {
+                return Ok(false);
+            }
             let name = names::of_stand_in(fact);
             if spares.next().is_some_and(|it| fs::rename(it, self.reserve.join(&name)).is_ok()) {
                 continue;
@@ -141,7 +157,8 @@ impl DropRecords {
             // A second name for an empty file needs no inode.
             let (stamp, path) = (self.disk.data.join(WORKER_STAMP), self.disk.data.join(name));
             let place = || File::create(&path).is_ok() || fs::hard_link(stamp, &path).is_ok();
-            if loose > LOOSE_STAND_INS_MAX || !place() {
+            // Failures get half of these.
+            if loose > LOOSE_STAND_INS_MAX >> u8::from(is_failure(&fact)) || !place() {
                 return Ok(false);
             }
         }
@@ -224,6 +241,10 @@ impl DropRecords {
     }
 }
 
+fn is_failure(fact: &Fact) -> bool {
+    matches!(fact, Fact::Failed { .. })
+}
+
 #[cfg(test)]
 mod tests {
     use std::path::Path;
@@ -274,6 +295,29 @@ mod tests {
             assert!(records.spares().all(|it| it.exists()));
             assert_eq!(listed(data), facts);
         }
+    }
+
+    #[test]
+    fn failures_on_a_full_disk_leave_most_spares_to_drops() {
+        let data = tempfile::tempdir().unwrap();
+        let records = start(data.path());
+        let failed = |job: usize| Fact::Failed {
+            name: ([7; 16], job as u32),
+            is_generated: job.is_multiple_of(2),
+            is_for_store: job.is_multiple_of(3),
+        };
+        ["dropped", "failed", "failed-generated"]
+            .iter()
+            .for_each(|it| obstruct(&data.path().join(it)));
+        let mut facts = Vec::from_iter((0..STAND_INS_FOR_FAILURES_MAX).map(failed));
+        assert_eq!(records.witness(&facts).unwrap(), Answer::Synced);
+        for job in 0..SPARES - STAND_INS_FOR_FAILURES_MAX {
+            let answer = records.witness(&[failed(99), dropped(job)]).unwrap();
+            assert_eq!(answer, Answer::SyncedWithoutFailures);
+            facts.push(dropped(job));
+        }
+        facts.sort();
+        assert_eq!(listed(data.path()), facts);
     }
 
     #[test]

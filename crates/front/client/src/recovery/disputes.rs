@@ -137,8 +137,9 @@ fn a_choice_keeps_every_version_and_holds_in_later_recoveries() {
 #[test]
 fn a_record_that_may_be_false_is_not_spread_while_a_worker_is_away() {
     let doubting = || store(&[], [Fact::MaybeDropped(OLD)]);
-    let partial = Outcome::of([doubting(), doubting(), away()], &Choices::default());
-    assert_eq!(partial.recorded(), []);
+    let choices = Choices { lost_disks: [address(2)].into(), ..Choices::default() };
+    let partial = Outcome::of([doubting(), doubting(), away()], &choices);
+    assert!(!partial.steps.is_empty() && partial.recorded().is_empty());
     let whole = Outcome::of([doubting(), doubting(), store(&[NEW], None)], &Choices::default());
     assert_eq!(whole.recorded(), [Fact::Dropped(OLD)]);
 }
@@ -155,6 +156,19 @@ fn a_blank_or_foreign_disk_stops_a_recovery_until_each_is_accepted() {
             assert_eq!(outcome.restored().len(), usize::from(accepted.len() == 2));
         }
     }
+}
+
+#[test]
+fn an_absent_worker_stops_a_recovery_until_its_disk_is_given_up() {
+    let stores = || [store(&[OLD], None), away(), away()];
+    for accepted in [&[][..], &[1], &[2], &[1, 2]] {
+        let lost_disks = accepted.iter().copied().map(address).collect();
+        let outcome = Outcome::of(stores(), &Choices { lost_disks, ..Choices::default() });
+        assert_eq!(outcome.report.unseen_disks.len(), 2 - accepted.len());
+        assert_eq!(outcome.restored().len(), usize::from(accepted.len() == 2));
+    }
+    let again = Outcome::in_state(RecoveryState::Partial, stores(), &Choices::default());
+    assert!(!again.report.needs_choice());
 }
 
 #[test]

@@ -154,6 +154,21 @@ impl Inventory {
         changed
     }
 
+    /// The workers that do not answer at all. Any one may be the only witness of a drop or a replacement,
+    /// since the witnesses shrink to the workers that are up. Once the cluster works again, each has either
+    /// been looked at or been given up.
+    pub fn unseen_disks(&self, status: &RecoveryStatus) -> BTreeSet<Address> {
+        let mut unseen = self.awaited(status);
+        unseen.retain(|it| status.state == RecoveryState::Required && !self.is_foreign(it));
+        unseen
+    }
+
+    /// Whether the operator has given up every disk that may know more than the listings show.
+    pub fn lacks_only(&self, lost_disks: &BTreeSet<Address>, status: &RecoveryStatus) -> bool {
+        self.unseen_disks(status).is_subset(lost_disks)
+            && self.changed_disks(status).keys().all(|it| lost_disks.contains(it))
+    }
+
     /// Whether the worker has answered, from another cluster's disk.
     pub fn is_foreign(&self, worker: &Address) -> bool {
         matches!(self.changed_disks.get(worker), Some(Some(_)))
@@ -304,6 +319,7 @@ pub(super) mod tests {
     use lazyjoin_model::{CommitOrder, Location, Schema, Table, TableFile};
     use lazyjoin_protocol::recovery::RecoveryStep;
 
+    use super::super::naming::Choices;
     use super::super::plan::plan;
     use super::*;
 
@@ -368,14 +384,13 @@ pub(super) mod tests {
         let status = RecoveryStatus { workers: vec![(away.clone(), false)], ..lost_catalog() };
         let mut inventory = inventory([&manifest(9, &[0, 1]), &manifest(5, &[0, 2])], &[0]);
         inventory.add(away.clone(), Err(Unseen::Failed("it is away".into())));
+        let choices = Choices { lost_disks: [away.clone()].into(), ..Choices::default() };
         let restored = |inventory: &Inventory| {
-            plan(&status, inventory, &Default::default()).unwrap().0.into_iter().find_map(|step| {
-                match step {
-                    RecoveryStep::Restore(it) | RecoveryStep::RestoreOneOfSeveral(it) => Some(
-                        Manifest::decode(it.as_bytes(), Default::default()).unwrap().order.sequence,
-                    ),
-                    _ => None,
-                }
+            plan(&status, inventory, &choices).unwrap().0.into_iter().find_map(|step| match step {
+                RecoveryStep::Restore(it) | RecoveryStep::RestoreOneOfSeveral(it) => Some(
+                    Manifest::decode(it.as_bytes(), Default::default()).unwrap().order.sequence,
+                ),
+                _ => None,
             })
         };
         assert_eq!(restored(&inventory), None);

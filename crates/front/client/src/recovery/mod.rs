@@ -18,10 +18,11 @@ mod inventory;
 mod naming;
 mod plan;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lazyjoin_model::{Failure, RecoveryState};
+use lazyjoin_model::{Address, Failure, RecoveryState};
 use lazyjoin_protocol::client::{Request, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 use tokio::time::{Instant, sleep};
@@ -69,13 +70,17 @@ impl Client {
 
         let mut inventory = Inventory::default();
         let until = Instant::now() + options.stall_timeout;
-        self.inspect_workers(&mut status, &mut inventory, until, timeouts, &mut on_progress)
-            .await?;
         let lost_disks = &options.choices.lost_disks;
-        let are_disks_accepted = |inventory: &Inventory, status: &RecoveryStatus| {
-            inventory.changed_disks(status).keys().all(|it| lost_disks.contains(it))
-        };
-        if !status.has_leader && !options.is_dry_run && are_disks_accepted(&inventory, &status) {
+        self.inspect_workers(
+            &mut status,
+            &mut inventory,
+            lost_disks,
+            until,
+            timeouts,
+            &mut on_progress,
+        )
+        .await?;
+        if !status.has_leader && !options.is_dry_run && inventory.lacks_only(lost_disks, &status) {
             // Form a quorum. Only then are the tables and workers in a coordinator's backup known,
             // and only then can the workers register.
             status = self.recovery_status(RecoveryStep::FormQuorum, timeouts).await?;
@@ -89,8 +94,15 @@ impl Client {
                 status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
             }
         }
-        self.inspect_workers(&mut status, &mut inventory, until, timeouts, &mut on_progress)
-            .await?;
+        self.inspect_workers(
+            &mut status,
+            &mut inventory,
+            lost_disks,
+            until,
+            timeouts,
+            &mut on_progress,
+        )
+        .await?;
         // A version that stands may have been committed since the stores were listed.
         for &(_, job) in &status.tables {
             if !inventory.manifests.contains_key(&job) && !status.standing.contains(&job) {
@@ -100,7 +112,7 @@ impl Client {
                 inventory.catalogued_files.insert(job, files);
             }
         }
-        if options.verifies && !is_healthy && are_disks_accepted(&inventory, &status) {
+        if options.verifies && !is_healthy && inventory.lacks_only(lost_disks, &status) {
             on_progress("the workers are reading their files against the checksums".into());
             self.verify(&status, &mut inventory).await;
             // That can take hours, in which a cluster that works may have committed other versions.
@@ -135,8 +147,16 @@ impl Client {
         if status.standing.len() == status.tables.len() {
             return Ok(false);
         }
-        let mut inventory = Inventory::default();
-        self.inspect_workers(status, &mut inventory, Instant::now(), timeouts, &mut drop).await?;
+        let (mut inventory, lost_disks) = Default::default();
+        self.inspect_workers(
+            status,
+            &mut inventory,
+            &lost_disks,
+            Instant::now(),
+            timeouts,
+            &mut drop,
+        )
+        .await?;
         let dropped = &inventory.dropped(status) | &inventory.doubted(status);
         Ok(status.tables.iter().any(|(_, version)| dropped.contains(version)))
     }
@@ -151,11 +171,12 @@ impl Client {
     }
 
     /// Inspects workers until every known one has answered, or `until` passes. Each that answers
-    /// can name further workers.
+    /// can name further workers. Those with `lost_disks` are tried, but not waited for.
     async fn inspect_workers(
         &self,
         status: &mut RecoveryStatus,
         inventory: &mut Inventory,
+        lost_disks: &BTreeSet<Address>,
         until: Instant,
         timeouts: Timeouts,
         on_progress: &mut impl FnMut(String),
@@ -169,8 +190,9 @@ impl Client {
             *status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
             let awaited = inventory.awaited(status);
             if awaited.iter().all(|worker| inventory.has_tried(worker)) {
-                let is_done = awaited.iter().all(|it| inventory.is_foreign(it))
-                    && inventory.knows_roster(status);
+                let is_done =
+                    awaited.iter().all(|it| inventory.is_foreign(it) || lost_disks.contains(it))
+                        && inventory.knows_roster(status);
                 if is_done || Instant::now() >= until {
                     return Ok(());
                 }

@@ -8,7 +8,7 @@
 //! records count only where the disks agree, and never against a version that the catalog has followed
 //! since its commit.
 //!
-//! While the operator has yet to accept a changed disk or to settle a name, the plan has no steps.
+//! While the operator has yet to give up a changed or unseen disk, or to settle a name, the plan has no steps.
 //!
 //! A job that committed again after its log had gone back has two manifests. Either names a whole result,
 //! so only their files decide between them, and a later recovery that sees more workers can decide anew.
@@ -37,6 +37,8 @@ pub struct RecoveryReport {
     pub absent: BTreeMap<Address, String>,
     /// The workers that run on a blank disk, or on one of this other cluster, and were not accepted.
     pub changed_disks: BTreeMap<Address, Option<ClusterId>>,
+    /// The absent workers that may know of later versions and drops, and whose disks were not given up.
+    pub unseen_disks: BTreeSet<Address>,
     /// The names on which the disks disagree, each with its claimants, latest first.
     pub disputes: BTreeMap<String, Vec<Claimant>>,
     /// False if no manifest was found, so that there may be workers that nobody knows of.
@@ -86,7 +88,7 @@ pub enum StoredIn {
 impl RecoveryReport {
     /// Whether nothing is recovered until the operator has chosen.
     pub fn needs_choice(&self) -> bool {
-        !(self.changed_disks.is_empty() && self.disputes.is_empty())
+        !(self.changed_disks.is_empty() && self.unseen_disks.is_empty() && self.disputes.is_empty())
     }
 
     /// Whether every worker that there may be was looked at, and no choice is open.
@@ -178,6 +180,7 @@ pub(super) fn plan(
     changed_disks.retain(|worker, _| !choices.lost_disks.contains(worker));
     let report = RecoveryReport {
         changed_disks,
+        unseen_disks: &inventory.unseen_disks(status) - &choices.lost_disks,
         disputes,
         cluster: status.cluster,
         workers_seen: inventory.present().count(),
