@@ -477,6 +477,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B121: a second `recover` trusts what the first restored](bug-b121-a-second-recovery-trusts-the-first.md)
 - [B230: `recover` took blank disks for workers that knew nothing](bug-b230-recover-trusts-blank-disks.md)
 - [B280 to B284: what the rule for recovery missed](bug-b280-what-the-rule-for-recovery-missed.md)
+- [B284: an absent worker stops a recovery until its disk is given up](bug-b284-absent-workers-stop-a-recovery.md)
+- [B263: workers record failures, so that a recovery runs no failed id again](bug-b263-workers-record-failures.md)
 - [B78: a draining worker left with the only copy of a job's input](bug-b78-a-drain-leaves-a-job.md)
 - [B79: frequent refreshes kept a worker from retiring](bug-b79-retiring-among-refreshes.md)
 - [B81: a worker that missed an attach was never used for that table](bug-b81-a-returned-holder.md)
@@ -605,6 +607,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B213: `IS NULL` believed an old writer's count of nulls](bug-b213-a-false-count-of-nulls.md)
 - [B270: `pow(10, -5)` was not `1e-5`](bug-b270-powers-of-ten.md)
 - [B271: the rule for other formats missed rows and refused side files](bug-b271-rows-or-a-side-file.md)
+- [B311: only its name leaves a file out](bug-b311-only-a-name-leaves-a-file-out.md)
+- [B261: the name of an attached Iceberg input is looked up again](bug-b261-an-inputs-name-is-looked-up-again.md)
 - [B273: `--replace-partitions` believed an imported file's false count of nulls](bug-b273-a-false-count-erases-rows.md)
 - [K25: a join crawls on a slow disk, behind a scarce uplink, or with `--placement even`](bug-k25-joins-that-crawl.md)
 - [K30: more memory is outside the bound](bug-k30-memory-outside-the-bound.md)

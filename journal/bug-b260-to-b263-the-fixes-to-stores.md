@@ -26,7 +26,7 @@ A former location now counts whether or not the snapshot is still there.
 
 **The cost.** A copy that still names metadata at the original's location cannot be told from the original after a move. It is replaced from the original only by naming a snapshot.
 
-**What is left.** Two catalogs with different addresses are taken for two services. A table that was made again under another name is another table. So is one that was moved and renamed, once it lists no metadata and no snapshot from its former location.
+**What is left.** Two catalogs with different addresses are taken for two services. A table that was made again under another name is another table. So is one that was moved and renamed, once it lists no metadata and no snapshot from its former location. [A later fix](bug-b261-an-inputs-name-is-looked-up-again.md) ends the first and the last.
 
 ## B262: a gateway's 499 was taken for the catalog's refusal
 
@@ -43,7 +43,7 @@ That is no false outcome. The failed command left nothing that could land, and r
 So the guarantees now say that only the coordinators' log remembers a failure.
 
 **What is left.** A repeat also committed after every coordinator's disk was lost and `recover` had run, as the manual of `recover` says. Witnesses record how far the log went, and not which ids failed.
-That is a false outcome on a lasting cluster, so it is a known issue. The suite has no test of it yet.
+That is a false outcome on a lasting cluster, and has [since been fixed](bug-b263-workers-record-failures.md).
 
-**The fix that we would make.** Workers already keep the ids of dropped and replaced tables, which `recover` then refuses with exit code 2. A failure would be recorded there too, and would count as witnessed only once that record is synced.
-It would cost each failure a synced write on the witnesses, and failed ids would share the bound of 20,000. We have not tried it.
+**The fix that we first proposed.** Workers already keep the ids of dropped and replaced tables, which `recover` then refuses with exit code 2. A failure would be recorded there too, and would count as witnessed only once that record is synced.
+It would cost each failure a synced write on the witnesses, and failed ids would share the bound of 20,000.

@@ -46,12 +46,11 @@ It had been made an assumption, since the other cluster's restart beside a stray
 So coordinators that have all restarted now wait for the absent one while a stable worker names another cluster.
 
 **Cost.** A restart needs an operator if a coordinator is down and a worker has a stray disk, both at once. The message names the two remedies.
-**What is left.** If all coordinators answer and none has a right disk, the other cluster is served, provided that most of its witnesses have its disks. No log is left to wait for, and to stop there would let one stray disk among 400 block every restart. That is a trade, and stays among the assumptions.
+**What is left.** If all coordinators answer and none has a right disk, the other cluster is served, provided that most of its witnesses have its disks. No log is left to wait for, and to stop there would let one stray disk among 400 block every restart. We took that for a trade, and [later stopped there too](bug-b103-foreign-disks-outvote-running-nodes.md#one-workers-objection-is-enough).
 **Test.** `foreign_disks_never_win_against_a_worker_while_a_coordinator_is_absent`, in the quorum model.
 
 ## B284: absent workers
 
 One worker of three missed a replacement, and was the only one started after the coordinator was lost. `recover` exited with 3 and named the other two. `tables` then listed the replaced 100 rows with exit code 0, also after those workers were back, until a second `recover`.
 
-It is not fixed, and no fix was tried. The guarantees describe it, but only the operator is told, and readers are not. The absence is in sight, so the rule could ask here too, whenever enough workers are absent to hide a record.
-That would end the partial recovery that c19fc0fc documents for scripts, and several fault tests rest on it.
+Only the operator was told, and readers were not. The absence is in sight, so the rule [now asks here too](bug-b284-absent-workers-stop-a-recovery.md).

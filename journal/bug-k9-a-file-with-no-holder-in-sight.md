@@ -47,3 +47,18 @@ With no flag, two such inputs give a warning, and the case stays an assumption o
 
 **Tests.** `an_attach_that_states_its_copies_misses_no_mirrored_pair_that_was_never_mounted`, and a search of 3,375 layouts with every set of dead and unmounted workers in `evidence.rs`.
 The test that was expected to fail keeps only its half with `--min-workers`, since the other half is proved impossible. The simulator's inputs are never unmounted, and now say that they are mount points.
+
+## Two empty inputs and no flag
+
+We looked again at whether the warning hides a wrong answer under defaults. It can: if both machines of a mirrored pair have never had their disks mounted, `attach` exits with 0 and lacks their files. We judge that no rule on the cluster can end that.
+
+1. Workers 1 and 2 have the table's files. Workers 3 and 4 were given an empty `--input`, for tables to come.
+2. The same, but that folder is the mount point of a disk that has never been mounted.
+
+Every listing, history and message is the same in both. The first is not merely likely. The interface that scripts rely on says that workers may hold no file at all, and that `attach` registers the files which lie under the inputs, so it must exit with 0. Then so does the second.
+
+This differs from the cases in which `recover` asks. Those follow a disaster, and no interface promises their success. To ask here, even once, would fail the first attach of every cluster that has two spare workers.
+The triage's remedy is built for the user who states `--min-copies`, since that flag makes a claim which the empty inputs could break.
+
+One source outside the cluster could tell some of these histories apart: an `/etc/fstab` that lists the folder, while nothing is mounted there. It is absent in containers and with mount units, so it would narrow the case and not end it. It was not built.
+This argument needs an independent review.

@@ -40,7 +40,7 @@ An unmarked record is believed if every worker answers and either all have it, o
 
 ## What is left
 
-A worker that is absent still gives a partial recovery, with exit code 3, and that can serve a replaced version until it is run again. Otherwise one dead machine would keep every table away.
+An absent worker at first gave a partial recovery that could serve a replaced version, which was [B284](bug-b284-absent-workers-stop-a-recovery.md).
 Empty coordinators still take the cluster that most workers name. They first asked only if a worker of the other cluster was on the first one's list, which was [B280](bug-b280-what-the-rule-for-recovery-missed.md).
 
 ## The tests
