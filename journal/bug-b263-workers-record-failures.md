@@ -20,3 +20,5 @@ That last answer needed a command of its own, `WitnessedWithoutFailures`, since 
 The new folders void each worker's receipt once, so after the upgrade it takes over the failures that the catalog still knows.
 
 **Tests.** `the_id_of_a_job_that_failed_does_not_run_again_after_a_recovery`, also after every disk has been replaced; `a_failure_is_final_only_once_witnesses_have_recorded_its_name`; `failures_on_a_full_disk_leave_most_spares_to_drops`.
+
+The audit's first run with this fix reported 14 violations of P37, since its checker knew only `no_such_job` as the answer about a failed id after a recovery. It now takes the new answer, and calls the old one a violation if the failure was final. That record has six such failures, and passes.

@@ -12,7 +12,7 @@ from data import HELD, LAKE_TABLES, STORE_TABLES, Joined, Oracle
 from deaths import censuses
 from excuses import awaits_its_command, had_no_witness, may_be_unasked, may_be_unchecked, may_lack_witnesses, seconds_unheld
 from failures import blame, enough, lateness
-from history import OPERATIONS, READS, SUBMITS, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, left_its_id_open, stall_timeout
+from history import OPERATIONS, READS, SUBMITS, UNKNOWN, UNWITNESSED, Event, History, Violation, is_outdated, is_recalled_failure, left_its_id_open, stall_timeout
 from kept import kept_results
 from order import ABSENT, misfits
 from reasons import hardship, has_a_reason, lost_to_an_append
@@ -50,6 +50,13 @@ def outcomes(history, judged):
             yield Violation("P21", "A job's id is open again, though its table had answered or it has none to ask.", [request])
         if request.job and UNWITNESSED in request.reply.get("error", "") and not may_lack_witnesses(history, request):
             yield Violation("P21", "A failure is not final, though it was before or the workers could record it.", [request])
+        if request.command == "job" and request.code == 2 and (outcome := history.jobs[request.job].outcome) and outcome.end < request.begin:
+            is_final = outcome.request.reply.get("state") in ("failed", "cancelled") and not history.jobs[request.job].reopened
+            judged["failures that a recovery had to remember"] += is_final
+            if is_final and request.error_kind == "no_such_job":
+                yield Violation("P21", "The id of a job that had failed is free again.", [outcome.request, request])
+            elif outcome.state == "committed" and is_recalled_failure(request):
+                yield Violation("P21", "A job was committed, and then on record as failed.", [outcome.request, request])
     for job in history.jobs.values():
         judged["jobs"] += 1
         for later in job.sightings:

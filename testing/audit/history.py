@@ -42,6 +42,11 @@ def is_outdated(request):
     return request.command in SUBMITS and request.code == 2 and request.error_kind == "job_outdated" and request.table not in LAKE_TABLES
 
 
+def is_recalled_failure(request: Event) -> bool:
+    """After a recovery, all that is known of a job that failed is that it never runs again."""
+    return request.error_kind == "job_forgotten" and request.reply.get("state") != "committed"
+
+
 def left_its_id_open(request):
     """Whether a run has stalled before its table answered, so that the next command with its id starts another."""
     error = request.reply.get("error") or ""
@@ -114,7 +119,7 @@ class History:
             state = request.reply.get("state")
             if state == "unknown" and request.code == 0 and request.error_kind not in (None, "outcome_unknown"):
                 return "cancelled" if request.error_kind == "cancelled" else "failed"
-            return "absent" if request.error_kind == "no_such_job" else state if request.code == 0 or state == "committed" else None
+            return "absent" if request.error_kind == "no_such_job" or is_recalled_failure(request) else state if request.code == 0 or state == "committed" else None
 
     @staticmethod
     def doubt(job):

@@ -5,7 +5,16 @@ from typing import Any
 
 from data import LAKE_TABLES, STORE, STORE_TABLES
 from excuses import may_be_unchecked, stopped_unasked, stopped_unwitnessed
-from history import CANCELLED, FORESTALLED, READS, RECOVERY_SECONDS, SUBMITS, UNCONFIRMED, History
+from history import (
+    CANCELLED,
+    FORESTALLED,
+    READS,
+    RECOVERY_SECONDS,
+    SUBMITS,
+    UNCONFIRMED,
+    History,
+    is_recalled_failure,
+)
 
 HARDSHIPS = ["nothing", "a machine", "a rack", "too much"]
 
@@ -144,6 +153,8 @@ def own_reason(history: History, request: Any) -> bool | None:
         kind = "forestalled" if FORESTALLED in request.reply.get("error", "") else kind
     if kind in ("table_exists", "no_such_table", "no_such_job") or state == "committed":
         return True
+    if request.command == "job" and is_recalled_failure(request):
+        return bool(history.loss_before(request))
     if (request.bad_filter or request.promise) and request.code == 2:
         return True
     if kind == "forestalled" and request.replace and request.table in LAKE_TABLES:

@@ -149,6 +149,7 @@ STUCK = {"code": 1, "error": "stuck", "seconds": 21}
 EXISTS = {"code": 2, "error": "table_exists", "replace": False}
 UNKNOWN = {"code": 3, "error": "outcome_unknown", "seconds": 21}
 DELTA, FORGOTTEN = {"table": "delta0"}, {"code": 2, "error": "no_such_job"}
+RECALLED = {"code": 2, "error": "job_forgotten"}
 CONFLICT, OUTDATED = {"code": 1, "error": "forestalled"}, {"code": 2, "error": "job_outdated"}
 NO_SCANS = {"code": 2, "error": "no_such_table", "cause": "scans0", "table": "joined1"}
 STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
@@ -331,6 +332,9 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "P90 a summary has a weaker rule": lambda s: s.join("k", RESULT, told={"redundancy": "two_machines"}),
     "P96 the scrub misses a rewritten copy": lambda s: s.fault("w0", kind="rewritten files").settled().read(RESULT, copies=[["w1"]]),
     "a recovery forgets a job whose table was replaced": lambda s: s.load("m", NEW_SCANS).recover(scans0=NEW_SCANS).job("l", None, **FORGOTTEN),
+    "a recovery recalls a failure": lambda s: s.join_of_nothing().job("k", "failed").recover(scans0=None).job("k", "failed", **RECALLED),
+    "P21 a recovery forgets a failure": lambda s: s.join_of_nothing().job("k", "failed").recover(scans0=None).job("k", None, **FORGOTTEN),
+    "P21 a recovery recalls a commit as a failure": lambda s: s.load("m", NEW_SCANS).recover(scans0=NEW_SCANS).job("l", "failed", **RECALLED),
     "a recovery forgets a join that had no input": lambda s: s.join_of_nothing().recover(scans0=None).job("k", None, **FORGOTTEN),
     "P1 a join that had no input runs, and is forgotten": lambda s: s.join_of_nothing().job("k", "running").recover(scans0=None).job("k", None, **FORGOTTEN),
     "P1 a join that had no input commits": lambda s: s.join_of_nothing().job("k", "committed"),
