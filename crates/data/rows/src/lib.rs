@@ -93,7 +93,7 @@ pub use layout::{
     SMALL_FILE_BYTES, Scratch, StoredLeaf, encodings_of, is_mergeable, merge_files, plain_layout,
     scratch_in_memory,
 };
-pub use merge::{Merge, MergeError, MergedCells, ReadAt, RunSource, StoredRun};
+pub use merge::{Chunk, Division, Merge, MergeError, ReadAt, RunSource, Selection, StoredRun};
 pub use output::{is_result_file, statistics_of_result};
 pub use oversized::{
     COLUMN_BYTES, OversizedTurn, columns_bytes_max, in_turn_if_oversized, indivisible_bytes_max,
@@ -107,7 +107,7 @@ pub use resolved::{
     AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_items,
     split_keys, with_class_column,
 };
-pub use run::{CombinedRun, Run, combine_runs};
+pub use run::{Bands, Run, combine_runs};
 pub use scan::{
     DeleteError, DeleteSearch, DeleteSet, Keep, RowFilter, ScanError, Scanned, Split,
     check_values_fit, prefetch, rewrite_file, sample, scan, size_estimate,

@@ -208,9 +208,9 @@ fn every_stage_stays_within_its_memory_budget() {
         let levels = |target| [(target, BlockLevel::Dense), (target, pipeline::LIGHT)];
         for (target, level) in [128 << 10, 1 << 20].into_iter().flat_map(levels) {
             let (runs, partitions) = (runs.clone(), whole.partitions);
-            let mut merge = Merge::new(&job.resolved, Side::Left, runs, partitions, Content::Rows)
-                .at_level(level);
-            let peak = peak_bytes(|| while !merge.next(target).unwrap().is_empty() {});
+            let rows = Selection::all(&job.resolved, (Side::Left, Content::Rows), runs);
+            let mut merge = Merge::new(rows, partitions).at_level(level);
+            let peak = peak_bytes(|| while !merge.is_done() { merge.next(target).unwrap(); });
             check("merge", Merge::memory_bytes(target), peak);
         }
     }

@@ -191,10 +191,23 @@ impl DataConnection {
     async fn pull(&mut self, pull: Pull) -> Served {
         let asked = Instant::now();
         let mut next = Some(Encoder::new(self.node.clone(), &pull)?.encode());
-        let (mut is_first, mut key_rows_sent) = (true, 0);
+        let (mut is_first, mut key_rows_sent, mut sent_at) = (true, 0, asked);
         while let Some(encoding) = next {
             let mut batch = encoding.await?;
             self.node.authorizer.await_lease().await?;
+            // While rows are being divided, empty pieces tell the receiver that this sender is alive.
+            if batch.blocks.is_empty()
+                && batch.dropped.is_none()
+                && let Some(rest) = batch.rest.take()
+            {
+                next = Some(rest.encode());
+                if sent_at.elapsed() >= KEEPALIVE_GAP {
+                    self.connection.queue(&Piece::Bytes(Bytes::new()))?;
+                    self.flush().await?;
+                    sent_at = Instant::now();
+                }
+                continue;
+            }
             // An answer of several batches is long enough for TCP to pace it.
             if std::mem::take(&mut is_first) && batch.rest.is_none() {
                 self.await_outflow().await?;

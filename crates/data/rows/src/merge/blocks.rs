@@ -10,7 +10,8 @@ use std::iter::Peekable;
 
 use lazyjoin_model::{BlockLevel, RowChecksum};
 
-use super::{Gathered, GatheredCell, Merge, RunSource};
+use super::Merge;
+use super::gather::{Gathered, GatheredCell, Selection};
 use crate::block::{BLOCK_BYTES_MAX, Block, Encoder, LIGHT_BYTES_MAX, Subject, light};
 use crate::column::Batch;
 use crate::column::dictionary::CodeMap;
@@ -38,6 +39,7 @@ type Cells<'a> = Peekable<std::slice::Iter<'a, GatheredCell>>;
 
 struct Maker<'a> {
     merge: &'a Merge,
+    selection: &'a Selection,
     /// The gathered pieces.
     bytes: Vec<u8>,
     encoder: Encoder,
@@ -51,23 +53,23 @@ struct Maker<'a> {
 /// Returns the blocks, and the checksum of the rows that the merge's filter left out of them.
 pub fn make(
     merge: &Merge,
-    Gathered { bytes, mut cells, .. }: Gathered,
+    Gathered { bytes, cells, .. }: Gathered,
 ) -> (Vec<Block>, RowChecksum) {
-    cells.sort_by_key(|cell| (cell.partition, cell.rank));
+    let selection @ &Selection { side, content, .. } = &*merge.selection;
     let (encoder, unpacker) = CODERS.take().unwrap_or_default();
-    let batch = Batch::new(merge.resolved.kinds(merge.side, merge.content));
+    let batch = Batch::new(selection.resolved.kinds(side, content));
     let (blocks, dropped) = Default::default();
-    let mut maker = Maker { merge, bytes, encoder, unpacker, batch, blocks, dropped };
+    let mut maker = Maker { merge, selection, bytes, encoder, unpacker, batch, blocks, dropped };
     let light_bytes_max = match merge.level {
         BlockLevel::Light { decoded_bytes_max } if !maker.is_better_dense(&cells) => {
             Some((decoded_bytes_max as usize).min(LIGHT_BYTES_MAX))
         }
         _ => None,
     };
-    let last_partition = cells.last().map(|cell| cell.partition);
-    for cells in cells.chunk_by(|one, next| one.partition == next.partition) {
-        let partition = cells[0].partition;
-        let subject = Subject { side: merge.side, content: merge.content, partition };
+    let last_partition = cells.last().map(|cell| cell.label);
+    for cells in cells.chunk_by(|one, next| one.label == next.label) {
+        let partition = cells[0].label;
+        let subject = Subject { side, content, partition };
         match light_bytes_max {
             Some(bytes_max) => maker.light(subject, cells, bytes_max),
             None => maker.dense(subject, cells, Some(partition) == last_partition),
@@ -163,9 +165,9 @@ impl<'a> Maker<'a> {
 
     /// Those of the first `rows` rows that pass the filter, or `None` if all of them do.
     fn apply_filter(&mut self, rows: usize) -> Option<Batch> {
-        let (Merge { resolved, filter, side, content, .. }, columns) =
-            (self.merge, &self.batch.columns);
-        let admitted = filter.as_ref()?.admits(&columns[..resolved.keys()], rows);
+        let (Selection { resolved, side, content, .. }, columns) =
+            (self.selection, &self.batch.columns);
+        let admitted = self.merge.filter.as_ref()?.admits(&columns[..resolved.keys()], rows);
         if !admitted.contains(&false) {
             return None;
         }
@@ -198,8 +200,7 @@ impl<'a> Maker<'a> {
 
     #[inline]
     fn piece(&self, cell: &GatheredCell) -> Piece<'a> {
-        let RunSource { run, source } = self.merge.sources[cell.rank as usize];
-        let bytes = cell.piece.start as usize..cell.piece.end as usize;
-        Piece::at(&self.merge.runs[run].run.frames[source], &self.bytes, bytes)
+        let bytes = cell.bytes.start as usize..cell.bytes.end as usize;
+        Piece::at(self.selection.frame(cell), &self.bytes, bytes)
     }
 }

@@ -1,8 +1,8 @@
 //! The columnar format of rows in runs, on scratch, and on fast links.
 //!
-//! A *piece* is some rows of one partition, stored as bit fields of fixed widths. There are so many
-//! partitions that a piece often has only a few rows, so it has no headers. Its widths, bases and
-//! dictionaries are in a [`Frame`], which many pieces share.
+//! A *piece* is some rows of one partition or band, stored as bit fields of fixed widths. A piece
+//! often has only a few dozen rows, so it has no headers. Its widths, bases and dictionaries are in a
+//! [`Frame`], which many pieces share.
 //!
 //! ```text
 //! piece    row count (varint), a record for each row, lanes, padding to a byte, text
@@ -37,7 +37,7 @@ use std::ops::Range;
 
 use crate::bits::Cursor;
 pub use frame::{Form, Frame};
-pub use pack::Packer;
+pub use pack::{Packer, PlannedPiece};
 pub use unpack::{Unpacker, Unread};
 
 const SPECIAL: u16 = 0;

@@ -41,7 +41,7 @@ pub struct Packer<'a> {
 #[derive(Clone, Copy)]
 pub struct PlannedPiece {
     pub group: u32,
-    rows: u32,
+    pub rows: u32,
     /// Of its records, its lanes and its text.
     bits: u64,
 }
@@ -101,6 +101,11 @@ impl<'a> Packer<'a> {
 
     pub fn pieces(&self) -> &[PlannedPiece] {
         &self.pieces
+    }
+
+    /// For each row, a position in [`Packer::pieces`].
+    pub fn piece_of(&self) -> &[u32] {
+        &self.piece_of
     }
 
     /// The positions of the pieces, by group. Within a group, rows keep their order.

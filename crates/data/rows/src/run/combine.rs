@@ -10,77 +10,70 @@ use std::io::{self, Write};
 
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{CHECKSUM_BYTES, Cell, Granule, LONG_ROW_BYTES, Run, checksum_seed};
-use crate::bits::put_varint;
+use super::{Bands, CHECKSUM_BYTES, Cell, Granule, LONG_ROW_BYTES, Run, checksum_seed};
+use crate::bits::{Cursor, put_varint};
 
-/// A merge reads whole granules, and the index has an entry for each. So granules grow with the run.
+/// A merge reads whole granules, and the index has an entry for each. So a granule ends with a label
+/// once it has the first of these sizes, and only at the second in the middle of one.
 const GRANULE_BYTES_MIN: usize = 4 << 10;
-const GRANULE_BYTES_MAX: usize = 16 << 10;
-const GRANULES: usize = 8192;
+const GRANULE_BYTES_MAX: usize = 48 << 10;
 
-#[derive(Clone)]
-pub struct CombinedRun {
-    pub run: Run,
-    /// How many cells each granule has, so that a cache can tell when all have been merged.
-    /// It is zero for a long row, which is too large to cache.
-    pub cell_counts: Vec<u16>,
-}
-
-/// Writes the cells of `runs` to `out` as one run, in which source `n` has the rows of `runs[n]`.
+/// Writes the cells of `runs` to `out` as one run, in which source `n` has the rows of `runs[n]`. It
+/// leaves out each cell whose label `is_kept` refuses.
 ///
-/// Each run comes with its bytes and must have a single source. Together they must be well under
-/// 4 GiB. The `salt` should differ from that of every other run in the same file.
+/// Each run comes with its bytes and must have a single source. They must have the same bands, and
+/// together be well under 4 GiB. The `salt` should differ from that of every other run in the same file.
 pub fn combine_runs(
     runs: &[(&Run, &[u8])],
+    is_kept: impl Fn(u32) -> bool,
     salt: u64,
     out: &mut dyn Write,
-) -> io::Result<CombinedRun> {
+) -> io::Result<Run> {
+    let bands = runs[0].0.bands;
     assert!(runs.iter().all(|(run, _)| run.sources() == 1), "a run is combined twice");
-    let bytes: usize = runs.iter().map(|(_, bytes)| bytes.len()).sum();
+    assert!(runs.iter().all(|(run, _)| run.bands == bands), "runs have different bands");
     let mut writer = RunWriter {
         out,
         salt,
+        bands,
         names_sources: runs.len() > 1,
-        granule_bytes: (bytes / GRANULES).clamp(GRANULE_BYTES_MIN, GRANULE_BYTES_MAX),
         granules: Vec::new(),
-        cell_counts: Vec::new(),
+        rows: 0,
         written_bytes: 0,
-        last_partition: None,
         hasher: Xxh3::new(),
         header: Vec::new(),
         is_granule_open: false,
     };
 
-    let mut cursors = Vec::from_iter(runs.iter().map(|&(run, bytes)| all_cells(run, bytes)));
-    // The next cell of each source, with the lowest partition and then the lowest source on top.
+    let kept_cells = |&(run, bytes)| all_cells(run, bytes).filter(|cell| is_kept(cell.label));
+    let mut cursors = Vec::from_iter(runs.iter().map(kept_cells));
+    // The next cell of each source, with the lowest label and then the lowest source on top.
     let mut heads = BinaryHeap::new();
-    let head = |cell: Cell<'_>, source: usize| (cell.partition, source);
-    let mut pieces: Vec<&[u8]> = vec![&[]; runs.len()];
+    let mut next_bytes: Vec<&[u8]> = vec![&[]; runs.len()];
     for (source, cursor) in cursors.iter_mut().enumerate() {
         if let Some(cell) = cursor.next() {
-            pieces[source] = cell.piece;
-            heads.push(Reverse(head(cell, source)));
+            next_bytes[source] = cell.bytes;
+            heads.push(Reverse((cell.label, source)));
         }
     }
     while let Some(mut top) = heads.peek_mut() {
-        let Reverse((partition, source)) = *top;
-        writer.write_cell(Cell { partition, source: source as u32, piece: pieces[source] })?;
+        let Reverse((label, source)) = *top;
+        writer.write_cell(Cell { label, source: source as u32, bytes: next_bytes[source] })?;
         match cursors[source].next() {
-            Some(cell) => (pieces[source], *top) = (cell.piece, Reverse(head(cell, source))),
+            Some(cell) => (next_bytes[source], *top) = (cell.bytes, Reverse((cell.label, source))),
             None => drop(PeekMut::pop(top)),
         }
     }
     writer.close_granule()?;
 
-    let run = Run {
-        rows: runs.iter().map(|(run, _)| run.rows).sum(),
+    Ok(Run {
+        rows: writer.rows,
         salt,
         granules: writer.granules.into(),
-        last_partition: writer.last_partition.unwrap_or(0),
+        bands,
         frames: runs.iter().map(|(run, _)| run.frames[0].clone()).collect(),
         frame_bytes: runs.iter().map(|(run, _)| run.frame_bytes).sum(),
-    };
-    Ok(CombinedRun { run, cell_counts: writer.cell_counts })
+    })
 }
 
 fn all_cells<'a>(run: &'a Run, bytes: &'a [u8]) -> impl Iterator<Item = Cell<'a>> {
@@ -94,14 +87,13 @@ fn all_cells<'a>(run: &'a Run, bytes: &'a [u8]) -> impl Iterator<Item = Cell<'a>
 struct RunWriter<'a> {
     out: &'a mut dyn Write,
     salt: u64,
+    bands: Bands,
     names_sources: bool,
-    granule_bytes: usize,
-    /// The last entry of these two is for the open granule, whose `end` is still where it starts.
+    /// While the last of these is open, its `end` is still where it starts.
     granules: Vec<Granule>,
-    cell_counts: Vec<u16>,
     is_granule_open: bool,
+    rows: u64,
     written_bytes: usize,
-    last_partition: Option<u32>,
     /// Has seen the bytes of the open granule.
     hasher: Xxh3,
     /// Reused for the header of each cell.
@@ -109,39 +101,36 @@ struct RunWriter<'a> {
 }
 
 impl RunWriter<'_> {
-    fn write_cell(&mut self, Cell { partition, source, piece }: Cell<'_>) -> io::Result<()> {
-        let is_long = piece.len() >= LONG_ROW_BYTES;
-        // A granule that ends with its partition is needed by fewer tasks, so it may grow a little.
-        let is_same_partition = self.last_partition == Some(partition);
-        let bytes_max = self.granule_bytes * if is_same_partition { 3 } else { 1 };
-        let open_bytes = self.written_bytes - self.granules.last().map_or(0, |it| it.end as usize);
-        if is_long || open_bytes >= bytes_max {
+    fn write_cell(&mut self, Cell { label, source, bytes }: Cell<'_>) -> io::Result<()> {
+        let is_long = bytes.len() >= LONG_ROW_BYTES;
+        let is_due = |open: &Granule| {
+            let bytes_max = if open.last == label { GRANULE_BYTES_MAX } else { GRANULE_BYTES_MIN };
+            self.written_bytes - open.end as usize >= bytes_max
+                || self.bands.is_band(open.last) != self.bands.is_band(label)
+        };
+        if is_long || self.granules.last().is_some_and(is_due) {
             self.close_granule()?;
         }
-        let previous = self.last_partition.replace(partition);
-        let step = previous.filter(|_| self.is_granule_open).map_or(0, |it| partition - it);
         if !std::mem::replace(&mut self.is_granule_open, true) {
             self.hasher = Xxh3::with_seed(checksum_seed(self.salt, self.granules.len()));
-            self.granules.push(Granule::new(partition, previous, self.written_bytes));
-            self.cell_counts.push(0);
+            self.granules.push(Granule::new(label, label, self.written_bytes));
         }
+        let open = self.granules.last_mut().expect("a granule is open");
+        let step = label - std::mem::replace(&mut open.last, label);
+        self.rows += Cursor(bytes).varint().expect("a piece has a row count");
 
         self.header.clear();
         put_varint(step.into(), &mut self.header);
         if self.names_sources {
             put_varint(source.into(), &mut self.header);
         }
-        put_varint(piece.len() as u64, &mut self.header);
-        for bytes in [&self.header, piece] {
+        put_varint(bytes.len() as u64, &mut self.header);
+        for bytes in [&self.header, bytes] {
             self.hasher.update(bytes);
             self.out.write_all(bytes)?;
             self.written_bytes += bytes.len();
         }
-        if is_long {
-            return self.close_granule();
-        }
-        *self.cell_counts.last_mut().expect("a granule is open") += 1;
-        Ok(())
+        if is_long { self.close_granule() } else { Ok(()) }
     }
 
     fn close_granule(&mut self) -> io::Result<()> {

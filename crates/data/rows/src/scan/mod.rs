@@ -26,7 +26,7 @@ use crate::input::{FileError, Origin, Prefetched};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS, admit_merges};
 use crate::refresh::{Guide, KeyTest, StageReader};
 use crate::resolved::ResolvedStage;
-use crate::run::{Run, RunBuilder};
+use crate::run::{Bands, Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
 use combiner::Combiner;
 pub use delete_files::{DeleteError, DeleteSearch, DeleteSet};
@@ -148,8 +148,11 @@ pub fn scan(
     let all = Span::new(0, partitioning.partitions);
     let keep = partitions.intersect(all);
     let dictionary_bytes_max = (memory_bytes / DICTIONARY_DIVISOR).clamp(16 << 10, 512 << 10);
+    // Scans that keep only keys are served together with others, so they must have the same bands.
+    let columns = resolved.kinds(split.id.side, Content::Rows).len();
+    let bands = Bands::new(partitioning, keep, columns, memory_bytes);
     let mut builder =
-        RunBuilder::new(resolved, (split.id.side, content), keep, dictionary_bytes_max);
+        RunBuilder::new(resolved, (split.id.side, content), bands, dictionary_bytes_max);
     let mut router = Router::new(resolved, partitioning, split.id);
     let mut sizes = Sizes::new(partitioning.partitions);
     let mut run_bytes = 0;

@@ -183,7 +183,8 @@ fn a_merge_returns_between_batches_even_if_its_filter_drops_every_row() {
     let (scanned, runs) = job.scan(Side::Left, 0, partitions).unwrap();
     let nothing =
         KeyFilter::of(&job.resolved, &Vec::<StoredBlock<bytes::Bytes>>::new(), 5).unwrap();
-    let mut merge = Merge::new(&job.resolved, Side::Left, runs, partitions, Content::Rows)
+    let rows = Selection::all(&job.resolved, (Side::Left, Content::Rows), runs);
+    let mut merge = Merge::new(rows, partitions)
         .through(Some(nothing.into()));
     assert!(merge.next(1000).unwrap().is_empty());
     assert!((1..scanned.totals.shipped.rows).contains(&merge.take_dropped().rows));

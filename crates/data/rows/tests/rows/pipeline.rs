@@ -207,7 +207,8 @@ impl Job {
                 }
             }
             for (runs, content) in [(rows, Content::Rows), (keys, Content::Keys)] {
-                let mut merge = Merge::new(&self.resolved, side, runs, cover.partitions, content)
+                let selection = Selection::all(&self.resolved, (side, content), runs);
+                let mut merge = Merge::new(selection, cover.partitions)
                     .at_level(self.level.get())
                     .through(filter.take().map(Arc::new));
                 while !merge.is_done() {

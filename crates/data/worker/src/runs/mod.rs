@@ -2,23 +2,26 @@
 //! partitions of any of those splits for as long as the job lasts.
 //!
 //! ```text
-//!            small runs              one large run,            granules that
-//!   scan --> in memory  --spill-->   of many splits  --read--> have yet to be --merge--> blocks
-//!                |                   on scratch       ahead    served             ^
-//!                +----------------------------------------------------------------+
+//!            small runs              one large run,               the next bands,
+//!   scan --> in memory  --spill-->   of many splits  --divide-->  by partition   --merge--> blocks
+//!                |                   on scratch           ^                         ^
+//!                +----------------------------------------+-------------------------+
 //! ```
 //!
-//! A task wants a thin slice of every run, so the number of disk reads is the number of runs times
-//! the number of times that each is visited. [`write_buffer`] keeps the first small, and
-//! [`read_ahead`] the second. The two share one allotment of memory: the write buffer has most of it
-//! while scans are under way, and the read-ahead cache gets it afterwards.
+//! A task wants a thin slice of every run. So the number of disk reads is the number of runs times
+//! the number of times that each is visited. [`write_buffer`] keeps the first small. The second is
+//! at most a few thousand, since a run that would have more partitions than that has *bands* of them,
+//! which [`divisions`] sort out when their turn comes. The two share one allotment of memory: the write
+//! buffer has most of it while scans are under way, and the divisions get it afterwards.
 
-mod cache;
+mod divided;
+mod divisions;
 mod encoder;
+mod inputs;
 mod outgoing;
-mod read_ahead;
+mod section;
 mod served;
-mod slabs;
+mod spilled;
 #[cfg(test)]
 mod tests;
 mod write_buffer;
@@ -36,29 +39,33 @@ use crate::disk::Disk;
 use crate::quota::Quota;
 use crate::scratch::{Extent, Scratch};
 use crate::traffic::Counters;
+use divisions::Divisions;
 pub use encoder::Encoder;
-use read_ahead::ReadAhead;
 pub use served::Served;
 pub use write_buffer::RunSlot;
 use write_buffer::WriteBuffer;
 
 /// A run below this size is short because its split is, and a narrower pass would not shrink its index.
 const SHORT_RUN_BYTES: u64 = 256 * KIB;
+/// With fewer spilled runs, bands are so small that a quarter of the memory holds many.
+const SPILLS_OF_LARGE_SCAN: u64 = 4;
 
 pub struct Runs {
-    /// For indexes, the write buffer and the read-ahead cache together.
+    /// For indexes, the write buffer and the divisions together.
     memory_bytes: u64,
     /// Indexes cannot be spilled, so the other two get what these leave.
     indexes: Quota,
     /// Nor can the columns of open joins, and the records of their splits.
     pub open_joins: Quota,
     write_buffer: WriteBuffer,
-    read_ahead: ReadAhead,
+    divisions: Divisions,
     scratch: Scratch,
     /// Has one more owner for each [`RunSink`], and so counts the scans that are queued or running.
     scans: Arc<()>,
+    /// The same for each spilled run.
+    spilled: Arc<()>,
     /// Whether the scans have ended once since runs were first spilled. A scan after that is a rescan,
-    /// or a small part of what is being served, and must not starve the reads of all the other runs.
+    /// or a small part of what is being served, and must not starve the divisions of all the other runs.
     is_serving: AtomicBool,
     /// The part of their workspaces that running scans have lent to the write buffer.
     lent: Quota,
@@ -101,9 +108,10 @@ impl Runs {
             indexes: Quota::new(budget.index_bytes_max()),
             open_joins: Quota::new(u64::MAX),
             write_buffer: WriteBuffer::default(),
-            read_ahead: ReadAhead::default(),
+            divisions: Divisions::default(),
             scratch: Scratch::new("runs", budget.runs.scratch_bytes, disk),
             scans: Arc::default(),
+            spilled: Arc::default(),
             is_serving: AtomicBool::new(false),
             lent: Quota::new(u64::MAX),
             served: Mutex::default(),
@@ -112,7 +120,7 @@ impl Runs {
 
     /// To be called when the scan is queued, so that memory is set aside between one scan and the next.
     pub fn begin_scan(self: &Arc<Self>, group: RunGroup) -> RunSink {
-        if !self.read_ahead.has_spilled_runs() {
+        if self.spilled_runs() == 0 {
             self.is_serving.store(false, Ordering::Relaxed);
         }
         RunSink { runs: self.clone(), group, kept: Vec::new(), _scan: self.scans.clone() }
@@ -152,15 +160,17 @@ impl Runs {
         self.scratch.untouched_bytes()
     }
 
-    /// What the read-ahead cache has on scratch is only a second copy, so it gives way to anything else.
+    /// What divisions have on scratch is only a second copy, so it gives way to anything else.
     fn free_scratch_for(&self, bytes: u64) {
-        if self.scratch.free_bytes() < bytes {
-            self.read_ahead.drop_overflow();
-        }
+        self.divisions.free_scratch(|| self.scratch.free_bytes() >= bytes);
     }
 
     fn scans(&self) -> usize {
         Arc::strong_count(&self.scans) - 1
+    }
+
+    fn spilled_runs(&self) -> u64 {
+        Arc::strong_count(&self.spilled) as u64 - 1
     }
 
     /// What the indexes and the open joins leave. If they outgrow their share, they use the slack beyond `--memory`.
@@ -178,7 +188,7 @@ impl Runs {
         self.memory_for_rows() / 4 * quarters
     }
 
-    fn cache_bytes_max(&self) -> u64 {
+    fn division_bytes_max(&self) -> u64 {
         let buffered = self.write_buffer.held_bytes().min(self.write_buffer_share());
         let set_aside = if self.scans() > 0 { self.write_buffer_share() } else { buffered };
         self.memory_for_rows().saturating_sub(set_aside)
@@ -191,8 +201,7 @@ impl RunSink {
         if run.bytes() >= SHORT_RUN_BYTES && runs.indexes.free_bytes() < run.memory_bytes() as u64 {
             return Err(Fault::ScratchFull);
         }
-        runs.read_ahead.shrink_to(runs.cache_bytes_max(), &runs.scratch, &self.group.counters);
-        runs.read_ahead.compact(runs.cache_bytes_max());
+        runs.divisions.make_room(runs);
         let is_large = run.bytes() > runs.write_buffer_bytes_max() / 2;
         self.kept.push(runs.write_buffer.hold(self.group.clone(), run, bytes, &runs.indexes));
         // Waiting would add little to such a run. It may be one huge row, and a worker that is copying
@@ -203,17 +212,16 @@ impl RunSink {
         runs.write_buffer.spill_if_full(runs)
     }
 
-    /// The last scan to end empties the write buffer, if the read-ahead cache needs the memory. It
-    /// saves more reads with that than those runs would.
+    /// The last scan to end empties the write buffer, if the runs have bands and most of them are on scratch
+    /// already. The divisions need that memory more than those runs do.
     pub fn finish(self) -> Vec<Arc<RunSlot>> {
-        if self.runs.scans() == 1 && self.runs.read_ahead.has_spilled_runs() {
-            let runs = &*self.runs;
-            if runs.write_buffer.held_bytes() + runs.read_ahead.ample_bytes()
-                > runs.memory_for_rows()
-            {
-                runs.write_buffer.try_to_empty(runs);
-                runs.is_serving.store(true, Ordering::Relaxed);
-            }
+        let runs = &*self.runs;
+        if runs.scans() == 1
+            && runs.spilled_runs() >= SPILLS_OF_LARGE_SCAN
+            && self.kept.first().is_none_or(|slot| slot.bands().count() > 0)
+        {
+            runs.write_buffer.try_to_empty(runs);
+            runs.is_serving.store(true, Ordering::Relaxed);
         }
         self.kept
     }

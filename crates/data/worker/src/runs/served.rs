@@ -10,7 +10,8 @@ use lazyjoin_protocol::open_join::SCANNED_SPLIT_BYTES;
 use lazyjoin_protocol::session::Scanned;
 use lazyjoin_rows::ResolvedJoin;
 
-use super::read_ahead::SpilledRun;
+use super::divisions::Shelf;
+use super::spilled::SpilledRun;
 use super::write_buffer::RunPlace;
 use super::{RunSlot, Runs, SplitRuns};
 use crate::pool::lock;
@@ -49,6 +50,7 @@ struct Cold {
 pub struct Served {
     runs: Arc<Runs>,
     job: JobId,
+    shelf: Arc<Shelf>,
     /// What each scan told the leader, encoded one after another.
     reports: BTreeMap<Page, Vec<u8>>,
     /// The warm splits that may yet become cold, the oldest first.
@@ -116,7 +118,8 @@ impl Splits {
 impl Served {
     pub fn new(runs: Arc<Runs>, job: JobId) -> Served {
         let memory = runs.open_joins.charge(0);
-        Served { runs, job, reports: BTreeMap::new(), cooling: VecDeque::new(), memory }
+        let shelf = runs.divisions.shelf(job);
+        Served { runs, job, shelf, reports: BTreeMap::new(), cooling: VecDeque::new(), memory }
     }
 
     pub fn count(&self) -> u64 {
@@ -163,6 +166,7 @@ impl Served {
 
     fn unserve(&mut self, split: SplitId) {
         self.memory.resize((self.count() - 1) * SCANNED_SPLIT_BYTES);
+        self.shelf.clear();
         let _runs = lock(&self.runs.served).remove(self.job, split);
     }
 

@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 
-use lazyjoin_model::GIB;
+use lazyjoin_model::{GIB, Span};
 use lazyjoin_protocol::Fault;
-use lazyjoin_rows::{ReadAt, Run, combine_runs};
+use lazyjoin_rows::{Bands, ReadAt, Run, combine_runs};
 
-use super::read_ahead::SpilledRun;
+use super::spilled::SpilledRun;
 use super::{RunGroup, Runs};
 use crate::pool::lock;
 use crate::quota::{Quota, Reservation};
+use crate::traffic::Counters;
 
 /// Keeps a run's offsets within 32 bits.
 const SPILL_BYTES_MAX: u64 = 2 * GIB;
@@ -143,8 +144,9 @@ impl WriteBuffer {
         lock(&self.slots).retain(|slot| {
             let Some(slot) = slot.upgrade() else { return false };
             let RunPlace::Memory(held) = slot.place() else { return false };
-            let group =
-                groups.entry((held.group.job, held.group.side, held.group.of_files)).or_default();
+            let RunGroup { job, side, of_files, .. } = held.group;
+            // A cancelled scan may still hold runs of an earlier pass.
+            let group = groups.entry((job, side, of_files, held.run.bands())).or_default();
             group.push(Candidate { slot, held });
             true
         });
@@ -155,9 +157,9 @@ impl WriteBuffer {
 fn spill_as_one_run(candidates: Vec<Candidate>, runs: &Runs) -> Result<(), Fault> {
     let group @ RunGroup { counters, .. } = &candidates[0].held.group;
     let parts = Vec::from_iter(candidates.iter().map(|it| (&*it.held.run, &it.held.bytes[..])));
-    let combine = |out: &mut dyn io::Write| combine_runs(&parts, rand::random(), out);
-    let (extent, combined) = runs.scratch.write_with(bytes_of(&candidates), counters, combine)?;
-    let spilled = runs.read_ahead.register(combined, extent.into(), group, &runs.indexes);
+    let combine = |out: &mut dyn io::Write| combine_runs(&parts, |_| true, rand::random(), out);
+    let (extent, run) = runs.scratch.write_with(bytes_of(&candidates), counters, combine)?;
+    let spilled = SpilledRun::new(runs, run, extent.into(), group);
     for (source, candidate) in candidates.iter().enumerate() {
         *lock(&candidate.slot.0) = RunPlace::Scratch { spilled: spilled.clone(), source };
     }
@@ -180,6 +182,31 @@ impl RunSlot {
     /// The result stays readable even if the run is spilled meanwhile, and keeps its memory in use.
     pub fn place(&self) -> RunPlace {
         lock(&self.0).clone()
+    }
+
+    pub fn bands(&self) -> Bands {
+        lock(&self.0).run().bands()
+    }
+
+    pub fn may_have_cells_of(&self, partitions: Span) -> bool {
+        lock(&self.0).run().may_have_cells_of(partitions)
+    }
+
+    /// Those of its job.
+    pub fn counters(&self) -> Counters {
+        match &*lock(&self.0) {
+            RunPlace::Memory(held) => held.group.counters.clone(),
+            RunPlace::Scratch { spilled, .. } => spilled.counters.clone(),
+        }
+    }
+}
+
+impl RunPlace {
+    fn run(&self) -> &Run {
+        match self {
+            RunPlace::Memory(held) => &held.run,
+            RunPlace::Scratch { spilled, .. } => &spilled.run,
+        }
     }
 }
 
