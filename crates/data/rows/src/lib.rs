@@ -93,7 +93,9 @@ pub use layout::{
     SMALL_FILE_BYTES, Scratch, StoredLeaf, encodings_of, is_mergeable, merge_files, plain_layout,
     scratch_in_memory,
 };
-pub use merge::{Chunk, Division, Merge, MergeError, ReadAt, RunSource, Selection, StoredRun};
+pub use merge::{
+    BandChunk, Division, Merge, MergeError, ReadAt, RunSelection, RunSource, StoredRun,
+};
 pub use output::{is_result_file, statistics_of_result};
 pub use oversized::{
     COLUMN_BYTES, OversizedTurn, columns_bytes_max, in_turn_if_oversized, indivisible_bytes_max,

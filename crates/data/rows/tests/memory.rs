@@ -21,7 +21,8 @@ use arrow_array::types::Int32Type;
 use arrow_array::{ArrayRef, Float64Array, Int64Array, ListArray, RecordBatch, StringArray};
 use lazyjoin_model::{BlockLevel, JoinType, Named, Side, Step, Steps};
 use lazyjoin_rows::{
-    Content, Keep, MEMORY_BYTES_MIN, Merge, Scratch, join, light_level, scan, scratch_in_memory,
+    Content, Division, Keep, MEMORY_BYTES_MIN, Merge, RunSelection, Scratch, join, light_level,
+    scan, scratch_in_memory,
 };
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -208,10 +209,40 @@ fn every_stage_stays_within_its_memory_budget() {
         let levels = |target| [(target, BlockLevel::Dense), (target, pipeline::LIGHT)];
         for (target, level) in [128 << 10, 1 << 20].into_iter().flat_map(levels) {
             let (runs, partitions) = (runs.clone(), whole.partitions);
-            let rows = Selection::all(&job.resolved, (Side::Left, Content::Rows), runs);
+            let rows = RunSelection::all(&job.resolved, (Side::Left, Content::Rows), runs);
             let mut merge = Merge::new(rows, partitions).at_level(level);
-            let peak = peak_bytes(|| while !merge.is_done() { merge.next(target).unwrap(); });
+            let peak = peak_bytes(|| {
+                while !merge.is_done() {
+                    merge.next(target).unwrap();
+                }
+            });
             check("merge", Merge::memory_bytes(target), peak);
+        }
+
+        job.partitioning.partitions = 20_000;
+        let (split, all) = (job.split(Side::Left, 0), job.extent().whole().partitions);
+        let (keep, least) =
+            (Keep { partitions: all, content: Content::Rows }, context(MEMORY_BYTES_MIN));
+        let scan = || scan(&job.resolved, &job.partitioning, split, keep, least, |_, _| Ok(()));
+        check("scan into bands", MEMORY_BYTES_MIN, peak_bytes(|| drop(scan().unwrap())));
+        let runs = job.scan(Side::Left, 0, all).unwrap().1;
+        for target in [128 << 10, 1 << 20, 8 << 20] {
+            let rows =
+                || RunSelection::all(&job.resolved, (Side::Left, Content::Rows), runs.clone());
+            let mut division = Division::new(rows(), all, 1 << 30).unwrap();
+            let divide = || {
+                while let Some(chunk) = division.next(target).unwrap() {
+                    chunk.divide(0);
+                }
+            };
+            check("division", Merge::memory_bytes(target), peak_bytes(divide));
+            let mut merge = Merge::new(rows(), all).at_level(pipeline::LIGHT);
+            let peak = peak_bytes(|| {
+                while !merge.is_done() {
+                    merge.next(target).unwrap();
+                }
+            });
+            check("merge of bands", Merge::memory_bytes(target), peak);
         }
     }
     assert_eq!(excesses, [""; 0]);

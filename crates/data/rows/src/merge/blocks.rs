@@ -11,7 +11,7 @@ use std::iter::Peekable;
 use lazyjoin_model::{BlockLevel, RowChecksum};
 
 use super::Merge;
-use super::gather::{Gathered, GatheredCell, Selection};
+use super::gather::{Gathered, GatheredCell, RunSelection};
 use crate::block::{BLOCK_BYTES_MAX, Block, Encoder, LIGHT_BYTES_MAX, Subject, light};
 use crate::column::Batch;
 use crate::column::dictionary::CodeMap;
@@ -39,7 +39,7 @@ type Cells<'a> = Peekable<std::slice::Iter<'a, GatheredCell>>;
 
 struct Maker<'a> {
     merge: &'a Merge,
-    selection: &'a Selection,
+    selection: &'a RunSelection,
     /// The gathered pieces.
     bytes: Vec<u8>,
     encoder: Encoder,
@@ -51,11 +51,8 @@ struct Maker<'a> {
 }
 
 /// Returns the blocks, and the checksum of the rows that the merge's filter left out of them.
-pub fn make(
-    merge: &Merge,
-    Gathered { bytes, cells, .. }: Gathered,
-) -> (Vec<Block>, RowChecksum) {
-    let selection @ &Selection { side, content, .. } = &*merge.selection;
+pub fn make(merge: &Merge, Gathered { bytes, cells, .. }: Gathered) -> (Vec<Block>, RowChecksum) {
+    let selection @ &RunSelection { side, content, .. } = &*merge.selection;
     let (encoder, unpacker) = CODERS.take().unwrap_or_default();
     let batch = Batch::new(selection.resolved.kinds(side, content));
     let (blocks, dropped) = Default::default();
@@ -165,7 +162,7 @@ impl<'a> Maker<'a> {
 
     /// Those of the first `rows` rows that pass the filter, or `None` if all of them do.
     fn apply_filter(&mut self, rows: usize) -> Option<Batch> {
-        let (Selection { resolved, side, content, .. }, columns) =
+        let (RunSelection { resolved, side, content, .. }, columns) =
             (self.selection, &self.batch.columns);
         let admitted = self.merge.filter.as_ref()?.admits(&columns[..resolved.keys()], rows);
         if !admitted.contains(&false) {

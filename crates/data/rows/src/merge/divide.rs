@@ -8,19 +8,21 @@ use std::sync::Arc;
 
 use lazyjoin_model::Span;
 
-use super::gather::{Gathered, GatheredCell, Gatherer, MergeError, Selection};
+use super::gather::{Gathered, GatheredCell, Gatherer, MergeError, Order, RunSelection};
 use crate::column::hash::mix;
 use crate::piece::{Piece, Unpacker};
 use crate::run::{Bands, Run, RunBuilder};
 
 /// A larger chunk would keep other pulls waiting, and its rows would leave the processor's cache.
 const CHUNK_BYTES_MAX: usize = 2 << 20;
+/// Reading ahead must leave each partition this much of a chunk.
+const CELL_BYTES_MIN: usize = 4 << 10;
 /// The rows that are unpacked at once may take twice a chunk's target, and this much more.
 const DECODED_EXTRA_BYTES: usize = 1 << 20;
 
 /// A cursor over the pooled rows of some bands, which yields each of them in exactly one chunk.
 pub struct Division {
-    selection: Arc<Selection>,
+    selection: Arc<RunSelection>,
     bands: Bands,
     partitions: Span,
     cells: Gatherer,
@@ -28,8 +30,8 @@ pub struct Division {
 }
 
 /// Cells of bands that have been read, and are yet to be divided.
-pub struct Chunk {
-    selection: Arc<Selection>,
+pub struct BandChunk {
+    selection: Arc<RunSelection>,
     bands: Bands,
     partitions: Span,
     gathered: Gathered,
@@ -37,21 +39,38 @@ pub struct Chunk {
 }
 
 impl Division {
-    /// Takes the first band of `wanted`, and those after it while they have under `bytes_target` in all.
-    /// Returns `None` if no wanted partition is in a band.
-    pub fn new(selection: Selection, wanted: Span, bytes_target: usize) -> Option<Division> {
+    /// Takes the first band of `wanted`, and those after it while they fit in one chunk. The wanted
+    /// partitions must be [alike](Bands::alike). Returns `None` if they are in no band.
+    pub fn new(selection: RunSelection, wanted: Span, run_bytes_target: usize) -> Option<Division> {
         let bands = selection.bands()?;
         let labels = Some(bands.labels_of(wanted)).filter(|it| !it.is_empty())?;
-        let labels = Gatherer::new(labels).next_span(&selection.runs, bytes_target);
+        let labels = Gatherer::new(labels, Order::ByLabel)
+            .next_span(&selection.runs, chunk_bytes(run_bytes_target));
         let end = bands.partitions_of(labels.end - 1).end;
         Division::of(Arc::new(selection), bands, Span::new(wanted.start, end))
     }
 
+    /// The same with its neighbours, so that it has up to `bytes` and reads each run in a longer piece.
+    /// Divisions of about the same runs that are widened alike do not overlap.
+    pub fn widened(&self, bytes: u64, run_bytes_target: usize) -> Division {
+        let zone = self.bands.zone_of(self.partitions.start);
+        let (labels, width) = (self.bands.labels_of(zone), self.bands.width_at(zone.start));
+        let of_run = |run: &Run| run.bytes_before(labels.end) - run.bytes_before(labels.start);
+        let zone_bytes: u64 = self.selection.runs.iter().map(|it| of_run(&it.run)).sum();
+        let count = (bytes * u64::from(labels.len()) / zone_bytes.max(1))
+            .min((chunk_bytes(run_bytes_target) / CELL_BYTES_MIN) as u64 / u64::from(width));
+        let step = width * count.max(1) as u32;
+        let start = self.partitions.start - (self.partitions.start - zone.start) % step;
+        let wanted = Span::new(start, self.partitions.end.max(start + step).min(zone.end));
+        Division::of(self.selection.clone(), self.bands, wanted).expect("it has its own bands")
+    }
+
     /// Takes every band that has any of `wanted`.
-    pub(super) fn of(selection: Arc<Selection>, bands: Bands, wanted: Span) -> Option<Division> {
+    pub(super) fn of(selection: Arc<RunSelection>, bands: Bands, wanted: Span) -> Option<Division> {
         let labels = Some(bands.labels_of(wanted)).filter(|it| !it.is_empty())?;
         let [first, last] = [labels.start, labels.end - 1].map(|it| bands.partitions_of(it));
-        let (partitions, cells) = (Span::new(first.start, last.end), Gatherer::new(labels));
+        let (partitions, cells) =
+            (Span::new(first.start, last.end), Gatherer::new(labels, Order::ByRun));
         Some(Division { selection, bands, partitions, cells, has_begun: false })
     }
 
@@ -60,9 +79,9 @@ impl Division {
         self.partitions
     }
 
-    /// Reads the next chunk, or returns `None` at the end. That and [`Chunk::divide`] stay within
+    /// Reads the next chunk, or returns `None` at the end. That and [`BandChunk::divide`] stay within
     /// [`Merge::memory_bytes`](super::Merge::memory_bytes) for the same target.
-    pub fn next(&mut self, run_bytes_target: usize) -> Result<Option<Chunk>, MergeError> {
+    pub fn next(&mut self, run_bytes_target: usize) -> Result<Option<BandChunk>, MergeError> {
         // A disk serves many requests at once far faster than one after another.
         if !std::mem::replace(&mut self.has_begun, true) {
             for stored in &self.selection.runs {
@@ -73,8 +92,8 @@ impl Division {
                 }
             }
         }
-        let target = (run_bytes_target / 4 * 3).clamp(1, CHUNK_BYTES_MAX);
-        let chunk = |gathered| Chunk {
+        let target = chunk_bytes(run_bytes_target);
+        let chunk = |gathered| BandChunk {
             selection: self.selection.clone(),
             bands: self.bands,
             partitions: self.partitions,
@@ -85,10 +104,14 @@ impl Division {
     }
 }
 
-impl Chunk {
+fn chunk_bytes(run_bytes_target: usize) -> usize {
+    (run_bytes_target / 4 * 3).clamp(1, CHUNK_BYTES_MAX)
+}
+
+impl BandChunk {
     /// Runs of its rows, which have no bands. The `salt` should differ for each chunk.
     pub fn divide(self, salt: u64) -> Vec<(Run, Vec<u8>)> {
-        let Selection { resolved, side, content, .. } = &*self.selection;
+        let RunSelection { resolved, side, content, .. } = &*self.selection;
         let Gathered { bytes, cells, .. } = &self.gathered;
         let pieces = Vec::from_iter(cells.iter().map(|cell| self.piece(cell)));
         // Runs of equal size, since a short last one would have tiny cells.
@@ -108,7 +131,8 @@ impl Chunk {
             let partitions = cells.iter().zip(pieces).flat_map(|(cell, piece)| {
                 let first = self.bands.partitions_of(cell.label).start;
                 let positions = &bytes[piece.bytes.end..cell.bytes.end as usize];
-                let number = |it: &[u8]| it.iter().rev().fold(0, |sum, &it| sum << 8 | u32::from(it));
+                let number =
+                    |it: &[u8]| it.iter().rev().fold(0, |sum, &it| sum << 8 | u32::from(it));
                 positions.chunks(self.bands.position_bytes()).map(move |it| first + number(it))
             });
             let salt = mix(salt.wrapping_add(start as u64));

@@ -11,8 +11,9 @@ use crate::piece::Frame;
 use crate::run::{Bands, Run};
 use crate::{Content, ResolvedJoin, oversized};
 
-/// The most that one read of a run asks for, unless a single granule is larger.
-const READ_BYTES: u64 = 256 << 10;
+/// One read of a run asks for as much as the gatherer has room for, within these bounds, or for one granule.
+const READ_BYTES_MIN: usize = 16 << 10;
+const READ_BYTES_MAX: usize = 1 << 20;
 
 /// Bytes that are kept in memory or on disk. Offsets count from the first of them.
 pub trait ReadAt: Send + Sync {
@@ -51,7 +52,7 @@ pub struct RunSource {
     pub source: usize,
 }
 
-/// In both variants, `run` is a position in the [`Selection`].
+/// In both variants, `run` is a position in the [`RunSelection`].
 #[derive(Debug, thiserror::Error)]
 pub enum MergeError {
     #[error("cannot read run {run}: {source}")]
@@ -61,7 +62,7 @@ pub enum MergeError {
 }
 
 /// The rows that are wanted of some runs of one side.
-pub struct Selection {
+pub struct RunSelection {
     pub(super) resolved: ResolvedJoin,
     pub(super) side: Side,
     pub(super) content: Content,
@@ -76,8 +77,17 @@ pub struct Selection {
 pub(super) struct Gatherer {
     /// Those that are not yet finished.
     pub labels: Span,
-    /// Where the first of `labels` continues, if it was too large for one call.
+    order: Order,
+    /// Where it continues, if the labels of the last call were too large for that.
     resume: Option<Position>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Order {
+    /// A few labels of all runs at a time.
+    ByLabel,
+    /// All labels of a few runs at a time, which takes fewer reads.
+    ByRun,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -97,24 +107,24 @@ pub(super) struct Gathered {
 
 pub(super) struct GatheredCell {
     pub label: u32,
-    /// A position in [`Selection::sources`].
+    /// A position in [`RunSelection::sources`].
     pub rank: u32,
     /// A range of [`Gathered::bytes`].
     pub bytes: Range<u32>,
 }
 
-impl Selection {
+impl RunSelection {
     /// Every source of `runs`, which must all hold rows of `side`.
     pub fn all(
         resolved: &ResolvedJoin,
         (side, content): (Side, Content),
         runs: Vec<StoredRun>,
-    ) -> Selection {
+    ) -> RunSelection {
         let sources = runs.iter().enumerate().flat_map(|(run, stored)| {
             (0..stored.run.sources()).map(move |source| RunSource { run, source })
         });
         let sources = sources.collect();
-        Selection::new(resolved, (side, content), runs, sources)
+        RunSelection::new(resolved, (side, content), runs, sources)
     }
 
     /// Only the rows of `sources`. They compress best if given in the order of their files.
@@ -123,12 +133,12 @@ impl Selection {
         (side, content): (Side, Content),
         runs: Vec<StoredRun>,
         sources: Vec<RunSource>,
-    ) -> Selection {
+    ) -> RunSelection {
         let mut ranks = Vec::from_iter(runs.iter().map(|it| vec![None; it.run.sources()]));
         for (rank, &RunSource { run, source }) in (0..).zip(&sources) {
             ranks[run][source] = Some(rank);
         }
-        Selection { resolved: resolved.clone(), side, content, runs, sources, ranks }
+        RunSelection { resolved: resolved.clone(), side, content, runs, sources, ranks }
     }
 
     /// The bands of the runs, which must all have the same.
@@ -146,8 +156,8 @@ impl Selection {
 }
 
 impl Gatherer {
-    pub fn new(labels: Span) -> Gatherer {
-        Gatherer { labels, resume: None }
+    pub fn new(labels: Span, order: Order) -> Gatherer {
+        Gatherer { labels, order, resume: None }
     }
 
     /// Whether it has yielded only a part of some label.
@@ -159,14 +169,17 @@ impl Gatherer {
     /// rank. Returns `None` at the end.
     pub fn next(
         &mut self,
-        selection: &Selection,
+        selection: &RunSelection,
         target: usize,
     ) -> Result<Option<Gathered>, MergeError> {
         while !self.labels.is_empty() {
-            let mut span = self.next_span(&selection.runs, target);
+            let mut span = match self.order {
+                Order::ByLabel => self.next_span(&selection.runs, target),
+                Order::ByRun => self.labels,
+            };
             let mut gathered = self.gather(selection, span, target + target / 2)?;
             // The indexes are sparse, so they can underestimate a span.
-            while gathered.stopped_at.is_some() && span.len() > 1 {
+            while gathered.stopped_at.is_some() && span.len() > 1 && self.order == Order::ByLabel {
                 span.end = span.start + span.len() / 2;
                 drop(gathered);
                 gathered = self.gather(selection, span, target + target / 2)?;
@@ -188,8 +201,7 @@ impl Gatherer {
         let Span { start, end } = self.labels;
         let (mut fitting, mut too_far) = (start + 1, u64::from(end) + 1);
         if self.resume.is_none() {
-            let before =
-                |label| runs.iter().map(|it| it.run.bytes_before(label)).sum::<u64>();
+            let before = |label| runs.iter().map(|it| it.run.bytes_before(label)).sum::<u64>();
             let limit = before(start) + target as u64;
             // Labels are mostly alike, so stepping outwards finds the end in fewer tries.
             let mut step = 1;
@@ -207,7 +219,12 @@ impl Gatherer {
     }
 
     /// Copies the wanted cells of `span` out of the runs, and stops early once it has `bytes_max`.
-    fn gather(&self, selection: &Selection, span: Span, bytes_max: usize) -> Result<Gathered, MergeError> {
+    fn gather(
+        &self,
+        selection: &RunSelection,
+        span: Span,
+        bytes_max: usize,
+    ) -> Result<Gathered, MergeError> {
         let mut gathered = Gathered::default();
         let within = |run: &Run| run.bytes_before(span.end) - run.bytes_before(span.start);
         let expected_bytes = selection.runs.iter().map(|it| within(&it.run)).sum::<u64>() as usize;
@@ -215,8 +232,10 @@ impl Gatherer {
             .bytes
             .reserve_exact((expected_bytes + expected_bytes / 8).min(bytes_max + (64 << 10)));
         let mut buffer = Vec::new();
+        let is_narrowed = span.len() > 1 && self.order == Order::ByLabel;
         let from = self.resume.unwrap_or_default();
-        for (position, StoredRun { run, bytes }) in selection.runs.iter().enumerate().skip(from.run) {
+        for (position, StoredRun { run, bytes }) in selection.runs.iter().enumerate().skip(from.run)
+        {
             let mut granules = run.granules_of(span);
             if position == from.run {
                 granules.start = granules.start.max(from.granule);
@@ -227,8 +246,8 @@ impl Gatherer {
             for granule in granules.clone() {
                 // A long row is merged by itself, so that nothing keeps its copies alive.
                 let is_long = run.is_long_row(granule);
-                if gathered.bytes.len() + size_of_val(&*gathered.cells) >= bytes_max
-                    || (is_long && (span.len() > 1 || !gathered.cells.is_empty()))
+                if gathered.memory_bytes() >= bytes_max
+                    || (is_long && (is_narrowed || !gathered.cells.is_empty()))
                 {
                     gathered.stopped_at = Some(Position { run: position, granule });
                     return Ok(gathered);
@@ -236,9 +255,11 @@ impl Gatherer {
                 let (start, end) = (run.offset(granule), run.offset(granule + 1));
                 oversized::load((end - start) as usize);
                 if end > buffered.end {
+                    let room_bytes = bytes_max - gathered.memory_bytes();
+                    let read_bytes = room_bytes.clamp(READ_BYTES_MIN, READ_BYTES_MAX) as u64;
                     let ends = (granule + 1..=granules.end).map(|next| run.offset(next));
                     buffered = start
-                        ..ends.take_while(|end| end - start <= READ_BYTES).last().unwrap_or(end);
+                        ..ends.take_while(|end| end - start <= read_bytes).last().unwrap_or(end);
                     let length = (buffered.end - start) as usize;
                     buffer.resize(length.max(buffer.len()), 0);
                     let read = bytes.read_exact_at(&mut buffer[..length], start);
@@ -264,6 +285,10 @@ impl Gatherer {
 }
 
 impl Gathered {
+    fn memory_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.cells)
+    }
+
     fn push(&mut self, label: u32, rank: u32, bytes: &[u8]) {
         let start = self.bytes.len() as u32;
         reserve(&mut self.bytes, bytes.len());

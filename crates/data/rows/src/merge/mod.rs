@@ -18,14 +18,14 @@ use lazyjoin_model::{BlockLevel, RowChecksum, Span};
 use crate::KeyFilter;
 use crate::block::{self, BLOCK_BYTES_MAX, Block};
 use crate::oversized::{self, OversizedScope};
-pub use divide::{Chunk, Division};
-use gather::Gatherer;
-pub use gather::{MergeError, ReadAt, RunSource, Selection, StoredRun};
+pub use divide::{BandChunk, Division};
+use gather::{Gatherer, Order};
+pub use gather::{MergeError, ReadAt, RunSelection, RunSource, StoredRun};
 
 /// A cursor over some partitions of many runs, which yields each of their rows in exactly one block.
 /// It is `Send`, and holds only a few bytes for each run between calls to [`Merge::next`].
 pub struct Merge {
-    selection: Arc<Selection>,
+    selection: Arc<RunSelection>,
     partitions: Span,
     /// The cells that the partitions have of their own, and then their rows in bands.
     cells: Gatherer,
@@ -36,7 +36,7 @@ pub struct Merge {
 }
 
 impl Merge {
-    pub fn new(selection: Selection, partitions: Span) -> Merge {
+    pub fn new(selection: RunSelection, partitions: Span) -> Merge {
         let bands = selection.bands();
         let partitions = bands.map_or(partitions, |it| it.partitions().intersect(partitions));
         let merge = Merge::without_bands(selection, partitions);
@@ -45,11 +45,11 @@ impl Merge {
     }
 
     /// Leaves out the rows that are in bands. It is for a selection that has those in the runs of a [`Division`] too.
-    pub fn without_bands(selection: Selection, partitions: Span) -> Merge {
+    pub fn without_bands(selection: RunSelection, partitions: Span) -> Merge {
         Merge {
             selection: Arc::new(selection),
             partitions,
-            cells: Gatherer::new(partitions),
+            cells: Gatherer::new(partitions, Order::ByLabel),
             pooled: None,
             level: BlockLevel::Dense,
             filter: None,
@@ -113,9 +113,11 @@ impl Merge {
         };
         let stored = |(run, bytes)| StoredRun { run: Arc::new(run), bytes: Arc::new(bytes) };
         let runs = chunk.divide(0).into_iter().map(stored).collect();
-        let Selection { resolved, side, content, .. } = &*self.selection;
-        let merge =
-            Merge::without_bands(Selection::all(resolved, (*side, *content), runs), self.partitions);
+        let RunSelection { resolved, side, content, .. } = &*self.selection;
+        let merge = Merge::without_bands(
+            RunSelection::all(resolved, (*side, *content), runs),
+            self.partitions,
+        );
         let (mut merge, mut blocks) =
             (merge.at_level(self.level).through(self.filter.clone()), Vec::new());
         while let Some(more) = merge.next_of_cells(target.div_ceil(2))? {

@@ -104,7 +104,22 @@ impl Bands {
     /// Whether some of the partition's rows may be in a band.
     #[inline]
     pub(crate) fn pools(self, partition: u32) -> bool {
-        self.zones[usize::from(partition >= self.zones[1].partitions.start)].width > 1
+        self.width_at(partition) > 1
+    }
+
+    /// The partitions whose bands are as wide as this one's.
+    pub(crate) fn zone_of(self, partition: u32) -> Span {
+        self.zone(partition).partitions
+    }
+
+    #[inline]
+    pub(crate) fn width_at(self, partition: u32) -> u32 {
+        self.zone(partition).width
+    }
+
+    #[inline]
+    fn zone(self, partition: u32) -> Zone {
+        self.zones[usize::from(partition >= self.zones[1].partitions.start)]
     }
 
     /// The label of the band of a partition that has one, and the partition's position in that band.

@@ -174,9 +174,11 @@ impl RunBuilder {
     pub fn finishing_bytes(&self) -> usize {
         let (rows, cells) = (self.partitions.len(), self.bands.cells() as usize);
         let position_bytes = if self.bands.count() > 0 { self.bands.position_bytes() } else { 0 };
-        let run_bytes =
-            rows * (self.sum_by_kind(NUMBER_BYTES_MAX, STRING_BYTES_MAX) + position_bytes) + self.literal_bytes;
-        let packing_bytes = rows * (Pooling::ROW_BYTES + Packer::ROW_BYTES + self.sum_by_kind(0, Packer::VALUE_BYTES));
+        let run_bytes = rows
+            * (self.sum_by_kind(NUMBER_BYTES_MAX, STRING_BYTES_MAX) + position_bytes)
+            + self.literal_bytes;
+        let packing_bytes = rows
+            * (Pooling::ROW_BYTES + Packer::ROW_BYTES + self.sum_by_kind(0, Packer::VALUE_BYTES));
         let cell_bytes = rows.min(cells + rows / 16) * (CELL_BYTES_MAX + Packer::PIECE_BYTES);
         run_bytes + run_bytes / 64 + packing_bytes + cell_bytes + 4 * cells
     }
@@ -195,7 +197,9 @@ impl RunBuilder {
         let Layout { starts, granules, bytes } = self.lay_out(&packer, &order, &cells, |_, _| ());
         let mut bytes = packer.write(&starts, bytes);
         self.write_positions(&packer, &cells, starts, &mut bytes);
-        self.lay_out(&packer, &order, &cells, |at, number| _ = store_varint(number, &mut bytes[at..]));
+        self.lay_out(&packer, &order, &cells, |at, number| {
+            _ = store_varint(number, &mut bytes[at..])
+        });
         let mut start = 0;
         for (position, granule) in granules.iter().enumerate() {
             let own = &mut bytes

@@ -41,7 +41,8 @@ impl Pooling {
 
     #[inline]
     pub fn add(&mut self, partition: u32, row_bytes: usize) {
-        let Some(count) = self.counts.get_mut(partition as usize).filter(|it| **it < OWN_CELL_COUNT)
+        let Some(count) =
+            self.counts.get_mut(partition as usize).filter(|it| **it < OWN_CELL_COUNT)
         else {
             return;
         };

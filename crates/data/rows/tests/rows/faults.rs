@@ -109,7 +109,7 @@ fn a_flipped_bit_in_a_run_is_noticed() {
         good.bytes.read_exact_at(&mut bytes, 0).unwrap();
         bytes[at] ^= 1 << (at % 8);
         let runs = vec![good.clone(), StoredRun { run: good.run.clone(), bytes: Arc::new(bytes) }];
-        let rows = Selection::all(&job.resolved, (Side::Left, Content::Rows), runs);
+        let rows = RunSelection::all(&job.resolved, (Side::Left, Content::Rows), runs);
         let merged = Merge::new(rows, ALL).next(1 << 20);
         assert!(matches!(merged, Err(MergeError::Corrupt { run: 1 })));
     }

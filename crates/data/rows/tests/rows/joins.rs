@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arrow_array::{Int32Array, Int64Array, RecordBatch, StringArray};
 use lazyjoin_model::{BlockLevel, Cover, JoinSpec, JoinType, RowChecksum, Side, Sides, Span};
 use lazyjoin_rows::{
-    Content, JoinError, KeyFilter, Merge, ResolvedJoin, StoredBlock, sample, size_estimate,
+    Content, JoinError, KeyFilter, Merge, ResolvedJoin, RunSelection, StoredBlock, sample,
+    size_estimate,
 };
 use parquet::file::properties::WriterProperties;
 use proptest::collection::vec;
@@ -183,9 +184,8 @@ fn a_merge_returns_between_batches_even_if_its_filter_drops_every_row() {
     let (scanned, runs) = job.scan(Side::Left, 0, partitions).unwrap();
     let nothing =
         KeyFilter::of(&job.resolved, &Vec::<StoredBlock<bytes::Bytes>>::new(), 5).unwrap();
-    let rows = Selection::all(&job.resolved, (Side::Left, Content::Rows), runs);
-    let mut merge = Merge::new(rows, partitions)
-        .through(Some(nothing.into()));
+    let rows = RunSelection::all(&job.resolved, (Side::Left, Content::Rows), runs);
+    let mut merge = Merge::new(rows, partitions).through(Some(nothing.into()));
     assert!(merge.next(1000).unwrap().is_empty());
     assert!((1..scanned.totals.shipped.rows).contains(&merge.take_dropped().rows));
     assert!(!merge.is_done());

@@ -1,6 +1,7 @@
 //! Drives the crate as a worker does, and checks it against Arrow's reader and a naive join.
 
 mod aggregates;
+mod bands;
 mod conditions;
 mod expressions;
 mod faults;

@@ -207,7 +207,7 @@ impl Job {
                 }
             }
             for (runs, content) in [(rows, Content::Rows), (keys, Content::Keys)] {
-                let selection = Selection::all(&self.resolved, (side, content), runs);
+                let selection = RunSelection::all(&self.resolved, (side, content), runs);
                 let mut merge = Merge::new(selection, cover.partitions)
                     .at_level(self.level.get())
                     .through(filter.take().map(Arc::new));

@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
-use lazyjoin_model::{KIB, Side, Span};
-use lazyjoin_rows::{Content, Division, MergeError, ReadAt, Run, StoredRun, combine_runs};
+use lazyjoin_model::{KIB, Span};
+use lazyjoin_rows::{Division, MergeError, ReadAt, Run, StoredRun, combine_runs};
 
 use super::Runs;
 use super::inputs::{Origins, SplitSlot};
@@ -28,7 +28,6 @@ const OVERHEAD_BYTES: usize = 512;
 
 /// The pooled rows that some splits have in some bands, sorted into their partitions.
 pub struct Divided {
-    pub subject: (Side, Content),
     /// The index of each split and the number of its scan, in order.
     pub scans: Box<[(u32, u64)]>,
     pub partitions: Span,
@@ -98,7 +97,6 @@ struct Hand<'a> {
 impl Divided {
     /// No room is spent on the partitions that have been `served` already.
     pub fn new(
-        subject: (Side, Content),
         scans: Vec<(u32, u64)>,
         (division, origins): (Division, Origins),
         unpooled: Vec<SplitSlot>,
@@ -112,7 +110,6 @@ impl Divided {
         let state =
             State { parts: Vec::new(), demand, hands: 0, is_read: false, has_failed: false };
         Divided {
-            subject,
             scans: scans.into(),
             partitions,
             unpooled,
@@ -261,7 +258,11 @@ impl Divided {
             return self.fail();
         }
         let combine = |out: &mut dyn io::Write| self.combine(&parts, &demand, out);
-        match runs.scratch.write_with(bytes * expected / demand.len() as u64, &self.counters, combine) {
+        match runs.scratch.write_with(
+            bytes * expected / demand.len() as u64,
+            &self.counters,
+            combine,
+        ) {
             Ok((extent, run)) => {
                 self.replace(&parts, Part::new(first.chunk, run, PartBytes::Scratch(extent), runs))
             }

@@ -142,7 +142,8 @@ impl Shelf {
         run_bytes: usize,
     ) -> Vec<Arc<Divided>> {
         let mut shelved = lock(&self.0);
-        let mut found = Vec::from_iter(shelved.overlapping(subject, Span::single(partitions.start)));
+        let mut found =
+            Vec::from_iter(shelved.overlapping(subject, Span::single(partitions.start)));
         found.sort_by_key(|it| Reverse(it.scans.len()));
         let mut is_lacking = vec![true; splits.len()];
         found.retain(|divided| {
@@ -159,7 +160,12 @@ impl Shelf {
             true
         });
         let lacking = splits.iter().zip(is_lacking).filter(|it| it.1).map(|it| it.0.clone());
-        found.extend(shelved.begin(runs, (subject, &Vec::from_iter(lacking)), partitions, run_bytes));
+        found.extend(shelved.begin(
+            runs,
+            (subject, &Vec::from_iter(lacking)),
+            partitions,
+            run_bytes,
+        ));
         let now = runs.divisions.clock.fetch_add(1, Ordering::Relaxed);
         found.iter().for_each(|it| it.used_at.store(now, Ordering::Relaxed));
         found.sort_by_key(|it| it.scans[0]);
@@ -210,7 +216,9 @@ impl Shelved {
         partitions: Span,
     ) -> impl Iterator<Item = Arc<Divided>> {
         let entries = self.entries.iter().filter(move |it| it.subject == subject);
-        entries.filter(move |it| it.partitions.overlaps(partitions)).filter_map(|it| it.divided.upgrade())
+        entries
+            .filter(move |it| it.partitions.overlaps(partitions))
+            .filter_map(|it| it.divided.upgrade())
     }
 
     /// Returns `None` if the splits have no runs.
@@ -222,25 +230,29 @@ impl Shelved {
         run_bytes: usize,
     ) -> Option<Arc<Divided>> {
         let SplitRuns { resolved, .. } = &*splits.first()?.1;
-        let slots = || splits.iter().flat_map(|(index, it)| it.runs.iter().map(|slot| (*index, slot)));
-        let (selection, origins) = Inputs::of(slots(), runs).select(resolved, subject);
-        let division = Division::new(selection, wanted, run_bytes)?;
-        let partitions = division.partitions();
-        let unpooled = slots().filter(|(_, slot)| slot.may_have_cells_of(partitions));
-        let unpooled = unpooled.map(|(index, slot)| (index, slot.clone())).collect();
-        let counters = slots().next()?.1.counters();
+        let slots =
+            || splits.iter().flat_map(|(index, it)| it.runs.iter().map(|slot| (*index, slot)));
+        let inputs = Inputs::of(slots(), runs);
+        let read_ahead_bytes = inputs.read_ahead_bytes;
+        let (selection, origins) = inputs.select(resolved, subject);
+        let narrow = Division::new(selection, wanted, run_bytes)?;
+        let wide = narrow.widened(read_ahead_bytes, run_bytes);
 
         let has_split = |index: &u32| splits.binary_search_by_key(index, |it| it.0).is_ok();
-        let answers = self.answers.iter().filter(|it| it.partitions.overlaps(partitions));
+        let answers = self.answers.iter().filter(|it| it.partitions.overlaps(wide.partitions()));
         let answers = answers.filter(|it| it.subject == subject && it.splits.iter().any(has_split));
-        let served = answers.flat_map(|it| it.partitions.intersect(partitions).iter());
+        let served = Vec::from_iter(answers.map(|it| it.partitions));
+        // A pull that comes after its neighbours is a late or a repeated one, and no others will follow it.
+        let division = if served.is_empty() { wide } else { narrow };
+        let partitions = division.partitions();
+        let served = served.into_iter().flat_map(|it| it.intersect(partitions).iter());
+        let unpooled = slots().filter(|(_, slot)| slot.may_have_cells_of(partitions));
         let divided = Arc::new(Divided::new(
-            subject,
             splits.iter().map(|(index, it)| (*index, it.scan)).collect(),
             (division, origins),
-            unpooled,
+            unpooled.map(|(index, slot)| (index, slot.clone())).collect(),
             served.filter(|&it| !wanted.contains(it)),
-            (&runs.divisions.memory, counters),
+            (&runs.divisions.memory, slots().next()?.1.counters()),
         ));
         self.entries.retain(|it| it.divided.strong_count() > 0);
         let entry = Entry { subject, partitions, divided: Arc::downgrade(&divided), kept: None };

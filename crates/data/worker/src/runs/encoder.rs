@@ -65,7 +65,13 @@ impl Encoder {
                         filter.clone().filter(|it| it.0 == side && content == Content::Rows);
                     let form = (pull.level, filter.map(|(_, filter)| filter));
                     let shelf = node.runs.divisions.shelf(pull.job);
-                    sections.push_back(Section::new(shelf, (side, content), splits, partitions, form));
+                    sections.push_back(Section::new(
+                        shelf,
+                        (side, content),
+                        splits,
+                        partitions,
+                        form,
+                    ));
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use lazyjoin_model::Side;
-use lazyjoin_rows::{Content, MergeError, ResolvedJoin, RunSource, Selection, StoredRun};
+use lazyjoin_rows::{Content, MergeError, ResolvedJoin, RunSelection, RunSource, StoredRun};
 
 use super::write_buffer::RunPlace;
 use super::{RunSlot, Runs};
@@ -17,6 +17,8 @@ pub struct Inputs {
     runs: Vec<StoredRun>,
     sources: Vec<RunSource>,
     origins: Origins,
+    /// The sum over the spilled runs.
+    pub read_ahead_bytes: u64,
 }
 
 /// For each run of a selection, the splits whose scans would be lost with it.
@@ -37,6 +39,7 @@ impl Inputs {
                 RunPlace::Scratch { spilled, source } => {
                     let run = *positions_of_spilled.entry(Arc::as_ptr(&spilled)).or_insert(next);
                     if run == next {
+                        inputs.read_ahead_bytes += spilled.read_ahead_bytes(runs);
                         inputs.runs.push(spilled.stored(runs));
                     }
                     (run, source)
@@ -59,8 +62,12 @@ impl Inputs {
         self.origins.0.push(Vec::new());
     }
 
-    pub fn select(self, resolved: &ResolvedJoin, subject: (Side, Content)) -> (Selection, Origins) {
-        (Selection::new(resolved, subject, self.runs, self.sources), self.origins)
+    pub fn select(
+        self,
+        resolved: &ResolvedJoin,
+        subject: (Side, Content),
+    ) -> (RunSelection, Origins) {
+        (RunSelection::new(resolved, subject, self.runs, self.sources), self.origins)
     }
 }
 

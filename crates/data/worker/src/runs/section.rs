@@ -57,6 +57,7 @@ impl Section {
         (level, filter): (BlockLevel, Option<Arc<KeyFilter>>),
     ) -> Section {
         splits.sort_by_key(|&(index, _)| index);
+        splits.dedup_by_key(|&mut (index, _)| index);
         let bands = splits.iter().find_map(|(_, split)| split.runs.first()).map(|it| it.bands());
         let step = Step::BetweenPartitions;
         Section { side, content, level, filter, splits, bands, shelf, partitions, step }

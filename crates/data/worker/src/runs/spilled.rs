@@ -1,8 +1,8 @@
 //! Runs on scratch, and how they are read.
 //!
 //! Pulls come roughly in the order of their partitions, and so go through each run from start to end.
-//! A read is what one band has in one spilled run, which is seldom under 100 KiB. Where it is shorter,
-//! the kernel is asked to read ahead.
+//! So reads are made long where memory allows. A division takes several bands at once for that, and
+//! for any shorter read the kernel is asked to read ahead.
 
 use std::io;
 use std::ops::Range;
@@ -54,11 +54,14 @@ impl SpilledRun {
         })
     }
 
-    /// What is read ahead of all runs together takes at most half as much of the kernel's memory as
-    /// the runs have of the worker's.
-    pub fn stored(self: Arc<Self>, runs: &Runs) -> StoredRun {
+    /// How much of it is worth reading at once. For all runs together that is half of their memory.
+    pub fn read_ahead_bytes(&self, runs: &Runs) -> u64 {
         let bytes = (runs.memory_bytes / 2 / runs.spilled_runs().max(1)).min(READ_AHEAD_BYTES_MAX);
-        let read_ahead_bytes = if self.is_of_group { 0 } else { bytes };
+        if self.is_of_group { 0 } else { bytes }
+    }
+
+    pub fn stored(self: Arc<Self>, runs: &Runs) -> StoredRun {
+        let read_ahead_bytes = self.read_ahead_bytes(runs);
         let run = self.run.clone();
         StoredRun { run, bytes: Arc::new(Reader { spilled: self, read_ahead_bytes }) }
     }
