@@ -25,7 +25,12 @@ struct Shape {
     partitions: f64,
     run_rows: f64,
     /// What one run has of one partition, if it has any.
+    partition_rows: f64,
+    /// What one run has of one band, and the partitions among which a division sorts that.
     cell_rows: f64,
+    band_partitions: f64,
+    /// What one sender has of one band, over its memory for runs.
+    band_part: f64,
     /// What one sender has of one partition.
     block_rows: f64,
     /// What one sender has of one task, in the input's bytes.
@@ -51,13 +56,18 @@ impl Shape {
         let partitions = f64::from(planned.partitioning.partitions);
         let spread = run_rows / partitions;
         let run_bytes = runs.iter().map(Run::bytes).sum::<u64>() as f64;
+        let spills = files_in_share * run_bytes / budget.runs.memory_bytes as f64;
+        let cells = f64::from(runs[0].bands().cells());
         Shape {
             partitions,
             run_rows,
-            cell_rows: spread / (1.0 - (-spread).exp()),
+            partition_rows: spread / (1.0 - (-spread).exp()),
+            cell_rows: run_rows / cells,
+            band_partitions: partitions / cells,
+            band_part: spills / cells,
             block_rows: files_in_share * rows / partitions,
             pull_bytes: planned.task_bytes as f64 / setting.workers as f64,
-            spills: files_in_share * run_bytes / budget.runs.memory_bytes as f64,
+            spills,
         }
     }
 }
@@ -112,13 +122,15 @@ fn the_real_shape_is_planned_like_the_full_size() {
         let is_within = |factor: f64, figure: fn(&Shape) -> f64| {
             (1.0 / factor..factor).contains(&(figure(model) / figure(full)))
         };
-        assert!(is_within(1.35, |it| it.cell_rows), "{shapes:?}");
+        assert!(is_within(1.35, |it| it.partition_rows), "{shapes:?}");
         assert!(is_within(2.0, |it| it.block_rows), "{shapes:?}");
         assert!(is_within(2.0, |it| it.pull_bytes), "{shapes:?}");
         assert!(is_within(2.5, |it| it.spills), "{shapes:?}");
-        // Runs must shrink with the tables, but still fill a hundred coarse ranges with 64 rows each.
+        // Both levels have work to do, and the model makes neither of them easier.
+        assert!((20.0..full.cell_rows).contains(&model.cell_rows), "{shapes:?}");
+        assert!((full.band_part..0.5).contains(&model.band_part), "{shapes:?}");
+        assert!(model.band_partitions > 16.0 && full.band_partitions < 512.0, "{shapes:?}");
         assert!(model.run_rows > 6400.0, "{shapes:?}");
-        // And each of those must have many partitions, or a second level would have nothing to do.
         assert!(model.partitions > 6400.0, "{shapes:?}");
     }
 }

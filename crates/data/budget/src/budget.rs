@@ -56,7 +56,7 @@ const TASK_BYTES_MIN: u64 = 4 * MIB;
 /// Tasks that wait for the scan keep the links busy meanwhile, but their rows are written to disk up
 /// to twice more. This much fills the links during a short scan, and is a small part of a long one.
 const EARLY_TASK_BYTES: u64 = 128 * MIB;
-/// With less memory for runs, nothing can be read ahead during the scan. Every pull would then read every
+/// With less memory for runs, no division can be kept during the scan. Every pull would then read every
 /// spilled run, so only a few tasks are opened early.
 const EARLY_RUN_MEMORY_BYTES_MIN: u64 = 8 * MIB;
 /// The connection of a reader or a client holds up to about 100 KiB of unfinished messages. Each of
@@ -165,8 +165,12 @@ impl Budget {
 
     /// The Parquet bytes of the tasks that may be open while they wait for the scan.
     pub fn early_task_bytes_max(&self) -> u64 {
-        let can_read_ahead = self.runs.memory_bytes >= EARLY_RUN_MEMORY_BYTES_MIN;
-        (3 * self.capacity().task_bytes_max).max(if can_read_ahead { EARLY_TASK_BYTES } else { 0 })
+        let can_keep_divisions = self.runs.memory_bytes >= EARLY_RUN_MEMORY_BYTES_MIN;
+        (3 * self.capacity().task_bytes_max).max(if can_keep_divisions {
+            EARLY_TASK_BYTES
+        } else {
+            0
+        })
     }
 
     /// What a copy reads or writes at once. Each step wakes two threads, which costs as much as moving

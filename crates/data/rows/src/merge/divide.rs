@@ -50,19 +50,22 @@ impl Division {
         Division::of(Arc::new(selection), bands, Span::new(wanted.start, end))
     }
 
-    /// The same with its neighbours, so that it has up to `bytes` and reads each run in a longer piece.
-    /// Divisions of about the same runs that are widened alike do not overlap.
-    pub fn widened(&self, bytes: u64, run_bytes_target: usize) -> Division {
+    /// Takes in the next bands that lie `within` these partitions, until it has about `bytes`, so that
+    /// each run is read in a longer piece. It begins with the first of those if that is near.
+    pub fn widened(self, within: Span, bytes: u64, run_bytes_target: usize) -> Division {
         let zone = self.bands.zone_of(self.partitions.start);
         let (labels, width) = (self.bands.labels_of(zone), self.bands.width_at(zone.start));
         let of_run = |run: &Run| run.bytes_before(labels.end) - run.bytes_before(labels.start);
         let zone_bytes: u64 = self.selection.runs.iter().map(|it| of_run(&it.run)).sum();
         let count = (bytes * u64::from(labels.len()) / zone_bytes.max(1))
             .min((chunk_bytes(run_bytes_target) / CELL_BYTES_MIN) as u64 / u64::from(width));
-        let step = width * count.max(1) as u32;
-        let start = self.partitions.start - (self.partitions.start - zone.start) % step;
-        let wanted = Span::new(start, self.partitions.end.max(start + step).min(zone.end));
-        Division::of(self.selection.clone(), self.bands, wanted).expect("it has its own bands")
+        let (own, within) = (self.partitions, within.intersect(zone));
+        let behind = own.start.saturating_sub(within.start) / width;
+        let behind = if u64::from(behind) < count / 2 { behind } else { 0 };
+        let start = own.start - behind * width;
+        let ahead = (within.end.saturating_sub(start) / width).min(count as u32);
+        let wanted = Span::new(start, own.end.max(start + ahead * width));
+        Division::of(self.selection, self.bands, wanted).expect("it has its own bands")
     }
 
     /// Takes every band that has any of `wanted`.

@@ -240,6 +240,15 @@ impl Gatherer {
             if position == from.run {
                 granules.start = granules.start.max(from.granule);
             }
+            // A run that is left for the next call is read in one piece.
+            let run_bytes = run.offset(granules.end).saturating_sub(run.offset(granules.start));
+            if self.order == Order::ByRun
+                && gathered.memory_bytes() > bytes_max / 2
+                && gathered.memory_bytes() + run_bytes as usize > bytes_max
+            {
+                gathered.stopped_at = Some(Position { run: position, granule: granules.start });
+                return Ok(gathered);
+            }
             // The part of the run that is at hand, in memory or else in `buffer`.
             let in_memory = bytes.in_memory();
             let mut buffered = 0..in_memory.map_or(0, |bytes| bytes.len() as u64);

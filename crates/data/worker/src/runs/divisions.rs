@@ -50,6 +50,7 @@ struct Shelved {
 struct Entry {
     subject: (Side, Content),
     partitions: Span,
+    first_split: u32,
     divided: Weak<Divided>,
     /// Set once it is done. Until then it keeps runs in memory, so it ends with the last pull that waits for it.
     kept: Option<Arc<Divided>>,
@@ -190,7 +191,7 @@ impl Shelf {
                 return true;
             }
             let Some(divided) = entry.divided.upgrade() else { return false };
-            if splits.binary_search_by_key(&divided.scans[0].0, |it| it.0).is_ok()
+            if splits.binary_search_by_key(&entry.first_split, |it| it.0).is_ok()
                 || ends.iter().any(|&index| divided.has_split(index))
             {
                 divided.mark_served(partitions);
@@ -230,22 +231,32 @@ impl Shelved {
         run_bytes: usize,
     ) -> Option<Arc<Divided>> {
         let SplitRuns { resolved, .. } = &*splits.first()?.1;
+        self.entries.retain(|it| it.divided.strong_count() > 0);
         let slots =
             || splits.iter().flat_map(|(index, it)| it.runs.iter().map(|slot| (*index, slot)));
         let inputs = Inputs::of(slots(), runs);
         let read_ahead_bytes = inputs.read_ahead_bytes;
         let (selection, origins) = inputs.select(resolved, subject);
-        let narrow = Division::new(selection, wanted, run_bytes)?;
-        let wide = narrow.widened(read_ahead_bytes, run_bytes);
+        let division = Division::new(selection, wanted, run_bytes)?;
 
         let has_split = |index: &u32| splits.binary_search_by_key(index, |it| it.0).is_ok();
-        let answers = self.answers.iter().filter(|it| it.partitions.overlaps(wide.partitions()));
-        let answers = answers.filter(|it| it.subject == subject && it.splits.iter().any(has_split));
-        let served = Vec::from_iter(answers.map(|it| it.partitions));
-        // A pull that comes after its neighbours is a late or a repeated one, and no others will follow it.
-        let division = if served.is_empty() { wide } else { narrow };
+        let answers = self.answers.iter().filter(|it| it.subject == subject);
+        let served = answers.filter(|it| it.splits.iter().any(has_split)).map(|it| it.partitions);
+        let entries = self.entries.iter().filter(|it| it.subject == subject);
+        let divided = entries.filter(|it| has_split(&it.first_split)).map(|it| it.partitions);
+        // It reads ahead only into what is untouched, so a repeated pull reads little more than it wants.
+        let mut untouched = Span::new(0, u32::MAX);
+        for touched in served.clone().chain(divided) {
+            if touched.start <= wanted.start {
+                untouched.start = untouched.start.max(touched.end.min(wanted.start));
+            }
+            if touched.end > wanted.start {
+                untouched.end = untouched.end.min(touched.start.max(wanted.start));
+            }
+        }
+        let division = division.widened(untouched, read_ahead_bytes, run_bytes);
         let partitions = division.partitions();
-        let served = served.into_iter().flat_map(|it| it.intersect(partitions).iter());
+        let served = served.flat_map(|it| it.intersect(partitions).iter());
         let unpooled = slots().filter(|(_, slot)| slot.may_have_cells_of(partitions));
         let divided = Arc::new(Divided::new(
             splits.iter().map(|(index, it)| (*index, it.scan)).collect(),
@@ -254,8 +265,8 @@ impl Shelved {
             served.filter(|&it| !wanted.contains(it)),
             (&runs.divisions.memory, slots().next()?.1.counters()),
         ));
-        self.entries.retain(|it| it.divided.strong_count() > 0);
-        let entry = Entry { subject, partitions, divided: Arc::downgrade(&divided), kept: None };
+        let (first_split, weak) = (splits[0].0, Arc::downgrade(&divided));
+        let entry = Entry { subject, partitions, first_split, divided: weak, kept: None };
         self.entries.push(entry);
         Some(divided)
     }
