@@ -9,13 +9,13 @@
 
 use lazyjoin_model::{Partitioning, Span};
 
-/// A scan gets a band for so much of its memory and each column, which gives a cell 30 to 70 rows. With
+/// A scan gets a band for so much of its memory and each column, which gives a cell 30 to 90 rows. With
 /// fewer bands, one of them would be too large to be divided in memory.
-const MEMORY_BYTES_PER_COLUMN: usize = 2 << 10;
+const MEMORY_BYTES_PER_COLUMN: usize = 4 << 10;
 const BANDS_MIN: usize = 32;
 const BANDS_MAX: usize = 4096;
 /// Narrower bands would save less than their dividing costs.
-const WIDTH_MIN: u32 = 3;
+const WIDTH_MIN: u32 = 6;
 /// A row's place in its band is stored in at most two bytes.
 const WIDTH_MAX: u32 = 1 << 16;
 
@@ -167,8 +167,8 @@ mod tests {
             let partitioning =
                 Partitioning { local_hot_partitions: hot, ..Partitioning::plain(0, partitions) };
             for pass in [Span::new(0, partitions), Span::new(partitions / 3, partitions)] {
-                let bands = Bands::new(&partitioning, pass, 16, 8 << 20);
-                assert!(bands.cells() <= 2 * (256 + 128), "{bands:?}");
+                let bands = Bands::new(&partitioning, pass, 8, 8 << 20);
+                assert!(bands.cells() <= WIDTH_MIN * (256 + 128), "{bands:?}");
                 let labels = bands.labels_of(pass);
                 assert_eq!(labels.len(), bands.count());
                 let tiled = labels.iter().flat_map(|label| bands.partitions_of(label).iter());

@@ -85,8 +85,11 @@ fn receivers_that_follow_the_scan_at_their_own_pace_share_its_divisions() {
     assert!(cost.read < 2.0 && cost.written < 0.02, "{cost:?}");
 }
 
+/// Each has `--memory` in MiB, the partitions, the MB of input, and a divisor for the tasks that are served at each level.
+const CASES: &str = "128,256,1500,4 128,2048,1500,4 128,13834,1500,4 8192,1048576,3000,4";
+
 /// Prints a table of `journal/two-levels.md`. `MEASURED_FILE` names a file of the testbed's table `scans`, which
-/// is scanned until there are 3 GB of runs. Run it with `cargo test --release -p lazyjoin-worker cost_of_a_row -- --ignored --nocapture`.
+/// is scanned over and over. Run it with `cargo test --release -p lazyjoin-worker cost_of_a_row -- --ignored --nocapture`.
 #[test]
 #[ignore = "a measurement, which takes minutes"]
 fn the_cost_of_a_row_against_the_number_of_partitions() {
@@ -95,7 +98,7 @@ fn the_cost_of_a_row_against_the_number_of_partitions() {
         let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         text.split(' ').next().unwrap().parse().unwrap()
     };
-    let cases = std::env::var("CASES").unwrap();
+    let cases = std::env::var("CASES").unwrap_or(CASES.into());
     for case in cases.split(' ') {
         let [memory, partitions, megabytes, served] =
             Vec::from_iter(case.split(',').map(|it| it.parse::<u64>().unwrap()))[..]

@@ -59,7 +59,7 @@ fn budget(memory_bytes: u64, scratch_bytes: u64) -> Budget {
 }
 
 impl Sender {
-    /// A row takes about 40 bytes, and a scan has room for about 600 bands.
+    /// A row takes about 40 bytes, and a scan has room for about 300 bands.
     fn new(budget: Budget, partitions: u32, rows_per_split: usize) -> Sender {
         let (folder, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(1));
         let mut column = |name| {
