@@ -50,7 +50,7 @@ impl Division {
         Division::of(Arc::new(selection), bands, Span::new(wanted.start, end))
     }
 
-    /// Takes in the next bands that lie `within` these partitions, until it has about `bytes`, so that
+    /// Takes in the next bands that begin `within` these partitions, until it has about `bytes`, so that
     /// each run is read in a longer piece. It begins with the first of those if that is near.
     pub fn widened(self, within: Span, bytes: u64, run_bytes_target: usize) -> Division {
         let zone = self.bands.zone_of(self.partitions.start);
@@ -63,8 +63,8 @@ impl Division {
         let behind = own.start.saturating_sub(within.start) / width;
         let behind = if u64::from(behind) < count / 2 { behind } else { 0 };
         let start = own.start - behind * width;
-        let ahead = (within.end.saturating_sub(start) / width).min(count as u32);
-        let wanted = Span::new(start, own.end.max(start + ahead * width));
+        let ahead = within.end.saturating_sub(start).div_ceil(width).min(count as u32);
+        let wanted = Span::new(start, own.end.max(start + ahead * width).min(zone.end));
         Division::of(self.selection, self.bands, wanted).expect("it has its own bands")
     }
 

@@ -246,12 +246,13 @@ impl Shelved {
         let divided = entries.filter(|it| has_split(&it.first_split)).map(|it| it.partitions);
         // It reads ahead only into what is untouched, so a repeated pull reads little more than it wants.
         let mut untouched = Span::new(0, u32::MAX);
-        for touched in served.clone().chain(divided) {
+        let touched = served.clone().map(|it| (it, wanted.end));
+        for (touched, end_min) in touched.chain(divided.map(|it| (it, wanted.start))) {
             if touched.start <= wanted.start {
                 untouched.start = untouched.start.max(touched.end.min(wanted.start));
             }
             if touched.end > wanted.start {
-                untouched.end = untouched.end.min(touched.start.max(wanted.start));
+                untouched.end = untouched.end.min(touched.start.max(end_min));
             }
         }
         let division = division.widened(untouched, read_ahead_bytes, run_bytes);
