@@ -122,6 +122,7 @@ impl Sender {
                 deletes: &[],
                 page_spiller: &lazyjoin_rows::page_spiller_in_memory(),
                 test: None,
+                guide: None,
             };
             let (cancelled, steps) = &Default::default();
             let context = ExecContext { memory_bytes: self.scan_bytes, cancelled, steps };
