@@ -18,6 +18,22 @@ pub struct Estimate {
     pub column_bytes: u64,
 }
 
+/// What a sample says of some keys of one table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyCounts {
+    /// How many rows pass the predicate.
+    pub rows: u64,
+    /// The chance that two rows have equal keys, if each is drawn from all rows. For `n` equally frequent keys it is `1 / n`.
+    pub equal_chance: f64,
+}
+
+impl KeyCounts {
+    /// How many rows have the key of a typical row.
+    pub fn rows_per_key(self) -> f64 {
+        self.rows as f64 * self.equal_chance
+    }
+}
+
 impl Estimate {
     /// For a join that takes all rows and columns of these files.
     pub fn whole<'a>(files: impl IntoIterator<Item = &'a TableFile>) -> Estimate {

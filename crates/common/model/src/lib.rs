@@ -71,7 +71,7 @@ pub use destination::{
     WriteOptions,
 };
 pub use effort::Effort;
-pub use estimate::Estimate;
+pub use estimate::{Estimate, KeyCounts};
 pub use failure::{
     FAILURE_UNCHECKED, FAILURE_UNWITNESSED, Failure, ForgottenState, TABLE_UNASKED, abridge,
 };

@@ -150,7 +150,7 @@ impl Admission {
     /// are given in the order of asking.
     pub async fn turn(&self, role: Role, request: &Request) -> Option<SemaphorePermit<'_>> {
         let turns = match request {
-            Request::Forecast(_) => &self.dry_runs,
+            _ if request.dry_run().is_some() => &self.dry_runs,
             // A poll costs next to nothing, and would hold its permit while it waits for its job.
             Request::Job { .. } => return None,
             _ if request.is_read_only() => &self.budget(role).reads,

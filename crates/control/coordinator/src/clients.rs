@@ -72,7 +72,7 @@ async fn serve_caller(
                 };
                 // The leader gives up only a dry run. Any other request keeps its connection and its
                 // turn until it is answered, or hanging up would be a way around every limit.
-                let is_dry_run = matches!(request, Request::Forecast(_));
+                let is_dry_run = request.dry_run().is_some();
                 let reply = async {
                     let request = node.admission.check_schemas(request).await?;
                     ask_as_latest(node, request, caller.clone()).await

@@ -276,7 +276,7 @@ impl Driver {
             // A dry run whose client left while it was queued is dropped. Any other request still
             // takes effect.
             Call::Request(request, _, reply)
-                if reply.is_closed() && matches!(*request, Request::Forecast(_)) => {}
+                if reply.is_closed() && request.dry_run().is_some() => {}
             Call::Request(request, caller, reply) => {
                 // Without TLS there are no keys, and every client may do what a node may.
                 let role = caller.as_ref().map_or(Role::Node, |key| key.role);

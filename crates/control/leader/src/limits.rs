@@ -36,6 +36,7 @@ pub(crate) fn check(request: &Request) -> Result<(), Failure> {
         Request::Submit(job)
         | Request::SubmitForGood(job)
         | Request::Forecast(job)
+        | Request::CountKeys(job)
         | Request::CancelOwn(job) => {
             check_job(job)?;
             at_most(encoded_bytes(job), JOB_BYTES_MAX, "bytes in a job's options")

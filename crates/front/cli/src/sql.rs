@@ -4,17 +4,23 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
+use futures::future::join_all;
 use lazyjoin_client::{Client, Error, Timeouts};
 use lazyjoin_model::{
-    AttachOptions, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, Marks, Origin, Work,
+    AttachOptions, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, KeyCounts, Marks,
+    Origin, Work,
 };
-use lazyjoin_sql::{Setting, SqlError, Table, TableName};
+use lazyjoin_sql::{Compiled, Setting, SqlError, Table, TableName};
 
 use crate::args::SqlArgs;
 use crate::file_lists;
 use crate::outcome::{CliError, CliResult};
 
 const NO_FILES: &str = "false";
+/// One thread loads a lookup, whereas all share a shuffle, which on one worker crosses no link.
+const LONE_LOOKUP_BYTES_MAX: u64 = 1 << 30;
+/// The counts of some keys may lead to another order of joins, which has further keys.
+const PROBE_ROUNDS_MAX: usize = 6;
 
 /// Where a table of the statement is.
 #[derive(Clone, PartialEq)]
@@ -113,7 +119,9 @@ impl<'a> Compilation<'a> {
             _ if written.query.checks.need_stages() => 0,
             Some(bytes) => bytes,
             None => {
-                self.client.status_within(self.timeouts).await.map_err(&explain)?.lookup_bytes_max
+                let status = self.client.status_within(self.timeouts).await.map_err(&explain)?;
+                let most = if status.workers.len() == 1 { LONE_LOOKUP_BYTES_MAX } else { u64::MAX };
+                status.lookup_bytes_max.min(most)
             }
         };
         self.forget_withdrawn().await.map_err(&explain)?;
@@ -121,8 +129,9 @@ impl<'a> Compilation<'a> {
         let checks = written.query.checks;
         // One more row shows that there are too many.
         let numbered_rows_max = self.job.is_printed().then_some(crate::printing::ROWS_MAX + 1);
+        let (tables, key_counts, mut probe_rounds) = (BTreeMap::new(), Vec::new(), 0);
         let mut setting =
-            Setting { tables: BTreeMap::new(), lookup_bytes_max, now, checks, numbered_rows_max };
+            Setting { tables, key_counts, lookup_bytes_max, now, checks, numbered_rows_max };
         loop {
             let named = self
                 .inputs
@@ -146,10 +155,27 @@ impl<'a> Compilation<'a> {
                     self.add(name, source?).await.map_err(&explain)?;
                 }
                 Err(error) => return Err(CliError::bad_input(error)),
-                Ok(plan) if self.attach_for(&plan).await.map_err(&explain)? => {}
-                Ok(plan) => return Ok(written.with_plan(plan)),
+                Ok(it) if self.attach_for(&it.request).await.map_err(&explain)? => {}
+                Ok(Compiled { request, probes })
+                    if probes.is_empty() || probe_rounds == PROBE_ROUNDS_MAX =>
+                {
+                    return Ok(written.with_plan(request));
+                }
+                Ok(Compiled { probes, .. }) => {
+                    let counts = join_all(probes.iter().map(|it| self.count_keys(it))).await;
+                    setting.key_counts.extend(probes.into_iter().zip(counts));
+                    probe_rounds += 1;
+                }
             }
         }
+    }
+
+    /// Counts only improve the plan. Whatever keeps them from being made is reported by the job.
+    async fn count_keys(&self, probe: &JoinRequest) -> Option<KeyCounts> {
+        let name = format!("keys-{:016x}", rand::random::<u64>());
+        let work = Work::Join(probe.clone());
+        let request = JobRequest::new(name.clone(), name, self.job.stall_timeout, work);
+        self.client.count_keys(request, self.timeouts).await.ok()
     }
 
     /// In the order in which the statement first reads them.

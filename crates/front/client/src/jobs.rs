@@ -6,7 +6,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use lazyjoin_model::{Failure, JobId, JobRequest, Outcome, Summary};
+use lazyjoin_model::{Failure, JobId, JobRequest, KeyCounts, Outcome, Summary};
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request, Response};
 use lazyjoin_protocol::forecast::Forecast;
 
@@ -78,6 +78,16 @@ impl Client {
         let forecast = async |it| self.ask(Request::Forecast(Box::new(it)), timeouts).await;
         let response = self.with_object_inputs_attached(request, forecast).await?.0;
         expect_response!(response, Response::Forecast(forecast) => *forecast)
+    }
+
+    /// Samples the keys of the left table of a join, whose tables are the cluster's.
+    pub async fn count_keys(
+        &self,
+        request: JobRequest,
+        timeouts: Timeouts,
+    ) -> Result<KeyCounts, Error> {
+        let response = self.ask(Request::CountKeys(request.into()), timeouts).await?;
+        expect_response!(response, Response::KeyCounts(counts) => counts)
     }
 
     /// Waits for a submitted job to commit.

@@ -19,7 +19,7 @@ mod template;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
-use lazyjoin_model::{Checks, JoinRequest, Query, QueryStage, Schema};
+use lazyjoin_model::{Checks, JoinRequest, KeyCounts, Query, QueryStage, Schema};
 use lazyjoin_predicate::excerpt;
 
 /// Parsers and planners recurse. The limits in `parse` keep them within this.
@@ -29,6 +29,8 @@ const STACK_BYTES: usize = 256 << 20;
 #[derive(Clone, Debug)]
 pub struct Setting {
     pub tables: BTreeMap<TableName, Table>,
+    /// The answers to earlier [probes](Compiled::probes), with `None` for those that failed.
+    pub key_counts: Vec<(JoinRequest, Option<KeyCounts>)>,
     /// The lookups of one stage take less than this, together.
     pub lookup_bytes_max: u64,
     /// The value of `now()`, as `2027-01-01T06:00:00.000000Z`.
@@ -37,6 +39,14 @@ pub struct Setting {
     /// If the rows are to be shown, the result has at most so many, and a last column that numbers them from 1 in
     /// the order of the statement's `ORDER BY`.
     pub numbered_rows_max: Option<u64>,
+}
+
+pub struct Compiled {
+    /// It has the default policy and encodings.
+    pub request: JoinRequest,
+    /// Scans of one table each, whose keys' counts could improve the plan. The caller can add those to its
+    /// [`Setting`], and try again.
+    pub probes: Vec<JoinRequest>,
 }
 
 /// A table as a statement writes it.
@@ -73,23 +83,24 @@ pub enum SqlError {
 
 type Result<T, E = SqlError> = std::result::Result<T, E>;
 
-/// The request has the default policy and encodings.
-pub fn compile(sql: &str, setting: &Setting) -> Result<JoinRequest> {
+pub fn compile(sql: &str, setting: &Setting) -> Result<Compiled> {
     on_large_stack(|| {
         let resolved = resolve::resolve(&*parse::parse(sql)?, setting)?;
         let (plan, shared) = logical::plan(&resolved, setting.checks.counted_sides())?;
-        let mut request = flow::request(&plan, &shared, &resolved, setting, false)?;
-        let first = stages(&request);
+        let mut compiled = flow::compile(&plan, &shared, &resolved, setting, false)?;
+        let request = &mut compiled.request;
+        let first = stages(request);
         let may_fail =
             first.iter().any(|it| !it.lookups.is_empty()) || !resolved.fallible.is_empty();
         if may_fail && !setting.checks.need_stages() {
             // The first plan may well do, even if this one is beyond some limit.
-            let other = flow::request(&plan, &shared, &resolved, setting, true).ok();
-            let other = other.as_ref().map(stages).filter(|it| it.len() <= Query::STAGES_MAX);
+            let other = flow::compile(&plan, &shared, &resolved, setting, true).ok();
+            let other =
+                other.map(|it| stages(&it.request)).filter(|it| it.len() <= Query::STAGES_MAX);
             request.other_plan = other.filter(|it| *it != first).unwrap_or_default();
         }
         request.query.sql = sql.to_owned();
-        Ok(request)
+        Ok(compiled)
     })
 }
 

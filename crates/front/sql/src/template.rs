@@ -34,6 +34,10 @@ pub enum Kind {
     Equal(Equality),
     /// `<>`, `<`, `<=`, `>` or `>=`, with the types of its two operands.
     Unequal([DataType; 2]),
+    /// The `AND` or the `OR` of just its operands.
+    All,
+    Any,
+    IsNull,
     /// The key of `FULL JOIN ... USING`.
     MergedKey,
     /// A value that must not be copied into the expressions that use it, as one that is too large.

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lazyjoin_model::{JoinSpec, JoinType, Schema, Sides};
-use lazyjoin_sql::{Setting, Table, TableName, compile};
+use lazyjoin_model::{JoinRequest, JoinSpec, JoinType, KeyCounts, QueryStage, Schema, Sides};
+use lazyjoin_sql::{Setting, SqlError, Table, TableName};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
@@ -50,19 +50,96 @@ fn no_damaged_statement_panics() {
     }
 }
 
-/// The tables `a(k, a)` and the larger `b(k, b)`.
+#[test]
+fn a_join_that_would_multiply_rows_waits_for_its_other_keys() {
+    let stages = sampled_plan("FROM x, y, z WHERE x.few = y.few AND x.x = z.z AND z.k = y.y");
+    assert_eq!(stages[0].tables, Sides { left: "x".to_owned(), right: "z".to_owned() });
+    assert_eq!(stages[1].spec.on.len(), 2);
+}
+
+#[test]
+fn a_table_is_filtered_by_its_neighbour_before_it_multiplies_rows() {
+    let stages = sampled_plan("FROM x, y, z WHERE x.few = y.few AND y.y = z.z AND z.k = 5");
+    assert_eq!(stages[0].tables, Sides { left: "y".to_owned(), right: "z".to_owned() });
+}
+
+#[test]
+fn a_join_of_two_tables_or_of_small_ones_needs_no_probe() {
+    for statement in ["FROM x JOIN y USING (few)", "FROM a JOIN b USING (k) JOIN b AS c USING (k)"]
+    {
+        assert_eq!(lazyjoin_sql::compile(statement, &setting()).unwrap().probes, []);
+    }
+}
+
+#[test]
+fn an_or_gives_keys_to_every_kind_of_join() {
+    let null_safe = "x.k = y.k OR (y.k IS NULL AND x.k IS NULL)";
+    for how in JoinType::ALL {
+        let plan = |on: &str| sampled_plan(&format!("SELECT x FROM x {how} JOIN y ON {on}"));
+        assert_eq!(plan(null_safe), plan("x.k IS NOT DISTINCT FROM y.k"));
+        let stages = plan(&format!("x.x = y.y OR ({null_safe}) AND x.few < y.few"));
+        let joins = stages.iter().filter(|it| !it.spec.steps.has_one_table);
+        let keys = Vec::from_iter(joins.map(|it| format!("{:?}", it.spec.on)));
+        assert!(keys.len() > 1 && keys.iter().all(|it| !it.contains("true")), "{how}: {keys:?}");
+    }
+}
+
+#[test]
+fn only_a_many_to_many_join_is_thinned() {
+    let is_thinned = |statement: &str| {
+        let stages = sampled_plan(statement);
+        let join = stages.iter().find(|it| !it.spec.steps.has_one_table).unwrap();
+        let is_staged = join.tables.left.starts_with('#') || join.tables.right.starts_with('#');
+        is_staged || join.spec.steps.firsts != Sides::default()
+    };
+    for statement in [
+        "SELECT y, count(*), sum(x) FROM x JOIN y USING (@) GROUP BY y",
+        "SELECT DISTINCT x FROM x LEFT JOIN y USING (@)",
+        "FROM x JOIN y USING (@) LIMIT 10",
+    ] {
+        assert!(is_thinned(&statement.replace('@', "few")), "{statement}");
+        assert!(!is_thinned(&statement.replace('@', "k")), "{statement}");
+    }
+}
+
+fn compile(statement: &str, setting: &Setting) -> Result<JoinRequest, SqlError> {
+    lazyjoin_sql::compile(statement, setting).map(|it| it.request)
+}
+
+/// Each table has a million rows, of which a filter leaves ten. `few` has 20 values, and other columns are unique.
+fn sampled_plan(statement: &str) -> Vec<QueryStage> {
+    let mut setting = setting();
+    loop {
+        let lazyjoin_sql::Compiled { request, probes } =
+            lazyjoin_sql::compile(statement, &setting).unwrap();
+        if probes.is_empty() {
+            return [&request.query.earlier[..], &[request.last_stage()]].concat();
+        }
+        setting.key_counts.extend(probes.into_iter().map(|probe| {
+            let rows = if probe.spec.predicates.left.is_some() { 10 } else { 1_000_000 };
+            let are_few = probe.spec.on.iter().all(|it| it.left.contains("few"));
+            (probe, Some(KeyCounts { rows, equal_chance: if are_few { 0.05 } else { 1e-6 } }))
+        }));
+    }
+}
+
+/// The tables `a(k, a)` and the larger `b(k, b)`, and three large ones like `x(k, x, few)`.
 fn setting() -> Setting {
     let table = |(name, bytes): (&str, u64)| {
-        let columns = format!("message schema {{ optional int64 k; optional int64 {name}; }}");
+        let few = if bytes > 1000 { "optional int64 few;" } else { "" };
+        let columns =
+            format!("message schema {{ optional int64 k; optional int64 {name}; {few} }}");
         let columns = Arc::new(parse_message_type(&columns).unwrap());
         let file = SerializedFileWriter::new(Vec::new(), columns, Default::default()).unwrap();
         let schema = Schema(file.into_inner().unwrap());
         (TableName::Identifier(name.into()), Table { name: name.into(), schema, bytes })
     };
-    let tables = [("a", 10), ("b", 1000)].map(table).into();
+    let tables =
+        [("a", 10), ("b", 1000), ("x", 3 << 27), ("y", 2 << 27), ("z", 1 << 27)].map(table).into();
     Setting {
         numbered_rows_max: None,
         tables,
+        key_counts: Vec::new(),
         lookup_bytes_max: 100,
         now: "2027-01-01T06:00:00.000000Z".into(),
         checks: Default::default(),

@@ -87,6 +87,7 @@ mod query_repeats;
 mod query_tables;
 mod query_types;
 mod random_analytics;
+mod random_hard_joins;
 mod random_joins;
 mod random_predicates;
 mod random_queries;

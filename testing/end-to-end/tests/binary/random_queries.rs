@@ -31,6 +31,16 @@ fn random_queries_agree_with_duckdb_when_nodes_crash() {
 }
 
 #[test]
+fn random_hard_joins_agree_with_duckdb() {
+    check_on_a_cluster(seeds(2000, 24), Writer::hard_join);
+}
+
+#[test]
+fn random_hard_joins_with_no_cluster_agree_with_duckdb() {
+    check_with_no_cluster(seeds(2200, 120), Writer::hard_join);
+}
+
+#[test]
 fn random_analytics_agree_with_duckdb() {
     check_on_a_cluster(seeds(1000, 24), Writer::analytic_statement);
 }

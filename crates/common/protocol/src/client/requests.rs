@@ -62,6 +62,8 @@ pub enum Request {
     SubmitForGood(Box<JobRequest>),
     /// Checks and plans a join as a submit would, and changes nothing.
     Forecast(Box<JobRequest>),
+    /// A dry run that only samples the keys of the join's left table, for the planner of a statement.
+    CountKeys(Box<JobRequest>),
     /// Asks which of the names `TASK.1`, `TASK.2`, ... the next try at this task must use.
     NextJobName(String),
 
@@ -131,7 +133,15 @@ impl Request {
     /// Whether a reader's key may send it. A forecast for a result in object storage is excluded,
     /// because it has a worker test its permission to write there.
     pub fn is_for_readers(&self) -> bool {
-        self.is_read_only() && !matches!(self, Request::Forecast(it) if it.destination().is_some())
+        self.is_read_only() && self.dry_run().is_none_or(|it| it.destination().is_none())
+    }
+
+    /// The job that it plans, and does not start.
+    pub fn dry_run(&self) -> Option<&JobRequest> {
+        match self {
+            Request::Forecast(job) | Request::CountKeys(job) => Some(job),
+            _ => None,
+        }
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -141,6 +151,7 @@ impl Request {
                 | Request::RevokedKeys
                 | Request::Relay
                 | Request::Forecast(_)
+                | Request::CountKeys(_)
                 | Request::Retirement(_)
                 | Request::Overview(_)
                 | Request::Recover(RecoveryStep::Status)

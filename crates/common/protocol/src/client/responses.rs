@@ -1,6 +1,8 @@
 //! The answer to a request that succeeded, grouped by subject.
 
-use lazyjoin_model::{Address, ClusterId, FileStats, KeyId, KeyRecord, SegmentId, Table};
+use lazyjoin_model::{
+    Address, ClusterId, FileStats, KeyCounts, KeyId, KeyRecord, SegmentId, Table,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{JobStatus, Lease, ListedJob, Refusal, Retirement, Status, TableStatus, WorkerStatus};
@@ -42,6 +44,7 @@ pub enum Response {
     JobName(String),
     Jobs(Vec<ListedJob>),
     Forecast(Box<Forecast>),
+    KeyCounts(KeyCounts),
     StoredFiles(Vec<(SegmentId, FileStats)>),
 
     // Gateways

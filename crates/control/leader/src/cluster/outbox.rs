@@ -118,6 +118,7 @@ pub(crate) enum PlanQuestion {
     SizeEstimate(Side),
     Survey(Side),
     Sample,
+    KeyCounts,
 }
 
 impl Outbox {

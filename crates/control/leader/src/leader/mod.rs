@@ -541,6 +541,10 @@ impl Leader {
                 let cluster = &mut cluster.decider();
                 return submissions.submit(ticket, *job, Mode::Forecast, jobs, cluster);
             }
+            Request::CountKeys(job) => {
+                let cluster = &mut cluster.decider();
+                return submissions.count_keys(ticket, *job, jobs, cluster);
+            }
             Request::Job { name, wait } => {
                 return polls.add(ticket, name, Wish::State(wait), jobs, &mut cluster.decider());
             }

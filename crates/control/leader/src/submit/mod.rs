@@ -5,6 +5,7 @@
 mod analysis;
 mod earlier;
 mod forecast;
+mod key_counts;
 mod planning;
 mod relisting;
 mod resubmission;
@@ -84,11 +85,34 @@ impl Submissions {
         jobs: &mut Jobs,
         cluster: &mut Decider,
     ) {
-        let await_workers_until = Some(cluster.fleet.now() + ARRIVAL_TIME);
         let planning =
             Planning::new(ticket, cluster.random.random(), &request, cluster.log.catalog());
+        self.add(request, mode, planning, jobs, cluster);
+    }
+
+    /// A dry run that is answered with the counts of its left table's keys.
+    pub fn count_keys(
+        &mut self,
+        ticket: Ticket,
+        request: JobRequest,
+        jobs: &mut Jobs,
+        cluster: &mut Decider,
+    ) {
+        let planning = Planning::of_key_counts(ticket, &request, cluster.log.catalog());
+        self.add(request, Mode::Forecast, planning, jobs, cluster);
+    }
+
+    fn add(
+        &mut self,
+        request: JobRequest,
+        mode: Mode,
+        planning: Planning,
+        jobs: &mut Jobs,
+        cluster: &mut Decider,
+    ) {
+        let await_workers_until = Some(cluster.fleet.now() + ARRIVAL_TIME);
         self.pending.push(Submission {
-            ticket,
+            ticket: planning.ticket,
             awaits_stamps: request.is_refresh(),
             request,
             mode,
@@ -303,6 +327,9 @@ impl Submission {
         }
         let planned = self.check(cluster.observer())?;
         let planned = planned.ok_or_else(|| Failure::BadJoin("only a join has a plan".into()))?;
+        if let Some(counts) = self.planning.key_counts(&planned.plan) {
+            return Ok(Response::KeyCounts(counts));
+        }
         if is_new(request, cluster.catalog()) {
             cluster.catalog().check_target(request)?;
         }

@@ -11,15 +11,16 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{
-    Estimate, Failure, JobId, JobRequest, JoinRequest, JoinType, KeySample, PartitionField, Plan,
-    Side, Sides, Table, Work, WorkerId,
+    Estimate, Failure, JobId, JobRequest, JoinRequest, JoinType, KeyCounts, KeySample,
+    PartitionField, Plan, Side, Sides, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Question, Sample, Scan};
+use lazyjoin_protocol::session::{Answer, NarrowKeys, Question, Sample, Scan};
 use lazyjoin_rows::SMALL_FILE_BYTES;
 use lazyjoin_scheduler::{Draft, Survey};
 
 use super::analysis::{Analysis, Analyzed, Resolution};
+use super::key_counts::{self, COUNTED_ROWS, COUNTED_SPLITS_MAX};
 use crate::cluster::outbox::{Inquiry, Outbox, PlanQuestion, Topic};
 use crate::cluster::views::{Asker, Observer};
 use crate::interface::Ticket;
@@ -48,6 +49,8 @@ pub(crate) struct Planning {
     size_estimates: Sides<Vec<Estimate>>,
     samples: Vec<KeySample>,
     surveying: Surveying,
+    /// Present if only the counts of the left table's keys are wanted.
+    counted: Option<Vec<KeySample>>,
     /// How a predicate failed on some row that was estimated.
     bad_row: Option<(Side, String)>,
     round: Option<Round>,
@@ -110,9 +113,16 @@ impl Planning {
             size_estimates,
             samples,
             surveying: Surveying::default(),
+            counted: None,
             bad_row,
             round,
         }
+    }
+
+    /// Its seed is fixed, so that a statement over the same tables gets the same plan.
+    pub fn of_key_counts(ticket: Ticket, request: &JobRequest, catalog: &Catalog) -> Planning {
+        let counted = Some(Vec::new());
+        Planning { wants_samples: false, counted, ..Planning::new(ticket, 0, request, catalog) }
     }
 
     pub fn within(self, parent: JobId) -> Planning {
@@ -161,7 +171,10 @@ impl Planning {
                     self.surveying.is_all_asked = self.surveying.unanswered == 0;
                     (true, self.ask_for_samples(join, cluster))
                 }
-                None => (false, self.ask_for_size_estimates(join, cluster)),
+                None => {
+                    let size_estimates = self.ask_for_size_estimates(join, cluster);
+                    (false, size_estimates + self.ask_for_key_counts(join, cluster))
+                }
             };
             let until = now + self.round_time(join, cluster.catalog());
             self.round = Some(Round { is_sampling, answers_wanted, until });
@@ -209,6 +222,9 @@ impl Planning {
                 self.bad_row = Some((side, reason));
             }
             (PlanQuestion::Sample, Answer::Sampled(sample)) => self.samples.push(sample),
+            (PlanQuestion::KeyCounts, Answer::Sampled(sample)) => {
+                self.counted.get_or_insert_default().push(sample)
+            }
             _ => {}
         }
         round.answers_wanted = round.answers_wanted.saturating_sub(1);
@@ -237,11 +253,34 @@ impl Planning {
         Ok(Planned { plan, resolved, draft })
     }
 
+    pub fn key_counts(&self, plan: &Plan) -> Option<KeyCounts> {
+        self.counted.as_ref().map(|samples| key_counts::of(samples, plan.estimates.left))
+    }
+
+    /// The keys are those of all rows, since a predicate may leave too few to count.
+    fn ask_for_key_counts(&self, join: &JoinRequest, cluster: &mut Asker) -> usize {
+        let drafted = self.counted.as_ref().map(|_| self.draft(join, cluster.observer()));
+        let Some(Ok((draft, _))) = drafted else { return 0 };
+        let scans = draft.size_estimates_wanted(Side::Left);
+        let gap = scans.len().div_ceil(COUNTED_SPLITS_MAX).max(1);
+        let questions = self.questions(&draft, scans.into_iter().step_by(gap));
+        let count = questions.len();
+        for (worker, mut sample) in questions {
+            sample.spec.predicates = Sides::default();
+            sample.narrow =
+                Some(NarrowKeys { hash_max: u32::MAX, rows_max: COUNTED_ROWS / count as u32 });
+            let topic = Topic::Submission(self.ticket, Inquiry::Plan(PlanQuestion::KeyCounts));
+            cluster.outbox.ask(worker, Question::Sample(sample.into()), topic);
+        }
+        count
+    }
+
     /// Returns how many answers to wait for. That is all of them, since the quickest to answer are
     /// the workers that found nothing to read.
     fn ask_for_size_estimates(&self, join: &JoinRequest, cluster: &mut Asker) -> usize {
         let mut sides = Side::BOTH.to_vec();
         let selects = !join.spec.select.is_empty() || join.spec.steps.columns.is_some();
+        let selects = selects && self.counted.is_none();
         sides.retain(|&side| join.spec.predicates[side].is_some() || selects);
         let drafted = (!sides.is_empty()).then(|| self.draft(join, cluster.observer()));
         let Some(Ok((draft, _))) = drafted else { return 0 };

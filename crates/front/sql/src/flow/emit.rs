@@ -228,7 +228,11 @@ impl Emitter {
         let values = Vec::from_iter(needed.iter().map(|it| inline(&it.into(), &computed)));
         let read = keys.iter().chain(&values).chain(&filters).flat_map(Scalar::columns).collect();
         let (table, schema) = self.source(start, read)?;
-        let text = if let Start::Stages(_) = start { Scalar::text } else { Scalar::stored_text };
+        let text = |scalar: &Scalar| match start {
+            Start::Table(..) => scalar.stored_text(),
+            Start::Shared(_, originals) => scalar.with_columns(originals).text(),
+            _ => scalar.text(),
+        };
         let key = |key: &Scalar| match text(key) {
             // A key must read a column.
             constant if key.columns().is_empty() => {

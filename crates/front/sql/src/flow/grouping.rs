@@ -95,7 +95,12 @@ impl Planner<'_> {
     }
 
     /// An aggregate in which every row counts.
-    fn aggregate_all(&self, mut flow: Flow, groups: Vec<Column>, values: Vec<Value>) -> Flow {
+    pub(super) fn aggregate_all(
+        &self,
+        mut flow: Flow,
+        groups: Vec<Column>,
+        values: Vec<Value>,
+    ) -> Flow {
         if values.is_empty() && flow.is_scan() {
             // A scan drops duplicates by itself then, and a join on these columns can share the exchange.
             return self
@@ -127,6 +132,9 @@ impl Planner<'_> {
 
     pub(super) fn firsts(&self, mut flow: Flow, firsts: Firsts) -> Flow {
         let firsts = Firsts { within: distinct(&firsts.within), ..firsts };
+        if firsts.within.is_empty() && firsts.order.is_empty() {
+            self.thin_for_limit(&mut flow, firsts.rows);
+        }
         let (within, bytes) = (firsts.within.clone(), firsts.rows.saturating_mul(ROW_BYTES));
         if self.keeps_whole(&mut flow, &within) {
             flow.columns.extend(firsts.number.clone());

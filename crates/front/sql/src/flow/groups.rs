@@ -67,6 +67,9 @@ impl Planner<'_> {
             set = (&column).into();
             groups.push(column);
         }
+        if sets.is_empty() && sortings.iter().all(Option::is_none) {
+            self.thin_for_groups(&mut flow, &groups, &mut values);
+        }
         let sorted = values.iter_mut().zip(sortings).filter_map(|(value, it)| Some((value, it?)));
         let flow = self.sort_for(flow, &groups, sorted.collect());
         let mut flow = self.aggregate(flow, &groups, values);

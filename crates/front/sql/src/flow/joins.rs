@@ -1,4 +1,4 @@
-//! Orders joins, and makes each a lookup or an exchange.
+//! Makes a join of two flows a lookup or an exchange.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -12,46 +12,17 @@ use super::{Column, Exchange, Flow, Input, Key, On, Operation, Scalar, Size, Sta
 use crate::template::{Equality, Template};
 
 /// About a hundred rows. A lookup with no key tries all its rows, whereas an exchange searches and can spill.
-const FEW_ROWS_BYTES: u64 = 16 << 10;
+pub(super) const FEW_ROWS_BYTES: u64 = 16 << 10;
 
 impl Planner<'_> {
-    /// An inner join of all the flows. It starts from the largest, and adds the largest that has a key to it.
-    /// Keys that [need guards](Planner::needs_guards) come after all others.
-    pub(super) fn join_all(&mut self, flows: Vec<Flow>, mut conjuncts: Vec<Scalar>) -> Flow {
-        let mut rest = Vec::from_iter(flows.into_iter().enumerate());
-        rest.sort_by_key(|(_, flow)| std::cmp::Reverse(flow.size.bytes));
-        // A flow that has only such keys cannot be the first.
-        rest.sort_by_key(|(_, flow)| {
-            let is_key = |it: &&Scalar| {
-                matches!(it, Scalar::Call(it, sides)
-                    if it.equality().is_some() && sides.iter().any(|it| flow.has(it)))
-            };
-            conjuncts.iter().filter(is_key).map(|it| self.needs_guards(it)).min() == Some(true)
-        });
-        let (first, mut all) = rest.remove(0);
-        while !rest.is_empty() {
-            let keyed = [false, true].into_iter().find_map(|needs_guards| {
-                let keys = conjuncts.iter().filter(|it| self.needs_guards(it) == needs_guards);
-                rest.iter().position(|(_, right)| {
-                    keys.clone().any(|it| Key::of(it, Sides { left: &all, right }).is_some())
-                })
-            });
-            let (position, next) = rest.remove(keyed.unwrap_or(0));
-            let columns = &all.columns | &next.columns;
-            let ready = conjuncts.extract_if(.., |it| it.columns().is_subset(&columns)).collect();
-            // Checks such as --validate go by the user's left and right.
-            let flows = match position < first {
-                true => Sides { left: next, right: all },
-                false => Sides { left: all, right: next },
-            };
-            let on = self.on(JoinType::Inner, ready, &flows);
-            all = self.join(flows, on);
+    pub(super) fn join(&mut self, flows: Sides<Flow>, on: On) -> Flow {
+        match self.alternatives(&flows, &on) {
+            Some(alternatives) => self.join_by_any(flows, on.how, &alternatives),
+            None => self.join_by_keys(flows, on),
         }
-        assert!(conjuncts.is_empty(), "each conjunct reads only the joined flows");
-        all
     }
 
-    pub(super) fn join(&mut self, mut flows: Sides<Flow>, mut on: On) -> Flow {
+    pub(super) fn join_by_keys(&mut self, mut flows: Sides<Flow>, mut on: On) -> Flow {
         for side in Side::BOTH {
             for key in on.keys.iter_mut().map(|it| &mut it.sides[side]) {
                 *key = match key.as_column() {
@@ -122,7 +93,7 @@ impl Planner<'_> {
     }
 
     /// Whether, as a key, it must see only the rows that the other keys leave.
-    fn needs_guards(&self, key: &Scalar) -> bool {
+    pub(super) fn needs_guards(&self, key: &Scalar) -> bool {
         self.is_cautious && key.can_fail(self.resolved)
     }
 
@@ -247,7 +218,7 @@ impl Key {
     }
 
     /// The conjunct as a key, if it equates the two flows.
-    fn of(conjunct: &Scalar, flows: Sides<&Flow>) -> Option<Key> {
+    pub(super) fn of(conjunct: &Scalar, flows: Sides<&Flow>) -> Option<Key> {
         let Scalar::Call(template, operands) = conjunct else { return None };
         let &Equality { is_null_safe, is_alike, ref compared_as } = template.equality()?;
         let is_nested = matches!(compared_as, DataType::Struct(_));
@@ -274,6 +245,6 @@ pub(super) fn with_on_right(side: Side, flows: Sides<Flow>, on: On) -> (Sides<Fl
     if side == Side::Right { (flows, on) } else { (swapped(flows), on.swapped()) }
 }
 
-fn swapped<T>(Sides { left, right }: Sides<T>) -> Sides<T> {
+pub(super) fn swapped<T>(Sides { left, right }: Sides<T>) -> Sides<T> {
     Sides { left: right, right: left }
 }

@@ -6,15 +6,17 @@ use std::rc::Rc;
 use arrow_schema::DataType;
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{self as logical, Expr, LogicalPlan};
-use lazyjoin_model::{JoinRequest, JoinType, Side, Sides};
+use lazyjoin_model::{JoinType, Side, Sides};
 use lazyjoin_predicate::{AS_STORED, HUGEINT, IN_MICROSECONDS};
 
+use super::alternatives::null_safe;
+use super::estimates::Probes;
 use super::scalar::ColumnInfo;
 use super::{Column, Flow, Nearest, On, Operation, Scalar, Size, Start, Value};
 use crate::logical::{Shared, as_call, scan_named, ungrouped};
 use crate::resolve::{Resolved, Scan, Unique};
 use crate::template::{Ceiling, Kind, Template, without_element};
-use crate::{Result, Setting};
+use crate::{Compiled, Result, Setting};
 
 pub(super) struct Planner<'a> {
     pub resolved: &'a Resolved,
@@ -22,7 +24,8 @@ pub(super) struct Planner<'a> {
     /// The flow and the row of each shared relation that has been read so far, by its position.
     results: HashMap<usize, (Rc<Flow>, Row)>,
     pub lookup_bytes_max: u64,
-    /// Whether this is the [other plan](JoinRequest::other_plan). It has no lookups, not even in a few rows.
+    pub probes: Probes<'a>,
+    /// Whether this is the [other plan](lazyjoin_model::JoinRequest::other_plan). It has no lookups, not even in a few rows.
     pub is_cautious: bool,
     /// Whether a check repeats the join, with its scans but without its later steps.
     pub is_checked: bool,
@@ -37,13 +40,13 @@ pub(super) struct Planner<'a> {
 /// A node's columns, by DataFusion's names for them.
 pub(super) type Row = HashMap<String, Column>;
 
-pub fn request(
+pub fn compile(
     plan: &LogicalPlan,
     shared: &Shared,
     resolved: &Resolved,
     setting: &Setting,
     is_cautious: bool,
-) -> Result<JoinRequest> {
+) -> Result<Compiled> {
     let (results, names, hints) = Default::default();
     let (lookup_bytes_max, is_checked) = (setting.lookup_bytes_max, setting.checks.need_stages());
     let schemas = resolved.scans.iter().map(|it| &it.table.schema);
@@ -53,6 +56,7 @@ pub fn request(
         shared,
         results,
         lookup_bytes_max,
+        probes: Probes::new(&setting.key_counts),
         is_cautious,
         is_checked,
         cut_types,
@@ -64,7 +68,10 @@ pub fn request(
     let result = Vec::from_iter(
         resolved.names.iter().cloned().zip(names_of(plan).map(|it| row[it].clone())),
     );
-    super::emit::request(&flow, &result)
+    Ok(Compiled {
+        request: super::emit::request(&flow, &result)?,
+        probes: planner.probes.into_wanted(),
+    })
 }
 
 impl Planner<'_> {
@@ -116,7 +123,7 @@ impl Planner<'_> {
                 row.extend(others);
                 let conjuncts = self.scalars(it.filter.iter().flat_map(split_conjunction), &row)?;
                 let flows = Sides { left, right };
-                let on = self.on(how, conjuncts, &flows);
+                let on = self.on(how, conjuncts.into_iter().map(null_safe).collect(), &flows);
                 Ok((self.join(flows, on), row))
             }
             other => unreachable!("nothing writes {}", other.display()),
@@ -142,12 +149,7 @@ impl Planner<'_> {
             .get(&at)
             .cloned()
             .map_or_else(|| self.lower(plan).map(|(flow, row)| (Rc::new(flow), row)), Ok)?;
-        let column = |name: &String| {
-            let it = &stored[name];
-            let info =
-                ColumnInfo { stored_name: it.name.clone(), ..self.describe(name, &it.data_type) };
-            (name.clone(), Rc::new(info))
-        };
+        let column = |name: &String| (name.clone(), self.new_column(name, &stored[name].data_type));
         let row = Row::from_iter(names_of(plan).map(column));
         let (columns, size) = (row.values().cloned().collect(), source.size);
         let originals =
@@ -239,7 +241,7 @@ impl Planner<'_> {
                 }
             }
         }
-        let conjuncts = self.scalars(conjuncts, &row)?;
+        let conjuncts = self.scalars(conjuncts, &row)?.into_iter().map(null_safe).collect();
         Ok((self.join_all(flows, conjuncts), row))
     }
 

@@ -3,15 +3,19 @@
 //! A [`Flow`] is a stage that can still take further operations. An operation that needs its rows
 //! elsewhere ends that stage, and begins another which reads its result.
 
+mod alternatives;
 mod emit;
+mod estimates;
 mod grouping;
 mod groups;
 mod joins;
 mod lower;
+mod order;
 mod plain;
 mod rotation;
 mod scalar;
 mod sorted;
+mod thinning;
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,10 +26,11 @@ use lazyjoin_predicate::AS_STORED;
 
 use crate::Table;
 use crate::template::Kind;
-pub use lower::request;
+pub use lower::compile;
 use scalar::{Column, Scalar};
 use windows::Window;
 
+#[derive(Clone)]
 struct Flow {
     start: Start,
     after: Vec<Operation>,
@@ -41,6 +46,7 @@ struct Size {
     is_bound: bool,
 }
 
+#[derive(Clone)]
 enum Start {
     /// With its columns.
     Table(Table, Vec<Column>),
@@ -51,6 +57,7 @@ enum Start {
     Exchange(Box<Exchange>),
 }
 
+#[derive(Clone)]
 struct Exchange {
     left: Input,
     right: Option<Input>,
@@ -58,6 +65,7 @@ struct Exchange {
     keeps_keys_whole: bool,
 }
 
+#[derive(Clone)]
 struct Input {
     /// It [is a scan](Flow::is_scan).
     scan: Flow,
@@ -88,6 +96,7 @@ struct Nearest {
     may_equal: bool,
 }
 
+#[derive(Clone)]
 enum Operation {
     Filter(Scalar),
     Compute(Column, Scalar),
@@ -102,6 +111,7 @@ enum Operation {
 }
 
 /// As the model's `GroupingSets`.
+#[derive(Clone)]
 struct Sets {
     /// Each new column, and the one that it copies.
     copies: Vec<(Column, Column)>,
@@ -164,6 +174,16 @@ impl Flow {
         if self.is_scan() { self } else { self.staged() }
     }
 
+    /// A scan whose clones all have the same rows, and compute them once.
+    fn into_shared(self) -> Flow {
+        if self.is_scan() && !matches!(self.start, Start::Stages(_)) {
+            return self;
+        }
+        let (columns, size) = (self.columns.clone(), self.size);
+        let same = columns.iter().map(|it| (it.clone(), it.clone())).collect();
+        Flow { start: Start::Shared(self.into(), same), after: Vec::new(), columns, size }
+    }
+
     /// Whether the expression reads some of its columns, and no others.
     fn has(&self, scalar: &Scalar) -> bool {
         let columns = scalar.columns();
@@ -190,6 +210,10 @@ impl Size {
 impl Exchange {
     fn input(&self, side: Side) -> &Input {
         self.right.as_ref().filter(|_| side == Side::Right).unwrap_or(&self.left)
+    }
+
+    fn input_mut(&mut self, side: Side) -> &mut Input {
+        self.right.as_mut().filter(|_| side == Side::Right).unwrap_or(&mut self.left)
     }
 
     fn into_flow(self) -> Flow {

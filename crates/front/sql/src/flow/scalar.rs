@@ -1,6 +1,6 @@
 //! Columns, and expressions of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -73,6 +73,10 @@ impl Scalar {
                 operands.iter().map(|it| it.replacing(replace)).collect(),
             ),
         }
+    }
+
+    pub fn with_columns(&self, others: &BTreeMap<Column, Column>) -> Scalar {
+        self.replacing(&|it| others.get(it).map(Scalar::from))
     }
 
     /// Its text over a row of a stage.

@@ -12,6 +12,7 @@ use crate::template::Kind;
 /// A guess at the length of a list or a series.
 const ELEMENTS: u64 = 32;
 
+#[derive(Clone)]
 pub(super) struct Window {
     pub within: Vec<Column>,
     pub order: Vec<SortKey>,
@@ -19,6 +20,7 @@ pub(super) struct Window {
 }
 
 /// As the model's.
+#[derive(Clone)]
 pub(super) struct WindowCall {
     pub column: Column,
     pub function: WindowFunction,

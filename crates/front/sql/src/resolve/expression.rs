@@ -451,6 +451,9 @@ fn kind(tree: &Expr, terms: &[Term]) -> Kind {
         Expr::BinaryOp { op: NotEq | Lt | LtEq | Gt | GtEq, .. } if constants == 0 => {
             Kind::Unequal([0, 1].map(|at| terms[at].data_type()))
         }
+        Expr::BinaryOp { op: And, .. } if constants == 0 => Kind::All,
+        Expr::BinaryOp { op: Or, .. } if constants == 0 => Kind::Any,
+        Expr::IsNull(_) if constants == 0 => Kind::IsNull,
         Expr::In { .. } | Expr::Between { .. } if tests_one => Kind::Bound(None),
         Expr::BinaryOp { op: Plus | Minus | Multiply | Divide, .. }
         | Expr::Like { .. }
