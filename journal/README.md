@@ -14,6 +14,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A review of SQL](queries-review.md)
 - [Aggregates and first rows](aggregates.md)
 - [Windows, grouping sets and sorted aggregates](windows.md)
+- [No ordinary join may explode: sampled keys, `OR`, and many-to-many joins](join-order.md)
+- [Why a full refresh costs more than `--replace`](cost-of-a-full-refresh.md)
 - [Further conditions, and ASOF](conditions.md)
 - [A query's stages, and keys that stay whole](query-stages.md)
 - [Lookups: every worker reads the small table itself](lookups.md)
@@ -54,6 +56,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Smaller results and smaller runs, with encodings that every reader has](fewer-bytes.md)
 - [Tables that strain a worker](strained-workers.md)
 - [Which allocator, and how it is set](allocator.md)
+- [Using the whole of one machine, and huge pages](one-machine.md)
 - [The bound is on private memory, and how its peak is measured](private-memory.md)
 - [Wide joins, long texts and long lists within the bound on memory](memory-of-open-joins.md)
 

@@ -15,7 +15,7 @@ use crate::ranges::Offer;
 use crate::resources::SLOW;
 use crate::room::fit_offer;
 use crate::state::JoinState;
-use crate::{store, twins, uplinks};
+use crate::{alone, store, twins, uplinks};
 
 /// No task can finish before the scan does, so filling the links until then takes many open
 /// tasks. This part of a share is what a lost worker can waste.
@@ -197,6 +197,7 @@ fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool 
         && view.fleet.now() >= receiver.rests_until
         && join.takes_work(worker, view)
         && has_shuffle_begun(join, view)
+        && alone::is_due_task(worker, join, view)
         && !join.senders.is_sending_replica(worker, view)
         && has_room(worker, join, view)
 }
@@ -283,7 +284,8 @@ fn task_bytes_for(worker: WorkerId, share_bytes: f64, join: &JoinState, view: Vi
     let ordinary = join.forecast.task_bytes;
     let least = (ordinary / 4.0).max(task_bytes_min(join));
     let uploaded = store::task_bytes(share_bytes, capacity, join, view);
-    let bytes = (share_bytes / 2.0).max(least).min(ordinary).max(uploaded);
+    let bytes = (share_bytes / 2.0).max(least).min(ordinary);
+    let bytes = bytes.min(alone::task_bytes_max(share_bytes, capacity, join, view)).max(uploaded);
     bytes.min(capacity.block_bytes_max as f64 / 6.0)
 }
 
@@ -335,7 +337,7 @@ fn has_room(worker: WorkerId, join: &JoinState, view: View) -> bool {
         .max(store::task_bytes(f64::MAX, capacity, join, view) * (threads + 1.0));
     let open_max = (join.forecast.share_bytes * OPEN_SHARE_MAX).max(unsent_max);
     count < OPEN_TASKS_MIN
-        || (count < OPEN_TASKS_MAX
+        || (count < OPEN_TASKS_MAX.max(2 * capacity.scans as usize)
             && open_bytes < open_max * speed
             && unsent_bytes < unsent_max * speed)
 }

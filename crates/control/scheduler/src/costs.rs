@@ -12,6 +12,9 @@ pub(crate) const UPLOADED_TASK_BYTES_MAX: f64 = (64 * MIB) as f64;
 /// With fewer, a slow link or a lost worker would hold too much of the join.
 const UPLOADED_TASKS_PER_WORKER_MIN: f64 = 16.0;
 const UPLOADED_TASKS_PER_THREAD_MIN: f64 = 3.0;
+/// The last tasks of a cluster's only worker are as small as if there were so many, but have at least this size.
+pub(crate) const LONE_TASKS_PER_THREAD_MAX: u64 = 16;
+pub(crate) const LONE_TASK_BYTES_MIN: u64 = 2 * MIB;
 
 pub(crate) fn split_bytes(table: &Table, split: Split) -> u64 {
     (table.files[split.file as usize].stats.bytes / u64::from(split.part.count)).max(1)

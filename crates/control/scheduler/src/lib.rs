@@ -33,6 +33,7 @@
 //! | 10 | `offers` | chooses the tasks of a join that is cut by groups |
 //! | 10 | `room` | keeps a worker's tasks within its room for blocks |
 //! | 10 | `store` | sizes the tasks whose segments are uploaded |
+//! | 10 | `alone` | opens and sizes the tasks of a cluster's only worker |
 //! | 9 | `state` | holds the parts below, for one join |
 //! | 8 | `plan/` | cuts a join into splits, partitions and tasks |
 //! | 8 | `passes/` | divides a join whose runs do not fit |
@@ -55,6 +56,7 @@
 //! | 1 | `by_worker` | maps workers to values |
 
 mod accepted;
+mod alone;
 mod assigner;
 mod by_worker;
 mod cells;

@@ -28,6 +28,16 @@ impl ChunkSums {
         self.bytes
     }
 
+    /// Those of a file with these parts, of which only the last may end inside a chunk.
+    pub fn of_parts(parts: impl IntoIterator<Item = ChunkSums>) -> ChunkSums {
+        parts.into_iter().fold(ChunkSums::default(), |mut all, part| {
+            assert!(all.bytes.is_multiple_of(CHUNK_BYTES), "a part begins inside a chunk");
+            all.bytes += part.bytes;
+            all.hashes.extend(part.hashes);
+            all
+        })
+    }
+
     /// The stats of the file that has these checksums.
     pub(crate) fn file_stats(&self, rows: u64, decoded_bytes: u64, parts_max: u32) -> FileStats {
         FileStats { bytes: self.bytes, rows, decoded_bytes, parts_max, checksum: self.checksum() }

@@ -28,6 +28,8 @@ pub struct Config {
     pub scratch_bytes: Option<u64>,
     /// The most scans and joins at once. Fewer run if memory is short.
     pub threads: usize,
+    /// Whether its cluster will never have another worker.
+    pub is_alone: bool,
     /// The most that blocks, copies and clients' files take of the link, in each direction.
     pub bandwidth_bytes_per_second: Option<u64>,
     /// By default, the advertised host.

@@ -16,7 +16,7 @@ use crate::deleter::Deleter;
 use crate::pool::{Pool, lock};
 use crate::usage::blocked;
 
-pub const CHECKS_AT_ONCE: usize = 2;
+const CHECKS_AT_ONCE: usize = 2;
 const STALL: Duration = Duration::from_secs(5);
 /// Marks a file in the scratch folder as this program's own.
 const SCRATCH_SUFFIX: &str = ".lazyjoin";
@@ -61,6 +61,12 @@ impl Disk {
         let (checks, (deleter, under_way)) =
             (Pool::new("check", CHECKS_AT_ONCE, 0), Default::default());
         Disk { lock: DataLock::new(&data), data, streams, file_ops, checks, deleter, under_way }
+    }
+
+    /// Lets more files than usual be read back at once.
+    pub fn checking_at_once(mut self, files: usize) -> Disk {
+        self.checks = Pool::new("check", files.max(CHECKS_AT_ONCE), 0);
+        self
     }
 
     /// Does an operation that should be brief, where [`Disk::is_stalled`] can see it.

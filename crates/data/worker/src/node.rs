@@ -147,6 +147,11 @@ impl Node {
         })
     }
 
+    /// With no link to leave idle, its scans and joins need not give way to every other program on the machine.
+    pub fn work_alone(&mut self) {
+        self.compute = Pool::new("compute", self.budget.workspaces, 0).counted_in(&self.processors);
+    }
+
     pub fn current_budget(&self) -> Budget {
         let mut budget = self.budget;
         budget.runs.scratch_bytes = self.runs.scratch_quota().bytes_max();

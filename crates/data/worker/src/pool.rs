@@ -107,6 +107,10 @@ impl Pool {
         self.submit(Lane::InOrder, Box::new(work));
     }
 
+    pub fn threads_max(&self) -> usize {
+        self.0.threads_max
+    }
+
     /// How many threads are at work.
     pub fn busy(&self) -> usize {
         let state = lock(&self.0.state);

@@ -1,17 +1,20 @@
 //! Answers each [`Question`] from the leader. Questions run concurrently, and share no state but the drafts of manifests.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{Address, FileStats, InputState, Location, Marks, Schema, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
-use lazyjoin_rows::{cancellable, describe_with, merge_schema_into};
+use lazyjoin_rows::{
+    CHUNK_BYTES, ChunkSums, Description, cancellable, checksum_range, describe_summed,
+    describe_with, merge_schema_into,
+};
 
 use crate::compute::isolation::{Input, Work, try_isolated};
-use crate::compute::{Steps, file_fault, for_question, page_spiller, sample, size_estimate};
+use crate::compute::{file_fault, for_question, page_spiller, sample, size_estimate};
 use crate::disk::{read_fault, write_fault};
 use crate::input::OpenFile;
 use crate::node::Node;
@@ -24,6 +27,8 @@ use crate::{objects, store};
 
 /// How many files have their sizes looked up in one call on an input thread.
 const SIZES_AT_ONCE: usize = 256;
+/// A file of more than two such parts is checksummed by several threads.
+const PART_BYTES: u64 = 16 * CHUNK_BYTES;
 /// A read for an attach that finds no descriptor is tried again so often, with this pause.
 const SHORTAGE_RETRIES_MAX: u32 = 20;
 const SHORTAGE_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
@@ -227,12 +232,7 @@ async fn describe(
     let mut descriptions = stream::iter(paths.unpack())
         .map(|path| {
             let own = path.clone();
-            let reading = move || {
-                let (shared, relative, steps) = (node.clone(), own.clone(), watch.steps().clone());
-                for_question(node, Lane::InOrder, watch).run(move |cancelled| {
-                    describe_file(&shared, &relative, marks, is_suspect, cancelled, &steps)
-                })
-            };
+            let reading = move || describe_file(node, own.clone(), marks, is_suspect, watch);
             let reading = outlasting_shortage(reading, |read| match read {
                 Err(Fault::Disk(error)) => Some(error),
                 _ => None,
@@ -263,24 +263,58 @@ pub async fn merge_schema(found: &mut Vec<Schema>, schema: Schema) -> Result<u32
     Ok(index)
 }
 
-fn describe_file(
+async fn describe_file(
     node: &Arc<Node>,
-    relative: &str,
+    relative: String,
     marks: Marks,
     is_suspect: bool,
-    cancelled: &Arc<AtomicBool>,
-    steps: &Steps,
+    watch: &InputWatch,
 ) -> Result<(FileStats, Schema), Fault> {
-    let ((file, path), page_spiller) = (
-        OpenFile::of_input(node, relative, |_, fault| fault)?,
-        page_spiller(node, Default::default()),
-    );
-    if is_suspect {
-        try_isolated(node, Input::Disk(&path, None), Work::Describe, cancelled, steps)?;
-    }
-    let description =
-        cancellable(cancelled, || describe_with(&file, &page_spiller)).map_err(file_fault)?;
+    let (shared, steps) = (node.clone(), watch.steps().clone());
+    let opening = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
+        let (file, path) = OpenFile::of_input(&shared, &relative, |_, fault| fault)?;
+        if is_suspect {
+            try_isolated(&shared, Input::Disk(&path, None), Work::Describe, cancelled, &steps)?;
+        }
+        if file.metadata.len() > 2 * PART_BYTES {
+            return Ok((Opened::Large(file), path));
+        }
+        let page_spiller = page_spiller(&shared, Default::default());
+        let description = cancellable(cancelled, || describe_with(&file, &page_spiller));
+        Ok((Opened::Described(description.map_err(file_fault)?), path))
+    });
+    let (description, path) = match opening.await? {
+        (Opened::Described(description), path) => (description, path),
+        (Opened::Large(file), path) => (describe_in_parts(node, file, watch).await?, path),
+    };
     description.mark.check(&path.to_string_lossy(), marks).map_err(Fault::Marked)?;
     node.sums.insert(description.sums);
     Ok((description.stats, description.schema))
+}
+
+enum Opened {
+    Described(Description),
+    Large(OpenFile),
+}
+
+async fn describe_in_parts(
+    node: &Arc<Node>,
+    file: OpenFile,
+    watch: &InputWatch,
+) -> Result<Description, Fault> {
+    let bytes = file.metadata.len();
+    let parts = stream::iter((0..bytes).step_by(PART_BYTES as usize)).map(|start| {
+        let (file, end) = (file.clone(), bytes.min(start + PART_BYTES));
+        for_question(node, Lane::InOrder, watch).run(move |cancelled| {
+            cancellable(cancelled, || checksum_range(&file, start..end)).map_err(file_fault)
+        })
+    });
+    let parts: Vec<_> = parts.buffered(node.budget.workspaces).try_collect().await?;
+    let (sums, shared) = (ChunkSums::of_parts(parts), node.clone());
+    let describing = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
+        let page_spiller = page_spiller(&shared, Default::default());
+        cancellable(cancelled, || describe_summed(&file, sums.clone(), &page_spiller))
+            .map_err(file_fault)
+    });
+    describing.await
 }

@@ -28,6 +28,9 @@ const CLEANUP_TIME_MAX: Duration = Duration::from_secs(1);
 const INPUT_TIME_MAX: Duration = Duration::from_secs(10);
 /// When the dispatcher is this far behind, the session stops reading orders from the leader.
 const SIGNALS_QUEUED_MAX: usize = 4;
+const THREADS_PER_CHECK: usize = 4;
+/// A check holds a MiB, which the budget does not count.
+const MEMORY_BYTES_PER_CHECK: u64 = 256 << 20;
 
 /// A worker that holds its data folder and its port, and is ready to [`run`](Worker::run).
 pub struct Worker {
@@ -51,7 +54,10 @@ impl Worker {
         if config.coordinators.is_empty() {
             return Err(WorkerError::NoCoordinators);
         }
-        let disk = Arc::new(Disk::new(config.data.clone()));
+        // No link holds a lone worker back, so its results come as fast as all its threads can make them.
+        let checks = if config.is_alone { config.threads / THREADS_PER_CHECK } else { 0 };
+        let checks = checks.min((config.memory_bytes / MEMORY_BYTES_PER_CHECK) as usize);
+        let disk = Arc::new(Disk::new(config.data.clone()).checking_at_once(checks));
         let (notice_sender, notices) = mpsc::unbounded_channel();
         let (settings, keys) = (config.clone(), security.clone());
         let runtime = tokio::runtime::Handle::current();
@@ -80,6 +86,9 @@ impl Worker {
             .await
             .ok();
         (node.program, node.notice) = (config.program, config.notice);
+        if config.is_alone {
+            node.work_alone();
+        }
         node.blankness.tenure = config.tenure;
         crate::folder_pool::serve_shared_folders();
         node.objects.buckets = lazyjoin_storage::Buckets::new(&config.shared);

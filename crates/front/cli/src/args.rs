@@ -349,7 +349,7 @@ pub struct WorkerArgs {
 #[derive(clap::Args, Clone, Copy, Default, PartialEq)]
 pub struct Resources {
     /// A worker's private memory stays within this plus 64 MiB; at least 16MiB
-    /// [default: 8GiB, or less on a small or shared machine]
+    /// [default: 8GiB, or less on a small or shared machine; with no cluster, half of the machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory)]
     pub memory: Option<u64>,
     /// The disk space that a worker may use for spills [default: three quarters of what is free]
@@ -497,7 +497,7 @@ pub struct SqlArgs {
     #[arg(long, value_name = "NAME=LOCATION", value_parser = parse_table)]
     pub table: Vec<(String, String)>,
     /// Tables that take less memory than this are sent whole to every worker, and joined with no shuffle
-    /// [default: what the smallest worker has room for]
+    /// [default: what the smallest worker has room for; with one worker, at most 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub lookup_size: Option<u64>,
     #[command(flatten)]

@@ -326,6 +326,8 @@ impl Layout {
 }
 
 pub async fn wait_for_workers(client: &Client, count: usize) -> CliResult<()> {
+    // A worker in this process is there within a millisecond or two.
+    let mut pause = Duration::from_millis(1);
     loop {
         let workers = client.status().await?.workers;
         let live =
@@ -333,7 +335,8 @@ pub async fn wait_for_workers(client: &Client, count: usize) -> CliResult<()> {
         if live.count() >= count {
             return Ok(());
         }
-        sleep(STATUS_INTERVAL).await;
+        sleep(pause).await;
+        pause = STATUS_INTERVAL.min(2 * pause);
     }
 }
 

@@ -26,6 +26,8 @@ use crate::outcome::{CliError, CliResult, Report};
 use crate::{allocator, data_format, process};
 
 const MEMORY_BYTES_DEFAULT: u64 = 8 * GIB;
+/// Twice what the rewriting of a file takes, since the allocator may still hold the worker's memory.
+const FILE_THREAD_BYTES: u64 = 64 << 20;
 /// By how much a process may pass `--memory`.
 const EXCESS_BYTES: u64 = 64 * MIB;
 /// A node is safe to kill at any moment, so one that is slow to stop is not waited for.
@@ -133,6 +135,7 @@ pub fn worker_with(
         memory_bytes: resources.memory_bytes - gateway.as_ref().map_or(0, |it| it.memory_bytes),
         scratch_bytes: resources.scratch_bytes,
         threads: resources.threads,
+        is_alone: false,
         bandwidth_bytes_per_second: args.bandwidth,
         machine: args.machine,
         rack: args.rack,
@@ -247,6 +250,18 @@ impl WorkerResources {
             scratch_bytes: resources.scratch,
             threads: resources.threads.map_or(cores.div_ceil(workers), usize::from),
         }
+    }
+
+    /// Those of a join with no cluster. It gives them back when it ends, and what it spills goes at the speed of one
+    /// disk while all threads wait. So it may have half of a machine of any size.
+    pub fn of_one_job(resources: Resources) -> WorkerResources {
+        let half = MEMORY_BYTES_MIN.max(allocator::machine_bytes() / 2);
+        WorkerResources::of(Resources { memory: resources.memory.or(Some(half)), ..resources }, 1)
+    }
+
+    /// How many of the result's files may be merged or checked at once, when the worker has ended.
+    pub fn file_threads(&self) -> usize {
+        self.threads.min((self.memory_bytes / FILE_THREAD_BYTES) as usize)
     }
 
     /// Runs a command that has a worker in it, as [`process::run`] does.

@@ -58,7 +58,7 @@ pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> Cli
     let replaced = replaces.then(|| out.to_owned());
     inputs.iter().try_for_each(|input| input.refuse_to_replace(replaced.as_deref()))?;
     process::start_logging(Level::ERROR, process::LogFormat::Text)?;
-    let resources = WorkerResources::of(args.resources, 1);
+    let resources = WorkerResources::of_one_job(args.resources);
     let request = JobRequest {
         deadline: args.deadline,
         is_sole_writer: args.sole_writer,
@@ -212,7 +212,8 @@ impl Standalone {
         };
         let joined_at = Instant::now();
         move_segments(&table, staging).map_err(|cause| self.unwritable(cause))?;
-        let merged = staging.finish(&table, write.file_bytes).await?;
+        let merged =
+            staging.finish(&table, write.file_bytes, self.resources.file_threads()).await?;
         let summary = Summary { files: merged.files as u64, bytes: merged.bytes, ..*summary };
         Ok(self.report_staged(summary, joined_at, merged.warnings))
     }
@@ -266,7 +267,7 @@ impl Standalone {
             let checksum = Checksum(u64::from_str_radix(&checksum, 16).map_err(CliError::failed)?);
             parts.push(Part { path: part, rows, bytes, checksum });
         }
-        staging.check(parts, summary.rows).await?;
+        staging.check(parts, summary.rows, self.resources.file_threads()).await?;
         let (redundancy, file_list) = (Some(lazyjoin_model::Redundancy::OneCopy), None);
         Ok(self.report_staged(Summary { redundancy, file_list, ..summary }, joined_at, Vec::new()))
     }
@@ -439,6 +440,7 @@ async fn with_nodes<T>(
         memory_bytes: resources.memory_bytes,
         scratch_bytes: resources.scratch_bytes,
         threads: resources.threads,
+        is_alone: true,
         bandwidth_bytes_per_second: None,
         program: None,
         machine: None,

@@ -70,7 +70,7 @@ impl Client {
                 never = report => never,
             };
             if version == Version::Whole {
-                let exported = staging.finish(&table, None).await?;
+                let exported = staging.finish(&table, None, 1).await?;
                 return staging.publish().map(|()| exported);
             }
         }

@@ -62,19 +62,24 @@ fn read_vector((vector, path): (DeletionVector, PathBuf)) -> io::Result<Deletes>
 impl Staging {
     /// Merges the small files, and then makes the [check](Staging::check) that allows publishing.
     /// The folder must have the files of `table` as its parts, in order. `asked_bytes` is the user's
-    /// `--target-file-size`.
-    pub async fn finish(&self, table: &Table, asked_bytes: Option<u64>) -> Result<Exported, Error> {
+    /// `--target-file-size`. A few files are worked on at once, or more if the caller has more `threads`.
+    pub async fn finish(
+        &self,
+        table: &Table,
+        asked_bytes: Option<u64>,
+        threads: usize,
+    ) -> Result<Exported, Error> {
         if table.files.is_empty() {
-            return self.check(vec![self.write_empty_part(&table.schema)?], 0).await;
+            return self.check(vec![self.write_empty_part(&table.schema)?], 0, threads).await;
         }
         let parts = table.files.iter().enumerate().map(|(index, file)| {
             Ok(Part::new(self.partitioned_part(&file.partition_values, index)?, file.stats))
         });
         let parts = self.rewrite_parts(table, parts.collect::<Result<_, Error>>()?).await?;
-        let (parts, obstacle) = self.merge_small_parts(table, parts, asked_bytes).await?;
+        let (parts, obstacle) = self.merge_small_parts(table, parts, asked_bytes, threads).await?;
         let warnings =
             Vec::from_iter(obstacle.map(|why| format!("some small files were not merged: {why}")));
-        Ok(Exported { warnings, ..self.check(parts, table.rows()).await? })
+        Ok(Exported { warnings, ..self.check(parts, table.rows(), threads).await? })
     }
 
     /// Each part is checked against its checksum before it is read. [`Staging::check`] then counts the
@@ -131,6 +136,7 @@ impl Staging {
         table: &Table,
         parts: Vec<Part>,
         asked_bytes: Option<u64>,
+        threads: usize,
     ) -> Result<(Vec<Part>, Option<io::Error>), Error> {
         let (schema, partition_by) = (table.schema.clone(), Vec::new());
         let layout = Layout {
@@ -156,7 +162,11 @@ impl Staging {
         let small = Vec::from_iter(parts.iter().enumerate().filter(is_small));
 
         let total_bytes: u64 = small.iter().map(|(_, part)| part.bytes).sum();
-        let count = ((total_bytes + file_bytes / 2) / file_bytes).max(1);
+        // One thread writes each file, so they may be half as large if threads would otherwise idle.
+        let for_threads = if asked_bytes.is_none() { 2 * total_bytes / file_bytes } else { 0 };
+        let count = ((total_bytes + file_bytes / 2) / file_bytes)
+            .max(for_threads.min(threads as u64))
+            .max(1);
         let (mut groups, mut before) = (vec![Vec::new(); count as usize], 0);
         for (index, part) in small {
             groups[(before / total_bytes.div_ceil(count)) as usize].push(index);
@@ -178,8 +188,11 @@ impl Staging {
             };
             async move { tokio::task::spawn_blocking(merge).await? }
         });
-        let merged: Vec<_> =
-            merges.buffer_unordered(MERGES_AT_ONCE).try_collect().await.map_err(self.writing())?;
+        let merged: Vec<_> = merges
+            .buffer_unordered(MERGES_AT_ONCE.max(threads))
+            .try_collect()
+            .await
+            .map_err(self.writing())?;
         let mut first_obstacle = None;
         for (left, obstacle) in merged {
             parts.extend(left);

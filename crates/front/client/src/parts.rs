@@ -53,8 +53,13 @@ impl Part {
 
 impl Staging {
     /// Allows [`Staging::publish`] if the folder has just these parts, and they have all of the
-    /// table's `rows`.
-    pub async fn check(&self, parts: Vec<Part>, rows: u64) -> Result<Exported, Error> {
+    /// table's `rows`. It reads a few at once, or more if the caller has more `threads`.
+    pub async fn check(
+        &self,
+        parts: Vec<Part>,
+        rows: u64,
+        threads: usize,
+    ) -> Result<Exported, Error> {
         let totals = Exported {
             files: parts.len(),
             rows: parts.iter().map(|part| part.rows).sum(),
@@ -70,7 +75,7 @@ impl Staging {
             };
             async { tokio::task::spawn_blocking(check).await? }
         });
-        let stamps = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await;
+        let stamps = checks.buffer_unordered(CHECKS_AT_ONCE.max(threads)).try_collect().await;
         let is_whole = |stamps: &Stamps| stamps.len() == totals.files && totals.rows == rows;
         let stamps = stamps.and_then(|it| Some(it).filter(is_whole).ok_or_else(changed));
         self.checked.set(stamps.map_err(self.writing())?).expect("a folder is checked once");

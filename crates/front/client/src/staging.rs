@@ -316,7 +316,7 @@ mod tests {
         let (path, checksum) = (staging.part(part), sums.finish().checksum());
         let parts = vec![crate::Part { path, rows: 1, bytes: 4, checksum }];
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        runtime.block_on(staging.check(parts, rows))
+        runtime.block_on(staging.check(parts, rows, 1))
     }
 
     #[test]

@@ -17,6 +17,23 @@ fn a_join_of_folders_keeps_one_copy_and_leaves_only_the_result() {
     assert_eq!(shell.names(), ["out", "parcels", "scans"]);
 }
 
+/// Several threads checksum the large file. Its hot key is cut among tasks, and those shrink towards the end.
+#[test]
+fn one_large_file_is_joined_by_many_threads_in_any_memory() {
+    let shell = Shell::empty();
+    shell.sql(
+        "COPY (SELECT if(i % 9 = 0, 7, i % 5000) AS k, i, md5(i::TEXT) AS text FROM range(1000000) AS r(i))
+         TO 'large.parquet' (COMPRESSION uncompressed);
+         COPY (SELECT i AS k, -i AS n FROM range(4000) AS r(i)) TO 'small.parquet'",
+    );
+    assert!(fs::metadata(shell.path("large.parquet")).unwrap().len() > 40 << 20);
+    for memory in ["64MiB", "2GiB"] {
+        let flags = format!("--threads 6 --memory {memory} --into {memory}");
+        shell.ok(&format!("join large.parquet small.parquet --on k {flags}"));
+        shell.check_sql(memory, "FROM 'large.parquet' JOIN 'small.parquet' USING (k)");
+    }
+}
+
 #[test]
 fn single_files_are_joined_whatever_their_names() {
     let shell = Shell::new();

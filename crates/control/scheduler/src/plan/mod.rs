@@ -21,7 +21,8 @@ pub use self::sieve::Survey;
 use self::steps::StepNeeds;
 use crate::by_worker::ByWorker;
 use crate::costs::{
-    PULL_OVERHEAD_BYTES, RUN_BYTES_PER_INPUT_BYTE, cheapest, is_worth_cutting, split_bytes,
+    LONE_TASK_BYTES_MIN, LONE_TASKS_PER_THREAD_MAX, PULL_OVERHEAD_BYTES, RUN_BYTES_PER_INPUT_BYTE,
+    cheapest, is_worth_cutting, split_bytes,
 };
 use crate::fleet::Fleet;
 use crate::senders::FewWorkers;
@@ -249,7 +250,17 @@ impl<'a> Draft<'a> {
         let tasks_max = self.nightly_tasks(task_bytes).unwrap_or_else(|| self.sieved_tasks_max());
         let tasks = (self.bytes() / task_bytes).min(tasks_max);
         let least = if join_memory_bytes.is_some() { 1 } else { PARTITIONS_MIN_DEFAULT };
-        (to_fit + 1).max(tasks * PARTITIONS_PER_TASK_MIN).clamp(least, PARTITIONS_MAX)
+        let for_tasks = (tasks * PARTITIONS_PER_TASK_MIN).max(self.finest_lone_tasks());
+        (to_fit + 1).max(for_tasks).clamp(least, PARTITIONS_MAX)
+    }
+
+    /// How many of its smallest tasks the join would make, if it has only one worker.
+    fn finest_lone_tasks(&self) -> u64 {
+        let threads = self.capacities().map(|it| u64::from(it.scans)).sum::<u64>();
+        match self.workers() == 1 && self.sieve.is_none() && self.cut.is_none() {
+            true => (LONE_TASKS_PER_THREAD_MAX * threads).min(self.bytes() / LONE_TASK_BYTES_MIN),
+            false => 0,
+        }
     }
 
     fn splits(&self, side: Side) -> Vec<Split> {

@@ -2,6 +2,7 @@
 //! and checksums.
 
 use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 use std::rc::Rc;
 
@@ -46,18 +47,28 @@ pub fn describe(path: &Path) -> Result<Description> {
 /// As [`describe`], for a file that is open. Pages that do not fit in memory are given to
 /// `page_spiller`.
 pub fn describe_with(file: &dyn DiskFile, page_spiller: &PageSpiller) -> Result<Description> {
-    let _oversized = OversizedScope::open(&SCANS_AND_JOINS, crate::MEMORY_BYTES_MIN);
-    let mut checksummer = Checksummer::new();
-    let (bytes, mut buffer) = (file.bytes()?, Vec::new());
-    for offset in (0..bytes).step_by(READ_BYTES as usize) {
+    describe_summed(file, checksum_range(file, 0..file.bytes()?)?, page_spiller)
+}
+
+/// Several threads can each read a range, and put [their sums](ChunkSums::of_parts) together.
+pub fn checksum_range(file: &dyn DiskFile, range: Range<u64>) -> Result<ChunkSums> {
+    let (mut checksummer, mut buffer) = (Checksummer::new(), Vec::new());
+    for offset in range.clone().step_by(READ_BYTES as usize) {
         super::cancellation::check()?;
-        buffer.resize(READ_BYTES.min(bytes - offset) as usize, 0);
+        buffer.resize(READ_BYTES.min(range.end - offset) as usize, 0);
         file.fill(&mut buffer, offset)?;
         checksummer.update(&buffer);
     }
-    drop(buffer);
-    let sums = checksummer.finish();
+    Ok(checksummer.finish())
+}
 
+/// As [`describe_with`], for a file that has been checksummed.
+pub fn describe_summed(
+    file: &dyn DiskFile,
+    sums: ChunkSums,
+    page_spiller: &PageSpiller,
+) -> Result<Description> {
+    let _oversized = OversizedScope::open(&SCANS_AND_JOINS, crate::MEMORY_BYTES_MIN);
     let input = Input::open(Origin::Disk { file, sums: &sums })?;
     // Only checked here, because it would cost the scan of every split one more chunk.
     if input.file.read(0..4)? != b"PAR1" {

@@ -68,7 +68,10 @@ pub use cancellation::cancellable;
 pub use convert::float_key;
 pub(crate) use convert::{Conversion, Unfit, converted, int96_nanos, read as read_number};
 pub(crate) use deleted::{DeletedRows, deleted_positions};
-pub use describe::{Description, describe, describe_remote, describe_with, stats_estimator};
+pub use describe::{
+    Description, checksum_range, describe, describe_remote, describe_summed, describe_with,
+    stats_estimator,
+};
 pub use disk_file::DiskFile;
 pub use header::next_page_size;
 use leaf::{Absent, LeafPlan};

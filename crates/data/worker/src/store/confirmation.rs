@@ -16,7 +16,7 @@ use lazyjoin_rows::Checksummer;
 use super::direct::DirectReader;
 use super::inventory::{Condition, FileStamp};
 use super::{Store, StoredCopy};
-use crate::disk::{CHECKS_AT_ONCE, is_transient_process_error, unless_absent, write_fault};
+use crate::disk::{is_transient_process_error, unless_absent, write_fault};
 use crate::node::Node;
 use crate::pool::Lane;
 use crate::reader::cancellation;
@@ -84,7 +84,7 @@ async fn find_missing(
             Ok((!is_sound(copy, &store, &watch, cancelled)?).then_some(copy.segment))
         })
     });
-    let outcomes: Vec<_> = checks.buffered(2 * CHECKS_AT_ONCE).collect().await;
+    let outcomes: Vec<_> = checks.buffered(2 * node.disk.checks.threads_max()).collect().await;
     outcomes.into_iter().filter_map(Result::transpose).collect()
 }
 

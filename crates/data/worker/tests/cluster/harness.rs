@@ -65,6 +65,7 @@ impl Harness {
             memory_bytes: 16 * MIB,
             scratch_bytes: None,
             threads: 2,
+            is_alone: false,
             bandwidth_bytes_per_second: None,
             program: None,
             machine: None,

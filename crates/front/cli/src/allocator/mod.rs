@@ -6,10 +6,10 @@
 //! last wait in [`recent`], within a share of the budget. `journal/allocator.md` has the measurements,
 //! including those of jemalloc and mimalloc.
 
+mod machine;
 mod pages;
 mod recent;
 
-use std::fs;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -19,6 +19,8 @@ use lazyjoin_model::MIB;
 use lazyjoin_rows::OversizedTurn;
 use lazyjoin_worker::{Budget, private_bytes};
 use rustix::time::{ClockId, clock_gettime};
+
+pub use machine::machine_bytes;
 
 #[global_allocator]
 static ALLOCATOR: recent::Recent<pages::PageRecycler> =
@@ -33,6 +35,8 @@ const IDLE_BYTES_MAX: u64 = 8 * MIB;
 /// that it is allowed.
 const EXCESS_BYTES_MAX: u64 = 28 * MIB;
 const MEMORY_BYTES_PER_ARENA: u64 = 64 * MIB;
+/// All of a huge page is resident, even the end of a buffer that was never filled. Less memory has no room for that.
+const HUGE_PAGES_MEMORY_BYTES_MIN: u64 = 512 * MIB;
 /// So much less is kept for large buffers while something oversized is in memory.
 const TURN_BYTES: isize = 32 << 20;
 
@@ -55,6 +59,9 @@ pub fn supervise<T>(
     lazyjoin_rows::on_oversized_turn(note_turn);
     // Large buffers get three quarters of the memory. The rest is left for small allocations.
     ALLOCATOR.inner.keep_up_to((memory_bytes / 4 * 3 + 16 * MIB) as usize);
+    if memory_bytes >= HUGE_PAGES_MEMORY_BYTES_MIN {
+        ALLOCATOR.inner.use_huge_pages();
+    }
     ALLOCATOR.allow(Budget::freed_buffer_bytes(memory_bytes) as usize);
     let (alive, ended) = mpsc::channel::<()>();
     thread::scope(|scope| {
@@ -73,15 +80,6 @@ pub fn supervise<T>(
         let _alive = alive;
         Ok(work())
     })
-}
-
-/// The memory of this machine, or the limit of this container if that is less.
-pub fn machine_bytes() -> u64 {
-    // SAFETY: `sysconf` takes and returns plain integers.
-    let pages = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) };
-    let physical = (pages as u64).saturating_mul(rustix::param::page_size() as u64);
-    let limit = fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    limit.trim().parse().map_or(physical, |limit: u64| limit.min(physical))
 }
 
 /// An oversized row may be in many small buffers, or in a few large ones. Neither allocator can use

@@ -3,6 +3,9 @@
 //! Each fresh page costs a page fault, and scans and joins free and allocate their buffers many
 //! times a second. glibc can keep freed pages too, but it does so for each arena separately, with
 //! no bound on the total. Here all threads share one best-fit list of free address ranges.
+//!
+//! While the bound is far off, the list is refilled with whole huge pages. One fault then brings 2 MiB, and
+//! threads seldom stop each other to change the address space.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +28,9 @@ const BYTES_MAX_DEFAULT: usize = 32 << 20;
 /// From this size, a buffer that has no free range to move to is remapped, and never held twice.
 #[cfg(target_os = "linux")]
 const REMAP_BYTES_MIN: usize = 1 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A refill adds an eighth of what is in use, up to this.
+const REFILL_BYTES_MAX: usize = 64 << 20;
 
 /// The global allocator. It passes small allocations on to the system's allocator.
 pub struct PageRecycler(Mutex<Pages>);
@@ -42,6 +48,7 @@ struct Pages {
     bytes_max: usize,
     /// What comes off that bound for now.
     set_aside_bytes: usize,
+    uses_huge_pages: bool,
 }
 
 impl PageRecycler {
@@ -54,12 +61,18 @@ impl PageRecycler {
             used_bytes_peak: 0,
             bytes_max: BYTES_MAX_DEFAULT,
             set_aside_bytes: 0,
+            uses_huge_pages: false,
         }))
     }
 
     /// Free pages are kept while they and the used ones come to no more than this.
     pub fn keep_up_to(&self, bytes: usize) {
         self.pages().bytes_max = bytes;
+    }
+
+    /// It has no effect on a system that has none, or where they are switched off.
+    pub fn use_huge_pages(&self) {
+        self.pages().uses_huge_pages = cfg!(target_os = "linux");
     }
 
     /// Lowers that bound by `bytes`, or raises it again if they are negative.
@@ -84,6 +97,9 @@ impl PageRecycler {
         let mut pages = self.pages();
         if let Some(start) = pages.take_best_fit(bytes, roomy_bytes) {
             return (ptr::with_exposed_provenance_mut(start), false);
+        }
+        if let Some(start) = pages.take_from_refill(bytes) {
+            return (ptr::with_exposed_provenance_mut(start), true);
         }
         pages.note_used(bytes);
         let is_short = pages.set_aside_bytes > 0;
@@ -117,12 +133,36 @@ impl PageRecycler {
             return Some(start);
         }
         #[cfg(target_os = "linux")]
-        if old >= REMAP_BYTES_MIN && pages.best_fit(new).is_none() {
+        if old >= REMAP_BYTES_MIN
+            && pages.best_fit(new).is_none()
+            && pages.refill_bytes(new).is_none()
+        {
             // SAFETY: the pages are the caller's, and stay as they are if this fails.
             let moved = unsafe { mm::mremap(start.cast(), old, new, mm::MremapFlags::MAYMOVE) };
             return moved.ok().map(|moved| moved.cast()).inspect(|_| pages.note_used(new - old));
         }
         None
+    }
+}
+
+/// Maps a whole number of huge pages, at an address where one can begin.
+fn map_huge_pages(bytes: usize) -> Option<usize> {
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the system chooses an address that is not in use, and only parts of that mapping are changed.
+    unsafe {
+        let mapped =
+            mm::mmap_anonymous(ptr::null_mut(), bytes + HUGE_PAGE_BYTES, access, MapFlags::PRIVATE)
+                .ok()?;
+        // The last such address is next to the previous mapping, so that their free ranges can merge.
+        let before = HUGE_PAGE_BYTES - mapped.addr() % HUGE_PAGE_BYTES;
+        let start = mapped.byte_add(before);
+        mm::munmap(mapped, before).ok();
+        if before < HUGE_PAGE_BYTES {
+            mm::munmap(start.byte_add(bytes), HUGE_PAGE_BYTES - before).ok();
+        }
+        #[cfg(target_os = "linux")]
+        mm::madvise(start, bytes, mm::Advice::LinuxHugepage).ok();
+        Some(start.expose_provenance())
     }
 }
 
@@ -196,6 +236,28 @@ impl Pages {
         self.best_fit(roomy_bytes)
             .or_else(|| self.best_fit(bytes))
             .filter(|&start| self.take_at(start, bytes))
+    }
+
+    /// How much to map in huge pages for a buffer of this size, unless that could pass the bound. A very large
+    /// buffer is often reserved and never filled, and is remapped when it grows, so it keeps small pages.
+    fn refill_bytes(&self, bytes: usize) -> Option<usize> {
+        let wanted = (self.used_bytes / 8)
+            .min(REFILL_BYTES_MAX)
+            .max(bytes)
+            .next_multiple_of(HUGE_PAGE_BYTES);
+        let fits = self.set_aside_bytes == 0
+            && self.used_bytes + self.free_bytes + wanted <= self.bytes_max;
+        (self.uses_huge_pages && bytes <= REFILL_BYTES_MAX && fits).then_some(wanted)
+    }
+
+    /// The lock is held meanwhile, or all threads that found no range would map one each.
+    fn take_from_refill(&mut self, bytes: usize) -> Option<usize> {
+        let length = self.refill_bytes(bytes)?;
+        let start = map_huge_pages(length)?;
+        self.used_bytes += length;
+        self.used_bytes_peak = self.used_bytes_peak.max(self.used_bytes);
+        self.give(start + bytes, length - bytes);
+        Some(start)
     }
 
     /// Takes `bytes` from the free range that begins at `start`. Returns false if there is no such
@@ -280,8 +342,19 @@ mod tests {
 
     #[test]
     fn buffers_keep_their_bytes_and_free_pages_keep_to_the_bound() {
+        churn(&PageRecycler::new());
+    }
+
+    #[test]
+    fn so_they_do_in_huge_pages() {
+        let recycler = PageRecycler::new();
+        recycler.use_huge_pages();
+        churn(&recycler);
+    }
+
+    fn churn(recycler: &PageRecycler) {
         const BYTES_MAX: usize = 12 << 20;
-        let (recycler, mut rng) = (PageRecycler::new(), StdRng::seed_from_u64(1));
+        let mut rng = StdRng::seed_from_u64(1);
         recycler.keep_up_to(BYTES_MAX);
         let layout = |size| Layout::from_size_align(size, 8).unwrap();
         let (mut live, mut most_free_bytes) = (Vec::<(*mut u8, usize, u8)>::new(), 0);

@@ -108,5 +108,7 @@ fn join(binary: &Path, data: &Dataset, result: &Path, temporary_dir: &Path) -> R
     command.env_remove("LAZYJOIN_COORDINATORS").env("TMPDIR", temporary_dir);
     let output = command.stdin(Stdio::null()).output().context("cannot start the engine")?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    let summary = String::from_utf8_lossy(&output.stdout);
+    summary.lines().filter(|it| it.starts_with("done by:")).for_each(|phases| println!("{phases}"));
     Ok(())
 }
