@@ -63,7 +63,8 @@ With no cluster and three threads, on a busy machine, and each run once. The fir
 | A limit, a count and a `DISTINCT` over 500 million pairs | 6 to 14 s | 1.2 s each | 0.09 to 0.16 s |
 | TPC-DS 85 at scale 1, in CPU seconds | over 99 | 1.3 | |
 
-All 99 queries of TPC-DS now give DuckDB's rows at scale 1. Query 72 gained nothing that showed through the noise, at 3.5 CPU seconds before and 5.6 after, while its neighbours rose by 1.4 times.
+All 99 queries of TPC-DS now give DuckDB's rows at scale 1. Query 72 gained nothing: it took 3.5 CPU seconds before and 5.6 after, while the load made its neighbours rise by 1.4 times.
+It no longer joins two large tables by the item alone. But it repeats each row of the inventory for the seven days of its week, because the calendar has 200 years, and its filter for one of them was taken to drop nearly all rows.
 600 random statements of these three kinds agreed with DuckDB, and `random_hard_joins.rs` keeps writing them.
 
 Several `count(DISTINCT)` still take a pass each, and nothing is thinned before a lookup, or below the last join of a chain.
