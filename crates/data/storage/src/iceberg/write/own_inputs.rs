@@ -9,7 +9,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
 
 use super::refused;
-use crate::iceberg::metadata::Metadata;
+use crate::iceberg::metadata::{Metadata, Purpose};
 use crate::iceberg::table::Table;
 use crate::iceberg::url;
 use crate::output::{origins, origins_in};
@@ -87,7 +87,7 @@ async fn successor(buckets: &Buckets, write: &TableWrite, input: Origin) -> Resu
 async fn look_up(buckets: &Buckets, name: &Url) -> Result<Successor> {
     let metadata = match Table::find(buckets, name).await? {
         Some((_, Some(branch))) if branch != MAIN_BRANCH => return Ok(Successor::NotSought),
-        Some((table, _)) => table.load(buckets).await?,
+        Some((table, _)) => table.load_for(Purpose::Scan, buckets).await?,
         None => None,
     };
     Ok(metadata.map_or(Successor::Gone, |it| Successor::Table {
