@@ -174,9 +174,9 @@ impl Budget {
     }
 
     /// What a copy reads or writes at once. Each step wakes two threads, which costs as much as moving
-    /// 100 KiB does.
+    /// 100 KiB does. It is a round number, because the kernel writes those quickest.
     pub fn copy_step_bytes(&self) -> u64 {
-        (self.buffer_bytes / 64).clamp(128 * KIB, MIB)
+        (self.buffer_bytes / 64 / (128 * KIB)).clamp(1, 8) * 128 * KIB
     }
 
     pub fn scan_bytes(&self) -> u64 {

@@ -15,6 +15,7 @@
 //! readers may fetch, `witness` keeps the quorum's newest log position, `input` and `mount` guard
 //! the `--input` folder, and `objects` talks to object storage. [`Worker`] starts them all.
 
+mod aligned;
 mod authorization;
 mod blank;
 mod bugs;

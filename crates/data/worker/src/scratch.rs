@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, Weak};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::ReadAt;
 
+use crate::aligned::{AlignedWriter, WRITE_BYTES};
 use crate::disk::{Disk, write_fault};
 use crate::pool::lock;
 use crate::quota::{Quota, Reservation};
@@ -22,8 +23,6 @@ use crate::traffic::Counters;
 
 /// Extents are whole pages. To write part of a page that is not cached, the kernel would read it first.
 const PAGE_BYTES: u64 = 4096;
-/// Small writes are collected up to this size, and the kernel joins those into larger ones.
-const WRITE_BYTES: usize = 256 << 10;
 
 pub struct Scratch {
     /// The start of the file's name.
@@ -91,10 +90,12 @@ impl Scratch {
         let extent = Extent { file, ranges: Vec::new(), space: self.quota.charge(0) };
         let mut writer = ExtentWriter { scratch: self, extent, written_bytes: 0 };
         writer.grow_to(expected_bytes)?;
-        let mut out =
-            io::BufWriter::with_capacity(WRITE_BYTES.min(expected_bytes as usize), writer);
+        // A short extent is one write, wherever it lies.
+        let first = writer.extent.ranges.first().filter(|_| expected_bytes > WRITE_BYTES as u64);
+        let position = first.map_or(0, |range| range.start);
+        let mut out = AlignedWriter::new(writer, position, expected_bytes as usize);
         let produced = produce(&mut out).map_err(write_fault)?;
-        let writer = out.into_inner().map_err(|error| write_fault(error.into_error()))?;
+        let writer = out.finish().map_err(write_fault)?;
         counters.count(|traffic| traffic.spilled_bytes += writer.written_bytes);
         Ok((writer.extent, produced))
     }

@@ -40,6 +40,8 @@ pub struct Spools {
     pub memory: Quota,
     /// It borrows from `memory`.
     pub uncopied: Uncopied,
+    /// Bounds the blocks that are arriving in one buffer, which cannot be spilled until they are whole.
+    arriving: Quota,
     scratch: Scratch,
     /// One partition of one split cannot be cut, and with a popular key it is nearly all of the split.
     /// So blocks that have filled their own scratch go on in what the runs have left.
@@ -117,6 +119,8 @@ pub struct SpoolWriter {
     /// The piece that is arriving, and its bytes so far.
     piece: usize,
     buffer: Vec<u8>,
+    /// Present if `buffer` collects the whole block instead.
+    whole: Option<[Reservation; 2]>,
     lacking_bytes: u32,
 }
 
@@ -126,6 +130,7 @@ impl Spools {
         Spools {
             uncopied: Uncopied::new(memory.clone()),
             memory,
+            arriving: Quota::new(space.memory_bytes / 4),
             scratch: Scratch::new("blocks", space.scratch_bytes, disk.clone()),
             runs,
             disk,
@@ -290,7 +295,14 @@ impl State {
 
 impl SpoolWriter {
     pub fn new(spool: Arc<Spool>) -> SpoolWriter {
-        SpoolWriter { spool, blocks: Vec::new(), piece: 0, buffer: Vec::new(), lacking_bytes: 0 }
+        SpoolWriter {
+            spool,
+            blocks: Vec::new(),
+            piece: 0,
+            buffer: Vec::new(),
+            whole: None,
+            lacking_bytes: 0,
+        }
     }
 
     /// How many bytes of the last block have yet to be appended.
@@ -320,6 +332,25 @@ impl SpoolWriter {
     /// Adds the next bytes of the last block, and waits for a spill if memory is full.
     pub async fn append(&mut self, mut bytes: &[u8]) -> Result<(), Fault> {
         assert!(bytes.len() <= self.lacking_bytes(), "a block is longer than its header says");
+        let (spools, lacking_bytes) = (&self.spool.spools, u64::from(self.lacking_bytes));
+        if self.whole.is_none()
+            && self.lacks_usual_block()
+            && let Some(arriving) = spools.arriving.reserve(lacking_bytes)
+        {
+            self.whole = Some([arriving, spools.memory.charge(lacking_bytes)]);
+            spools.make_room().await?;
+            self.buffer.reserve_exact(lacking_bytes as usize);
+        }
+        if self.whole.is_some() {
+            self.buffer.extend_from_slice(bytes);
+            self.lacking_bytes -= bytes.len() as u32;
+            if self.lacking_bytes == 0 {
+                let block = std::mem::take(&mut self.buffer);
+                self.whole = None;
+                self.add_block(block.into()).await?;
+            }
+            return Ok(());
+        }
         while !bytes.is_empty() {
             let piece_bytes = (self.buffer.len() + self.lacking_bytes()).min(PIECE_BYTES as usize);
             let (now, later) = bytes.split_at(bytes.len().min(piece_bytes - self.buffer.len()));
@@ -340,13 +371,22 @@ impl SpoolWriter {
 
     /// The same, but a whole block of the usual size is kept where it is.
     pub async fn take(&mut self, bytes: Bytes) -> Result<(), Fault> {
-        let bytes_max = self.spool.spools.memory.bytes_max() / 16;
-        if self.blocks.last().is_none_or(|block| block.handle.bytes() != bytes.len() as u64)
-            || !(UNCOPIED_BYTES_MIN..=bytes_max).contains(&(bytes.len() as u64))
+        if !self.lacks_usual_block() || bytes.len() != self.lacking_bytes() || self.whole.is_some()
         {
             return self.append(&bytes).await;
         }
-        assert_eq!(std::mem::take(&mut self.lacking_bytes) as usize, bytes.len());
+        self.lacking_bytes = 0;
+        self.add_block(bytes).await
+    }
+
+    /// Whether no byte of the last block has come, and it is best kept in one buffer.
+    fn lacks_usual_block(&self) -> bool {
+        let bytes_max = self.spool.spools.memory.bytes_max() / 16;
+        self.blocks.last().is_some_and(|block| block.handle.bytes == self.lacking_bytes)
+            && (UNCOPIED_BYTES_MIN..=bytes_max).contains(&self.lacking_bytes.into())
+    }
+
+    async fn add_block(&mut self, bytes: Bytes) -> Result<(), Fault> {
         {
             let mut state = lock(&self.spool.state);
             state.held.absorb(self.spool.spools.memory.charge(bytes.len() as u64));
@@ -410,6 +450,17 @@ impl Handle {
     }
 }
 
+/// Whether each piece follows the one before it on scratch.
+fn lie_together(pieces: &[Piece]) -> bool {
+    let start = |piece: &Piece| match piece.place {
+        Place::Scratch { extent, offset, .. } => Some((extent, offset)),
+        _ => None,
+    };
+    pieces.array_windows().all(|[one, next]| {
+        start(one).is_some_and(|(extent, offset)| start(next) == Some((extent, offset + one.bytes)))
+    })
+}
+
 impl BlockHandle for Handle {
     fn bytes(&self) -> u64 {
         self.bytes.into()
@@ -424,10 +475,21 @@ impl BlockHandle for Handle {
         if self.pieces().len() == 1 {
             return self.spool.read_piece(self.first_piece as usize);
         }
-        if let Place::Memory(bytes) = &lock(&self.spool.state).pieces[self.pieces().start].place
-            && bytes.len() == self.bytes as usize
-        {
-            return Ok(bytes.clone());
+        let state = lock(&self.spool.state);
+        let pieces = &state.pieces[self.pieces()];
+        match pieces[0].place {
+            Place::Memory(ref bytes) if bytes.len() == self.bytes as usize => {
+                return Ok(bytes.clone());
+            }
+            Place::Scratch { extent, offset, .. }
+                if self.bytes() >= UNCOPIED_BYTES_MIN && lie_together(pieces) =>
+            {
+                let source = state.extents[extent as usize].clone();
+                drop(state);
+                let mut block = vec![0; self.bytes as usize];
+                return source.read_exact_at(&mut block, offset.into()).map(|()| block.into());
+            }
+            _ => drop(state),
         }
         let mut block = Vec::with_capacity(self.bytes as usize);
         for position in self.pieces() {
@@ -501,7 +563,10 @@ mod tests {
             (SpoolWriter::new(spool.clone()), Side::Left, Content::Rows);
         for partition in 0..30 {
             writer.begin(StoredBlock { side, content, partition, rows: 1, handle: 100_000 });
-            writer.take(contents(partition, 100_000).into()).await.unwrap();
+            for part in contents(partition, 100_000).chunks(100_000 >> (partition % 3)) {
+                writer.take(part.to_vec().into()).await.unwrap();
+                assert!(!spools.memory.is_exceeded());
+            }
         }
         assert!((1..3_000_000).contains(&spool.counters.total().spilled_bytes));
         for StoredBlock { partition, handle, .. } in writer.finish() {

@@ -15,6 +15,7 @@ use lazyjoin_rows::{
 };
 
 use super::{Lookups, SharedSlice, Steps};
+use crate::aligned::AlignedWriter;
 use crate::bugs::contained;
 use crate::disk::write_fault;
 use crate::node::Node;
@@ -26,7 +27,7 @@ use crate::spool::Handle;
 use crate::store::{Draft, Store};
 use crate::uncopied::Keeping;
 
-pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
+pub const WRITE_BUFFER_BYTES: usize = crate::aligned::WRITE_BYTES;
 
 pub struct JoinWork {
     pub segment: SegmentId,
@@ -114,7 +115,7 @@ impl JoinWork {
         let is_copied =
             self.destination.is_none() && !self.input.is_reproducible && node.peers.count() > 1;
         let draft = Keeping::new(draft, self.segment, is_copied.then_some(&node.spools.uncopied));
-        let mut out = BufWriter::with_capacity(WRITE_BUFFER_BYTES, draft);
+        let mut out = AlignedWriter::new(draft, 0, usize::MAX);
         let memory_bytes = node.budget.workspace_bytes as usize - WRITE_BUFFER_BYTES;
         let context = ExecContext { memory_bytes, cancelled, steps: &self.steps };
         if let Some(FilteredOut { side, filter, .. }) = self.filtered_out.as_deref() {
@@ -134,7 +135,7 @@ impl JoinWork {
             ),
         };
         let joined = joined.map_err(join_fault)?;
-        Ok((out.into_inner().map_err(|error| write_fault(error.into_error()))?.file, joined))
+        Ok((out.finish().map_err(write_fault)?.file, joined))
     }
 }
 

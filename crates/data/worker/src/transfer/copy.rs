@@ -111,19 +111,22 @@ impl IncomingFile {
         }
     }
 
-    pub async fn append(&mut self, bytes: &[u8]) -> Result<(), Fault> {
+    pub async fn append(&mut self, mut bytes: &[u8]) -> Result<(), Fault> {
         let too_long = || Fault::Transfer("the file is longer than promised".into());
         self.lacking_bytes =
             self.lacking_bytes.checked_sub(bytes.len() as u64).ok_or_else(too_long)?;
         let step_bytes = self.node.budget.copy_step_bytes().min(self.stats.bytes + 1);
         let memory = self.memory.get_or_insert_with(|| self.node.buffers.buffer(step_bytes));
-        if self.buffer.is_empty() {
-            self.buffer.reserve_exact(memory.bytes() + bytes.len());
-        }
-        self.buffer.reserve_exact(bytes.len());
-        self.buffer.extend_from_slice(bytes);
-        if self.buffer.len() >= memory.bytes() {
-            self.written = Some(self.write().await?);
+        let step_bytes = memory.bytes();
+        while !bytes.is_empty() {
+            let room = step_bytes - self.buffer.len();
+            let (now, later) = bytes.split_at(room.min(bytes.len()));
+            self.buffer.reserve_exact(room);
+            self.buffer.extend_from_slice(now);
+            if now.len() == room {
+                self.written = Some(self.write().await?);
+            }
+            bytes = later;
         }
         Ok(())
     }
