@@ -13,13 +13,13 @@
 use std::ops::Range;
 
 use lazyjoin_model::RowChecksum;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bits::{Cursor, load, mask, put_varint};
 use crate::block::{BLOCK_BYTES_MAX, Decoder};
 use crate::column::hash::{key_hashes, row_hashes};
 use crate::column::{Batch, Kind, Values, length_of, map_places, start_of};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
+use crate::xxh3::xxh3_64;
 use crate::{BlockHandle, ExecContext, JoinError, ResolvedJoin, StoredBlock};
 
 /// Small blocks are put together until their rows take this much.

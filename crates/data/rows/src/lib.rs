@@ -64,6 +64,7 @@ mod simd;
 mod steps;
 mod sums;
 mod thrift;
+mod xxh3;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 

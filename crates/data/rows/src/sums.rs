@@ -5,7 +5,8 @@
 
 use lazyjoin_model::{Checksum, FileStats};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::xxh3::{Hasher, xxh3_64};
 
 pub const CHUNK_BYTES: u64 = 1 << 20;
 
@@ -19,7 +20,7 @@ pub struct ChunkSums {
 impl ChunkSums {
     /// The checksum of the whole file, which covers its length and every chunk's hash.
     pub fn checksum(&self) -> Checksum {
-        let mut hasher = Xxh3Default::new();
+        let mut hasher = Hasher::default();
         [self.bytes].iter().chain(&self.hashes).for_each(|word| hasher.update(&word.to_le_bytes()));
         Checksum(hasher.digest())
     }
@@ -78,7 +79,7 @@ impl ChunkSums {
 #[derive(Clone, Default)]
 pub struct Checksummer {
     sums: ChunkSums,
-    chunk: Xxh3Default,
+    chunk: Hasher,
 }
 
 impl Checksummer {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use super::{BLOCK_BYTES_MAX, Block, LIGHT_BYTES_MAX, Subject, numbers};
 use crate::bits::{Cursor, put_varint, varint_bytes};
 use crate::column::dictionary::Dictionary;
-use crate::column::{Batch, Column, SLOT_BYTES, length_of, place, short};
+use crate::column::{Batch, Column, SLOT_BYTES, VisitRows, length_of, place, short};
 use crate::piece::{self, Form, Packer, Piece, Unpacker, Unread};
 
 /// The first byte, where a dense block has its row count.
@@ -75,7 +75,12 @@ pub fn pack(subject: Subject, batch: &Batch, bytes_max: usize) -> Option<Block> 
 }
 
 /// Appends the rows of a block, which comes without its checksum, and returns how many there were.
-pub fn read(body: &[u8], unpacker: &mut Unpacker, out: &mut Batch) -> Option<usize> {
+pub fn read(
+    body: &[u8],
+    unpacker: &mut Unpacker,
+    out: &mut Batch,
+    visit: VisitRows<'_>,
+) -> Option<usize> {
     let (mut input, mut pieces) = (Cursor(&body[1..]), Vec::new());
     let mut room_bytes = LIGHT_BYTES_MAX;
     for _ in 0..input.count(body.len())? {
@@ -100,7 +105,7 @@ pub fn read(body: &[u8], unpacker: &mut Unpacker, out: &mut Batch) -> Option<usi
             forms.push((form, alike.len()));
         }
     }
-    unpacker.read(&mut forms, body, &mut pieces, out)?;
+    unpacker.read(&mut forms, body, &mut pieces, out, visit)?;
     let is_whole = input.0.is_empty() && pieces.iter().all(Unread::is_empty);
     is_whole.then(|| pieces.iter().map(|piece| piece.rows).sum())
 }

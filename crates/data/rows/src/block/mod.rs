@@ -21,10 +21,10 @@ mod tests;
 
 use lazyjoin_model::Side;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::column::Batch;
+use crate::column::{Batch, VisitRows};
 use crate::piece::Unpacker;
+use crate::xxh3::xxh3_64_with_seed;
 pub(crate) use dense::Encoder;
 
 /// The most that the rows of a dense block take in memory, unless it has only one.
@@ -77,10 +77,21 @@ impl Decoder {
     /// Appends a block's rows to `out`, and returns how many there were. After a failure, `out` is
     /// unusable.
     pub fn decode(&mut self, subject: Subject, bytes: &[u8], out: &mut Batch) -> Option<usize> {
-        let (body, stated) = bytes.split_last_chunk()?;
+        self.decode_visiting(subject, bytes, out, &mut |_, _| ())
+    }
+
+    /// The same, but `visit` sees all the rows, and so perhaps some of a block that then fails.
+    pub fn decode_visiting(
+        &mut self,
+        subject: Subject,
+        bytes: &[u8],
+        out: &mut Batch,
+        visit: VisitRows<'_>,
+    ) -> Option<usize> {
+        let ((body, stated), start) = (bytes.split_last_chunk()?, out.rows());
         match Some(body).filter(|body| subject.checksum(body) == *stated)? {
-            [light::MARK, ..] => light::read(body, &mut self.unpacker, out),
-            _ => dense::read(body, &mut self.zstd, out),
+            [light::MARK, ..] => light::read(body, &mut self.unpacker, out, visit),
+            _ => dense::read(body, &mut self.zstd, out).inspect(|it| visit(out, start..start + it)),
         }
     }
 }

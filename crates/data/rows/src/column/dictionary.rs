@@ -18,7 +18,7 @@ use super::distinct::{Distinct, Numbering};
 use super::short::{self, PADDING};
 use super::{Column, Kind, Values, length_of, place, reserve, start_of};
 use crate::bits::width;
-use crate::simd::vectorized;
+use crate::simd::{Lookup, WordLookup, fill, for_each_where, vectorized};
 
 /// If this many strings hardly repeat, no more are looked at.
 const TRIAL: usize = 512;
@@ -102,6 +102,19 @@ impl Dictionary {
         }
     }
 
+    /// The same with no branch, for loops that use vectors. A literal gets the number of entries.
+    #[inline(always)]
+    pub fn coder_of_many(&self) -> impl Fn(u64) -> u32 + Copy {
+        let data = WordLookup::of(&self.data).expect("it is padded");
+        let (places, count) =
+            (Lookup::of(&self.places).expect("it has the empty string"), self.places.len());
+        #[inline(always)]
+        move |place| {
+            let code = data.at(start_of(place) + length_of(place)) as usize & 0xffff;
+            (if places.at(code) == place { code.min(count - 1) } else { count }) as u32
+        }
+    }
+
     /// The [`short::hash`] of each entry, by its code.
     pub fn hashes(&self) -> &[u64] {
         &self.hashes
@@ -132,36 +145,54 @@ impl CodeMap {
     const UNKNOWN: u64 = u64::MAX;
 
     /// Replaces each of `words` by what `compute` makes of it. That is called only once for each
-    /// entry of `dictionary` that `code_of` names, and whenever it names none. Those of any other
-    /// dictionary are forgotten.
+    /// entry of `dictionary` that `code_of` names, and whenever it gives their number instead. Those of any
+    /// other dictionary are forgotten.
     #[inline(never)]
     pub fn map(
         &mut self,
         dictionary: &Arc<Dictionary>,
         words: &mut [u64],
-        code_of: impl Fn(u64) -> Option<usize>,
+        code_of: impl Fn(u64) -> u32 + Copy,
         mut compute: impl FnMut(u64) -> u64,
     ) {
         if self.of.as_ref() != Some(dictionary) {
             self.clear();
-            self.words.resize(self.words.len().max(dictionary.places.len()), Self::UNKNOWN);
+            self.words.resize(self.words.len().max(dictionary.places.len() + 1), Self::UNKNOWN);
             self.of = Some(dictionary.clone());
         }
-        let mapped = self.words.as_mut_slice();
-        for word in words {
-            let code = code_of(*word);
-            *word = match code.map_or(Self::UNKNOWN, |code| mapped[code]) {
-                Self::UNKNOWN => {
-                    std::hint::cold_path();
-                    let computed = compute(*word);
-                    if let Some(code) = code {
-                        mapped[code] = computed;
+        const TILE: usize = 256;
+        let mut found = [0; TILE];
+        for tile in words.chunks_mut(TILE) {
+            let (found, mapped) =
+                (&mut found[..tile.len()], Lookup::of(&self.words).expect("it was sized"));
+            fill(found, tile, move |word| mapped.at(code_of(word) as usize));
+            let lacks_any = vectorized(
+                #[inline(always)]
+                || found.iter().fold(0, |most, &it| it.max(most)) == Self::UNKNOWN,
+            );
+            if !lacks_any {
+                tile.copy_from_slice(found);
+                continue;
+            }
+            for_each_where(
+                found,
+                |it| it == Self::UNKNOWN,
+                |at| {
+                    let code = code_of(tile[at]) as usize;
+                    if self.words[code] != Self::UNKNOWN {
+                        tile[at] = self.words[code];
+                        return;
+                    }
+                    tile[at] = compute(tile[at]);
+                    if code < dictionary.places.len() {
+                        self.words[code] = tile[at];
                         self.known.push(code as u16);
                     }
-                    computed
-                }
-                known => known,
-            };
+                },
+            );
+            for (word, &found) in tile.iter_mut().zip(&*found) {
+                *word = if found == Self::UNKNOWN { *word } else { found };
+            }
         }
     }
 
@@ -186,6 +217,14 @@ impl Values {
         assert!(self.data.is_empty(), "a dictionary must come first");
         self.data.extend_from_slice(&dictionary.data);
         self.dictionary = Some(dictionary.clone());
+    }
+
+    /// Makes the strings from `start` on empty, and frees their bytes. The earlier ones must be empty already.
+    pub fn blank_from(&mut self, start: usize) {
+        if self.kind == Kind::Bytes {
+            self.words[start..].fill(0);
+            self.data.truncate(self.dictionary.as_ref().map_or(0, |it| it.data.len()));
+        }
     }
 
     /// Makes literals of the coded rows. They keep their places.
@@ -237,7 +276,7 @@ impl Column {
         match (theirs.dictionary(), ours.dictionary()) {
             _ if theirs.kind != Kind::Bytes => {}
             (Some(coded), _) => {
-                copies.map(coded, added, coded.coder(), |it| ours.intern(&theirs.data, it))
+                copies.map(coded, added, coded.coder_of_many(), |it| ours.intern(&theirs.data, it))
             }
             (None, Some(_)) => added.iter_mut().for_each(|it| *it = ours.intern(&theirs.data, *it)),
             (None, None) => short::append_all(&theirs.data, added, &mut ours.data),

@@ -2,7 +2,8 @@
 //! dictionaries, and the join's table of keys.
 
 use super::short::{self, PADDING};
-use super::{Kind, Values, map_places, reserve};
+use super::{Kind, Values, map_places, reserve, start_of};
+use crate::simd::{Lookup, for_each_where, prefetch};
 
 /// A table with fewer slots than this is kept at a much lower load, because collisions would cost
 /// more than the memory does.
@@ -49,8 +50,41 @@ impl Numbering {
     #[inline(always)]
     pub fn prefetch(&self, hashes: &[u64], at: usize) {
         const AHEAD: usize = 12;
-        if let Some(hash) = hashes.get(at + AHEAD) {
-            crate::simd::prefetch(&self.slots, (hash >> 32) as usize & (self.slots.len() - 1));
+        if let Some(&hash) = hashes.get(at + AHEAD) {
+            self.prefetch_slot(hash);
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_slot(&self, hash: u64) {
+        prefetch(&self.slots, (hash >> 32) as usize & (self.slots.len() - 1));
+    }
+
+    /// Appends for each hash the number, plus one, of the first value that seems to have it, or else zero.
+    pub fn find_many(&self, hashes: &[u64], out: &mut Vec<u32>) {
+        const UNDECIDED: u32 = u32::MAX;
+        let (slots, start) = (Lookup::of(&self.slots).expect("there are slots"), out.len());
+        let mask = self.slots.len() - 1;
+        // Nearly every value is in its own slot or the next.
+        crate::simd::append(out, hashes, move |hash| {
+            let at = (hash >> 32) as usize;
+            let [first, second] = [at, at + 1].map(|at| slots.at(at & mask));
+            let decide = |slot: u64, other| {
+                if (slot == 0) | ((slot ^ hash) >> 32 == 0) { slot as u32 } else { other }
+            };
+            decide(first, decide(second, UNDECIDED))
+        });
+        let (out, mut undecided) = (&mut out[start..], Vec::new());
+        for_each_where(out, |it| it == UNDECIDED, |at| undecided.push(at));
+        for at in undecided {
+            out[at] = self.find(hashes[at], |_| true).map_or(0, |number| number + 1);
+        }
+    }
+
+    /// Gives the value whose number is `n - 1` the number `numbers[n] - 1`. `numbers[0]` must be zero.
+    pub fn renumber(&mut self, numbers: &[u32]) {
+        for slot in &mut self.slots {
+            *slot = *slot >> 32 << 32 | u64::from(numbers[*slot as u32 as usize]);
         }
     }
 
@@ -144,6 +178,25 @@ impl Distinct {
         self.values.len()
     }
 
+    /// Makes the table large enough for so many values.
+    pub fn expect(&mut self, len: usize) {
+        if len > self.numbering.len_max as usize {
+            self.numbering.grow(len);
+        }
+    }
+
+    pub fn into_values(self) -> Values {
+        self.values
+    }
+
+    /// The number of a value in `source`, which is added if it is new.
+    pub fn number(&mut self, source: &Values, word: u64) -> u32 {
+        match source.kind {
+            Kind::Bytes => self.number_string(source, word, short::hash(&source.data, word)),
+            _ => self.numbering.number_word(word, &mut self.values.words),
+        }
+    }
+
     /// The number of the string at `place` in `source`.
     #[inline(always)]
     pub fn find(&self, source: &Values, place: u64) -> Option<u32> {
@@ -173,21 +226,34 @@ impl Distinct {
     /// As [`Distinct::number_all`], for `words` that hardly repeat.
     pub fn number_each(&mut self, source: &Values, words: &[u64]) -> Vec<u32> {
         /// After so many values, it is known at what rate new ones come.
-        const HEAD: usize = 512;
+        const HEAD: usize = 256;
         let (known, (head, rest)) = (self.len(), words.split_at(words.len().min(HEAD)));
-        let mut numbers = self.number_all(source, head);
-        let expected = self.len() + rest.len() * (self.len() - known) / HEAD;
-        if self.len() - known > HEAD - HEAD / 32 && expected > self.numbering.len_max as usize {
-            self.numbering.grow(expected);
+        let mut numbers = Vec::with_capacity(words.len());
+        self.extend_numbers(source, head, &mut numbers);
+        if self.len() - known > HEAD - HEAD / 32 {
+            self.expect(self.len() + rest.len() * (self.len() - known) / HEAD);
         }
-        if source.kind == Kind::Bytes {
-            let hashes = Vec::from_iter(rest.iter().map(|&place| short::hash(&source.data, place)));
-            let number = |(&place, hash)| self.number_string(source, place, hash);
-            numbers.extend(rest.iter().zip(hashes).map(number));
-        } else {
-            numbers.extend(self.number_all(source, rest));
-        }
+        rest.chunks(HEAD).for_each(|tile| self.extend_numbers(source, tile, &mut numbers));
         numbers
+    }
+
+    fn extend_numbers(&mut self, source: &Values, words: &[u64], numbers: &mut Vec<u32>) {
+        if source.kind != Kind::Bytes {
+            let Distinct { values, numbering } = self;
+            return numbers
+                .extend(words.iter().map(|&it| numbering.number_word(it, &mut values.words)));
+        }
+        // Each of these loops waits for the memory of many strings at once.
+        words.iter().for_each(|&place| prefetch(&source.data, start_of(place)));
+        let hash = |&place: &u64| {
+            let hash = short::hash(&source.data, place);
+            self.numbering.prefetch_slot(hash);
+            hash
+        };
+        let hashes = Vec::from_iter(words.iter().map(hash));
+        numbers.extend(
+            words.iter().zip(hashes).map(|(&it, hash)| self.number_string(source, it, hash)),
+        );
     }
 
     #[inline(always)]

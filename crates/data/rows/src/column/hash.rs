@@ -6,8 +6,11 @@ use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::short;
-use super::{Column, Kind, Values};
-use crate::simd::vectorized;
+use super::{Column, Kind, Values, greatest};
+use crate::simd::{Lookup, fill, for_each_where, vectorized};
+
+/// The hashes of so many rows stay in the first-level cache while every column is added to them.
+const TILE_ROWS: usize = 1024;
 
 /// Scrambles a word, one to one.
 #[inline]
@@ -33,8 +36,6 @@ pub fn key_hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
 /// The hash of each whole row, which is summed into the row checksum. Every step is one to one, so
 /// changing any one number in a row always changes its hash.
 pub fn row_hashes(columns: &[Column], rows: Range<usize>) -> Vec<u64> {
-    /// The hashes of so many rows stay in the first-level cache while every column is added to them.
-    const TILE_ROWS: usize = 1024;
     let mut all_hashes = vec![0x243f_6a88_85a3_08d3; rows.len()];
     let mut of_strings = vec![0; rows.len().min(TILE_ROWS)];
     for (start, hashes) in rows.step_by(TILE_ROWS).zip(all_hashes.chunks_mut(TILE_ROWS)) {
@@ -72,26 +73,24 @@ fn add_column(words: &[u64], nulls: &[bool], hashes: &mut [u64]) {
     );
 }
 
-/// Vectors have no wide multiplication, so these loops are quicker without them.
-#[inline(never)]
+/// Sets each of `hashes` to the [`short::hash`] of its string.
 fn hash_strings(values: &Values, places: &[u64], hashes: &mut [u64]) {
-    let (data, rows) = (values.data.as_slice(), hashes.iter_mut().zip(places));
-    if let Some(dictionary) = values.dictionary() {
-        let (code_of, of_entries) = (dictionary.coder(), dictionary.hashes());
-        for (hash, &place) in rows {
-            *hash = match code_of(place) {
-                Some(code) => of_entries[code],
-                None => {
-                    std::hint::cold_path();
-                    short::hash(data, place)
-                }
-            };
-        }
-    } else {
-        let of_empty = short::hash(&[], 0);
-        for (hash, &place) in rows {
-            *hash = if place == 0 { of_empty } else { short::hash(data, place) };
-        }
+    let (data, hashes) = (values.data.as_slice(), &mut hashes[..places.len()]);
+    let Some(dictionary) = values.dictionary() else {
+        return short::hash_all(data, places, hashes);
+    };
+    let (code_of, literal) = (dictionary.coder_of_many(), dictionary.hashes().len() as u32);
+    let of_entries = Lookup::of(dictionary.hashes()).expect("it has the empty string");
+    let mut codes = [0; TILE_ROWS];
+    let codes = &mut codes[..places.len()];
+    fill(codes, places, code_of);
+    fill(hashes, codes, move |code| of_entries.at(code as usize));
+    if greatest(codes) == literal {
+        for_each_where(
+            codes,
+            |code| code == literal,
+            |at| hashes[at] = short::hash(data, places[at]),
+        );
     }
 }
 

@@ -70,6 +70,10 @@ pub struct Batch {
     pub columns: Vec<Column>,
 }
 
+/// Is given the last rows of a batch as soon as they are decoded, while they are in the processor's cache.
+/// It may remove some, but must leave the strings' bytes.
+pub type VisitRows<'a> = &'a mut dyn FnMut(&mut Batch, std::ops::Range<usize>);
+
 /// Packs the offset and length of a string into one word.
 #[inline]
 pub fn place(start: usize, length: usize) -> u64 {
@@ -95,12 +99,28 @@ pub fn reserve<T>(vec: &mut Vec<T>, more: usize) {
     }
 }
 
+/// A fold has no early exit, so it takes a vector of flags at a time.
+pub fn any(flags: &[bool]) -> bool {
+    crate::simd::vectorized(
+        #[inline(always)]
+        || flags.iter().fold(0, |any, &flag| any | u8::from(flag)) != 0,
+    )
+}
+
 /// How many items differ from the one before.
 pub fn changes<T: Eq>(items: &[T]) -> usize {
     let later = items.get(1..).unwrap_or_default();
     crate::simd::vectorized(
         #[inline(always)]
         || items.iter().zip(later).map(|(item, next)| usize::from(item != next)).sum(),
+    )
+}
+
+/// The total length of the strings at `places`.
+pub fn total_length(places: &[u64]) -> usize {
+    crate::simd::vectorized(
+        #[inline(always)]
+        || places.iter().fold(0, |total, &place| total + length_of(place)),
     )
 }
 
@@ -208,7 +228,7 @@ impl Values {
     /// The total length of the strings, counting shared bytes once for each value.
     pub fn string_bytes(&self) -> usize {
         match self.kind {
-            Kind::Bytes => self.words.iter().map(|&word| length_of(word)).sum(),
+            Kind::Bytes => total_length(&self.words),
             _ => 0,
         }
     }
@@ -259,9 +279,22 @@ impl Column {
         self.nulls.push(source.nulls[row]);
     }
 
-    // A fold has no early exit, so the compiler vectorises it.
     pub fn has_nulls(&self) -> bool {
-        self.nulls.iter().fold(false, |any, &null| any | null)
+        any(&self.nulls)
+    }
+
+    /// Keeps only these `rows` of those from `start` on, in their order. The others' strings stay in `data`.
+    pub fn keep_from(&mut self, start: usize, rows: &[u32]) {
+        fn keep<T: Copy>(items: &mut Vec<T>, start: usize, rows: &[u32]) {
+            let kept = crate::simd::gather(&items[start..], rows);
+            items.truncate(start);
+            items.extend_from_slice(&kept);
+        }
+        keep(&mut self.values.words, start, rows);
+        match any(&self.nulls[start..]) {
+            true => keep(&mut self.nulls, start, rows),
+            false => self.nulls.truncate(start + rows.len()),
+        }
     }
 
     /// The words of those of the first `rows` rows that are not null.
@@ -327,6 +360,22 @@ impl Batch {
         for column in &mut self.columns {
             column.values.words.reserve_exact(rows);
             column.nulls.reserve_exact(rows);
+        }
+    }
+
+    /// Makes room for the strings of all the rows that there is room for, if those are like the rows so
+    /// far, and if the batch then takes at most `bytes_max`. Buffers that grow are copied again and again.
+    pub fn reserve_strings(&mut self, bytes_max: usize) {
+        let more = |Column { values, .. }: &Column| {
+            let own = values.data.len() - values.dictionary().map_or(0, |it| it.data().len());
+            let more = own * (values.words.capacity() - values.len()) / values.len().max(1);
+            more + more / 16
+        };
+        if self.memory_bytes() + self.columns.iter().map(more).sum::<usize>() <= bytes_max {
+            for column in &mut self.columns {
+                let more = more(column);
+                column.values.data.reserve_exact(more);
+            }
         }
     }
 

@@ -14,6 +14,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{length_of, reserve, start_of};
+use crate::simd::{alike_bytes, flags_where};
 
 pub const WINDOW_BYTES: usize = 32;
 
@@ -82,10 +83,7 @@ fn copy_exactly(string: &[u8], out: &mut [u8]) {
 pub fn equal(data: &[u8], place: u64, other_data: &[u8], other_place: u64) -> bool {
     length_of(place) == length_of(other_place)
         && match (window(data, place), window(other_data, other_place)) {
-            (Some(ours), Some(theirs)) => {
-                let (ours, theirs, mask) = (words(ours), words(theirs), mask(length_of(place)));
-                (0..4).fold(0, |all, at| all | (ours[at] ^ theirs[at]) & mask[at]) == 0
-            }
+            (Some(ours), Some(theirs)) => alike_bytes(ours, theirs) as usize >= length_of(place),
             _ => string(data, place) == string(other_data, other_place),
         }
 }
@@ -95,13 +93,7 @@ pub fn equal(data: &[u8], place: u64, other_data: &[u8], other_place: u64) -> bo
 pub fn shared_prefix(data: &[u8], place: u64, other_place: u64) -> usize {
     match (window(data, place), window(data, other_place)) {
         (Some(ours), Some(theirs)) => {
-            let (ours, theirs) = (words(ours), words(theirs));
-            let alike = |later: u32, at: usize| match (ours[at] ^ theirs[at]).trailing_zeros() {
-                64 => 64 + later,
-                bits => bits,
-            };
-            let bytes = (0..4).rev().fold(0, alike) as usize / 8;
-            bytes.min(length_of(place)).min(length_of(other_place))
+            (alike_bytes(ours, theirs) as usize).min(length_of(place)).min(length_of(other_place))
         }
         _ if place == other_place => length_of(place),
         _ => string(data, place)
@@ -116,6 +108,34 @@ pub fn shared_prefix(data: &[u8], place: u64, other_place: u64) -> usize {
 #[inline(always)]
 pub fn hash(data: &[u8], place: u64) -> u64 {
     hash_with_seed(data, place, 0)
+}
+
+/// Sets each of `hashes` to the [`hash`] of its string. Empty, short and long strings each have a loop of
+/// their own, since they come in no order that a processor could predict.
+pub fn hash_all(data: &[u8], places: &[u64], hashes: &mut [u64]) {
+    /// Vectors have no wide multiplication, so this loop is quicker without them.
+    #[inline(never)]
+    fn hash_flagged(data: &[u8], places: &[u64; 64], mut flags: u64, hashes: &mut [u64; 64]) {
+        while flags != 0 {
+            let at = flags.trailing_zeros() as usize % 64;
+            (hashes[at], flags) = (hash(data, places[at]), flags & (flags - 1));
+        }
+    }
+    let ((chunks, rest), (out, last)) = (places.as_chunks::<64>(), hashes.as_chunks_mut::<64>());
+    let of_empty = hash(&PADDING, 0);
+    crate::simd::vectorized(
+        #[inline(always)]
+        move || {
+            for (places, hashes) in chunks.iter().zip(out) {
+                hashes.fill(of_empty);
+                let present = flags_where(places, |place| length_of(place) > 0);
+                let short = flags_where(places, is_short);
+                hash_flagged(data, places, present & short, hashes);
+                hash_flagged(data, places, !short, hashes);
+            }
+        },
+    );
+    last.iter_mut().zip(rest).for_each(|(out, &place)| *out = hash(data, place));
 }
 
 #[inline(always)]

@@ -8,14 +8,13 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::FirstRows;
 use super::view::{HasValues, View};
 use crate::bits::{Cursor, load, put_varint};
 use crate::column::{Batch, Column, Kind};
 use crate::layout::damaged;
 use crate::schema::Physical;
+use crate::xxh3::xxh3_64;
 use crate::{ExecContext, JoinError, NewScratch, Scratch};
 
 const HEADER_BYTES: usize = 16;

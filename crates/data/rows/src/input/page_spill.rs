@@ -16,10 +16,9 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
 use super::{Result, corrupt_scratch};
 use crate::ReadAt;
+use crate::xxh3::xxh3_64_with_seed;
 
 /// Stores a slab, preferably on disk, until the returned handle is dropped.
 pub type PageSpiller = Rc<dyn Fn(Vec<u8>) -> Box<dyn ReadAt>>;

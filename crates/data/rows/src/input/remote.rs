@@ -9,11 +9,10 @@ use std::io;
 use std::ops::Range;
 use std::rc::Rc;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::verified::PIECE_BYTES;
 use super::{Result, corrupt, corrupt_scratch};
 use crate::ReadAt;
+use crate::xxh3::xxh3_64;
 
 /// The end of the file is fetched when it is opened. This much holds most footers.
 const TAIL_BYTES: u64 = 64 << 10;

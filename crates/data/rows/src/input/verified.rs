@@ -11,12 +11,11 @@ use std::collections::{HashMap, VecDeque};
 use std::io::ErrorKind;
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::read_ahead::ReadAhead;
 use super::remote::RemoteFile;
 use super::{DiskFile, FileError, Result, corrupt};
 use crate::sums::{CHUNK_BYTES, ChunkSums};
+use crate::xxh3::xxh3_64;
 
 pub const PIECE_BYTES: u64 = 8 << 10;
 const PIECES: usize = (CHUNK_BYTES / PIECE_BYTES) as usize;

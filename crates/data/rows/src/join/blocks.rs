@@ -10,8 +10,8 @@ use lazyjoin_model::{RowChecksum, Side, Sides};
 use super::JoinError;
 use super::reduced::Reduced;
 use crate::block::{Decoder, Subject};
-use crate::column::Batch;
 use crate::column::hash::row_hashes;
+use crate::column::{Batch, VisitRows};
 use crate::indexed::{WantedKeys, gather};
 use crate::{Content, ExecContext, ResolvedJoin};
 
@@ -144,34 +144,50 @@ impl<'a> Blocks<'a> {
 
     /// Appends a block's rows to `out`, and returns their row numbers there.
     pub fn append(&mut self, block: usize, out: &mut Batch) -> Result<Range<usize>, JoinError> {
+        let start = out.rows();
+        self.append_visiting(block, out, &mut |_, _| ()).map(|()| start..out.rows())
+    }
+
+    /// The same, and `visit` sees each of those rows once.
+    pub fn append_visiting(
+        &mut self,
+        block: usize,
+        out: &mut Batch,
+        visit: VisitRows<'_>,
+    ) -> Result<(), JoinError> {
         self.context.check()?;
+        let start = out.rows();
         if let Some((first, reduced)) = &self.made[self.listed[block].subject.side]
             && block >= *first
         {
-            let start = out.rows();
-            return reduced.append(block - first, out).map(|()| start..out.rows());
+            reduced.append(block - first, out)?;
+            visit(out, start..out.rows());
+            return Ok(());
         }
         if self.listed[block].is_indexed {
-            return self.gather(block, out);
+            return self.gather(block, out).map(|rows| visit(out, rows));
         }
         let bytes = (self.read)(block).map_err(JoinError::Read)?;
         let Listed { subject, rows, checksummed, .. } = &mut self.listed[block];
-        let appended = out.rows()..out.rows() + *rows as usize;
-        if self.decoder.decode(*subject, &bytes, out) != Some(appended.len()) {
+        let is_new = !std::mem::replace(checksummed, true);
+        let (checksum, keys) = (&mut self.input_checksums[subject.side], self.resolved.keys());
+        let mut wanted = self.wanted.as_mut().filter(|it| it.unseen.clone().next() == Some(block));
+        let visit = &mut |batch: &mut Batch, rows: Range<usize>| {
+            if is_new {
+                let hashes = row_hashes(&batch.columns, rows.clone()).into_iter();
+                *checksum += RowChecksum {
+                    rows: rows.len() as u64,
+                    hash_sum: hashes.fold(0, u64::wrapping_add),
+                };
+            }
+            wanted.iter_mut().for_each(|wanted| wanted.keys.insert(batch, keys, rows.clone()));
+            visit(batch, rows);
+        };
+        if self.decoder.decode_visiting(*subject, &bytes, out, visit) != Some(*rows as usize) {
             return Err(JoinError::Corrupt { side: subject.side, partition: subject.partition });
         }
-        if !std::mem::replace(checksummed, true) {
-            let hashes = row_hashes(&out.columns, appended.clone()).into_iter();
-            self.input_checksums[subject.side] +=
-                hashes.map(|hash_sum| RowChecksum { rows: 1, hash_sum }).sum();
-        }
-        if let Some(Wanted { keys, unseen }) = &mut self.wanted
-            && unseen.clone().next() == Some(block)
-        {
-            keys.insert(out, self.resolved.keys(), appended.clone());
-            unseen.start += 1;
-        }
-        Ok(appended)
+        wanted.into_iter().for_each(|wanted| wanted.unseen.start += 1);
+        Ok(())
     }
 
     /// Appends those rows of an indexed block that may have a match. The join has usually built on the

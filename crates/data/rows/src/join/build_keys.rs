@@ -8,11 +8,11 @@ use std::ops::Range;
 use lazyjoin_model::Side;
 
 use super::reproducible::compare;
-use crate::bits::load;
+use crate::bits::{load, mask, width};
 use crate::column::distinct::Numbering;
 use crate::column::hash::mix;
-use crate::column::{Batch, Column, Kind, short};
-use crate::simd::vectorized;
+use crate::column::{Batch, Column, Kind, Values, any, reserve, short, start_of};
+use crate::simd::{Lookup, fill, for_each_where, prefetch, vectorized};
 use crate::{Content, ResolvedJoin};
 
 /// The group of the rows that a null keeps from matching, or whose key is not in the table.
@@ -23,12 +23,16 @@ pub const NO_MATCH: u32 = 0;
 /// [`BuildKeys::order`], its entry in each side's `Groups`, and a flag for whether it has matched.
 const WORKING_BYTES: usize = 24;
 
+const TILE_ROWS: usize = 256;
+
 pub struct BuildKeys {
     resolved: ResolvedJoin,
     seed: u64,
     numbering: Numbering,
     /// Each distinct key once. The key of group `n` is in row `n - 1`.
     keys: Batch,
+    /// False only if none of those has a null.
+    has_nulls: bool,
 }
 
 impl BuildKeys {
@@ -40,6 +44,7 @@ impl BuildKeys {
             seed,
             numbering: Numbering::with_capacity(capacity),
             keys,
+            has_nulls: false,
         }
     }
 
@@ -60,7 +65,7 @@ impl BuildKeys {
             // Looking keys up is several times quicker than inserting them.
             let (start, keys_before) = (groups.len(), self.numbering.len());
             if were_known {
-                groups.extend(self.find_tile(batch, tile.clone()));
+                self.find_tile(batch, tile.clone(), &mut groups);
             }
             if !were_known || groups[start..].contains(&NO_MATCH) {
                 groups.truncate(start);
@@ -76,6 +81,7 @@ impl BuildKeys {
         let theirs = &batch.columns[..self.keys.columns.len()];
         let hashes = hashes(theirs, rows.clone(), self.seed);
         let strict_keys = self.resolved.strict_keys(batch);
+        self.has_nulls |= theirs.iter().any(|it| any(&it.nulls[rows.clone()]));
         let group = |(at, row): (usize, usize)| {
             self.numbering.prefetch(&hashes, at);
             if strict_keys.iter().any(|key| key.nulls[row]) {
@@ -95,63 +101,84 @@ impl BuildKeys {
     /// Looks up the keys of `rows`, and returns their groups.
     pub fn find(&self, batch: &Batch, rows: Range<usize>) -> impl Iterator<Item = u32> {
         let mut groups = Vec::with_capacity(rows.len());
-        tiles(rows).for_each(|tile| groups.extend(self.find_tile(batch, tile)));
+        self.find_all(batch, rows, &mut groups);
         groups.into_iter()
+    }
+
+    /// The same, but it appends them to `groups`.
+    pub fn find_all(&self, batch: &Batch, rows: Range<usize>, groups: &mut Vec<u32>) {
+        reserve(groups, rows.len());
+        tiles(rows).for_each(|tile| self.find_tile(batch, tile, groups));
     }
 
     /// It first goes by the hashes alone, and then compares the keys a column at a time. Each loop is
     /// so short that the processor waits for the memory of many rows at once.
-    fn find_tile(&self, batch: &Batch, rows: Range<usize>) -> Vec<u32> {
+    fn find_tile(&self, batch: &Batch, rows: Range<usize>, groups: &mut Vec<u32>) {
         let (ours, theirs) = (&self.keys.columns, &batch.columns[..self.keys.columns.len()]);
-        let hashes = hashes(theirs, rows.clone(), self.seed);
-        let group = |number: Option<u32>| number.map_or(NO_MATCH, |number| number + 1);
-        let mut groups = Vec::from_iter(hashes.iter().enumerate().map(|(at, &hash)| {
-            self.numbering.prefetch(&hashes, at);
-            group(self.numbering.find(hash, |_| true))
-        }));
-        if !ours
-            .iter()
-            .zip(theirs)
-            .all(|(ours, theirs)| has_keys(ours, &groups, theirs, rows.clone()))
-        {
+        let (hashes, start) = (hashes(theirs, rows.clone(), self.seed), groups.len());
+        self.numbering.find_many(&hashes, groups);
+        let groups = &mut groups[start..];
+        let has_keys = |(ours, theirs): (&Column, &Column)| {
+            let (nulls, words) = (&theirs.nulls[rows.clone()], &theirs.values.words[rows.clone()]);
+            (!(self.has_nulls || any(nulls)) || has_same_nulls(&ours.nulls, groups, nulls))
+                && has_same_values(&ours.values, groups, &theirs.values, words)
+        };
+        if !ours.iter().zip(theirs).all(has_keys) {
             for ((found, hash), row) in groups.iter_mut().zip(hashes).zip(rows) {
-                *found = group(self.numbering.find(hash, |key| equal(ours, key, theirs, row)));
+                let number = self.numbering.find(hash, |key| equal(ours, key, theirs, row));
+                *found = number.map_or(NO_MATCH, |number| number + 1);
             }
         }
-        groups
+    }
+
+    /// Numbers the groups afresh, in [`BuildKeys::order`], so that a join
+    /// goes through all its lists from start to end. Returns the new number of each old group.
+    pub fn sort(&mut self) -> Vec<u32> {
+        let (mut old_rows, mut numbers) = (self.order(), vec![NO_MATCH; self.groups()]);
+        for (number, old) in (1..).zip(&mut old_rows) {
+            numbers[*old as usize] = number;
+            *old -= 1;
+        }
+        self.keys.columns.iter_mut().for_each(|column| column.keep_from(0, &old_rows));
+        self.numbering.renumber(&numbers);
+        numbers
     }
 
     /// Every group but [`NO_MATCH`], sorted by its key. Sorted keys compress better, and their
     /// order does not depend on which came first.
     pub fn order(&self) -> Vec<u32> {
         let values = &self.keys.columns[0].values;
-        let mut ranked: Vec<(u64, u32)> = match (values.kind, values.words.first()) {
+        let mut ranks: Vec<u64> = match (values.kind, values.words.first()) {
+            (_, None) => return Vec::new(),
             (Kind::Bytes, Some(&first)) => {
                 // Strings are ranked by the eight bytes after their common prefix, so that most
                 // comparisons are of integers.
-                let shared = values.words.iter().fold(values.bytes(first), |shared, &word| {
-                    let alike = shared.iter().zip(values.bytes(word)).take_while(|(a, b)| a == b);
-                    &shared[..alike.count()]
-                });
-                let rank = |&word: &u64| load(values.bytes(word), shared.len()).swap_bytes();
-                values.words.iter().map(rank).zip(1..).collect()
+                let share = |&word: &u64| short::shared_prefix(&values.data, first, word);
+                let shared = values.words.iter().map(share).min().unwrap_or(0);
+                values.words.iter().map(|&it| load(values.bytes(it), shared).swap_bytes()).collect()
             }
-            _ => values.words.iter().map(|word| word ^ 1 << 63).zip(1..).collect(),
+            _ => values.words.iter().map(|word| word ^ 1 << 63).collect(),
         };
-        ranked.sort_unstable_by_key(|&(rank, _)| rank);
-        for tied in ranked.chunk_by_mut(|one, next| one.0 == next.0) {
-            let row = |&(_, group): &(u64, u32)| group as usize - 1;
+        // Plain words are sorted quickest, so each has its group below as much of its rank as fits.
+        let (least, group_bits) = (*ranks.iter().min().unwrap_or(&0), width(ranks.len() as u64));
+        let spare_bits = ranks.iter().fold(1, |all, rank| all | (rank - least)).leading_zeros();
+        for (group, rank) in (1..).zip(&mut ranks) {
+            *rank = (*rank - least) << spare_bits & !mask(group_bits) | group;
+        }
+        ranks.sort_unstable();
+        let group = |&rank: &u64| (rank & mask(group_bits)) as u32;
+        for tied in ranks.chunk_by_mut(|one, next| (one ^ next) >> group_bits == 0) {
+            let row = |rank: &u64| group(rank) as usize - 1;
             tied.sort_unstable_by(|ours, theirs| {
                 compare(&self.keys.columns, row(ours), row(theirs))
             });
         }
-        ranked.iter().map(|&(_, group)| group).collect()
+        ranks.iter().map(group).collect()
     }
 }
 
 /// As many rows at a time as have their keys and their slots in the first-level cache.
 fn tiles(rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-    const TILE_ROWS: usize = 256;
     rows.clone().step_by(TILE_ROWS).map(move |start| start..rows.end.min(start + TILE_ROWS))
 }
 
@@ -172,21 +199,41 @@ fn hashes(keys: &[Column], rows: Range<usize>, seed: u64) -> Vec<u64> {
     hashes
 }
 
-/// Whether, in one column, each of `rows` that was given a group has that group's key.
-fn has_keys(ours: &Column, groups: &[u32], theirs: &Column, rows: Range<usize>) -> bool {
-    let mut rows = groups.iter().zip(&theirs.values.words[rows.clone()]).zip(&theirs.nulls[rows]);
+/// Whether, in one column, each row that was given a group is null just if that group's key is.
+fn has_same_nulls(ours: &[bool], groups: &[u32], theirs: &[bool]) -> bool {
+    groups.iter().zip(theirs).all(|(&it, &null)| it == NO_MATCH || ours[it as usize - 1] == null)
+}
+
+/// The same for their values, which are `words` in `theirs`.
+fn has_same_values(ours: &Values, groups: &[u32], theirs: &Values, words: &[u64]) -> bool {
+    let Some(our_words) = Lookup::of(&ours.words) else { return true };
+    let mut keys = [0; TILE_ROWS];
+    let keys = &mut keys[..groups.len()];
+    fill(keys, groups, move |group| our_words.at(group.wrapping_sub(1) as usize));
     vectorized(
         #[inline(always)]
-        || {
-            for ((&group, &word), &null) in &mut rows {
-                let Some(key) = (group as usize).checked_sub(1) else { continue };
-                if ours.nulls[key] != null
-                    || !ours.values.equal(ours.values.words[key], &theirs.values, word)
-                {
-                    return false;
+        move || {
+            let mut differences = 0;
+            if ours.kind == Kind::Bytes {
+                for start in keys.iter().map(|&key| start_of(key)) {
+                    prefetch(&ours.data, start);
+                    prefetch(&ours.data, start + short::WINDOW_BYTES - 1);
+                }
+                for_each_where(
+                    groups,
+                    |group| group != NO_MATCH,
+                    #[inline(always)]
+                    |at| {
+                        differences |=
+                            u64::from(!short::equal(&ours.data, keys[at], &theirs.data, words[at]))
+                    },
+                );
+            } else {
+                for ((&key, &word), &group) in keys.iter().zip(words).zip(groups) {
+                    differences |= if group == NO_MATCH { 0 } else { key ^ word };
                 }
             }
-            true
+            differences == 0
         },
     )
 }

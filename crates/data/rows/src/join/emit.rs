@@ -16,6 +16,9 @@ use crate::{ExecContext, ResolvedJoin};
 /// them.
 const TILE_BYTES: usize = 64 << 10;
 
+/// A row is repeated so many times at once, of which only some may count, so that its count causes no branch.
+const STRIDE: usize = 16;
+
 /// Emits rows that come from one or two fixed batches. Call [`Emitter::finish`] to pass on the last
 /// ones.
 pub struct Emitter<'a, 'w> {
@@ -78,7 +81,7 @@ impl<'a, 'w> Emitter<'a, 'w> {
     pub fn expect(&mut self, rows: u64) {
         let steps = rows.div_ceil(self.step_rows as u64).max(1);
         self.step_rows = rows.div_ceil(steps).max(1) as usize;
-        self.rows = Sides::from_fn(|_| Vec::with_capacity(self.step_rows));
+        self.rows = Sides::from_fn(|_| Vec::with_capacity(self.step_rows + STRIDE));
     }
 
     /// Emits every pair of an outer row and an inner row.
@@ -86,6 +89,33 @@ impl<'a, 'w> Emitter<'a, 'w> {
     pub fn product(&mut self, outer: &[u32], inner: &[u32]) -> Result<(), JoinError> {
         for tile in inner.chunks(self.tile_rows) {
             outer.iter().try_for_each(|&row| self.push(row, tile))?;
+        }
+        Ok(())
+    }
+
+    /// Emits each of `outer` with a stretch of `inner`. The first stretch begins at `ends[0]`, and each
+    /// ends at the next of those.
+    pub fn one_to_many(
+        &mut self,
+        outer: &[u32],
+        inner: &[u32],
+        ends: &[u32],
+    ) -> Result<(), JoinError> {
+        let (mut start, mut next) = (ends[0] as usize, 0);
+        while start < inner.len() {
+            let end = inner.len().min(start + self.step_rows - self.rows.left.len());
+            self.rows[self.outer.other()].extend_from_slice(&inner[start..end]);
+            let rows = &mut self.rows[self.outer];
+            while start < end {
+                let stretch_end = ends[next + 1] as usize;
+                let len = rows.len() + stretch_end.min(end) - start;
+                rows.extend_from_slice(&[outer[next]; STRIDE]);
+                rows.resize(len, outer[next]);
+                (start, next) = (stretch_end.min(end), next + usize::from(stretch_end <= end));
+            }
+            if rows.len() == self.step_rows {
+                self.flush()?;
+            }
         }
         Ok(())
     }

@@ -44,6 +44,11 @@ impl Groups {
         &self.rows
     }
 
+    /// Where each group ends in [`Groups::all_rows`].
+    pub fn ends(&self) -> &[u32] {
+        &self.ends
+    }
+
     /// Where a group is in [`Groups::all_rows`].
     #[inline]
     pub fn range(&self, group: u32) -> std::ops::Range<usize> {

@@ -20,12 +20,14 @@ use super::blocks::{Blocks, Partition};
 use super::build_keys::{BuildKeys, NO_MATCH};
 use super::emit::Emitter;
 use super::groups::Groups;
+use super::pruning::Pruning;
 use super::reduced::Reduced;
 use super::reproducible::{self, Slices};
 use super::writer::ResultWriter;
 use super::{JoinError, Joined};
 use crate::column::{Batch, SLOT_BYTES, reserve};
 use crate::grouping::FirstRows;
+use crate::simd::gather;
 use crate::{Content, NewScratch, ResolvedJoin};
 
 /// The memory for grouping one row: its group, and its entry in [`Groups`].
@@ -228,8 +230,9 @@ impl<'a, 'w> Joiner<'a, 'w> {
                 && let Some(block) = unbuilt.next()
             {
                 if needs_rows {
-                    let rows = self.blocks.append(block, &mut batch)?;
-                    groups.extend(keys.insert(&batch, rows));
+                    let insert =
+                        &mut |batch: &mut Batch, rows| groups.extend(keys.insert(batch, rows));
+                    self.blocks.append_visiting(block, &mut batch, insert)?;
                 } else {
                     let inserted = self.insert_keys(block, &mut keys)?;
                     let new_groups = keys.groups() - group_sizes.len();
@@ -258,7 +261,13 @@ impl<'a, 'w> Joiner<'a, 'w> {
                 return Ok(Pass { is_probe_done: false, matched_rows: Sides::default() });
             }
 
-            let order = keys.order();
+            let numbers = keys.sort();
+            let (groups, order) =
+                (gather(&numbers, &{ groups }), Vec::from_iter(1..keys.groups() as u32));
+            let mut unkept_rows = vec![0; if needs_rows { 0 } else { keys.groups() }];
+            for (size, number) in group_sizes.into_iter().zip(numbers) {
+                unkept_rows[number as usize] = size;
+            }
             let loaded_bytes = batch.memory_bytes();
             let build = self.portion(side, (batch, groups), &order, build_bytes_max);
             build_bytes += build.batch.memory_bytes().saturating_sub(loaded_bytes);
@@ -276,7 +285,7 @@ impl<'a, 'w> Joiner<'a, 'w> {
                 }
             };
             for group in (NO_MATCH + 1..keys.groups() as u32).filter(|&it| matched[it as usize]) {
-                let not_kept = group_sizes.get(group as usize).copied().unwrap_or(0);
+                let not_kept = unkept_rows.get(group as usize).copied().unwrap_or(0);
                 matched_build_rows += build.groups.rows(group).len() as u64 + not_kept;
             }
             if unbuilt.is_empty() {
@@ -303,6 +312,11 @@ impl<'a, 'w> Joiner<'a, 'w> {
         let side = plan.build.other();
         let (mut matched, mut matched_probe_rows) = (vec![false; keys.groups()], 0);
         let slices = self.slices(partition.rows[side].clone(), (keys, order), build)?;
+        // What is dropped depends on the order of arrival.
+        let pruning = match self.is_reproducible {
+            true => Pruning::default(),
+            false => Pruning::of(self.resolved, side, plan.alone[side]),
+        };
         let (mut slice, mut unread) = (0, partition.rows[side].clone());
         while !unread.is_empty() {
             let expected = if slices.is_some() { 0..0 } else { unread.clone() };
@@ -314,12 +328,26 @@ impl<'a, 'w> Joiner<'a, 'w> {
                     let decoded = self.blocks.decode(block)?;
                     slices.append(slice, &decoded, keys, (&mut batch, &mut groups));
                 } else {
-                    let rows = self.blocks.append(block, &mut batch)?;
-                    groups.extend(keys.find(&batch, rows));
+                    let start = batch.rows();
+                    let find = &mut |batch: &mut Batch, rows: Range<usize>| {
+                        keys.find_all(batch, rows.clone(), &mut groups);
+                        pruning.drop_rows(batch, &mut groups, rows.start);
+                    };
+                    self.blocks.append_visiting(block, &mut batch, find)?;
+                    pruning.drop_keys(&mut batch, start);
+                    let is_whole = batch.rows() as u64 == self.blocks.rows(block..block + 1);
+                    if start == 0 && is_whole && !self.is_reproducible {
+                        let overhead_bytes = GROUPING_BYTES * groups.capacity();
+                        batch.reserve_strings((bytes_max / 8 * 7).saturating_sub(overhead_bytes));
+                    }
                 }
             }
-            groups.iter().for_each(|&group| matched[group as usize] = true);
             let portion = self.portion(side, (batch, groups), order, bytes_max);
+            for (matched, &[start, end]) in
+                matched[1..].iter_mut().zip(portion.groups.ends().array_windows())
+            {
+                *matched |= start < end;
+            }
             matched_probe_rows +=
                 (portion.batch.rows() - portion.groups.rows(NO_MATCH).len()) as u64;
             if plan.pairs {
@@ -419,8 +447,13 @@ impl<'a, 'w> Joiner<'a, 'w> {
         let mut emitter =
             Emitter::new(self.resolved, context, &mut self.writer, build.side, &build.batch, inner);
         emitter.expect(pairs);
-        for &group in order {
-            emitter.product(build.groups.rows(group), probe.groups.rows(group))?;
+        if build.groups.ends().array_windows().all(|&[start, end]| end == start + 1) {
+            let outer = &build.groups.all_rows()[build.groups.range(NO_MATCH).end..];
+            emitter.one_to_many(outer, probe.groups.all_rows(), probe.groups.ends())?;
+        } else {
+            for &group in order {
+                emitter.product(build.groups.rows(group), probe.groups.rows(group))?;
+            }
         }
         emitter.finish().map(|classes| self.classes += classes)
     }

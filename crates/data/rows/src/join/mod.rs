@@ -15,6 +15,7 @@ mod emit;
 mod flags;
 mod groups;
 mod joiner;
+mod pruning;
 mod reduced;
 mod reproducible;
 mod unique;

@@ -57,6 +57,7 @@ impl IndexLayout {
             Some(lengths) if self == IndexLayout::Runs => {
                 encode::runs(indexes, lengths, width, out)
             }
+            Some(lengths) if width == 16 => encode::packed_repeats(indexes, lengths, body),
             Some(lengths) => encode::hybrid(&expand(indexes, lengths), width, run_min, out),
             None => encode::hybrid(indexes, width, run_min, out),
         }
@@ -114,8 +115,10 @@ pub fn best_encoding(
     let has_recurring_bytes = physical == Physical::Double
         && Decimals::of(values.kind, &sample).is_some_and(|it| it.places <= RECURRING_PLACES_MAX);
     let candidates = if has_recurring_bytes { &[Encoding::PLAIN] } else { candidates };
-    let write = |encoding, body: &mut PageBody| {
-        encode::values(encoding, physical, values, (&sample, None), body)
+    let write = |encoding| {
+        let mut body = PageBody::default();
+        encode::values(encoding, physical, values, (&sample, None), &mut body);
+        body
     };
     cheapest(candidates, words.len() as f64 / sample.len() as f64, zstd, write)
 }
@@ -127,8 +130,10 @@ pub fn best_layout(
     zstd: &mut Compressor,
 ) -> Estimate<IndexLayout> {
     let sample = sample(indexes, |_| 0);
-    let write = |layout: IndexLayout, body: &mut PageBody| {
-        layout.write(&sample, None, dictionary_len, body)
+    let write = |layout: IndexLayout| {
+        let mut body = PageBody::default();
+        layout.write(&sample, None, dictionary_len, &mut body);
+        body
     };
     let layouts = [IndexLayout::Tight, IndexLayout::Aligned, IndexLayout::Runs];
     cheapest(&layouts, indexes.len() as f64 / sample.len() as f64, zstd, write)
@@ -153,17 +158,13 @@ pub fn expected_growth(indexes: &[u32], known: usize) -> f64 {
 
 /// Compresses a sample in each of the `options`. `scale` is the size of the page divided by that of
 /// the sample.
-fn cheapest<T: Copy>(
+fn cheapest<'a, T: Copy>(
     options: &[T],
     scale: f64,
     zstd: &mut Compressor,
-    write: impl Fn(T, &mut PageBody),
+    write: impl Fn(T) -> PageBody<'a>,
 ) -> Estimate<T> {
-    let compress = |&option: &T| {
-        let mut body = PageBody::default();
-        write(option, &mut body);
-        (option, zstd.search(&body, &[]).len())
-    };
+    let compress = |&option: &T| (option, zstd.search(&mut write(option), &[]).len());
     let (option, bytes) =
         options.iter().map(compress).min_by_key(|it| it.1).expect("there are options");
     (option, bytes as f64 * scale)

@@ -25,7 +25,7 @@ use parquet::schema::types::ColumnDescPtr;
 use super::bloom::BloomFilter;
 use super::choice::{self, IndexLayout};
 use super::compress::{Compressor, Method, PageBody};
-use super::dictionary::{self, Indexed};
+use super::dictionary::{Indexed, KnownIndexes};
 use super::encoding_cache::{
     CacheKey, CachedEncoding, EncodingCache, PageContent, PageKind, repeats_log,
 };
@@ -38,7 +38,7 @@ use super::{Sink, encode, statistics, unwritable};
 use crate::JoinError;
 use crate::bits::width;
 use crate::column::distinct::Distinct;
-use crate::column::{Kind, Values, length_of};
+use crate::column::{Kind, SLOT_BYTES, Values, length_of};
 use crate::schema::{Leaf, Physical, ScalarType};
 
 /// How many pages are written in a direct encoding before it is chosen again.
@@ -56,6 +56,9 @@ const FEW_VALUES: usize = 32;
 
 /// A shorter page takes about as long by any [`Method`].
 const TRIED_PAGE_BYTES_MIN: usize = 1 << 10;
+
+/// A dictionary begins with room for as many values as the last had, but for no more than so many pages have.
+const EXPECTED_PAGES: usize = 8;
 
 /// A value at least this long counts as a blob.
 const BLOB_BYTES_MIN: usize = 32 << 10;
@@ -166,7 +169,7 @@ impl<'a> ChunkWriter<'a> {
         self.pages.compressed_bytes
             + self.pages.summary_bytes
             + self.bloom_filter.as_ref().map_or(0, BloomFilter::bytes)
-            + self.long_page.bytes()
+            + self.long_page.memory_bytes()
             + match &self.mode {
                 Mode::Dictionary { distinct, .. } => {
                     distinct.memory_bytes() + distinct.values.data.len()
@@ -211,7 +214,8 @@ impl<'a> ChunkWriter<'a> {
         self.decoded_bytes += length_of(word) as u64;
         self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 };
         let uncompressed_bytes = body.bytes.len() + length_of(word);
-        let page = Compressed { frame: zstd.search(&body, values.bytes(word)), uncompressed_bytes };
+        let page =
+            Compressed { frame: zstd.search(&mut body, values.bytes(word)), uncompressed_bytes };
         self.pages.push(page, summary, Encoding::PLAIN)
     }
 
@@ -230,14 +234,20 @@ impl<'a> ChunkWriter<'a> {
     }
 
     /// Encodes a page, or adds it to the long page. `is_last` says that none will follow in this chunk.
-    pub fn write_page(&mut self, page: &Page, zstd: &mut Compressor, is_last: bool) -> Result<()> {
+    pub fn write_page(
+        &mut self,
+        (page, known): (&Page, &mut KnownIndexes),
+        zstd: &mut Compressor,
+        is_last: bool,
+    ) -> Result<()> {
         self.decoded_bytes += page.plain_bytes() as u64;
         if self.pages.data.is_empty() && self.long_page.entries() == 0 {
             let is_suited = self.scalar_type.is_some_and(BloomFilter::suits);
             self.bloom_filter = self.bloom_bytes.filter(|_| is_suited).map(BloomFilter::new);
             self.begin_chunk(page, is_last);
         }
-        if let Some(Indexed { indexes, distinct: words }) = self.index(page, zstd, is_last)?
+        if let Some(Indexed { indexes, distinct: words }) =
+            self.index((page, known), zstd, is_last)?
             && let Mode::Dictionary { distinct, layout, .. } = &self.mode
         {
             let mut body = page.levels(&self.leaf);
@@ -252,6 +262,9 @@ impl<'a> ChunkWriter<'a> {
             self.write_long_page(zstd)?;
         }
         if is_long && page.plain_bytes() <= bytes_max {
+            if page.entries >= super::PAGE_ROWS_MIN {
+                self.long_page.reserve(bytes_max / SLOT_BYTES);
+            }
             self.long_page.push(page);
             return Ok(());
         }
@@ -305,24 +318,27 @@ impl<'a> ChunkWriter<'a> {
     /// they do to any degree, so that no other page can tell what a search would find.
     fn compress(
         &self,
-        body: PageBody,
+        mut body: PageBody,
         content: PageContent,
         repeats_log: Option<u8>,
         zstd: &mut Compressor,
     ) -> Compressed {
-        let uncompressed_bytes = body.bytes.len();
+        let uncompressed_bytes = body.len();
         let Some(repeats_log) = repeats_log.filter(|_| uncompressed_bytes >= TRIED_PAGE_BYTES_MIN)
         else {
-            return Compressed { frame: zstd.compress(&body, Method::Search), uncompressed_bytes };
+            return Compressed {
+                frame: zstd.compress(&mut body, Method::Search),
+                uncompressed_bytes,
+            };
         };
         let (bytes_log, growth_max) =
             (uncompressed_bytes.ilog2() as u8 / 2, zstd.growth_max.to_bits());
         let kind = PageKind { column: self.position, content, bytes_log, repeats_log, growth_max };
         // A chunk that bypasses the cache has long values, of which no two pages need be alike.
         let frame = match self.key.map_or(Some(Method::Search), |_| self.cache.method(kind)) {
-            Some(method) => zstd.compress(&body, method),
+            Some(method) => zstd.compress(&mut body, method),
             None => {
-                let (method, frame) = zstd.compress_by_trial(&body);
+                let (method, frame) = zstd.compress_by_trial(&mut body);
                 self.cache.insert_method(kind, method);
                 frame
             }
@@ -348,7 +364,8 @@ impl<'a> ChunkWriter<'a> {
         self.key = Some((key, encoding.is_some()));
         match encoding {
             Some(CachedEncoding::Dictionary { layout: usual, len }) => {
-                (*layout, *len_when_chosen) = (usual, len)
+                (*layout, *len_when_chosen) = (usual, len);
+                distinct.expect(len.min(EXPECTED_PAGES * page.words.len()));
             }
             Some(CachedEncoding::Direct(encoding)) => {
                 self.mode = Mode::Direct { encoding, pages_left: PAGES_PER_CHOICE }
@@ -361,7 +378,7 @@ impl<'a> ChunkWriter<'a> {
     /// encoding. This is where a chunk falls back.
     fn index(
         &mut self,
-        page: &Page,
+        (page, indexes): (&Page, &mut KnownIndexes),
         zstd: &mut Compressor,
         is_last: bool,
     ) -> Result<Option<Indexed>> {
@@ -370,7 +387,7 @@ impl<'a> ChunkWriter<'a> {
         };
         let (source, physical, known) = (page.source, self.leaf.physical, distinct.len());
         if self.categories.is_some() {
-            let indexed = dictionary::index(distinct, source, &page.words);
+            let indexed = indexes.index(distinct, source, &page.words);
             if distinct.len() > known {
                 let column = self.column.path();
                 return Err(ParquetError::General(format!("{column} has an unknown category")));
@@ -394,7 +411,7 @@ impl<'a> ChunkWriter<'a> {
                 return Ok(None);
             }
         }
-        let indexed = dictionary::index(distinct, source, &page.words);
+        let indexed = indexes.index(distinct, source, &page.words);
         if distinct.len() > 2 * *len_when_chosen {
             let (added, indexes) = (&distinct.values.words[known..], page.expand(&indexed.indexes));
             let (best_layout, index_bytes) = choice::best_layout(&indexes, distinct.len(), zstd);
@@ -453,10 +470,10 @@ impl<'a> ChunkWriter<'a> {
         if self.pages.data.is_empty() {
             return Ok(());
         }
-        let (mut body, len) = (PageBody::default(), distinct.len());
-        let (physical, entries) = (self.leaf.physical, &distinct.values);
-        encode::values(Encoding::PLAIN, physical, entries, (&entries.words, None), &mut body);
-        drop(distinct);
+        let (len, mut entries) = (distinct.len(), distinct.into_values());
+        let (words, mut body) = (take(&mut entries.words), PageBody::default());
+        encode::values(Encoding::PLAIN, self.leaf.physical, &entries, (&words, None), &mut body);
+        drop(entries);
         self.pages.set_dictionary(self.compress(body, PageContent::Dictionary, Some(0), zstd), len)
     }
 

@@ -3,8 +3,12 @@
 use super::statistics::integer_extremes;
 use crate::column::distinct::Distinct;
 use crate::column::{Kind, Values, start_of};
+use crate::simd::{Lookup, fill, for_each_where, gather};
 
 const SLOTS_MAX: usize = 8192;
+/// So many words are looked up at once, and then those that were not known.
+const TILE: usize = 512;
+const UNKNOWN: u32 = u32::MAX;
 
 /// The values of a page, as indexes into a dictionary.
 pub struct Indexed {
@@ -13,22 +17,97 @@ pub struct Indexed {
     pub distinct: Option<Vec<u64>>,
 }
 
-/// Adds to `dictionary` those of `words`, which are values in `source`, that it lacks.
+/// The indexes that the values of one source have got so far in one dictionary.
 ///
-/// Most words of a page repeat, and a word is far cheaper to recognize than a value is to look up. So the
-/// words are numbered within the page first, and only one of each number is looked up.
-pub fn index(dictionary: &mut Distinct, source: &Values, words: &[u64]) -> Indexed {
-    let numbered = match source.kind {
-        Kind::Bytes => Some(number_places(words)),
-        Kind::Integer => number_close_integers(words),
-        Kind::Float | Kind::Double => None,
-    };
-    let Some((mut indexes, distinct)) = numbered else {
-        return Indexed { indexes: dictionary.number_each(source, words), distinct: None };
-    };
-    let numbers = dictionary.number_each(source, &distinct);
-    indexes.iter_mut().for_each(|index| *index = numbers[*index as usize]);
-    Indexed { indexes, distinct: Some(distinct) }
+/// Most words of a page repeat, and a word is far cheaper to recognize than a value is to look up. So
+/// there is a slot for each code of a string, or for each integer of a narrow range.
+#[derive(Default)]
+pub struct KnownIndexes {
+    /// The last is for all other values, and stays unknown.
+    slots: Vec<u32>,
+    /// The integer of the first slot.
+    least: i64,
+}
+
+impl KnownIndexes {
+    /// Adds to `dictionary` those of `words`, which are values in `source`, that it lacks.
+    pub fn index(&mut self, dictionary: &mut Distinct, source: &Values, words: &[u64]) -> Indexed {
+        if let Some(coded) = source.dictionary().filter(|it| it.places().len() <= 2 * words.len()) {
+            let (places, code_of) = (coded.places(), coded.coder_of_many());
+            self.slots.resize(places.len() + 1, UNKNOWN);
+            let (mut is_seen, mut distinct) = (vec![false; places.len() + 1], Vec::new());
+            let indexes = self.by_slot(dictionary, source, words, code_of, |codes, tile| {
+                codes.iter().for_each(|&code| is_seen[code as usize] = true);
+                if std::mem::take(&mut is_seen[places.len()]) {
+                    let is_literal = |code| code == places.len() as u32;
+                    for_each_where(codes, is_literal, |at| distinct.push(tile[at]));
+                }
+            });
+            for_each_where(&is_seen, |it| it, |code| distinct.push(places[code]));
+            return Indexed { indexes, distinct: Some(distinct) };
+        }
+        if source.kind == Kind::Bytes {
+            let (numbers, distinct) = number_places(words);
+            let indexes = gather(&dictionary.number_each(source, &distinct), &numbers);
+            return Indexed { indexes, distinct: Some(distinct) };
+        }
+        let indexes = match self.cover(source, words) {
+            Some(least) => {
+                let slot_of = move |word: u64| word.wrapping_sub(least as u64) as u32;
+                self.by_slot(dictionary, source, words, slot_of, |_, _| ())
+            }
+            None => dictionary.number_each(source, words),
+        };
+        Indexed { indexes, distinct: None }
+    }
+
+    /// Gives each of `words` a slot, if they are integers of a narrow range. Returns that of the first slot.
+    fn cover(&mut self, source: &Values, words: &[u64]) -> Option<i64> {
+        words.first().filter(|_| source.kind == Kind::Integer)?;
+        let [least, greatest] = integer_extremes(words, |word| word as i64);
+        if least < self.least || greatest.abs_diff(self.least) >= self.slots.len().max(1) as u64 - 1
+        {
+            let range = Some(greatest.abs_diff(least)).filter(|&it| it < 2 * words.len() as u64)?;
+            // The next page probably reaches a little further.
+            self.least = least.saturating_sub(range as i64 / 16);
+            self.slots = vec![UNKNOWN; (range + range / 8 + 2) as usize];
+        }
+        Some(self.least)
+    }
+
+    /// Returns the index of each word. `visit` is shown the slots of some words at a time, and those words.
+    #[inline(always)]
+    fn by_slot(
+        &mut self,
+        dictionary: &mut Distinct,
+        source: &Values,
+        words: &[u64],
+        slot_of: impl Fn(u64) -> u32 + Copy,
+        mut visit: impl FnMut(&[u32], &[u64]),
+    ) -> Vec<u32> {
+        let (mut indexes, mut slots) = (Vec::with_capacity(words.len()), [0; TILE]);
+        for tile in words.chunks(TILE) {
+            let (start, slots) = (indexes.len(), &mut slots[..tile.len()]);
+            fill(slots, tile, slot_of);
+            visit(slots, tile);
+            let known = Lookup::of(&self.slots).expect("there is a last slot");
+            crate::simd::append(&mut indexes, slots, move |slot| known.at(slot as usize));
+            if crate::column::greatest(&indexes[start..]) != UNKNOWN {
+                continue;
+            }
+            let (own, mut unknown) = (&mut indexes[start..], Vec::new());
+            for_each_where(own, |index| index == UNKNOWN, |at| unknown.push(at));
+            for at in unknown {
+                let (slot, last) = (slots[at] as usize, self.slots.len() - 1);
+                own[at] = match self.slots[slot] {
+                    UNKNOWN => dictionary.number(source, tile[at]),
+                    index => index,
+                };
+                (self.slots[slot], self.slots[last]) = (own[at], UNKNOWN);
+            }
+        }
+        indexes
+    }
 }
 
 /// Returns a number for each place, and the place of each number. Rows that came from one entry of an
@@ -48,22 +127,4 @@ fn number_places(places: &[u64]) -> (Vec<u32>, Vec<u64>) {
         *number = slot.1;
     }
     (numbers, distinct)
-}
-
-/// The same for integers whose range is so small that a table can have a slot for each.
-fn number_close_integers(words: &[u64]) -> Option<(Vec<u32>, Vec<u64>)> {
-    words.first()?;
-    let [least, greatest] = integer_extremes(words, |word| word as i64);
-    let range = Some(greatest.abs_diff(least)).filter(|&range| range < 2 * words.len() as u64)?;
-    let mut table = vec![u32::MAX; range as usize + 1];
-    let (mut numbers, mut distinct) = (vec![0; words.len()], Vec::new());
-    for (number, &word) in numbers.iter_mut().zip(words) {
-        let slot = &mut table[word.wrapping_sub(least as u64) as usize];
-        if *slot == u32::MAX {
-            *slot = distinct.len() as u32;
-            distinct.push(word);
-        }
-        *number = *slot;
-    }
-    Some((numbers, distinct))
 }

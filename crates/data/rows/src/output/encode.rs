@@ -3,13 +3,13 @@
 
 use parquet::basic::Encoding;
 
-use super::compress::{PageBody, Shape};
+use super::compress::{PageBody, Repeats, Shape};
 use super::runs::expand;
-use crate::bits::{mask, pack, put_varint, width, zigzag};
+use crate::bits::{mask, pack, put_varint, store_varint, width, zigzag};
 use crate::column::short;
-use crate::column::{Values, length_of, place, start_of};
+use crate::column::{Kind, Values, length_of, place, start_of, total_length};
 use crate::schema::Physical;
-use crate::simd::vectorized;
+use crate::simd::{self, vectorized};
 
 /// The values in a block and in a miniblock of `DELTA_BINARY_PACKED`, as in parquet-java.
 const DELTA_BLOCK: usize = 128;
@@ -19,41 +19,45 @@ const TEXT_WINDOW_BYTES: usize = 64;
 
 /// Appends `words`, which are values in `values`, in any encoding but `RLE_DICTIONARY`. If there are
 /// `runs`, each word comes as often as they say.
-pub fn values(
+pub fn values<'a>(
     encoding: Encoding,
     physical: Physical,
     values: &Values,
-    (words, runs): (&[u64], Option<&[u32]>),
-    body: &mut PageBody,
+    (words, runs): (&'a [u64], Option<&[u32]>),
+    body: &mut PageBody<'a>,
 ) {
     if encoding == Encoding::DELTA_BYTE_ARRAY {
         return prefixes_and_suffixes(values, words, runs, body);
     }
+    let (narrow, start) = (matches!(physical, Physical::Int32 | Physical::Float), body.bytes.len());
+    let size = if narrow { 4 } else { 8 };
+    if encoding == Encoding::PLAIN && values.kind != Kind::Bytes && physical != Physical::Boolean {
+        let repeats = |runs: &[u32]| Repeats { size, numbers: words.into(), lengths: runs.into() };
+        match runs {
+            Some(runs) => body.shape = Some((start, Shape::Repeats(repeats(runs)))),
+            None if physical == Physical::Double => {
+                body.shape = Some((start, Shape::Doubles(words)))
+            }
+            None if narrow => {
+                simd::append_bytes(&mut body.bytes, words, |it| (it as u32).to_le_bytes())
+            }
+            None => simd::append_bytes(&mut body.bytes, words, u64::to_le_bytes),
+        }
+        return;
+    }
     let expanded = runs.map(|runs| expand(words, runs));
-    let words = expanded.as_deref().unwrap_or(words);
-    let narrow = matches!(physical, Physical::Int32 | Physical::Float);
-    let (start, out) = (body.bytes.len(), &mut body.bytes);
+    let (words, out) = (expanded.as_deref().unwrap_or(words), &mut body.bytes);
     match (encoding, physical) {
         (Encoding::PLAIN, Physical::Boolean) => {
             pack(words.iter().map(|word| word & 1), 1, words.len(), out)
         }
-        (Encoding::PLAIN, Physical::Fixed(_)) => strings(values, words, |_| [], out),
+        (Encoding::PLAIN, Physical::Fixed(_)) => strings(values, words, |_| [], body),
         (Encoding::PLAIN, Physical::Bytes) => {
-            strings(values, words, |word| (length_of(word) as u32).to_le_bytes(), out)
-        }
-        (Encoding::PLAIN, _) => {
-            match narrow {
-                true => plain(words, |it| (it as u32).to_le_bytes(), out),
-                false => plain(words, u64::to_le_bytes, out),
-            }
-            let size = if narrow { 4 } else { 8 };
-            let shape = runs.map(|runs| Shape::Repeats { size, lengths: runs.to_vec() });
-            let shape = shape.or((physical == Physical::Double).then_some(Shape::Doubles));
-            body.shape = shape.map(|shape| (start, shape));
+            strings(values, words, |word| (length_of(word) as u32).to_le_bytes(), body)
         }
         (Encoding::DELTA_BINARY_PACKED, _) => delta(words, if narrow { 32 } else { 64 }, out),
         (Encoding::BYTE_STREAM_SPLIT, _) => {
-            let streams = if narrow { 4 } else { 8 };
+            let streams = size;
             out.resize(start + streams * words.len(), 0);
             split_streams(words, streams, &mut out[start..]);
             (0..streams).for_each(|stream| body.end_section_at(start + stream * words.len()));
@@ -61,14 +65,16 @@ pub fn values(
         (Encoding::DELTA_LENGTH_BYTE_ARRAY, _) => {
             delta(&lengths(words), 32, out);
             body.end_section();
-            strings(values, words, |_| [], &mut body.bytes);
+            strings(values, words, |_| [], body);
         }
         _ => unreachable!("{encoding} is never chosen for {physical:?}"),
     }
 }
 
 fn lengths(places: &[u64]) -> Vec<u64> {
-    places.iter().map(|&place| length_of(place) as u64).collect()
+    let mut lengths = Vec::new();
+    simd::append(&mut lengths, places, |place| length_of(place) as u64);
+    lengths
 }
 
 /// `DELTA_BYTE_ARRAY`. All but the first string of a run are nothing but prefix.
@@ -99,31 +105,35 @@ fn prefixes_and_suffixes(
     };
     lists.iter().for_each(|list| delta(list, 32, &mut body.bytes));
     body.end_section();
-    strings(values, &suffixes, |_| [], &mut body.bytes);
+    strings(values, &suffixes, |_| [], body);
 }
 
-fn plain<const N: usize>(words: &[u64], bytes: impl Fn(u64) -> [u8; N], out: &mut Vec<u8>) {
-    let start = out.len();
-    out.resize(start + N * words.len(), 0);
-    out[start..].as_chunks_mut().0.iter_mut().zip(words).for_each(|(to, &word)| *to = bytes(word));
-}
-
-/// Appends each string behind its `head`.
+/// Ends the page with each string behind its `head`.
 fn strings<const N: usize>(
     values: &Values,
     places: &[u64],
     head: impl Fn(u64) -> [u8; N],
-    out: &mut Vec<u8>,
+    body: &mut PageBody,
 ) {
-    let (mut end, bytes) = (out.len(), places.iter().map(|&it| N + length_of(it)).sum::<usize>());
+    /// Strings are fetched so many places ahead, since they lie all over their column.
+    const AHEAD: usize = 16;
+    let (out, bytes) = (&mut body.bytes, N * places.len() + total_length(places));
+    let first = out.len();
     out.reserve_exact(bytes + TEXT_WINDOW_BYTES);
-    out.resize(end + bytes + TEXT_WINDOW_BYTES, 0);
-    let (from, to) = (values.data.as_slice(), out.as_mut_slice());
+    out.resize(first + bytes + TEXT_WINDOW_BYTES, 0);
+    let mut starts = vec![0; bytes / 8 + 1];
+    let (from, to, flags) = (values.data.as_slice(), &mut out[first..], starts.as_mut_slice());
     vectorized(
         #[inline(always)]
         move || {
-            for &place in places {
+            let mut end = 0;
+            for (at, &place) in places.iter().enumerate() {
+                if let Some(&later) = places.get(at + AHEAD) {
+                    simd::prefetch(from, start_of(later));
+                    simd::prefetch(from, start_of(later) + TEXT_WINDOW_BYTES - 1);
+                }
                 to[end..end + N].copy_from_slice(&head(place));
+                flags[(end + N) / 8] |= 1 << ((end + N) % 8);
                 let (start, length, to) = (start_of(place), length_of(place), &mut to[end + N..]);
                 match (from[start..].first_chunk::<TEXT_WINDOW_BYTES>(), to.first_chunk_mut()) {
                     (Some(window), Some(to)) if length <= TEXT_WINDOW_BYTES => *to = *window,
@@ -133,7 +143,8 @@ fn strings<const N: usize>(
             }
         },
     );
-    out.truncate(out.len() - TEXT_WINDOW_BYTES);
+    out.truncate(first + bytes);
+    body.shape = Some((first, Shape::Text(starts)));
 }
 
 /// If this were inlined, the compiler would make one call of `memcpy` serve for windows too.
@@ -195,9 +206,8 @@ pub fn hybrid<T: Copy + Eq + Into<u64>>(
 ) {
     let put_packed = |numbers: &[T], out: &mut Vec<u8>| {
         if !numbers.is_empty() {
-            let groups = numbers.len().div_ceil(8);
-            put_varint((groups as u64) << 1 | 1, out);
-            pack_groups(numbers, width, groups, out);
+            put_varint((numbers.len().div_ceil(8) as u64) << 1 | 1, out);
+            pack_groups(numbers, width, out);
         }
     };
     let (mut packed_start, mut at) = (0, 0);
@@ -206,7 +216,7 @@ pub fn hybrid<T: Copy + Eq + Into<u64>>(
     while let Some(&first) = numbers.get(at) {
         if run_min >= 16
             && let Some(next) = numbers[at..].first_chunk::<16>()
-            && next.iter().fold(false, |differs, &number| differs | (number != first))
+            && (next[5] != first) | (next[10] != first) | (next[15] != first)
         {
             at += 8;
             continue;
@@ -222,6 +232,16 @@ pub fn hybrid<T: Copy + Eq + Into<u64>>(
         packed_start = at;
     }
     put_packed(&numbers[packed_start..], out);
+}
+
+/// The hybrid as one bit-packed run of 16-bit `numbers`, each of which comes as often as its length says.
+pub fn packed_repeats(numbers: &[u32], lengths: &[u32], body: &mut PageBody) {
+    let (count, mut lengths) = (lengths.iter().sum::<u32>(), lengths.to_vec());
+    let Some(last) = lengths.last_mut() else { return };
+    *last += count.next_multiple_of(8) - count;
+    put_varint(u64::from(count.div_ceil(8)) << 1 | 1, &mut body.bytes);
+    let numbers = numbers.iter().map(|&number| number.into()).collect();
+    body.shape = Some((body.bytes.len(), Shape::Repeats(Repeats { size: 2, numbers, lengths })));
 }
 
 /// The hybrid with RLE runs alone. Each of `numbers` comes as often as its length says.
@@ -249,19 +269,33 @@ fn delta(numbers: &[u64], bits: u32, out: &mut Vec<u8>) {
     let header = [DELTA_BLOCK, DELTA_BLOCK / DELTA_MINIBLOCK, numbers.len()].map(|it| it as u64);
     header.into_iter().chain([first]).for_each(|number| put_varint(number, out));
 
-    let mut all_steps = [0u64; DELTA_BLOCK];
+    // A block is put together here, so that `out` grows only once for it.
+    let (mut steps, mut block) = ([0u64; DELTA_BLOCK], [0; 8 * DELTA_BLOCK + 32]);
+    let first_bytes = out.len();
     for start in (1..numbers.len()).step_by(DELTA_BLOCK) {
-        let steps = &mut all_steps[..DELTA_BLOCK.min(numbers.len() - start)];
+        let count = DELTA_BLOCK.min(numbers.len() - start);
         let mut widths = [0; DELTA_BLOCK / DELTA_MINIBLOCK];
         let least = vectorized(
             #[inline(always)]
-            || steps_above_least(&numbers[start - 1..], bits, steps, &mut widths),
+            || match numbers[start - 1..].first_chunk::<{ DELTA_BLOCK + 1 }>() {
+                Some(whole) => steps_above_least(whole, bits, &mut steps, &mut widths),
+                None => {
+                    steps_above_least(&numbers[start - 1..], bits, &mut steps[..count], &mut widths)
+                }
+            },
         );
-        put_varint(zigzag(least as u64), out);
-        out.extend(widths);
+        steps[count..].fill(0);
+        let mut end = store_varint(zigzag(least as u64), &mut block);
+        block[end..][..widths.len()].copy_from_slice(&widths);
+        end += widths.len();
         for (steps, width) in steps.chunks(DELTA_MINIBLOCK).zip(widths) {
-            pack_groups(steps, width.into(), DELTA_MINIBLOCK / 8, out);
+            pack_eights(steps.as_chunks().0, width.into(), &mut block[end..]);
+            end += DELTA_MINIBLOCK / 8 * usize::from(width);
         }
+        if out.len() == first_bytes {
+            out.reserve_exact((end + end / 16) * numbers.len().div_ceil(DELTA_BLOCK));
+        }
+        out.extend_from_slice(&block[..end]);
     }
 }
 
@@ -289,10 +323,21 @@ fn signed(number: u64, bits: u32) -> i64 {
     (number << (64 - bits)) as i64 >> (64 - bits)
 }
 
-/// Bit-packs so many `groups` of eight numbers. Zeros stand in for those that `numbers` lacks.
-///
-/// Eight numbers fill exactly `width` bytes. With a loop for each width, every shift is a constant.
-fn pack_groups<T: Copy + Into<u64>>(numbers: &[T], width: u32, groups: usize, out: &mut Vec<u8>) {
+/// Bit-packs `numbers`, with zeros up to a multiple of eight.
+fn pack_groups<T: Copy + Into<u64>>(numbers: &[T], width: u32, out: &mut Vec<u8>) {
+    let (start, (whole, rest)) = (out.len(), numbers.as_chunks());
+    let end = start + whole.len() * width as usize;
+    out.resize(end + 8, 0);
+    pack_eights(whole, width, &mut out[start..]);
+    out.truncate(end);
+    if !rest.is_empty() {
+        pack(rest.iter().map(|&it| it.into()), width, 8, out);
+    }
+}
+
+/// Eight numbers fill exactly `width` bytes, but `out` must have a word to spare. With a loop for each
+/// width, every shift is a constant.
+fn pack_eights<T: Copy + Into<u64>>(groups: &[[T; 8]], width: u32, out: &mut [u8]) {
     fn pack_at<const WIDTH: usize, T: Copy + Into<u64>>(groups: &[[T; 8]], out: &mut [u8]) {
         for (index, group) in groups.iter().enumerate() {
             let mut words = [0u64; 9];
@@ -307,13 +352,10 @@ fn pack_groups<T: Copy + Into<u64>>(numbers: &[T], width: u32, groups: usize, ou
             out.iter_mut().zip(words).for_each(|(to, word)| *to = word.to_le_bytes());
         }
     }
-    let (start, (whole, rest)) = (out.len(), numbers.as_chunks());
-    let end = start + whole.len() * width as usize;
-    out.resize(end + 8, 0);
     macro_rules! pack_by_width {
         ($($width:literal)+) => {
             match width {
-                $($width => pack_at::<$width, T>(whole, &mut out[start..]),)+
+                $($width => pack_at::<$width, T>(groups, out),)+
                 _ => assert_eq!(width, 0),
             }
         };
@@ -322,8 +364,4 @@ fn pack_groups<T: Copy + Into<u64>>(numbers: &[T], width: u32, groups: usize, ou
         1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34
         35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58 59 60 61 62 63 64
     );
-    out.truncate(end);
-    if groups > whole.len() {
-        pack(rest.iter().map(|&it| it.into()), width, 8 * (groups - whole.len()), out);
-    }
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use super::chunk::ChunkWriter;
 use super::compress::Compressor;
+use super::dictionary::KnownIndexes;
 use super::page::Page;
 use super::runs::Runs;
 use super::staged::Staged;
@@ -45,7 +46,7 @@ impl LeafWriter<'_> {
         {
             warm(column);
         }
-        let mut rows_max = PAGE_ROWS_MAX;
+        let (mut rows_max, mut known) = (PAGE_ROWS_MAX, KnownIndexes::default());
         while !part.is_empty() {
             let end = part.start + part.len().div_ceil(part.len().div_ceil(rows_max));
             let (rows, is_last) = (part.start..end, is_last && end == part.end);
@@ -56,7 +57,7 @@ impl LeafWriter<'_> {
                     rows_max = page.entries / 2;
                     continue;
                 }
-                self.chunk.write_page(&page, zstd, is_last).map_err(unwritable)?;
+                self.chunk.write_page((&page, &mut known), zstd, is_last).map_err(unwritable)?;
             } else {
                 self.stage(source, rows, bytes_max, zstd)?;
                 self.write_staged(zstd, is_last, 0)?;
@@ -146,7 +147,8 @@ impl LeafWriter<'_> {
     ) -> Result<(), JoinError> {
         // Some readers take an empty page for the end of its chunk.
         if self.staged.entries() > 0 {
-            self.chunk.write_page(&self.staged.page(), zstd, is_last).map_err(unwritable)?;
+            let (page, known) = (&self.staged.page(), &mut KnownIndexes::default());
+            self.chunk.write_page((page, known), zstd, is_last).map_err(unwritable)?;
         }
         self.staged.clear(keep_bytes);
         Ok(())

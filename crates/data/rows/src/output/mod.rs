@@ -275,14 +275,16 @@ impl<'a> SegmentWriter<'a> {
         if values.kind != Kind::Bytes {
             return part.len();
         }
-        let (rows, lengths) = runs.within(part.clone());
         if runs.covers_much_of(part.clone(), values.len()) {
-            let longest = values.longest();
-            if longest <= SHORT_VALUE_BYTES_MAX && longest * rows.len() <= self.staged_bytes_max {
+            let (longest, bytes_max) = (values.longest(), self.staged_bytes_max);
+            if longest <= SHORT_VALUE_BYTES_MAX
+                && (longest * runs.count_within(part.clone()) <= bytes_max
+                    || values.string_bytes() + longest * runs.repeats <= bytes_max)
+            {
                 return part.len();
             }
         }
-        let (mut fitting, mut bytes) = (0, 0);
+        let ((rows, lengths), mut fitting, mut bytes) = (runs.within(part), 0, 0);
         for (at, &row) in rows.iter().enumerate() {
             let size = length_of(values.words[row as usize]);
             let count = lengths.as_ref().map_or(1, |lengths| lengths[at] as usize);

@@ -8,8 +8,9 @@ use parquet::basic::Encoding;
 use super::compress::PageBody;
 use super::runs::{Runs, expand};
 use super::{Selection, encode};
-use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of};
+use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of, total_length};
 use crate::schema::{Leaf, Physical};
+use crate::simd::{for_each_where, gather};
 
 /// The strings stay where they are: in the join's batch, or in a [`Staged`](super::staged::Staged).
 pub struct Page<'a> {
@@ -56,14 +57,13 @@ impl<'a> Page<'a> {
                 definitions.clear();
             }
         }
-        let all_words = source.words.as_slice();
-        let words = Vec::from_iter(rows.iter().map(|&row| all_words[row as usize]));
+        let words = gather(&source.words, &rows);
 
         let mut sizes = words.iter().map(|&word| length_of(word));
         let string_bytes = match &lengths {
             _ if source.kind != Kind::Bytes => 0,
             Some(lengths) => sizes.clone().zip(lengths).map(|(size, &n)| size * n as usize).sum(),
-            None => sizes.clone().sum(),
+            None => total_length(&words),
         };
         if let Physical::Fixed(fixed) = leaf.physical {
             sizes.all(|size| size == fixed).then_some(())?;
@@ -105,7 +105,7 @@ impl<'a> Page<'a> {
     }
 
     /// The beginning of the page's bytes.
-    pub fn levels(&self, leaf: &Leaf) -> PageBody {
+    pub fn levels(&self, leaf: &Leaf) -> PageBody<'_> {
         let mut body = PageBody::default();
         encode::levels(self.repetitions, self.entries, leaf.repetition_max(), &mut body);
         encode::levels(&self.definitions, self.entries, leaf.definition_max(), &mut body);
@@ -113,7 +113,7 @@ impl<'a> Page<'a> {
     }
 
     /// The page's bytes, in any encoding but `RLE_DICTIONARY`.
-    pub fn encode(&self, leaf: &Leaf, encoding: Encoding) -> PageBody {
+    pub fn encode(&self, leaf: &Leaf, encoding: Encoding) -> PageBody<'_> {
         let mut body = self.levels(leaf);
         encode::values(
             encoding,
@@ -128,11 +128,7 @@ impl<'a> Page<'a> {
 
 /// The items whose level is one, and not zero.
 fn defined(items: &[u32], levels: &[u8]) -> Vec<u32> {
-    let (mut kept, mut end) = (vec![0; items.len()], 0);
-    for (&item, &level) in items.iter().zip(levels) {
-        kept[end] = item;
-        end += usize::from(level);
-    }
-    kept.truncate(end);
+    let mut kept = Vec::with_capacity(items.len());
+    for_each_where(levels, |level| level == 1, |at| kept.push(items[at]));
     kept
 }

@@ -18,6 +18,8 @@ pub struct Runs<'a> {
     /// The row of each run, and where each run ends in `all_rows`. Both are empty if runs are short.
     rows: Vec<u32>,
     ends: Vec<u32>,
+    /// How many runs have a row that came before.
+    pub repeats: usize,
     /// Whether rows come again later, as in a product. Only zstd's search finds such repeats.
     pub recur: bool,
 }
@@ -36,8 +38,9 @@ impl<'a> Runs<'a> {
             rows = ends.iter().map(|&end| all_rows[end as usize - 1]).collect();
         }
         let items = if ends.is_empty() { all_rows } else { &rows };
-        let recur = repeats(items, limit) * RECURRING_DIVISOR > items.len();
-        Runs { all_rows, rows, ends, recur }
+        let repeats = repeats(items, limit);
+        let recur = repeats * RECURRING_DIVISOR > items.len();
+        Runs { all_rows, rows, ends, repeats, recur }
     }
 
     /// Whether a `part` has so many of a column's `rows` that one pass over all of them costs little.
@@ -52,10 +55,19 @@ impl<'a> Runs<'a> {
         if self.ends.is_empty() {
             return (&self.all_rows[part], None);
         }
-        let run_at = |at: usize| self.ends.partition_point(|&end| end as usize <= at);
-        let (runs, mut start) = (run_at(part.start)..=run_at(part.end - 1), part.start as u32);
+        let (mut start, runs) = (part.start as u32, self.runs_of(&part));
         let ends = self.ends[runs.clone()].iter().map(|&end| end.min(part.end as u32));
         (&self.rows[runs], Some(ends.map(|end| end - std::mem::replace(&mut start, end)).collect()))
+    }
+
+    /// How many rows [`Runs::within`] gives.
+    pub fn count_within(&self, part: Range<usize>) -> usize {
+        if self.ends.is_empty() { part.len() } else { self.runs_of(&part).len() }
+    }
+
+    fn runs_of(&self, part: &Range<usize>) -> Range<usize> {
+        let run_at = |at: usize| self.ends.partition_point(|&end| end as usize <= at);
+        run_at(part.start)..run_at(part.end - 1) + 1
     }
 }
 

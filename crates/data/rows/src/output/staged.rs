@@ -36,6 +36,17 @@ impl Staged {
         (SLOT_BYTES + 1) * self.entries() + self.values.data.len()
     }
 
+    /// The same, with the room for more numbers.
+    pub fn memory_bytes(&self) -> usize {
+        self.values.memory_bytes() + self.definitions.capacity() + self.repetitions.capacity()
+    }
+
+    /// Makes room for so many entries in all.
+    pub fn reserve(&mut self, entries: usize) {
+        self.values.words.reserve_exact(entries.saturating_sub(self.values.len()));
+        self.definitions.reserve_exact(entries.saturating_sub(self.entries()));
+    }
+
     /// About how large the page would be in the `PLAIN` encoding, which is the largest.
     pub fn plain_bytes(&self) -> usize {
         SLOT_BYTES * self.entries() + self.string_bytes

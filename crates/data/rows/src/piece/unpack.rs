@@ -7,11 +7,11 @@ use std::ops::Range;
 use super::frame::{Form, Lane};
 use super::pattern::Pattern;
 use super::{FIRST_ENTRY, NULL, PLAIN, Piece, ROWS_MAX, SPECIAL};
-use crate::bits::{Cursor, STEP_BITS, bits_at, load, mask};
+use crate::bits::{Cursor, STEP_BITS, bits_at, mask};
 use crate::column::dictionary::CodeMap;
 use crate::column::scale::Decimals;
-use crate::column::{Batch, Column, Kind, Values, place, reserve, short};
-use crate::simd::{for_each_where, vectorized};
+use crate::column::{Batch, Column, Kind, Values, VisitRows, place, reserve, short};
+use crate::simd::{self, Lookup, WordLookup, fill, for_each_where, vectorized};
 
 /// Fields are read so many at a time, and the excess is overwritten by those of the next piece.
 const STEP: usize = 8;
@@ -26,6 +26,8 @@ pub struct Unread {
     records: usize,
     pub record_bits: usize,
     field_at: usize,
+    /// Its first row in the tile.
+    row: usize,
     /// The bit at which the next lane begins, and the byte at which the next text ends.
     at: usize,
     end: usize,
@@ -39,6 +41,15 @@ pub struct Unpacker {
     tags: Vec<u16>,
     /// The rows that have the tag whose lanes are being read.
     rows: Vec<u16>,
+    /// The byte at which each row's record begins.
+    records: Vec<usize>,
+}
+
+/// The bytes of a tile's pieces, and [`Unpacker::records`].
+#[derive(Clone, Copy)]
+struct Tile<'a> {
+    bytes: &'a [u8],
+    records: &'a [usize],
 }
 
 impl Unread {
@@ -48,7 +59,7 @@ impl Unread {
         let (end, mut input) = (range.end, Cursor(bytes.get(range)?));
         let rows = input.count(ROWS_MAX).filter(|&rows| rows > 0)?;
         let records = end - input.0.len();
-        Some(Unread { rows, records, record_bits: 0, field_at: 0, at: 0, end, count: 0 })
+        Some(Unread { rows, records, record_bits: 0, field_at: 0, row: 0, at: 0, end, count: 0 })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,7 +70,7 @@ impl Unread {
 impl Default for Unpacker {
     fn default() -> Unpacker {
         let (fields, rows) = (vec![0; ROWS_MAX + STEP], vec![0; ROWS_MAX + 1]);
-        Unpacker { fields, tags: Vec::new(), rows }
+        Unpacker { fields, tags: Vec::new(), rows, records: vec![0; ROWS_MAX] }
     }
 }
 
@@ -72,7 +83,7 @@ impl Unpacker {
         };
         let mut unread = pieces.iter().map(open).collect::<Option<Vec<_>>>()?;
         let forms = (0..out.columns.len()).flat_map(|at| super::forms(pieces, at));
-        self.read(&mut Vec::from_iter(forms), bytes, &mut unread, out)
+        self.read(&mut Vec::from_iter(forms), bytes, &mut unread, out, &mut |_, _| ())
     }
 
     /// Appends the rows of `pieces`. `forms` has what [`super::forms`] gives for each column in turn.
@@ -82,6 +93,7 @@ impl Unpacker {
         bytes: &[u8],
         mut pieces: &mut [Unread],
         out: &mut Batch,
+        visit: VisitRows<'_>,
     ) -> Option<()> {
         let rows = pieces.iter().map(|piece| piece.rows).sum();
         // For each column: its unread forms, and where the entries of their dictionary are in `out`.
@@ -99,7 +111,11 @@ impl Unpacker {
             let (mut count, mut rows) = (0, 0);
             while let Some(next) = pieces.get_mut(count).filter(|it| rows + it.rows <= ROWS_MAX) {
                 next.at = 8 * next.records + next.rows * next.record_bits.next_multiple_of(8);
-                (count, rows) = (count + 1, rows + next.rows);
+                let (first, stride) = (next.records, next.record_bits.div_ceil(8));
+                for (row, record) in self.records[rows..][..next.rows].iter_mut().enumerate() {
+                    *record = first + row * stride;
+                }
+                (next.row, count, rows) = (rows, count + 1, rows + next.rows);
             }
             let tile = pieces.split_off_mut(..count)?;
             for ((forms, copies), column) in cursors.iter_mut().zip(&mut out.columns) {
@@ -114,6 +130,8 @@ impl Unpacker {
                     }
                 }
             }
+            let end = out.rows();
+            visit(out, end - rows..end);
         }
         Some(())
     }
@@ -139,8 +157,9 @@ impl Unpacker {
         self.read_tags(form, bytes, pieces, &mut out.nulls)?;
         if form.is_mostly_plain {
             let words = self.values(form, PLAIN, bytes, pieces, &mut out.values)?;
-            let word = |(&word, &null): (&u64, &bool)| word & u64::from(null).wrapping_sub(1);
-            out.values.words.extend(words.iter().zip(&out.nulls[start..]).map(word));
+            out.values.words.extend_from_slice(words);
+            let words = &mut out.values.words[start..];
+            for_each_where(&out.nulls[start..], |null| null, |row| words[row] = 0);
         } else {
             self.entries(form, copies, &mut out.values);
         }
@@ -162,7 +181,12 @@ impl Unpacker {
         pieces: &mut [Unread],
         nulls: &mut Vec<bool>,
     ) -> Option<()> {
-        let fields = read_records(bytes, pieces, form.tag_width(), &mut self.fields);
+        let fields = read_records(
+            Tile { bytes, records: &self.records },
+            pieces,
+            form.tag_width(),
+            &mut self.fields,
+        );
         let ([low, high], start) = (form.tags, nulls.len());
         self.tags.resize(fields.len(), 0);
         nulls.resize(start + fields.len(), false);
@@ -183,18 +207,19 @@ impl Unpacker {
 
     /// Appends the words of the rows that are coded, and zero for the others.
     fn entries(&self, form: &Form, copies: &mut CodeMap, values: &mut Values) {
-        let codes = self.tags.iter().map(|tag| usize::from(tag.saturating_sub(FIRST_ENTRY)));
+        let code = |tag: u16| tag.saturating_sub(FIRST_ENTRY);
         let mut words = std::mem::take(&mut values.words);
         let start = words.len();
         match form.dictionary.as_ref().map(|it| (it, it.places())) {
-            None => words.resize(start + codes.len(), 0),
+            None => words.resize(start + self.tags.len(), 0),
             Some((own, places)) if values.dictionary() == Some(own) => {
-                words.extend(codes.map(|code| places[code]))
+                let places = Lookup::of(places).expect("it has the empty string");
+                simd::append(&mut words, &self.tags, move |tag| places.at(code(tag).into()));
             }
             Some((other, places)) => {
-                words.extend(codes.map(|code| code as u64));
+                simd::append(&mut words, &self.tags, move |tag| code(tag).into());
                 let copy = |code| values.intern(other.data(), places[code as usize]);
-                copies.map(other, &mut words[start..], |code| Some(code as usize), copy);
+                copies.map(other, &mut words[start..], |code| code as u32, copy);
             }
         }
         values.words = words;
@@ -204,7 +229,10 @@ impl Unpacker {
     fn find_rows(&mut self, tag: u16, pieces: &mut [Unread]) -> usize {
         let (rows, mut found) = (self.rows.as_mut_slice(), 0);
         let note = |row| (rows[found], found) = (row as u16, found + 1);
-        for_each_where(&self.tags, |it| it == tag, note);
+        vectorized(
+            #[inline(always)]
+            || for_each_where(&self.tags, |it| it == tag, note),
+        );
         let mut tags = self.tags.as_slice();
         for piece in pieces.iter_mut().take_while(|_| found > 0) {
             let own = tags.split_off(..piece.rows).expect("every row has a tag");
@@ -223,18 +251,18 @@ impl Unpacker {
         pieces: &mut [Unread],
         out: &mut Values,
     ) -> Option<&[u64]> {
-        let fields = &mut self.fields;
+        let (fields, tile) = (&mut self.fields, Tile { bytes, records: &self.records });
         let read: ReadFields = if form.is_in_record(tag) { read_records } else { read_lane };
         if tag == SPECIAL {
             return Some(match out.kind {
                 Kind::Bytes => {
-                    read_pattern(form.pattern.as_ref()?, read, bytes, pieces, fields, &mut out.data)
+                    read_pattern(form.pattern.as_ref()?, read, tile, pieces, fields, &mut out.data)
                 }
-                _ => read(bytes, pieces, 64, fields),
+                _ => read(tile, pieces, 64, fields),
             });
         }
         let Lane { base, divisor, width } = form.plain?;
-        let words = read(bytes, pieces, width, fields);
+        let words = read(tile, pieces, width, fields);
         let number = move |field: u64| field.wrapping_mul(divisor).wrapping_add(base as u64);
         match form.decimal_places {
             Some(places) => {
@@ -276,47 +304,43 @@ fn map(words: &mut [u64], map: impl Fn(u64) -> u64 + Copy) {
     );
 }
 
-type ReadFields = for<'a> fn(&[u8], &mut [Unread], u32, &'a mut [u64]) -> &'a mut [u64];
+type ReadFields = for<'a> fn(Tile<'_>, &mut [Unread], u32, &'a mut [u64]) -> &'a mut [u64];
 
 /// Reads the next field of every record into the start of `out`, and returns that.
 fn read_records<'a>(
-    bytes: &[u8],
+    Tile { bytes, records }: Tile<'_>,
     pieces: &mut [Unread],
     width: u32,
     out: &'a mut [u64],
 ) -> &'a mut [u64] {
-    vectorized(
-        #[inline(always)]
-        move || {
-            let (bytes, width, mask, mut end) = (bytes, width, mask(width), 0);
-            for piece in pieces {
-                let (stride, shift) = (piece.record_bits.div_ceil(8), piece.field_at as u32 % 8);
-                let mut at = piece.records + piece.field_at / 8;
-                let fields = &mut out[end..][..piece.rows.next_multiple_of(STEP)];
-                if width == 0 {
-                    fields.fill(0);
-                } else if shift + width <= 64 {
-                    for step in fields.as_chunks_mut::<STEP>().0 {
-                        for field in step {
-                            (*field, at) = (load(bytes, at) >> shift & mask, at + stride);
-                        }
-                    }
-                } else {
-                    for field in fields {
-                        (*field, at) =
-                            (bits_at(bytes, 8 * at + shift as usize, width), at + stride);
-                    }
-                }
-                (piece.field_at, end) = (piece.field_at + width as usize, end + piece.rows);
+    let (first_row, mut end) = (pieces[0].row, 0);
+    // A field is loaded with the bytes after it, which the last records may not have.
+    let place = |it: &Unread| (it.field_at, it.at / 8 + 16 <= bytes.len());
+    for alike in pieces.chunk_by_mut(|one, next| place(one) == place(next)) {
+        let ((field_at, has_room), last) = (place(&alike[0]), &alike[alike.len() - 1]);
+        let records = &records[first_row + end..last.row + last.rows];
+        let fields = &mut out[end..][..records.len()];
+        let (byte, shift, mask) = (field_at / 8, field_at as u32 % 8, mask(width));
+        match WordLookup::of(bytes).filter(|_| has_room) {
+            _ if width == 0 => fields.fill(0),
+            Some(words) if shift + width <= 64 => {
+                fill(fields, records, move |record| words.at(record + byte) >> shift & mask)
             }
-            &mut out[..end]
-        },
-    )
+            Some(words) => fill(fields, records, move |record| {
+                let high = words.at(record + byte + 4) << (32 - shift);
+                (words.at(record + byte) >> shift | high) & mask
+            }),
+            None => fill(fields, records, |record| bits_at(bytes, 8 * record + field_at, width)),
+        }
+        alike.iter_mut().for_each(|piece| piece.field_at += width as usize);
+        end += records.len();
+    }
+    &mut out[..end]
 }
 
 /// Reads the next lane of every piece into the start of `out`, and returns that.
 fn read_lane<'a>(
-    bytes: &[u8],
+    Tile { bytes, .. }: Tile<'_>,
     pieces: &mut [Unread],
     width: u32,
     out: &'a mut [u64],
@@ -367,7 +391,7 @@ fn read_lane<'a>(
 fn read_pattern<'a>(
     pattern: &Pattern,
     read: ReadFields,
-    bytes: &[u8],
+    tile: Tile<'_>,
     pieces: &mut [Unread],
     fields: &'a mut [u64],
     data: &mut Vec<u8>,
@@ -378,15 +402,15 @@ fn read_pattern<'a>(
     data.resize(start + count * length + 8, 0);
     // Only the first part can be short of eight bytes, and the next part or string overwrites its excess.
     for part in pattern.parts() {
-        let words = read(bytes, pieces, part.width(), fields);
+        let words = read(tile, pieces, part.width(), fields);
         map(
             words,
             #[inline(always)]
             move |field| part.bytes(field),
         );
         let strings = &mut data[start + part.offset..];
-        for (row, word) in words.iter().enumerate() {
-            strings[row * length..row * length + 8].copy_from_slice(&word.to_le_bytes());
+        for (at, word) in (0..).step_by(length).zip(&*words) {
+            strings[at..at + 8].copy_from_slice(&word.to_le_bytes());
         }
     }
     data.truncate(start + count * length);

@@ -8,10 +8,9 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::io::{self, Write};
 
-use xxhash_rust::xxh3::Xxh3;
-
 use super::{Bands, CHECKSUM_BYTES, Cell, Granule, LONG_ROW_BYTES, Run, checksum_seed};
 use crate::bits::{Cursor, put_varint};
+use crate::xxh3::Hasher;
 
 /// A merge reads whole granules, and the index has an entry for each. So a granule ends with a label
 /// once it has the first of these sizes, and only at the second in the middle of one.
@@ -40,7 +39,7 @@ pub fn combine_runs(
         granules: Vec::new(),
         rows: 0,
         written_bytes: 0,
-        hasher: Xxh3::new(),
+        hasher: Hasher::default(),
         header: Vec::new(),
         is_granule_open: false,
     };
@@ -95,7 +94,7 @@ struct RunWriter<'a> {
     rows: u64,
     written_bytes: usize,
     /// Has seen the bytes of the open granule.
-    hasher: Xxh3,
+    hasher: Hasher,
     /// Reused for the header of each cell.
     header: Vec<u8>,
 }
@@ -112,7 +111,7 @@ impl RunWriter<'_> {
             self.close_granule()?;
         }
         if !std::mem::replace(&mut self.is_granule_open, true) {
-            self.hasher = Xxh3::with_seed(checksum_seed(self.salt, self.granules.len()));
+            self.hasher = Hasher::with_seed(checksum_seed(self.salt, self.granules.len()));
             self.granules.push(Granule::new(label, label, self.written_bytes));
         }
         let open = self.granules.last_mut().expect("a granule is open");

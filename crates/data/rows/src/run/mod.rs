@@ -26,10 +26,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lazyjoin_model::Span;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::bits::Cursor;
 use crate::piece::Frame;
+use crate::xxh3::xxh3_64_with_seed;
 pub use bands::Bands;
 pub(crate) use builder::RunBuilder;
 pub use combine::combine_runs;
