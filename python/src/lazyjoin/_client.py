@@ -229,6 +229,7 @@ class Client:
         table: str,
         folder: str,
         *,
+        replicate: bool = False,
         min_copies: int | None = None,
         min_workers: int | None = None,
         accept_input: Sequence[str] | None = None,
@@ -237,6 +238,7 @@ class Client:
     ) -> Summary:
         """Registers the Parquet files under the workers' `--input`, or in object storage."""
         flags = {
+            "replicate": replicate,
             "min_copies": None if min_copies is None else str(min_copies),
             "min_workers": None if min_workers is None else str(min_workers),
             "accept_input": accept_input or None,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WitnessedPosition};
+use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WitnessedPosition, managed_serial};
 
 use crate::data::Content;
 
@@ -49,9 +49,18 @@ impl Disk {
         }
     }
 
+    /// Where a worker reads this file: for an attached one, from a managed copy if there is any.
+    pub fn resolve(&self, location: &Location, stats: FileStats) -> Location {
+        let Location::Input(path) = location else { return location.clone() };
+        let serial = managed_serial(path, &stats);
+        let managed = self.store.keys().find(|name| name.serial == serial);
+        managed.map_or_else(|| location.clone(), |&name| Location::Store(name))
+    }
+
     /// Whether the disk has this very file, undamaged.
     pub fn has_sound(&self, location: &Location, stats: FileStats) -> bool {
-        self.file(location).is_some_and(|file| file.content.has(stats) && !file.is_damaged)
+        self.file(&self.resolve(location, stats))
+            .is_some_and(|file| file.content.has(stats) && !file.is_damaged)
     }
 
     pub fn destroy(&mut self, segment: SegmentId, now: Duration) {

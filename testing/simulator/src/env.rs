@@ -49,6 +49,10 @@ pub enum Milestone {
     RefreshSubmitted(usize),
     /// After that, a worker links the files that a refresh is about to commit.
     LinksAsked(usize),
+    ManagedCopyOrdered,
+    /// The leader has ordered a copy that evens out the disks.
+    MoveOrdered,
+    TrimProposed,
     /// The log has so many entries.
     Logged(u64),
 }

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand, ObjectCommand};
+use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand, ObjectCommand, TableCommand};
 use lazyjoin_leader::{Action, Input, Leader, Settings};
 use lazyjoin_model::{Address, ClusterId, Timestamp, WitnessedPosition, WorkerId};
-use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, Question};
+use lazyjoin_protocol::session::{Event, Hello, HelloReply, Need, Order, Question};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -246,6 +246,16 @@ fn carry_out(world: &mut World, at: usize, action: Action) {
             {
                 env.reach(Milestone::HoldersAsked);
             }
+            if let Order::Copy { attached, need, .. } = &order {
+                attached.iter().for_each(|_| env.reach(Milestone::ManagedCopyOrdered));
+                if *need == Need::Balance {
+                    env.reach(Milestone::MoveOrdered);
+                    env.count(format!(
+                        "path: a move was ordered, of an attached file: {}",
+                        attached.is_some()
+                    ));
+                }
+            }
             let catalog = term.leader.catalog();
             if let Order::Ask(_, Question::Verify(copies)) = &order
                 && let Some(record) = catalog.roster().get(worker)
@@ -273,6 +283,13 @@ fn carry_out(world: &mut World, at: usize, action: Action) {
                 )
             }) {
                 env.reach(Milestone::CommitProposed);
+            }
+            if batch
+                .commands
+                .iter()
+                .any(|it| matches!(it, Command::Table(TableCommand::Trim { .. })))
+            {
+                env.reach(Milestone::TrimProposed);
             }
             env.history.leader_acted_at = env.now;
             let earlier = term.batch.replace((env.now + env.message_delay(), batch));

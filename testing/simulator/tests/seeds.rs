@@ -2,8 +2,9 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
-    ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, REFRESH_SEEDS, SLOW_CPU_SEEDS_FROM,
-    Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
+    ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS,
+    SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted,
+    sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -56,6 +57,24 @@ fn every_promise_holds_when_all_nodes_restart_after_any_step_of_a_procedure() {
     for path in
         ["Some(Refused)", "Some(Accepted)", "Join committed", "Load committed", "Attach committed"]
     {
+        assert!(paths.iter().flatten().any(|it| it.ends_with(path)), "no seed reached `{path}`");
+    }
+}
+
+#[test]
+fn no_copy_is_lost_when_all_nodes_restart_after_any_step_of_a_replication_or_a_move() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    // These have short logs, and move managed copies.
+    let seeds = [6, 10, 38, 52, 65].map(|it| REPLICA_SEEDS.start + it);
+    let paths = in_parallel(&seeds, threads, |&seed| {
+        let mut paths = std::collections::BTreeSet::new();
+        for (index, report) in run_interrupted(seed) {
+            assert_eq!(report.violation, None, "seed {seed}, stopped after entry {index}");
+            paths.extend(report.counts.into_keys());
+        }
+        paths
+    });
+    for path in ["made: true, and kept: false", "of an attached file: true", "was trimmed"] {
         assert!(paths.iter().flatten().any(|it| it.ends_with(path)), "no seed reached `{path}`");
     }
 }
@@ -127,6 +146,14 @@ fn every_kind_of_refresh_succeeds_only_with_two_sound_copies_while_workers_die()
 fn a_refresh_by_maps_succeeds_only_with_two_sound_copies_while_workers_die() {
     let stages = ["ended: Map", "ended: MapSmall", "ended: Lists", "ended: Strike"];
     keeps_every_promise(MAP_SEEDS.start, 400, &stages);
+}
+
+#[test]
+fn no_copy_is_lost_while_attached_files_are_replicated_and_files_move_to_new_workers() {
+    let attaches =
+        ["made: true, and kept: false", "made: false, and kept: true", "outlived its owners"];
+    let moves = ["of an attached file: true", "of an attached file: false", "was trimmed"];
+    keeps_every_promise(REPLICA_SEEDS.start, 400, &[attaches, moves].concat());
 }
 
 /// Most of the table has one key, and lies with two of four workers whose links are slow.

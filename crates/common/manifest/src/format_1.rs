@@ -68,6 +68,7 @@ impl Contents {
             request: None,
             input_digests: None,
             record: None,
+            replicated_folder: None,
         }
     }
 }

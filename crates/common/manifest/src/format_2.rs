@@ -58,6 +58,8 @@ pub struct Contents {
     hidden: Vec<File>,
     #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
     record: serde_json::Value,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replicated_folder: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,6 +146,7 @@ impl From<&Manifest> for Contents {
             request,
             input_digests,
             record,
+            replicated_folder,
         } = manifest;
         let Table { job, schema, files, delete_files, origin, hidden } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
@@ -170,6 +173,7 @@ impl From<&Manifest> for Contents {
                 .map(|it| [it.left, it.right].map(|it| format!("{:016x}", it.0))),
             hidden: hidden.iter().map(File::from).collect(),
             record: serde_json::to_value(record).unwrap_or_default(),
+            replicated_folder: replicated_folder.clone(),
         }
     }
 }
@@ -267,6 +271,7 @@ impl TryFrom<Contents> for Manifest {
             request: decode_whole(contents.request).ok(),
             input_digests,
             record: decode_whole(contents.record).ok(),
+            replicated_folder: contents.replicated_folder,
         })
     }
 }

@@ -12,8 +12,8 @@ mod format_2;
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Record, Redundancy, Sides,
-    Site, Table, Timestamp,
+    Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Record, Redundancy, SegmentId,
+    Sides, Site, Table, TableFile, Timestamp,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ pub struct Manifest {
     pub table: Table,
     /// The whole roster at the time, with a gap for each id that was free.
     pub workers: Vec<Option<(Address, Site)>>,
-    /// Absent for attached files, and in format 1.
+    /// Absent for attached files that are not replicated, and in format 1.
     pub redundancy: Option<Redundancy>,
     /// What the job was asked to do. Absent in format 1, and if this release cannot parse the
     /// request that another release wrote. Only a retry with the same `--job-id` needs it.
@@ -43,6 +43,9 @@ pub struct Manifest {
     /// Present if a refresh made the table, unless this release cannot parse what another one wrote.
     /// Without it the next refresh joins in full.
     pub record: Option<Arc<Record>>,
+    /// The folder of an attach that keeps managed copies. The holders in `table` are then only the files'
+    /// owners, since managed copies are found by their names.
+    pub replicated_folder: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,6 +79,14 @@ impl Manifest {
     /// Sorts manifests by their age, as `cluster` sees it. Those of another cluster come first.
     pub fn rank_in(&self, cluster: ClusterId) -> (bool, CommitOrder) {
         (self.cluster.is_none_or(|it| it == cluster), self.order)
+    }
+
+    /// The name of one of its files in the workers' stores, if it has copies there.
+    pub fn stored_name(&self, file: &TableFile) -> Option<SegmentId> {
+        match self.replicated_folder {
+            Some(_) => file.location.name_in_store(self.table.job, &file.stats),
+            None => file.location.segment(),
+        }
     }
 
     pub fn encode(&self) -> String {

@@ -39,6 +39,7 @@ fn sample() -> Manifest {
         request: None,
         input_digests: None,
         record: None,
+        replicated_folder: None,
     }
 }
 
@@ -161,6 +162,14 @@ fn every_field_and_variant_of_a_table_has_golden_bytes() {
         bytes
     };
     check_golden("tests/golden/tables.txt", encode, read_whole);
+}
+
+#[test]
+fn a_replicated_table_keeps_its_folder() {
+    let manifest = Manifest { replicated_folder: Some("scans".into()), ..sample() };
+    let text = manifest.encode();
+    assert!(text.contains(r#""replicated_folder":"scans""#), "{text}");
+    assert_eq!(decode(text.as_bytes()).unwrap(), manifest);
 }
 
 #[test]

@@ -207,6 +207,9 @@ pub struct AttachOptions {
     /// The table is made for one join that is no refresh, so its files need no [stamps](crate::Object::stamped).
     #[serde(default)]
     pub skips_stamps: bool,
+    /// Files that lack a second copy get a managed one, and keep it.
+    #[serde(default)]
+    pub replicates: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

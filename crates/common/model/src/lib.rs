@@ -40,6 +40,7 @@ mod recovery;
 mod redundancy;
 mod refresh;
 mod region;
+mod replicas;
 mod resource_use;
 mod roster;
 mod row_checksum;
@@ -114,6 +115,7 @@ pub use refresh::{
     Change, Classes, FileIdentity, Files, Group, Reason, Record, RefreshKind, Refreshed, ResultFile,
 };
 pub use region::Region;
+pub use replicas::{Replicated, managed_serial};
 pub use resource_use::{Bottleneck, ResourceUse, StoreRates, UplinkUse, WorkerUse};
 pub use roster::{
     DataLoss, LARGE_CLUSTER_WORKERS_MIN, Roster, TINY_PULL_BYTES, WorkerRecord, are_pulls_tiny,

@@ -6,8 +6,8 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, JobId, Redundancy, RefreshKind, Refreshed, ResourceUse, Sides, TableIdentity,
-    Timestamp, Url,
+    Address, JobId, Redundancy, RefreshKind, Refreshed, Replicated, ResourceUse, Sides,
+    TableIdentity, Timestamp, Url,
 };
 
 pub const MISSED_DEADLINE: &str = "the join has missed its deadline";
@@ -17,7 +17,7 @@ pub struct Summary {
     pub rows: u64,
     pub bytes: u64,
     pub files: u64,
-    /// Absent for attached files, whose copies are the user's own.
+    /// Absent for attached files, unless they are replicated.
     pub redundancy: Option<Redundancy>,
     /// For an attach, how many files were found with each number of copies.
     pub files_by_copies: BTreeMap<u32, u64>,
@@ -49,6 +49,9 @@ pub struct Summary {
     /// The refresh that had written the rows of that table.
     #[serde(default)]
     pub unchanged_since: Option<JobId>,
+    /// Present for an attach that keeps managed copies.
+    #[serde(default)]
+    pub replicated: Option<Replicated>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -69,6 +69,7 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
                 other_side,
                 marks,
                 skips_stamps,
+                replicates,
             } = options;
             let workers = (min_copies, min_workers, accepted_inputs, allows_absent);
             let mut work = bytes(&(1u8, folder, workers, filter, is_listed_by_client, other_side));
@@ -77,6 +78,9 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
             }
             if *skips_stamps {
                 work.extend(bytes(&"skips_stamps"));
+            }
+            if *replicates {
+                work.extend(bytes(&"replicates"));
             }
             work
         }

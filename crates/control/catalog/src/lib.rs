@@ -15,6 +15,7 @@ mod jobs;
 mod keys;
 mod recipe;
 mod recovery;
+mod replicas;
 mod stages;
 mod tables;
 mod tasks;
@@ -42,6 +43,7 @@ pub use intents::{Sealed, Writing};
 pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;
 pub use recovery::{Recovery, is_recoverable};
+pub use replicas::{ManagedFile, Replica, Replicas};
 pub use stages::{FinishedStage, Refresh, StageOf, Stages};
 pub use tables::{Tables, Version};
 pub use unconfirmed::Visible;
@@ -312,16 +314,17 @@ impl Catalog {
     /// Whether these two workers hold the published segment, are not retiring, and are as far apart
     /// as its table requires.
     pub fn are_enough_holders(&self, segment: SegmentId, retained: [WorkerId; 2]) -> bool {
-        let rule = self.tables.version(segment.job).and_then(|version| version.redundancy);
-        rule.is_some_and(|rule| self.roster.spreads(rule, retained))
-            && retained.iter().all(|&it| self.roster.stays(it) && self.credits(it, segment))
+        let Some(version) = self.tables.version(segment.job) else { return false };
+        let holds = |it| version.stored(segment).is_some_and(|file| file.holders.contains(it));
+        version.rule().is_some_and(|rule| self.roster.spreads(rule, retained))
+            && retained.iter().all(|it| self.roster.stays(*it) && holds(it))
     }
 
-    /// Whether a manifest or a ledger counts on this worker's copy.
+    /// Whether a manifest or a ledger counts on the copy in this worker's store.
     pub fn credits(&self, worker: WorkerId, segment: SegmentId) -> bool {
-        let published = self.tables.version(segment.job).and_then(|it| it.stored(segment));
+        let published = self.tables.version(segment.job).and_then(|it| it.managed(segment));
         let accepted = self.jobs.join(segment.job).and_then(|it| it.ledger.segment(segment));
-        published.is_some_and(|file| file.holders.contains(&worker))
+        published.is_some_and(|it| it.stores.contains(&worker))
             || accepted.is_some_and(|accepted| accepted.is_held_by(worker))
     }
 

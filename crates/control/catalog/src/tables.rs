@@ -12,6 +12,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::recipe::Recipe;
+use crate::replicas::{ManagedFile, Replicas};
 
 use crate::is_recoverable;
 
@@ -61,6 +62,9 @@ pub struct Version {
     /// Present if its join kept its cuts. No manifest has it.
     #[serde(default)]
     pub recipe: Option<Arc<Recipe>>,
+    /// Present if its files are attached, and have managed copies.
+    #[serde(default)]
+    pub replicas: Option<Replicas>,
 }
 
 impl Version {
@@ -75,8 +79,9 @@ impl Version {
         for file in table.all_files_mut() {
             file.holders.retain(|&holder| roster.get(holder).is_some());
         }
+        let (record, recipe, replicas) = Default::default();
         let mut version =
-            Version { name, order, table, redundancy: None, record: None, recipe: None };
+            Version { name, order, table, redundancy: None, record, recipe, replicas };
         for file in version.table.all_files() {
             if let Location::Store(segment) = file.location {
                 if !roster.spreads(redundancy, file.holders.iter().copied()) {
@@ -98,9 +103,30 @@ impl Version {
         self.is_stored() && self.table.needed_files().any(|file| file.holders.is_empty())
     }
 
-    /// The file of this version that is the given segment.
+    /// How far apart the cluster keeps the copies of its files, if it looks after them at all.
+    pub fn rule(&self) -> Option<Redundancy> {
+        self.redundancy.or(self.replicas.as_ref().map(|it| it.rule))
+    }
+
+    /// The file of this version that has this name in the workers' stores.
     pub fn stored(&self, segment: SegmentId) -> Option<&TableFile> {
-        self.file_at(&Location::Store(segment))
+        self.managed(segment).map(|it| it.file)
+    }
+
+    pub fn managed(&self, segment: SegmentId) -> Option<ManagedFile<'_>> {
+        if let Some(replicas) = self.replicas.as_ref().filter(|_| segment.job == self.table.job) {
+            return replicas.get(segment.serial, &self.table);
+        }
+        let file = self.file_at(&Location::Store(segment))?;
+        Some(ManagedFile { segment, file, stores: &file.holders })
+    }
+
+    /// The files that its [rule](Version::rule) applies to, hidden ones included.
+    pub fn managed_files(&self) -> impl Iterator<Item = ManagedFile<'_>> {
+        let stored = self.table.all_files().take_while(|_| self.is_stored()).filter_map(|file| {
+            Some(ManagedFile { segment: file.location.segment()?, file, stores: &file.holders })
+        });
+        stored.chain(self.replicas.iter().flat_map(|it| it.all(&self.table)))
     }
 
     /// It finds hidden files too.
@@ -337,6 +363,8 @@ impl Tables {
     }
 
     pub(crate) fn remove_holder(&mut self, worker: WorkerId) {
+        let replicated = self.versions.values_mut().flat_map(|version| &mut version.replicas);
+        replicated.for_each(|replicas| replicas.remove_worker(worker));
         let tables = self.versions.values_mut().map(|version| &mut version.table);
         for file in tables.chain(self.views.values_mut()).flat_map(Table::all_files_mut) {
             file.holders.retain(|&holder| holder != worker);
@@ -345,8 +373,14 @@ impl Tables {
 
     /// Adds a holder to the files at these positions of a version, also where a view lists them.
     pub(crate) fn add_holder(&mut self, version: JobId, positions: &[u32], worker: WorkerId) {
-        let Some(table) = self.versions.get_mut(&version).map(|it| &mut it.table) else { return };
+        let Some(Version { table, replicas, .. }) = self.versions.get_mut(&version) else { return };
         let found = positions.iter().filter_map(|&at| table.files.get(at as usize));
+        if let Some(replicas) = replicas {
+            for file in found.clone() {
+                let owners = &mut replicas.of_mut(file).owners;
+                owners.extend((!owners.contains(&worker)).then_some(worker));
+            }
+        }
         let found = BTreeMap::from_iter(found.map(|it| (it.location.clone(), it.stats.checksum)));
         for file in self.views.values_mut().chain([table]).flat_map(Table::all_files_mut) {
             let is_found = found.get(&file.location) == Some(&file.stats.checksum);
@@ -356,7 +390,36 @@ impl Tables {
         }
     }
 
+    /// Stops counting on a worker's own copies of these files of a replicated version.
+    pub(crate) fn remove_inputs(&mut self, version: JobId, positions: &[u32], worker: WorkerId) {
+        let Some(Version { table, replicas: Some(replicas), .. }) = self.versions.get_mut(&version)
+        else {
+            return;
+        };
+        for &at in positions {
+            if let Some(file) = table.files.get_mut(at as usize)
+                && !replicas.of(file).stores.contains(&worker)
+            {
+                file.holders.retain(|&holder| holder != worker);
+            }
+        }
+    }
+
     pub(crate) fn set_holder(&mut self, segment: SegmentId, worker: WorkerId, holds: bool) {
+        if let Some(Version { table, replicas: Some(replicas), .. }) =
+            self.versions.get_mut(&segment.job)
+        {
+            // A view may list the same file of another table, so it only ever gains holders.
+            let file = replicas.set_store(segment.serial, worker, holds, table).filter(|_| holds);
+            for viewed in self.views.values_mut().flat_map(Table::all_files_mut) {
+                let is_it =
+                    |it: &TableFile| (&it.location, it.stats) == (&viewed.location, viewed.stats);
+                if file.is_some_and(is_it) && !viewed.holders.contains(&worker) {
+                    viewed.holders.push(worker);
+                }
+            }
+            return;
+        }
         let own = self.versions.get_mut(&segment.job).and_then(|it| it.stored_mut(segment));
         let viewed = self.views.values_mut().flat_map(Table::all_files_mut);
         for file in viewed.filter(|file| file.location.segment() == Some(segment)).chain(own) {

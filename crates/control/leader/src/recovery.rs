@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_catalog::{Catalog, Job, Past, RecoveryCommand, TableCommand, Version};
+use lazyjoin_catalog::{Catalog, Job, Past, RecoveryCommand, Replicas, TableCommand, Version};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{
     Fact, Failure, InputHistory, JobId, Outcome, Table, Timestamp, WorkerId, fallback_name,
@@ -131,6 +131,7 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
         request,
         input_digests,
         record,
+        replicated_folder,
         ..
     } = manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
@@ -167,8 +168,11 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
         request.filter(|_| has_name || failed_jobs(log.catalog()).all(|it| it != table.job));
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
+    // Its managed copies count once their workers have listed them.
+    let replicas = replicated_folder.map(|it| Replicas::new(it, redundancy, &table)).transpose()?;
     let redundancy = is_stored.then_some(redundancy);
-    let version = Box::new(Version { name, order, table, redundancy, record, recipe: None });
+    let version =
+        Box::new(Version { name, order, table, redundancy, record, recipe: None, replicas });
     let restored = log.apply(RecoveryCommand::Restore { version, job });
     restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
 }

@@ -10,10 +10,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, Direction, FileStats, Partners, Redundancy, Roster, SegmentId, Site, WorkerId,
+    Address, Direction, FileStats, Location, Partners, Redundancy, Roster, SegmentId, Site,
+    WorkerId,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Arrival, Heartbeat, Order};
+use lazyjoin_protocol::session::{Arrival, Heartbeat, Need, Order};
 
 use crate::by_worker::ByWorker;
 use crate::costs::cheapest;
@@ -24,6 +25,9 @@ use crate::shares::Shares;
 
 /// After this many failures, the source is more likely at fault than all of the targets.
 const FAILURES_MAX: usize = 3;
+/// A link is shared equally among its flows, and a join keeps about a dozen on each. So this many give a
+/// retirement over half of a link, and leave none of it idle. See `journal/bug-k26-late-retirements.md`.
+pub const RETIRING_FLOWS_PER_LINK: usize = 16;
 
 #[derive(Clone, Debug, Default)]
 pub struct Copies {
@@ -52,6 +56,10 @@ struct WantedCopy {
     has_turned: bool,
     /// Whether a retirement waits for it.
     is_urgent: bool,
+    /// The only worker that may take it, if it is made to even out the disks.
+    only_target: Option<WorkerId>,
+    /// For a managed copy, the path of the attached file.
+    attached: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -114,6 +122,17 @@ impl Copies {
 
     pub fn set_urgent(&mut self, id: SegmentId, is_urgent: bool) {
         self.wants.get_mut(&id).expect("the copy is wanted").is_urgent = is_urgent;
+    }
+
+    /// Lets a wanted copy go to this worker alone.
+    pub fn pin(&mut self, id: SegmentId, target: WorkerId) {
+        self.wants.get_mut(&id).expect("the copy is wanted").only_target = Some(target);
+    }
+
+    /// Says where the holders have the file of a wanted copy, in case that is not in their stores.
+    pub fn locate(&mut self, id: SegmentId, location: &Location) {
+        let path = if let Location::Input(path) = location { Some(path.clone()) } else { None };
+        self.wants.get_mut(&id).expect("the copy is wanted").attached = path;
     }
 
     /// Stops wanting a copy. `arrived` names the worker that has just made one, if any has.
@@ -301,9 +320,9 @@ impl Copies {
         let sources = want.holders.iter().copied().filter(|&holder| fleet.delivers(holder));
         let speed_out = |worker| shares.speed(fleet, worker, Direction::Outbound);
         // A worker sends enough copies at once to fill its link, and to judge a slow one by.
-        let has_turn = |&w: &WorkerId| {
-            f64::from(self.sending[w]) < (FLOWS_PER_LINK * speed_out(w)).max(BACKLOG_FLOWS)
-        };
+        let flows = if want.is_urgent { RETIRING_FLOWS_PER_LINK as f64 } else { FLOWS_PER_LINK };
+        let has_turn =
+            |&w: &WorkerId| f64::from(self.sending[w]) < (flows * speed_out(w)).max(BACKLOG_FLOWS);
         let Some(from) = cheapest(sources, |&w| -speed_out(w)).filter(has_turn) else { return };
         let speed_in = |worker| shares.speed(fleet, worker, Direction::Inbound);
         let is_disk_slow = |worker| fleet.resources().speed_of(worker, Resource::Disk) < SLOW;
@@ -330,7 +349,7 @@ impl Copies {
         if candidates.iter().any(is_near) {
             candidates.retain(is_near);
         }
-        // A worker fetches its copies in order, so a long queue would hold up those of a retirement.
+        // Other copies must not outnumber those of a retirement on the target's link.
         if !want.is_urgent && !roster.retiring().is_empty() {
             candidates.retain(|&to| f64::from(self.targets[to].copies) < FLOWS_PER_LINK);
         }
@@ -348,7 +367,7 @@ impl Copies {
         self.start(id, from, to, fleet.now(), out);
     }
 
-    pub(crate) fn partners(&mut self, redundancy: Redundancy, roster: &Roster) -> &Partners {
+    pub fn partners(&mut self, redundancy: Redundancy, roster: &Roster) -> &Partners {
         partners_under(&mut self.partners, redundancy, roster)
     }
 
@@ -377,7 +396,8 @@ impl Copies {
     ) {
         let want = self.wants.get_mut(&id).expect("the copy is wanted");
         let (stats, bytes) = (want.stats, want.stats.bytes as f64);
-        out.push(Step::Order(to, Order::Copy { segment: id, stats, from }));
+        let (attached, need) = (want.attached.clone(), want.need());
+        out.push(Step::Order(to, Order::Copy { segment: id, stats, from, attached, need }));
         want.attempt = Some(Attempt { from, to, bytes_left: bytes, count: 0, started_at: now });
         self.turn += 1;
         self.sending[from] += 1;
@@ -467,7 +487,8 @@ impl Target {
 
 impl WantedCopy {
     fn new(stats: FileStats, redundancy: Redundancy, holders: Vec<WorkerId>) -> WantedCopy {
-        let (avoided, attempt, failed, unable, has_turned, is_urgent) = Default::default();
+        let (avoided, attempt, failed, unable, has_turned, is_urgent, only_target, attached) =
+            Default::default();
         WantedCopy {
             stats,
             redundancy,
@@ -478,6 +499,16 @@ impl WantedCopy {
             unable,
             has_turned,
             is_urgent,
+            only_target,
+            attached,
+        }
+    }
+
+    fn need(&self) -> Need {
+        match self.only_target {
+            Some(_) => Need::Balance,
+            None if self.is_urgent => Need::Retirement,
+            None => Need::Ordinary,
         }
     }
 
@@ -509,7 +540,9 @@ impl WantedCopy {
     }
 
     fn is_free(&self, to: &WorkerId) -> bool {
-        !self.holders.contains(to) && !self.avoided.contains(to)
+        !self.holders.contains(to)
+            && !self.avoided.contains(to)
+            && self.only_target.is_none_or(|it| it == *to)
     }
 
     /// Whether a copy there and one on some of the `others` would meet the rule.

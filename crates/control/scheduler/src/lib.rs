@@ -89,7 +89,7 @@ mod twins;
 mod unassigned;
 mod uplinks;
 
-pub use copies::Copies;
+pub use copies::{Copies, RETIRING_FLOWS_PER_LINK};
 pub use fleet::Fleet;
 pub use interface::{Step, View};
 pub use plan::{Draft, Survey};

@@ -37,6 +37,11 @@ pub struct Disk {
     under_way: Mutex<UnderWay>,
 }
 
+pub struct Space {
+    pub bytes: u64,
+    pub free_bytes: u64,
+}
+
 #[derive(Default)]
 struct UnderWay {
     serial: u64,
@@ -177,8 +182,14 @@ impl Disk {
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
+        self.space().map(|it| it.free_bytes)
+    }
+
+    pub fn space(&self) -> io::Result<Space> {
         let space = self.watch(|| rustix::fs::statvfs(&self.data).map_err(io::Error::from))?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        let [bytes, free_bytes] =
+            [space.f_blocks, space.f_bavail].map(|it| it.saturating_mul(space.f_frsize));
+        Ok(Space { bytes, free_bytes })
     }
 
     pub fn sync(&self, path: &Path) -> io::Result<()> {

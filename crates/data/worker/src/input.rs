@@ -8,6 +8,7 @@ use std::mem::take;
 use std::ops::Range;
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use lazyjoin_model::Marks;
@@ -16,6 +17,7 @@ use lazyjoin_rows::{DiskFile, PathError, PathFault, Roots, check_above_links, op
 
 use crate::disk::read_fault;
 use crate::folder_pool::{FolderPool, Threads};
+use crate::input_stamp::{InputStamp, is_on_local_file_system};
 use crate::mount::counts_as_content;
 use crate::node::Node;
 use crate::parts::PackedPaths;
@@ -51,6 +53,8 @@ pub struct OpenFile {
     threads: Option<Threads>,
     /// As it was when the file was opened.
     pub metadata: Metadata,
+    /// Present for an input that is not small, if any later write is sure to change it.
+    pub stamp: Option<InputStamp>,
     /// All of a small input, which is read as it is opened.
     content: Option<Bytes>,
     /// The kernel is asked for these with the next read.
@@ -67,12 +71,16 @@ impl OpenFile {
         let (threads, shared, relative) =
             (node.input_threads.calls.at(relative), node.clone(), relative.to_owned());
         let open = move || {
+            let opening_at = SystemTime::now();
             let (file, path) =
                 shared.input.open(&relative).map_err(|fault| explain(&shared, fault))?;
             let mut file = OpenFile::of(file).map_err(read_fault)?;
             if file.metadata.len() <= SMALL_FILE_BYTES_MAX {
                 let mut all = vec![0; file.metadata.len() as usize];
                 file.content = file.fill(&mut all, 0).is_ok().then(|| all.into());
+            } else {
+                let is_local = is_on_local_file_system(&file.file);
+                file.stamp = InputStamp::settled(&file.metadata, is_local, opening_at);
             }
             Ok::<_, Fault>((file, path))
         };
@@ -83,7 +91,14 @@ impl OpenFile {
     /// For a file on the data disk.
     pub fn of(file: File) -> io::Result<OpenFile> {
         let (metadata, requests) = (file.metadata()?, Arc::default());
-        Ok(OpenFile { file: file.into(), threads: None, metadata, content: None, requests })
+        Ok(OpenFile {
+            file: file.into(),
+            threads: None,
+            metadata,
+            stamp: None,
+            content: None,
+            requests,
+        })
     }
 }
 

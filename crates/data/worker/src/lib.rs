@@ -33,6 +33,7 @@ mod folder_pool;
 mod guest;
 mod held;
 mod input;
+mod input_stamp;
 mod inspection;
 mod members;
 mod metrics;

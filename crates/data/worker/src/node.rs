@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use lazyjoin_budget::Budget;
-use lazyjoin_model::{JobId, SegmentId, SplitId};
+use lazyjoin_model::{Checksum, JobId, SegmentId, SplitId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::S3Endpoint;
 use tokio::runtime::Handle;
@@ -28,7 +28,7 @@ use crate::quota::Quota;
 use crate::runs::Runs;
 use crate::sieve::Sieves;
 use crate::spool::Spools;
-use crate::store::Store;
+use crate::store::{Descriptions, Store};
 use crate::sums::SumsCache;
 use crate::transfer::{Connections, Peers};
 use crate::usage::Processors;
@@ -49,6 +49,7 @@ pub struct Node {
     pub held_pages: Quota,
     pub disk: Arc<Disk>,
     pub input: Input,
+    pub descriptions: Arc<Descriptions>,
     pub input_threads: InputThreads,
     pub mount: Arc<Mount>,
     /// The executable in which to try suspect files. See [`crate::Config::program`].
@@ -86,6 +87,7 @@ pub enum Notice {
     Uploaded(JobId),
     Indexed(SegmentId, Vec<u8>),
     InputChanged,
+    InputDiffers(String, Checksum),
     Lost(SegmentId),
     ManifestLost,
     /// `scan` tells these runs from those of a later scan of the split.
@@ -120,6 +122,7 @@ impl Node {
             mount: Mount::new(input.clone(), &disk.data).into(),
             input_threads: InputThreads::default(),
             input: Input(input),
+            descriptions: Arc::default(),
             program: None,
             notice: Default::default(),
             store: Arc::new(Store::new(disk.clone(), notices.clone())),

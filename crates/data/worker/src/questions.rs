@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Address, FileStats, InputState, Location, Marks, Schema, WorkerId};
+use lazyjoin_model::{Address, FileStats, InputState, JobId, Location, Marks, Schema, WorkerId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_rows::{
     CHUNK_BYTES, ChunkSums, Description, cancellable, checksum_range, describe_summed,
     describe_with, merge_schema_into,
 };
+use tokio::time::timeout;
 
 use crate::compute::isolation::{Input, Work, try_isolated};
 use crate::compute::{file_fault, for_question, page_spiller, sample, size_estimate};
@@ -21,7 +22,7 @@ use crate::node::Node;
 use crate::parts::{PackedPaths, Parts};
 use crate::pool::Lane;
 use crate::reader::{CheckedReader, cancellation};
-use crate::store::{Draft, ManifestDrafts};
+use crate::store::{Draft, ManifestDrafts, Records};
 use crate::waits::InputWatch;
 use crate::{objects, store};
 
@@ -32,6 +33,8 @@ const PART_BYTES: u64 = 16 * CHUNK_BYTES;
 /// A read for an attach that finds no descriptor is tried again so often, with this pause.
 const SHORTAGE_RETRIES_MAX: u32 = 20;
 const SHORTAGE_PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
+/// An attach can do without the records of earlier ones, so it does not wait long for the data disk.
+const RECORDS_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(3);
 
 /// `is_suspect` means that a worker was lost while it read these files, so each is tried in a child
 /// process first.
@@ -45,8 +48,8 @@ pub async fn answer(
 ) -> Answer {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let answer = match question {
-        Question::Describe { folder, marks } => {
-            match describe(&node, folder, marks, is_suspect, &watch, &mut parts).await {
+        Question::Describe { job, folder, marks } => {
+            match describe(&node, job, folder, marks, is_suspect, &watch, &mut parts).await {
                 Ok(described) => Ok(Answer::Described(described)),
                 Err((file, fault)) => Ok(Answer::Failed { file: Some(file), fault }),
             }
@@ -211,6 +214,7 @@ async fn outlasting_shortage<F: Future>(
 
 async fn describe(
     node: &Arc<Node>,
+    job: JobId,
     folder: String,
     marks: Marks,
     is_suspect: bool,
@@ -228,11 +232,15 @@ async fn describe(
         _ => None,
     });
     let (paths, mut described) = finding.await?;
+    let (store, shared) = (node.store.clone(), node.descriptions.clone());
+    let opening = node.disk.file_ops.run(move || Arc::new(Records::open(store, shared, job)));
+    let records = &timeout(RECORDS_WAIT_MAX, opening).await.ok();
     // A few at a time, so that the scans of other jobs get their turns.
     let mut descriptions = stream::iter(paths.unpack())
         .map(|path| {
             let own = path.clone();
-            let reading = move || describe_file(node, own.clone(), marks, is_suspect, watch);
+            let reading =
+                move || describe_file(node, own.clone(), records, marks, is_suspect, watch);
             let reading = outlasting_shortage(reading, |read| match read {
                 Err(Fault::Disk(error)) => Some(error),
                 _ => None,
@@ -246,6 +254,9 @@ async fn describe(
         let schema_index = schema_index.map_err(|fault| (path.clone(), fault))?;
         let file = DescribedFile { path: path.clone(), stats, schema_index };
         parts.add(|part| part.described.push(file)).await.map_err(|fault| (path, fault))?;
+    }
+    if let Some(records) = records.clone() {
+        timeout(RECORDS_WAIT_MAX, tokio::task::spawn_blocking(move || records.commit())).await.ok();
     }
     Ok(described)
 }
@@ -266,27 +277,41 @@ pub async fn merge_schema(found: &mut Vec<Schema>, schema: Schema) -> Result<u32
 async fn describe_file(
     node: &Arc<Node>,
     relative: String,
+    records: &Option<Arc<Records>>,
     marks: Marks,
     is_suspect: bool,
     watch: &InputWatch,
 ) -> Result<(FileStats, Schema), Fault> {
     let (shared, steps) = (node.clone(), watch.steps().clone());
+    let (own, earlier) = (relative.clone(), records.clone());
     let opening = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
-        let (file, path) = OpenFile::of_input(&shared, &relative, |_, fault| fault)?;
+        let (file, path) = OpenFile::of_input(&shared, &own, |_, fault| fault)?;
+        let stamp = file.stamp;
+        if let Some(recalled) = earlier.zip(stamp).and_then(|(it, stamp)| it.recall(&own, stamp)) {
+            return Ok((Opened::Described(recalled), path, stamp));
+        }
         if is_suspect {
             try_isolated(&shared, Input::Disk(&path, None), Work::Describe, cancelled, &steps)?;
         }
         if file.metadata.len() > 2 * PART_BYTES {
-            return Ok((Opened::Large(file), path));
+            return Ok((Opened::Large(file), path, stamp));
         }
         let page_spiller = page_spiller(&shared, Default::default());
         let description = cancellable(cancelled, || describe_with(&file, &page_spiller));
-        Ok((Opened::Described(description.map_err(file_fault)?), path))
+        Ok((Opened::Described(description.map_err(file_fault)?), path, stamp))
     });
-    let (description, path) = match opening.await? {
-        (Opened::Described(description), path) => (description, path),
-        (Opened::Large(file), path) => (describe_in_parts(node, file, watch).await?, path),
+    let (opened, path, stamp) = opening.await?;
+    let mut description = match opened {
+        Opened::Described(description) => description,
+        Opened::Large(file) => describe_in_parts(node, file, watch).await?,
     };
+    if let Some((records, stamp)) = records.clone().zip(stamp) {
+        let adding = for_question(node, Lane::InOrder, watch).run(move |_| {
+            records.add(&relative, stamp, &description);
+            Ok::<_, Fault>(description)
+        });
+        description = adding.await?;
+    }
     description.mark.check(&path.to_string_lossy(), marks).map_err(Fault::Marked)?;
     node.sums.insert(description.sums);
     Ok((description.stats, description.schema))

@@ -15,7 +15,7 @@ use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, DiskFile};
 
 use crate::disk::read_fault;
 use crate::input::OpenFile;
-use crate::node::Node;
+use crate::node::{Node, Notice};
 use crate::store::StoredCopy;
 
 pub const READ_BYTES: usize = 256 << 10;
@@ -36,7 +36,27 @@ pub struct CheckedReader {
 }
 
 impl CheckedReader {
+    /// An attached file is read from its managed copy if this worker has one, since the user's own may
+    /// have changed.
     pub fn open(
+        node: Arc<Node>,
+        location: Location,
+        stats: FileStats,
+    ) -> Result<CheckedReader, Fault> {
+        let Location::Input(path) = &location else { return Self::open_at(node, location, stats) };
+        let open_managed = || {
+            let mut copies = node.store.inventory.managed_copies(path, &stats).into_iter();
+            copies.find_map(|it| Self::open_at(node.clone(), Location::Store(it), stats).ok())
+        };
+        let open_own = || Self::open_at(node.clone(), location.clone(), stats);
+        open_managed().map_or_else(open_own, Ok).or_else(|fault| {
+            // A scan can reach a worker that has just started before the leader has had its store listed.
+            node.store.list_once();
+            open_managed().ok_or(fault)
+        })
+    }
+
+    fn open_at(
         node: Arc<Node>,
         location: Location,
         stats: FileStats,
@@ -154,10 +174,18 @@ impl CheckedReader {
         if is_intact { Ok(sums) } else { Err(self.report_damaged(Fault::Changed)) }
     }
 
-    /// Takes a stored segment out of service, and returns the fault that showed the damage.
+    /// Takes a stored segment out of service, or reports an input. Returns the fault that showed the damage.
     pub fn report_damaged(&self, fault: Fault) -> Fault {
-        if let Location::Store(segment) = self.location {
-            self.node.store.inventory.set_aside(StoredCopy::new(segment, &self.stats), self.inode);
+        let Node { store, descriptions, notices, .. } = &*self.node;
+        match &self.location {
+            Location::Store(segment) => {
+                store.inventory.set_aside(StoredCopy::new(*segment, &self.stats), self.inode)
+            }
+            Location::Input(path) => {
+                descriptions.disprove(path, self.stats.checksum);
+                notices.send(Notice::InputDiffers(path.clone(), self.stats.checksum)).ok();
+            }
+            Location::Object(_) => {}
         }
         fault
     }

@@ -89,6 +89,7 @@ impl Worker {
         if config.is_alone {
             node.work_alone();
         }
+        node.descriptions = crate::store::Descriptions::new(&config.build).into();
         node.blankness.tenure = config.tenure;
         crate::folder_pool::serve_shared_folders();
         node.objects.buckets = lazyjoin_storage::Buckets::new(&config.shared);

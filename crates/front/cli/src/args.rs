@@ -411,9 +411,13 @@ pub struct AttachArgs {
     pub subdir: String,
     /// State that every file lies on at least N workers. The attach checks that, and then does
     /// without up to N-1 workers that are down or cannot see their --input. Without this flag,
-    /// every worker must answer, and every file must be found on two
+    /// every worker must answer, and every file must be found on two, unless you pass --replicate
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub min_copies: Option<u32>,
+    /// Give every file that lacks a second copy one under some worker's --data, and keep it. When this
+    /// replaces a replicated table, only new files are copied
+    #[arg(long)]
+    pub replicate: bool,
     /// State that the cluster has at least N workers, so that the attach notices one that has never started
     #[arg(long, value_name = "N")]
     pub min_workers: Option<u16>,

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, exact_version};
 use lazyjoin_model::{PartitionValues, Redundancy, Site, WorkerState};
-use lazyjoin_protocol::client::{CoordinatorStatus, TableStatus, WorkerStatus};
+use lazyjoin_protocol::client::{Balance, CoordinatorStatus, Status, TableStatus, WorkerStatus};
 use serde_json::{Value, json};
 
 use crate::args::ExportArgs;
@@ -37,9 +37,13 @@ pub async fn status(client: &Client) -> CliResult {
     let coordinators = status.coordinators.iter().map(coordinator_row);
     text += &format!("\n{}", table(["coordinator", "state", "build"], 3, coordinators));
     if !status.workers.is_empty() {
-        let header = ["worker", "state", "machine", "rack", "build", "in", "out"];
-        text += &format!("\n{}", table(header, 5, status.workers.iter().map(worker_row)));
+        let header = ["worker", "state", "machine", "rack", "build", "stored", "in", "out"];
+        text += &format!(
+            "\n{}",
+            table(header, 5, status.workers.iter().map(|it| worker_row(it, &status.balance)))
+        );
     }
+    text.extend(balance_line(&status));
     text.extend(jobs.iter().map(|job| format!("\n{}\n", job.text)));
     if !status.short.is_empty() {
         text += &format!("\nshort of copies:\n{}", tables_text(&status.short));
@@ -59,7 +63,8 @@ pub async fn status(client: &Client) -> CliResult {
         "cluster": status.cluster.to_string(),
         "leader": status.leader,
         "coordinators": status.coordinators.iter().map(coordinator_json).collect::<Value>(),
-        "workers": status.workers.iter().map(worker_json).collect::<Value>(),
+        "workers": status.workers.iter().map(|it| worker_json(it, &status.balance)).collect::<Value>(),
+        "balance": balance_json(&status.balance),
         "jobs": jobs.into_iter().map(|job| job.json).collect::<Value>(),
         "unknown_tables": status.unknown_tables,
         "short": status.short.iter().map(table_json).collect::<Value>(),
@@ -179,7 +184,41 @@ fn coordinator_json(CoordinatorStatus { address, is_voting, build }: &Coordinato
     json!({ "address": address, "voting": is_voting, "build": build })
 }
 
-fn worker_row(worker: &WorkerStatus) -> [String; 7] {
+fn balance_line(Status { balance, workers, .. }: &Status) -> Option<String> {
+    let doing = match workers.iter().find(|it| balance.awaited.contains(&it.id)) {
+        _ if is_rebalancing(balance) => format!("moving {}", count(balance.moving_files, "file")),
+        Some(worker) => format!("{} is slow or full, or has just failed", worker.address),
+        None => return None,
+    };
+    let (fullest, mean) = (size(balance.fullest_bytes), size(balance.mean_bytes));
+    Some(format!(
+        "\nrebalancing: the fullest worker stores {fullest} and the mean is {mean}; {doing}\n"
+    ))
+}
+
+fn balance_json(balance: &Balance) -> Value {
+    let state = match balance.awaited[..] {
+        _ if is_rebalancing(balance) => "rebalancing",
+        [] => "settled",
+        _ => "waiting",
+    };
+    json!({
+        "state": state,
+        "fullest_bytes": balance.fullest_bytes,
+        "mean_bytes": balance.mean_bytes,
+        "moving_files": balance.moving_files,
+    })
+}
+
+fn is_rebalancing(balance: &Balance) -> bool {
+    balance.is_uneven || balance.moving_files > 0
+}
+
+fn stored_bytes(worker: &WorkerStatus, balance: &Balance) -> u64 {
+    balance.stored_bytes.get(&worker.id).copied().unwrap_or(0)
+}
+
+fn worker_row(worker: &WorkerStatus, balance: &Balance) -> [String; 8] {
     [
         worker.address.to_string(),
         format!("{:?}", worker.state).to_lowercase()
@@ -189,12 +228,13 @@ fn worker_row(worker: &WorkerStatus) -> [String; 7] {
         worker.site.machine.clone(),
         or_dash(worker.site.rack.clone()),
         or_dash(worker.build.as_ref().map(ToString::to_string)),
+        size(stored_bytes(worker, balance)),
         or_dash(worker.inbound_bytes_per_second.map(rate)),
         or_dash(worker.outbound_bytes_per_second.map(rate)),
     ]
 }
 
-fn worker_json(worker: &WorkerStatus) -> Value {
+fn worker_json(worker: &WorkerStatus, balance: &Balance) -> Value {
     json!({
         "address": worker.address,
         "state": worker.state,
@@ -204,6 +244,7 @@ fn worker_json(worker: &WorkerStatus) -> Value {
         "machine": worker.site.machine,
         "rack": worker.site.rack,
         "build": worker.build,
+        "stored_bytes": stored_bytes(worker, balance),
         "inbound_bytes_per_second": worker.inbound_bytes_per_second,
         "outbound_bytes_per_second": worker.outbound_bytes_per_second,
     })

@@ -102,6 +102,7 @@ pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {
         accepted_inputs: args.accept_input,
         allows_absent: args.allow_absent_workers,
         marks: args.input.marks(),
+        replicates: args.replicate,
         ..AttachOptions::default()
     };
     let work = Work::Attach { folder: args.subdir, options };

@@ -83,6 +83,9 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
     if !summary.files_by_copies.is_empty() {
         json["files_by_copies"] = json!(summary.files_by_copies);
     }
+    if let Some(replicated) = summary.replicated {
+        json["replicated"] = json!(replicated);
+    }
     if let Some(version) = written_version(request, summary) {
         match request.write.format {
             // As text, since many readers of JSON would round a number of 63 bits.
@@ -150,6 +153,11 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
         };
         let groups = Vec::from_iter(summary.files_by_copies.iter().map(group));
         text += &format!("found:   {}\n", groups.join(", "));
+    }
+    if let Some(it) = summary.replicated {
+        let (copied, kept) = (count(it.copied_files, "file"), count(it.kept_files, "file"));
+        let (copied_bytes, kept_bytes) = (size(it.copied_bytes), size(it.kept_bytes));
+        text += &format!("managed: {copied} copied ({copied_bytes}), {kept} kept ({kept_bytes})\n");
     }
     if !matches!(request.work, Work::Join(_)) {
         return text;

@@ -89,6 +89,11 @@ fn promises_hold_while_nodes_retire_and_are_replaced_in_namespaces() {
 }
 
 #[test]
+fn no_copy_is_lost_while_files_are_replicated_and_moved_in_namespaces() {
+    keeps_every_promise("--seed 18 --only replication rebalancing");
+}
+
+#[test]
 fn promises_hold_while_racks_are_lost_in_namespaces() {
     keeps_every_promise("--seed 10 --only empty_disk:rack kill:rack cut_from_nodes:rack");
 }

@@ -34,8 +34,8 @@ pub fn survives<'a>(rule: Redundancy, sites: impl Iterator<Item = &'a Site>) -> 
 
 /// A job must not be given a weaker rule than the user asked for, or gets by default.
 pub(super) fn check_rule(world: &mut World, request: &JobRequest, rule: Redundancy) {
-    let stores_nothing =
-        request.destination().is_some() || matches!(request.work, Work::Attach { .. });
+    let stores_nothing = request.destination().is_some()
+        || matches!(&request.work, Work::Attach { options, .. } if !options.replicates);
     if world.quorum.keeps_one_copy || stores_nothing {
         return;
     }
@@ -98,8 +98,14 @@ pub(super) fn check_trim(world: &mut World, segment: SegmentId, surplus: WorkerI
     let is_safe = catalog.tables().version(segment.job).is_some_and(|version| {
         let holders = version.stored(segment).into_iter().flat_map(|file| &file.holders);
         let others = holders.filter(|&&it| it != surplus).map(|&it| &roster[it]);
-        let read = others.filter(|it| history.verified.contains(&(segment, host_at(&it.address))));
-        version.redundancy.is_some_and(|rule| survives(rule, read.map(|it| &it.site)))
+        let read = others.filter(|it| {
+            let (host, file) = (host_at(&it.address), version.stored(segment));
+            history.verified.contains(&(segment, host))
+                || file.is_some_and(|it| {
+                    history.verified_inputs.contains(&(it.location.to_string(), host))
+                })
+        });
+        version.rule().is_some_and(|rule| survives(rule, read.map(|it| &it.site)))
     });
     history.trimmed.insert((segment, host_at(&roster[surplus].address)));
     if !is_safe {

@@ -83,6 +83,8 @@ pub struct History {
     /// The copies that a leader has asked to have read after it committed their job. Only those
     /// become `verified`, since what was read for the commit justifies no later trim.
     pub to_verify: BTreeSet<(SegmentId, usize)>,
+    /// The attached files that each host has read in full, when it was asked to verify them.
+    pub verified_inputs: BTreeSet<(String, usize)>,
     /// When each copy was last read in full and found sound, for whatever reason.
     pub read_at: BTreeMap<(SegmentId, usize), Duration>,
     /// By name: when a client first submitted each refresh.
@@ -142,8 +144,10 @@ impl History {
     }
 
     pub fn record_linked(&mut self, from: SegmentId, to: SegmentId) {
-        let written = self.written[&from].clone();
-        self.written.entry(to).or_insert(written);
+        // No job has written a managed copy's file.
+        if let Some(written) = self.written.get(&from).cloned() {
+            self.written.entry(to).or_insert(written);
+        }
     }
 
     pub fn stats_of(&self, id: SegmentId) -> FileStats {

@@ -97,7 +97,7 @@ fn has_slow_repair(world: &World, idle: Duration) -> bool {
             && !survives(redundancy, sites.into_iter())
     };
     let is_due = |it: &Version| {
-        it.redundancy.is_some_and(|rule| it.table.all_files().any(|file| is_slow(rule, file)))
+        it.rule().is_some_and(|rule| it.table.all_files().any(|file| is_slow(rule, file)))
     };
     idle + 2 * REST_MIN > SETTLING_MAX && catalog.tables().versions().any(is_due)
 }
@@ -224,12 +224,17 @@ fn has_no_lingering_fault(world: &World) -> bool {
 /// What is wrong with the copies of a stored file, if anything. A listed copy counts for as
 /// long as its machine exists, since the leader cannot see every fault.
 fn wrong_copies(world: &World, version: &Version, file: &TableFile) -> Option<Violation> {
-    let (redundancy, location) = (version.redundancy?, &file.location);
+    let (redundancy, location) = (version.rule()?, &file.location);
+    let name = location.name_in_store(version.table.job, &file.stats)?;
     let is_listed = |host: &Host| {
         let worker = world.quorum.catalog.roster().find(&address(host.hardware.spec.number));
         worker.is_some_and(|worker| file.holders.contains(&worker))
     };
-    let has = |host: &Host| host.hardware.disk.file(location).is_some();
+    let stores = |host: &Host| host.hardware.disk.store.contains_key(&name);
+    // A user's own copy need not count, once a managed one has taken its place.
+    let has = |host: &Host| {
+        stores(host) || (is_listed(host) && host.hardware.disk.file(location).is_some())
+    };
     let mut healthy = world.hosts.iter().filter(|host| host.is_healthy());
     if let Some(host) = healthy.clone().find(|host| is_listed(host) != has(host)) {
         let (number, how) = (host.hardware.spec.number, if has(host) { "not" } else { "wrongly" });
@@ -238,14 +243,23 @@ fn wrong_copies(world: &World, version: &Version, file: &TableFile) -> Option<Vi
             format!("h{number} is {how} listed for {location}"),
         ));
     }
-    let kept = healthy.clone().filter(|host| is_listed(host)).map(|host| &host.hardware.spec.site);
-    if kept.clone().count() > 2 && survives(redundancy, kept) && has_no_lingering_fault(world) {
+    let sites = healthy.clone().filter(|it| is_listed(it)).map(|it| &it.hardware.spec.site);
+    // The only copy on a second machine is wanted, even if the table was made when there was one.
+    let wanted = Some(redundancy.across_machines()).filter(|&it| survives(it, sites));
+    let is_needless = |host: &Host| {
+        let others = healthy.clone().filter(|it| is_listed(it) && !std::ptr::eq(*it, host));
+        stores(host)
+            && survives(wanted.unwrap_or(redundancy), others.map(|it| &it.hardware.spec.site))
+    };
+    let kept = healthy.clone().filter(|host| is_listed(host)).count();
+    if kept > 2 && healthy.clone().any(is_needless) && has_no_lingering_fault(world) {
         return Some(broken(Promise::CleanedUp, format!("{location} keeps a surplus copy")));
     }
     let holders = world.hosts.iter().filter(|host| !host.hardware.is_lost);
     let holders = holders.filter(|host| is_listed(host));
     let is_short = !survives(redundancy, holders.map(|host| &host.hardware.spec.site));
-    let has_source = healthy.any(|host| host.hardware.disk.has_sound(location, file.stats));
+    let has_source =
+        healthy.any(|host| has(host) && host.hardware.disk.has_sound(location, file.stats));
     (is_short && has_source && endings::has_room_for(world, redundancy))
         .then(|| broken(Promise::Repaired, format!("{location} stays short of copies")))
 }

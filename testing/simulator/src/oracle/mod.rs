@@ -10,6 +10,7 @@ mod deadline;
 mod endings;
 mod history;
 pub mod liveness;
+mod replicas;
 pub mod replies;
 mod results;
 pub mod retirements;
@@ -80,6 +81,9 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     }
     if let Command::Table(TableCommand::Trim { segment, surplus, .. }) = command {
         copies::check_trim(world, segment, surplus);
+    }
+    if let Command::Job(JobCommand::Replicate { table, replicas, .. }) = &command {
+        replicas::check_replicated(world, table, replicas);
     }
     if let Command::Job(JobCommand::Submit { request, redundancy, .. }) = &command {
         copies::check_rule(world, request, *redundancy);
@@ -175,6 +179,10 @@ pub fn apply_and_check(world: &mut World, command: Command) {
             if let Some(refreshed) = &summary.refresh {
                 env.count(format!("ending: a refresh was {}", refreshed.kind));
             }
+            if let Some(tally) = summary.replicated {
+                let (copied, kept) = (tally.copied_files > 0, tally.kept_files > 0);
+                env.count(format!("ending: managed copies were made: {copied}, and kept: {kept}"));
+            }
             count_causes(&summary.resources, env);
             results::check_table(world, &job, &summary);
         }
@@ -231,7 +239,7 @@ fn summarize(command: &Command) -> String {
         Command::Job(JobCommand::Commit { job, confirmations, .. }) => {
             format!("Commit {job:?} {confirmations:?}")
         }
-        Command::Job(JobCommand::Publish { table, .. }) => {
+        Command::Job(JobCommand::Publish { table, .. } | JobCommand::Replicate { table, .. }) => {
             let files = table.files.iter().map(|file| (&file.location, &file.holders));
             format!("Publish {:?} {:?}", table.job, Vec::from_iter(files))
         }

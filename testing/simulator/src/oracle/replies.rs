@@ -53,7 +53,7 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
         (Request::Submit(request), Err(Refusal::Failed(Failure::TooFewRacks))) => {
             let sites = world.quorum.catalog.roster().staying().map(|(_, it)| &it.site);
             request.copies_across != Some(FailureDomain::Machines)
-                && !matches!(request.work, Work::Attach { .. })
+                && !matches!(&request.work, Work::Attach { options, .. } if !options.replicates)
                 && (world.env.history.has_seen_faults || !survives(Redundancy::TwoRacks, sites))
         }
         (Request::Submit(request), Err(Refusal::Failed(Failure::JobOutdated { .. }))) => {

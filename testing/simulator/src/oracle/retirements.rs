@@ -8,6 +8,7 @@ use lazyjoin_model::{Address, DataLoss, Redundancy, TableFile, WorkerId};
 use lazyjoin_protocol::client::Retirement;
 
 use super::copies::survives;
+use super::replicas::has_had;
 use super::{Promise, deadline};
 use crate::departure;
 use crate::host::host_at;
@@ -19,7 +20,7 @@ pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(50);
 /// Called just before a worker is taken off the roster. Its files must be safe elsewhere,
 /// unless the operator accepted their loss.
 pub(super) fn check_retirement(world: &mut World, leaver: WorkerId) {
-    let (catalog, history) = (&world.quorum.catalog, &mut world.env.history);
+    let catalog = &world.quorum.catalog;
     let roster = catalog.roster();
     let hardware = |worker| &world.hosts[host_at(&roster[worker].address)].hardware;
     // A fault can destroy or damage a copy just after its holder confirmed it, so such a copy
@@ -31,13 +32,17 @@ pub(super) fn check_retirement(world: &mut World, leaver: WorkerId) {
         })
     };
     let is_safe = |version: &Version, file: &TableFile| {
+        let is_managed = version.replicas.is_some();
+        let had =
+            |it, file| had(it, file) && (!is_managed || has_had(world, it, &version.table, file));
         let others = file.holders.iter().copied().filter(|&it| it != leaver && had(it, file));
         let sites = others.map(|it| &roster[it].site);
-        survives(version.redundancy.unwrap_or(Redundancy::OneCopy), sites)
+        survives(version.rule().unwrap_or(Redundancy::OneCopy), sites)
     };
     let at_risk = catalog.tables().versions().find_map(|it| {
         it.table.files.iter().find(|file| file.holders.contains(&leaver) && !is_safe(it, file))
     });
+    let history = &mut world.env.history;
     history.retired.insert(roster[leaver].address.clone());
     history.retired_inputs.extend(hardware(leaver).disk.inputs.keys().cloned());
 
@@ -80,9 +85,9 @@ pub fn calls_off_retirement(world: &mut World, worker: &Address, has_obstacle: b
 pub(super) fn retiring_time(world: &World) -> Duration {
     let (tables, roster) = (world.quorum.catalog.tables(), world.quorum.catalog.roster());
     let is_leaving = |holder| roster.retiring().contains_key(holder);
-    let files = tables.versions().flat_map(|version| &version.table.files);
+    let files = tables.versions().filter(|it| it.rule().is_some()).flat_map(|it| &it.table.files);
     let bytes: u64 = files
-        .filter(|file| file.location.segment().is_some() && file.holders.iter().any(is_leaving))
+        .filter(|file| file.holders.iter().any(is_leaving))
         .map(|file| 2 * file.stats.bytes)
         .sum();
     Duration::from_secs_f64(bytes as f64 / deadline::slowest_link_bytes_per_second(world))

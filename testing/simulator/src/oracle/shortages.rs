@@ -50,7 +50,9 @@ pub(super) fn lacks_something(world: &World, job: &Job) -> bool {
             let is_supplied = |file| sources().any(|host| can_supply(world, host, file));
             has_room && input_files(world, job).all(is_supplied)
         }
-        Work::Attach { options, .. } => absent < options.min_copies.unwrap_or(1) as usize,
+        Work::Attach { options, .. } => {
+            absent < options.min_copies.unwrap_or(1) as usize && (has_room || !options.replicates)
+        }
         // The modelled client uploads once, and cannot turn to other workers afterwards.
         Work::Load { .. } => {
             let mut holders = world.hosts.iter().filter(|host| holds_part_of(host, job));

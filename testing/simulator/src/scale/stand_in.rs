@@ -142,7 +142,7 @@ impl StandIn {
             Order::Replicate { copy, stats, replica_sources, .. } => {
                 self.transfers.copy(copy, stats, replica_sources[0].0 as usize)
             }
-            Order::Copy { segment, stats, from } => {
+            Order::Copy { segment, stats, from, .. } => {
                 self.transfers.copy(segment, stats, from.0 as usize);
             }
             Order::AbandonCopy(segment) => self.transfers.abandon_copies(|id| id == segment),

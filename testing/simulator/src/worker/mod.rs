@@ -30,7 +30,7 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
-    Computation, Event, Heartbeat, Hello, HelloReply, JobEvent, JobOrder, Order, RetainedJob,
+    Computation, Event, Heartbeat, Hello, HelloReply, JobEvent, JobOrder, Need, Order, RetainedJob,
     RetainedWork, Scan, Scanned,
 };
 use rand::Rng;
@@ -369,15 +369,21 @@ impl Process {
                 }
             },
             Order::Close(job) => self.close(job),
-            Order::Copy { segment, stats, from } => {
+            Order::Copy { segment, stats, from, attached, need } => {
                 if !self.link_twin(segment, stats, hardware, env) {
-                    self.copy(segment, Request::Copy(Location::Store(segment), stats), from);
+                    let location = attached.map_or(Location::Store(segment), Location::Input);
+                    self.copy(
+                        segment,
+                        Request::Copy(location, stats),
+                        from,
+                        need == Need::Retirement,
+                    );
                 }
             }
             // A real worker asks all of the sources at once.
             Order::Replicate { copy, stats, replica_sources, source } => {
                 env.count("path: a temporary replica was ordered".into());
-                self.copy(copy, Request::Copy(source, stats), replica_sources[0])
+                self.copy(copy, Request::Copy(source, stats), replica_sources[0], false)
             }
             Order::AbandonCopy(segment) => self.abandon_copies(|id| id == segment),
             Order::DeleteJob(job) => {
@@ -532,6 +538,9 @@ impl Process {
             }
             self.emit(Event::Lost(id), env);
         }
+        for (path, checksum) in std::mem::take(&mut self.store.differing) {
+            self.emit(Event::InputDiffers(path, checksum), env);
+        }
         outcome
     }
 
@@ -560,10 +569,10 @@ impl Process {
         true
     }
 
-    fn copy(&mut self, segment: SegmentId, request: Request, from: WorkerId) {
+    fn copy(&mut self, segment: SegmentId, request: Request, from: WorkerId, is_urgent: bool) {
         if !self.transfers.is_copying(segment, from) {
             self.abandon_copies(|id| id == segment);
-            self.transfers.start_copy(segment, request, from);
+            self.transfers.start_copy(segment, request, from, is_urgent);
         }
     }
 

@@ -75,7 +75,14 @@ pub fn answer(
             })
         }
         Question::VerifyInputs(files) => {
-            let is_sound = |(path, stats)| hardware.disk.has_sound(&Location::Input(path), stats);
+            let is_sound = |(path, stats): (String, _)| {
+                let is_sound =
+                    store.read(&Location::Input(path.clone()), stats, hardware, env).is_ok();
+                env.history
+                    .verified_inputs
+                    .extend(is_sound.then_some((path, hardware.spec.number)));
+                is_sound
+            };
             Ok(Answer::InputsVerified(files.into_iter().map(is_sound).collect()))
         }
         // A real worker keeps this position in a file's name, so it can do that on a full disk.

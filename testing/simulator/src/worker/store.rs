@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use lazyjoin_model::{FileStats, JobId, Location, SegmentId};
+use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Link;
 
@@ -20,6 +20,8 @@ pub struct Store {
     pub deleted_jobs: BTreeSet<JobId>,
     /// The segments that a read has just found missing or damaged, for the process to report.
     pub lost: Vec<SegmentId>,
+    /// The same for the user's own files.
+    pub differing: Vec<(String, Checksum)>,
 }
 
 impl Store {
@@ -44,6 +46,7 @@ impl Store {
         hardware: &mut Hardware,
         env: &mut Environment,
     ) -> Result<Rc<Content>, Fault> {
+        let location = &hardware.disk.resolve(location, stats);
         let fault = match hardware.disk.file(location) {
             Some(file) if hardware.disk.has_sound(location, stats) => {
                 return Ok(file.content.clone());
@@ -51,6 +54,9 @@ impl Store {
             Some(_) => Fault::Changed,
             None => Fault::Missing,
         };
+        if let (Location::Input(path), Fault::Changed) = (location, &fault) {
+            self.differing.push((path.clone(), stats.checksum));
+        }
         if let Some(id) = location.segment().filter(|id| !self.deleted_jobs.contains(&id.job)) {
             hardware.disk.destroy(id, env.now);
             self.confirmed.remove(&id);

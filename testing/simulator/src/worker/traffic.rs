@@ -36,10 +36,12 @@ pub fn step(world: &mut World) {
             continue;
         }
         // A sender is asked for its rows while this list is borrowed, and may be the same host.
-        let (mut open, mut turns) =
-            (std::mem::take(&mut process.transfers.open), 0..COPIES_IN_FLIGHT);
+        let (mut open, mut turns) = (
+            std::mem::take(&mut process.transfers.open),
+            [0..COPIES_IN_FLIGHT, 0..COPIES_IN_FLIGHT],
+        );
         for (at, transfer) in open.iter_mut().enumerate() {
-            if !transfer.is_copy() || turns.next().is_some() {
+            if !transfer.is_copy() || turns[usize::from(transfer.is_urgent)].next().is_some() {
                 demands.extend(demand(world, to, transfer).inspect(|_| owners.push((to, at))));
             }
         }

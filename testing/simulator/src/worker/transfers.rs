@@ -54,6 +54,8 @@ pub struct Transfer {
     pub segment: SegmentId,
     pub peer: WorkerId,
     pub request: Request,
+    /// Whether it is a copy for a retirement. Those have turns of their own.
+    pub is_urgent: bool,
     /// Present once the sender has taken the request.
     pub payload: Option<Payload>,
     pub received_bytes: f64,
@@ -153,8 +155,14 @@ impl Transfers {
         self.open.iter().any(|it| it.is_copy() && (it.segment, it.peer) == (segment, from))
     }
 
-    pub fn start_copy(&mut self, segment: SegmentId, request: Request, from: WorkerId) {
-        self.open.push(Transfer::new(segment, from, request));
+    pub fn start_copy(
+        &mut self,
+        segment: SegmentId,
+        request: Request,
+        from: WorkerId,
+        is_urgent: bool,
+    ) {
+        self.open.push(Transfer { is_urgent, ..Transfer::new(segment, from, request) });
     }
 
     pub fn abandon_copies(&mut self, is_abandoned: impl Fn(SegmentId) -> bool) {
@@ -163,7 +171,7 @@ impl Transfers {
 
     /// The job of each copy, and whether its turn has come.
     pub fn copy_turns(&self) -> impl Iterator<Item = (JobId, bool)> {
-        let copies = self.open.iter().filter(|transfer| transfer.is_copy()).enumerate();
+        let copies = self.open.iter().filter(|it| it.is_copy() && !it.is_urgent).enumerate();
         copies.map(|(place, transfer)| (transfer.segment.job, place < COPIES_IN_FLIGHT))
     }
 
@@ -207,8 +215,8 @@ impl Transfers {
 
 impl Transfer {
     fn new(segment: SegmentId, peer: WorkerId, request: Request) -> Transfer {
-        let (payload, received_bytes, silence, end) = Default::default();
-        Transfer { segment, peer, request, payload, received_bytes, silence, end }
+        let (is_urgent, payload, received_bytes, silence, end) = Default::default();
+        Transfer { segment, peer, request, is_urgent, payload, received_bytes, silence, end }
     }
 
     pub fn is_copy(&self) -> bool {

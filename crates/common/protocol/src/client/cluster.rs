@@ -1,5 +1,7 @@
 //! The state of the cluster and of its nodes.
 
+use std::collections::BTreeMap;
+
 use lazyjoin_model::{Address, Build, ClusterId, KeyInfo, Site, WorkerId, WorkerState};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,22 @@ pub struct Status {
     pub unconfirmed: Option<String>,
     /// What the smallest worker may hold for the lookups of one join. It is zero with no worker.
     pub lookup_bytes_max: u64,
+    pub balance: Balance,
+}
+
+/// How evenly the files of named tables lie in the workers' stores.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Balance {
+    /// For each worker that stores anything.
+    pub stored_bytes: BTreeMap<WorkerId, u64>,
+    /// Both are among the workers that are up and stay.
+    pub fullest_bytes: u64,
+    pub mean_bytes: u64,
+    pub moving_files: u64,
+    /// Whether some move would make the workers more even, though it may have to wait.
+    pub is_uneven: bool,
+    /// The workers that store too little, and take no files for now: they are slow or full, or have just failed.
+    pub awaited: Vec<WorkerId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ mod requests;
 mod responses;
 mod tables;
 
-pub use cluster::{CoordinatorStatus, Retirement, Status, WorkerStatus};
+pub use cluster::{Balance, CoordinatorStatus, Retirement, Status, WorkerStatus};
 pub use jobs::{
     JobState, JobStatus, LISTED_JOBS_MAX, ListedJob, ListedState, Phase, Progress, SlowLink,
 };

@@ -12,7 +12,7 @@ pub struct TableStatus {
     pub rows: u64,
     pub bytes: u64,
     pub files: u64,
-    /// Absent for attached files, whose copies are the user's own.
+    /// Absent for attached files, unless they are replicated.
     pub redundancy: Option<Redundancy>,
     /// Files with too few copies on workers that have shown them.
     pub files_short: u64,

@@ -1,6 +1,6 @@
 //! What a worker tells the leader, grouped by subject.
 
-use lazyjoin_model::{InputHistory, InputState, JobId, SegmentId};
+use lazyjoin_model::{Checksum, InputHistory, InputState, JobId, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Answer, Heartbeat, JobEvent};
@@ -43,6 +43,8 @@ pub enum Event {
     Input(InputState),
     /// What the worker's own disk remembers of its input. It comes before a session's first `Input`.
     InputHistory(InputHistory),
+    /// The file at this path under `--input` was read, and no longer has this checksum.
+    InputDiffers(String, Checksum),
 
     // Records of drops
     /// Asks for the records of drops that its disk lacks. The next is sent only after the answer.

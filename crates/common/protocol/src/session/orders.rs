@@ -8,7 +8,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{JobDescriptor, JobOrder, PeerList, Question};
+use super::{JobDescriptor, JobOrder, Need, PeerList, Question};
 
 /// From the leader to a worker. Orders take effect in the order in which they were sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,6 +66,9 @@ pub enum Order {
         segment: SegmentId,
         stats: FileStats,
         from: WorkerId,
+        /// For a managed copy, the attached file that `from` is to be asked for.
+        attached: Option<String>,
+        need: Need,
     },
     /// Like `Copy`, but makes a temporary replica of an input file, which each of the
     /// `replica_sources` has at `source`.

@@ -22,8 +22,9 @@ pub enum Question {
     Probe(Vec<(WorkerId, Address)>),
 
     // Input
-    /// Lists the Parquet files under a folder of `--input`, and reads each to its end.
-    Describe { folder: String, marks: Marks },
+    /// Lists the Parquet files under a folder of `--input`, and reads each to its end, unless it is
+    /// unchanged since an earlier attach. What is learnt is kept until `job` is deleted.
+    Describe { job: JobId, folder: String, marks: Marks },
     /// Lists the same files with their sizes, and reads none.
     List { folder: String, marks: Marks },
     /// Reads these files under `--input` against their checksums.

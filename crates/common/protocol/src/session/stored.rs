@@ -21,6 +21,17 @@ impl StoredCopy {
     }
 }
 
+/// What an [`Order::Copy`](super::Order::Copy) is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    #[default]
+    Ordinary,
+    /// An operator is waiting to switch a worker off, so it goes ahead of the transfers of joins.
+    Retirement,
+    /// It only evens out the disks, so it is refused with `DiskFull` if joins may need its room.
+    Balance,
+}
+
 /// A second name for a stored file, by which another job keeps it. Neither name depends on the other.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazyjoin_history::JobHistory;
-use lazyjoin_ledger::{Accepted, Confirmations, Entry};
+use lazyjoin_ledger::{Accepted, Confirmations, Entry, Rejection};
 use lazyjoin_model::{
     CommitOrder, Failure, Incarnation, JobId, JobRequest, Location, Outcome, Plan, Record,
     Redundancy, Sides, Summary, Table, TableFile, Work, WorkerId,
@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{Subject, Witnessing};
 use crate::recipe::Recipe;
 use crate::{
-    Catalog, Denial, Earlier, Job, Refresh, Sources, Version, intents, is_recoverable, with_totals,
+    Catalog, Denial, Earlier, Job, ManagedFile, Refresh, Replicas, Sources, Version, intents,
+    is_recoverable, with_totals,
 };
 
 /// The incarnation in which each holder has confirmed its copies. It counts only if that is its present one.
@@ -56,12 +57,22 @@ pub enum JobCommand {
     /// Discards all that a query has done, as if it had failed. It starts over under the new id, with its
     /// [other plan](lazyjoin_model::JoinRequest::other_plan).
     FallBack { job: JobId, new_id: JobId },
+    /// Publishes the files of an attach with their managed copies, if each then has enough.
+    Replicate {
+        table: Table,
+        replicas: Replicas,
+        confirmations: Incarnations,
+        summary: Box<Summary>,
+    },
 }
 
 impl Subject for JobCommand {
     fn witnessing(&self) -> Witnessing {
         match self {
-            Self::Commit { .. } | Self::Publish { .. } | Self::Adopt { .. } => Witnessing::Commit,
+            Self::Commit { .. }
+            | Self::Publish { .. }
+            | Self::Adopt { .. }
+            | Self::Replicate { .. } => Witnessing::Commit,
             Self::Refuse { .. } | Self::Fail(..) | Self::FallBack { .. } => Witnessing::Needed,
             Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } | Self::NoteTask(_) => {
                 Witnessing::NotNeeded
@@ -76,6 +87,7 @@ impl Subject for JobCommand {
                 | Self::Refuse { .. }
                 | Self::Publish { .. }
                 | Self::Adopt { .. }
+                | Self::Replicate { .. }
                 | Self::Fail(..)
         )
     }
@@ -87,7 +99,9 @@ impl Subject for JobCommand {
     fn publishes(&self) -> Option<JobId> {
         match self {
             Self::Commit { job, .. } => Some(*job),
-            Self::Publish { table, .. } | Self::Adopt { table, .. } => Some(table.job),
+            Self::Publish { table, .. }
+            | Self::Adopt { table, .. }
+            | Self::Replicate { table, .. } => Some(table.job),
             _ => None,
         }
     }
@@ -110,13 +124,19 @@ impl Catalog {
             Enter(job, entry) => self.enter(job, entry)?,
             Commit { job, confirmations, summary } => self.commit(job, &confirmations, *summary)?,
             Publish { table, summary, confirmations: None } => {
-                self.publish(table, None, *summary)?
+                self.publish(table, None, None, *summary)?
             }
             Publish { table, summary, confirmations: Some(confirmations) } => {
-                self.publish(self.as_confirmed(table, &confirmations)?, None, *summary)?
+                self.publish(self.as_confirmed(table, &confirmations)?, None, None, *summary)?
             }
-            Adopt { table, record, confirmations, summary } => {
-                self.publish(self.as_confirmed(table, &confirmations)?, Some(record), *summary)?
+            Adopt { table, record, confirmations, summary } => self.publish(
+                self.as_confirmed(table, &confirmations)?,
+                Some(record),
+                None,
+                *summary,
+            )?,
+            Replicate { table, replicas, confirmations, summary } => {
+                self.replicate(self.as_confirmed(table, &confirmations)?, replicas, *summary)?
             }
             Fail(job, failure) => self.fail(job, failure)?,
             FallBack { job, new_id } => self.fall_back(job, new_id)?,
@@ -189,7 +209,22 @@ impl Catalog {
         let origin = |it: &Accepted| join.plan.earlier_cuts.origin_of(it.segment.cover);
         let origins: Option<Vec<_>> = join.ledger.segments().map(origin).collect();
         let summary = Summary { origins: origins.unwrap_or_default(), ..summary };
-        self.publish(Table::new(job, join.plan.result.clone(), files), None, summary)
+        self.publish(Table::new(job, join.plan.result.clone(), files), None, None, summary)
+    }
+
+    fn replicate(
+        &mut self,
+        table: Table,
+        mut replicas: Replicas,
+        summary: Summary,
+    ) -> Result<(), Denial> {
+        replicas.narrow_to(&table);
+        let is_short =
+            |it: &ManagedFile| !self.roster.spreads(replicas.rule, it.file.holders.iter().copied());
+        if let Some(short) = replicas.all(&table).find(is_short) {
+            return Err(Rejection::TooFewCopies(short.segment).into());
+        }
+        self.publish(table, None, Some(replicas), summary)
     }
 
     /// Takes away the holders that do not count. A name of another job counts on none, since that job's
@@ -215,6 +250,7 @@ impl Catalog {
         &mut self,
         table: Table,
         record: Option<Arc<Record>>,
+        replicas: Option<Replicas>,
         summary: Summary,
     ) -> Result<(), Denial> {
         let id = table.job;
@@ -229,9 +265,10 @@ impl Catalog {
         let version = Version {
             record,
             recipe,
+            replicas,
             ..Version::new(name, order, table, job.redundancy, &self.roster)?
         };
-        let summary = with_totals(summary, &version.table.files, version.redundancy);
+        let summary = with_totals(summary, &version.table.files, version.rule());
         let is_recorded = is_recoverable(&version.name);
         self.note_change(&version.name, Some(id));
         if let Some(replaced) = self.tables.publish(version).filter(|_| is_recorded) {

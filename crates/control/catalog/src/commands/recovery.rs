@@ -125,7 +125,7 @@ impl Catalog {
         if let Some(job) = job {
             let warnings = vec!["the job was recovered, so its times and traffic are lost".into()];
             let summary = Summary { warnings, ..Summary::default() };
-            let summary = with_totals(summary, &version.table.files, version.redundancy);
+            let summary = with_totals(summary, &version.table.files, version.rule());
             self.jobs.restore_committed(job, summary);
         }
         self.tables.restore(version);

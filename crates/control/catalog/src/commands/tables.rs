@@ -36,6 +36,8 @@ pub enum TableCommand {
     Lease { version: JobId, length: Duration },
     /// Nobody has read this replaced version for the length of its lease.
     EndLease(JobId),
+    /// The worker's `--input` no longer has these files of a replicated version, given by their positions.
+    LostInputs { version: JobId, worker: WorkerId, files: Vec<u32> },
 }
 
 impl Subject for TableCommand {
@@ -48,6 +50,7 @@ impl Subject for TableCommand {
             | Self::DropsRecorded(_)
             | Self::SetHolder { .. }
             | Self::FoundInputs { .. }
+            | Self::LostInputs { .. }
             | Self::Lease { .. }
             | Self::MayHaveCommitted(_) => Witnessing::NotNeeded,
         }
@@ -80,6 +83,9 @@ impl Catalog {
                 if self.roster.get(worker).is_some() {
                     self.tables.add_holder(version, &files, worker);
                 }
+            }
+            LostInputs { version, worker, files } => {
+                self.tables.remove_inputs(version, &files, worker)
             }
             Lease { version, length } => self.tables.lease(version, length),
             EndLease(version) => {

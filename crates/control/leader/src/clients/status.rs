@@ -42,6 +42,7 @@ pub fn status(
         expiring_keys: expiring_keys(cluster),
         unconfirmed: log.obstacle(fleet).or(absence),
         lookup_bytes_max: capacities.map(|it| it.lookup_bytes_max()).min().unwrap_or(0),
+        balance: maintenance.balance(cluster),
     }
 }
 
@@ -81,7 +82,7 @@ fn table_status(
 ) -> TableStatus {
     let counts = |&w: &WorkerId| cluster.fleet.is_live(w) && maintenance.has_listed_store(w);
     let (table, roster) = (&version.table, cluster.catalog().roster());
-    let rule = version.redundancy.map(|rule| attainable.demanded(rule));
+    let rule = version.rule().map(|rule| attainable.demanded(rule));
     let is_unavailable = |file: &&TableFile| {
         !matches!(file.location, Location::Object(_)) && !file.holders.iter().any(counts)
     };
@@ -89,7 +90,9 @@ fn table_status(
     let stated = stated_copies(version, cluster).filter(|_| are_copies_hidden()).unwrap_or(0);
     let is_short = |file: &&TableFile| {
         let holders = file.holders.iter().copied().filter(counts);
-        let shown = holders.filter(|&holder| !maintenance.is_unshown(holder, file));
+        let name = rule.and_then(|_| file.location.name_in_store(table.job, &file.stats));
+        let shown =
+            holders.filter(|&holder| name.is_none_or(|it| !maintenance.is_unshown(holder, it)));
         rule.map_or(file.holders.len() < stated as usize, |rule| !roster.spreads(rule, shown))
     };
     let files_unavailable = table.needed_files().filter(is_unavailable).count() as u64;
@@ -100,7 +103,7 @@ fn table_status(
         rows: table.rows(),
         bytes: table.bytes(),
         files: table.files.len() as u64,
-        redundancy: version.redundancy,
+        redundancy: version.rule(),
         files_short,
         files_unavailable,
     }

@@ -14,7 +14,8 @@ use super::outbox::{Outbox, Topic};
 pub(crate) const KEEPERS: usize = 3;
 /// A worker holds one piece of a manifest at a time, so its memory does not depend on the table's files.
 const PIECE_BYTES: usize = 2 << 20;
-/// An attached table of more than about 150,000 files goes without a manifest, since it can be attached again.
+/// An attached table of more than about 150,000 files goes without a manifest, since it can be attached again,
+/// unless it has managed copies.
 const ATTACHED_MANIFEST_BYTES_MAX: usize = 32 << 20;
 /// No file takes less of a manifest. A million of them take seconds to encode.
 const FILE_BYTES_MIN: usize = 100;
@@ -41,7 +42,7 @@ pub(crate) fn ask_keepers(
     if unasked.is_empty() {
         return Some(keepers);
     }
-    let is_too_large = |bytes| !version.is_stored() && bytes > ATTACHED_MANIFEST_BYTES_MAX;
+    let is_too_large = |bytes| version.rule().is_none() && bytes > ATTACHED_MANIFEST_BYTES_MAX;
     if is_too_large(version.table.files.len() * FILE_BYTES_MIN) {
         return None;
     }
@@ -96,6 +97,9 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
     }
     let mut table = version.table.clone();
     for file in table.all_files_mut() {
+        if let Some(replicas) = &version.replicas {
+            file.holders = replicas.of(file).owners.clone();
+        }
         file.holders.retain(|&holder| catalog.roster()[holder].site.keeps_tables());
     }
     Manifest {
@@ -105,9 +109,10 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         order: version.order,
         table,
         workers,
-        redundancy: version.redundancy,
+        redundancy: version.rule(),
         request: made_by.map(|job| (*job.request).clone()),
         input_digests: made_by.and_then(|job| job.input_digests),
         record: version.record.clone(),
+        replicated_folder: version.replicas.as_ref().map(|it| it.folder.clone()),
     }
 }

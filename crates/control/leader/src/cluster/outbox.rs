@@ -75,6 +75,8 @@ pub(crate) enum Topic {
 pub(crate) enum Subject {
     /// The files of an attach, or the links of a refresh.
     Files,
+    /// The managed copies of an attach.
+    Replicas,
     /// The copies of a load or a refresh.
     ReadBack,
     /// A join's copies, as of this revision of its ledger.

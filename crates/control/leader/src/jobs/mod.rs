@@ -232,7 +232,7 @@ impl Jobs {
         self.repeats.end_stage(job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
-            matches!(topic, Topic::Job(of, Subject::Files | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
+            matches!(topic, Topic::Job(of, Subject::Files | Subject::Replicas | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
         });
         if let Runner::Join(join) = &mut runner {
             join.close(cluster);
@@ -344,7 +344,7 @@ impl Jobs {
         }
         Some(match &request.work {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
-                Runner::Listing(Listing::new(job, folder, options, timer))
+                Runner::Listing(Listing::new(job, folder, options, timer).into())
             }
             Work::Join(_) if running.awaits_earlier() => Runner::Staging,
             Work::Join(_) if refresh.is_some() => self.advance_refresh(job, timer, cluster)?,
@@ -352,7 +352,7 @@ impl Jobs {
                 Runner::Join(self.start_join(job, join.policy, timer, cluster)?.into())
             }
             Work::Attach { folder, options } => {
-                Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer))
+                Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer).into())
             }
             Work::Load { .. } => {
                 let securing = Securing::new(job, running.redundancy, timer);

@@ -43,7 +43,7 @@ pub(crate) enum Runner {
     /// It is `Queued` again once its client shows that it is still waiting.
     Unclaimed(Unclaimed),
     Join(Box<Join>),
-    Attach(Attach),
+    Attach(Box<Attach>),
     Load(Box<Load>),
     /// A parent that waits for one of its stages to end or to lose a file, and is then `Queued` again.
     Staging,
@@ -52,7 +52,7 @@ pub(crate) enum Runner {
     /// A refresh on the cluster that has nothing to join.
     Unchanged(Box<Unchanged>),
     /// An attach of a folder in object storage.
-    Listing(Listing),
+    Listing(Box<Listing>),
     /// A join into object storage whose destination is being checked.
     Preflight(Preflight),
     /// A join into object storage that comes from an earlier epoch, and may have committed.
@@ -99,8 +99,9 @@ impl Runner {
                 join.confirmed(worker, at, answer, &mut contention.progress, cluster)
             }
             (Runner::Attach(attach), Subject::Files) => {
-                attach.described(worker, answer, &mut contention.progress, &mut cluster.decider())
+                attach.described(worker, answer, &mut contention.progress, cluster)
             }
+            (Runner::Attach(attach), Subject::Replicas) => attach.shown(worker, answer, cluster),
             (Runner::Adoption(it), Subject::Files) => it.linked(worker, answer, cluster),
             (runner, Subject::ReadBack) => {
                 let securing = runner.securing().expect("a job asks only its own kind of question");
@@ -145,7 +146,8 @@ impl Runner {
     pub(super) fn is_storing(&self) -> bool {
         match self {
             Runner::Join(_) | Runner::Load(_) | Runner::Adoption(_) => true,
-            Runner::Unchanged(_) | Runner::Attach(_) | without_holders!() => false,
+            Runner::Attach(it) => it.is_storing(),
+            Runner::Unchanged(_) | without_holders!() => false,
         }
     }
 
@@ -175,7 +177,8 @@ impl Runner {
             Runner::Load(it) => it.securing.hear(worker, heartbeat, cluster),
             Runner::Adoption(it) => it.hear(worker, heartbeat, cluster),
             Runner::Unchanged(it) => it.securing.hear(worker, heartbeat, cluster),
-            Runner::Attach(_) | without_holders!() => {}
+            Runner::Attach(it) => it.hear(worker, heartbeat, cluster),
+            without_holders!() => {}
         }
     }
 
@@ -190,6 +193,8 @@ impl Runner {
     ) {
         if let Some(securing) = self.securing() {
             securing.copied(worker, segment, result.clone(), cluster);
+        } else if let Runner::Attach(attach) = self {
+            attach.copied(worker, segment, result.clone(), cluster);
         } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
             join.copied(worker, segment, result.clone(), &mut contention.progress, cluster);
         }
@@ -205,6 +210,8 @@ impl Runner {
     ) {
         if let Some(securing) = self.securing() {
             securing.lost(worker, segment);
+        } else if let Runner::Attach(attach) = self {
+            attach.lost(worker, segment);
         } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
             join.lost(worker, segment, &mut contention.progress, cluster);
         }
@@ -216,8 +223,9 @@ impl Runner {
             Runner::Load(it) => it.securing.end_session(worker),
             Runner::Adoption(it) => it.end_session(worker),
             Runner::Unchanged(it) => it.securing.end_session(worker),
-            // These look at the sessions in each review.
-            Runner::Join(_) | Runner::Attach(_) => {}
+            Runner::Attach(it) => it.end_session(worker),
+            // It looks at the sessions in each review.
+            Runner::Join(_) => {}
             without_holders!() => {}
         }
     }
@@ -266,7 +274,7 @@ impl Runner {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}
             Runner::Unclaimed(it) => it.review(&mut cluster.proposer()),
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
-            Runner::Attach(attach) => attach.review(&mut cluster.decider()),
+            Runner::Attach(attach) => attach.review(cluster),
             Runner::Load(load) => load.review(cluster),
             Runner::Adoption(adoption) => adoption.review(cluster),
             Runner::Unchanged(unchanged) => unchanged.review(cluster),

@@ -376,6 +376,9 @@ impl Leader {
             Event::InputHistory(history) => {
                 recovery::recall_input(worker, history, &self.sessions, cluster.log, cluster.outbox)
             }
+            Event::InputDiffers(path, checksum) => {
+                maintenance.input_search.differs(worker, path, checksum, cluster.log)
+            }
             Event::ManifestLost => self.keepers.ask_for_list(worker, cluster.outbox),
             Event::RecordsWanted(cursor) => {
                 self.sessions.send_records(worker, cursor, cluster.log.catalog(), cluster.outbox)
@@ -432,6 +435,9 @@ impl Leader {
                 maintenance.input_search.answered(worker, answer, &mut cluster.decider())
             }
             Topic::Trim(segment) => {
+                if answer == Answer::InputsVerified(vec![false]) {
+                    maintenance.input_search.lacks(worker, segment, cluster.log);
+                }
                 let is_lost = maintenance.trimming.answer(worker, segment, &answer);
                 self.lost(worker, is_lost.then_some(segment));
             }

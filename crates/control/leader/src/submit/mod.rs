@@ -374,8 +374,10 @@ impl Submission {
         match request.work {
             _ if request.destination().is_some() => Ok(Redundancy::ObjectStore),
             _ if cluster.settings.one_copy => Ok(Redundancy::OneCopy),
-            // An attach stores nothing, so the workers' racks must not stand in its way.
-            Work::Attach { .. } => roster.redundancy(Some(FailureDomain::Machines)),
+            // Such an attach stores nothing, so the workers' racks must not stand in its way.
+            Work::Attach { ref options, .. } if !options.replicates => {
+                roster.redundancy(Some(FailureDomain::Machines))
+            }
             _ => {
                 // An ephemeral worker can be counted on only while it is here.
                 let is_here =
@@ -462,6 +464,11 @@ fn check_places(request: &JobRequest) -> Result<(), Failure> {
             true => Err(Failure::BadUrl),
             false => Url::parse(&request.into).map(drop),
         },
+        Work::Attach { folder, options } if Url::is_meant_by(folder) && options.replicates => {
+            let reason =
+                "--replicate is for files under the workers' --input; a store keeps its own copies";
+            Err(Failure::BadRequest(reason.into()))
+        }
         Work::Attach { folder, .. } if Url::is_meant_by(folder) => {
             let is_for_join = request.into.starts_with(&Url::parse(folder)?.table_for(""));
             if is_for_join { Ok(()) } else { check_table_name(&request.into) }

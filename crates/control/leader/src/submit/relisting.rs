@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use lazyjoin_catalog::Version;
 use lazyjoin_model::{
     AttachOptions, FileStats, JobRequest, Location, Marks, Table, TableFile, Url, Work, WorkerId,
 };
@@ -56,8 +57,7 @@ impl Relistings {
         let Some(version) = catalog.tables().named(&request.into).filter(|_| is_repeat) else {
             return Some(Ok(()));
         };
-        let (id, relisting) =
-            self.resume(request, ticket, now, || Relisting::new(&version.table, now))?;
+        let (id, relisting) = self.resume(request, ticket, now, || Relisting::new(version, now))?;
         let verdict = relisting.verdict(request, options, &version.table, cluster.observer());
         match verdict {
             Some(_) => self.stop(id, cluster.outbox),
@@ -86,10 +86,14 @@ impl Relistings {
 }
 
 impl Relisting {
-    fn new(table: &Table, now: Duration) -> Relisting {
+    fn new(Version { table, replicas, .. }: &Version, now: Duration) -> Relisting {
         let files = table.files.iter().filter_map(|it| Some((path(it)?.clone(), it.stats)));
         let files = BTreeMap::from_iter(files);
-        let unproven = files.keys().map(|path| (path.clone(), false)).collect();
+        // A file that has lost its owners lives on in managed copies, which no listing shows.
+        let has_owner =
+            |file: &&_| replicas.as_ref().is_none_or(|it| !it.of(file).owners.is_empty());
+        let owned = table.files.iter().filter(has_owner).filter_map(path);
+        let unproven = owned.map(|path| (path.clone(), false)).collect();
         let (unread, faults, change) = Default::default();
         Relisting { files, unproven, unread, faults, change, advanced_at: now }
     }

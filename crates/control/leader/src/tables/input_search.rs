@@ -3,16 +3,28 @@
 //! A worker lists the folder of each table in turn, and reads the files that are new to the catalog against
 //! their checksums. It is credited with all of a table's at once. So a worker that has any has been
 //! searched, and only a scrub has it look again.
+//!
+//! A replicated table counts on the user's own copies, so their workers list its folder regularly, and read its
+//! files at a scrub. A copy that is gone or differs no longer counts, and a managed one takes its place.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use lazyjoin_catalog::{TableCommand, Version};
-use lazyjoin_model::{FileStats, InputState, JobId, Location, Marks, TableFile, WorkerId};
+use lazyjoin_catalog::{Replicas, TableCommand, Version};
+use lazyjoin_model::{
+    Checksum, FileStats, InputState, JobId, Location, Marks, SegmentId, TableFile, WorkerId,
+};
 use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_protocol::{Fault, is_io_error};
 
 use super::verification::batch;
+use crate::cluster::log::Log;
 use crate::cluster::outbox::Topic;
 use crate::cluster::views::{Decider, Observer};
+
+/// The time between two listings of the replicated tables. It is 17 minutes for a million files.
+const RELISTING_GAP: Duration = Duration::from_secs(30);
+const RELISTING_GAP_PER_FILE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct InputSearch {
@@ -21,11 +33,18 @@ pub(crate) struct InputSearch {
     searches: BTreeMap<WorkerId, Search>,
     /// What each worker has last said of its `--input`, in its present session.
     inputs: BTreeMap<WorkerId, InputState>,
+    relisted_at: Duration,
+    /// Whether a replicated file has lost a copy since [`InputSearch::take_loss`].
+    has_loss: bool,
 }
 
 /// The tables whose folders a worker lists.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
+    /// Those of which it has had a file that is replicated. Only a file that has no holder
+    /// left is read. The other scopes include these tables.
+    #[default]
+    Replicated,
     WithNoFileHere,
     WithAnyFileElsewhere,
 }
@@ -37,6 +56,8 @@ struct Search {
     tables: Vec<(JobId, String)>,
     unread: VecDeque<(String, FileStats)>,
     sound: Vec<String>,
+    unsound: Vec<String>,
+    scope: Scope,
 }
 
 impl InputSearch {
@@ -56,6 +77,39 @@ impl InputSearch {
         self.inputs.remove(&worker);
     }
 
+    pub(super) fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_loss)
+    }
+
+    /// The worker's file at `path` does not have this checksum.
+    pub fn differs(&mut self, worker: WorkerId, path: String, checksum: Checksum, log: &mut Log) {
+        let location = Location::Input(path.clone());
+        let is_it =
+            |it: &&Version| it.file_at(&location).is_some_and(|it| it.stats.checksum == checksum);
+        let versions = log.catalog().tables().versions().filter(is_it);
+        for version in Vec::from_iter(versions.map(|it| it.table.job)) {
+            self.uncredit(worker, version, vec![path.clone()], log);
+        }
+    }
+
+    /// The worker could not show its own copy of the file whose managed copies have this name.
+    pub fn lacks(&mut self, worker: WorkerId, name: SegmentId, log: &mut Log) {
+        let file = log.catalog().tables().version(name.job).and_then(|it| it.stored(name));
+        let paths = Vec::from_iter(file.map(|it| it.location.to_string()));
+        self.uncredit(worker, name.job, paths, log);
+    }
+
+    fn uncredit(&mut self, worker: WorkerId, version: JobId, paths: Vec<String>, log: &mut Log) {
+        let Some(table) = log.catalog().tables().version(version) else { return };
+        let mut files = positions(paths, table);
+        files.retain(|&at| counts_on_own_copy(table, &table.table.files[at as usize], worker));
+        if !files.is_empty() {
+            tracing::warn!(%worker, %version, files = files.len(), "attached files are missing or have changed");
+            log.must_apply(TableCommand::LostInputs { version, worker, files });
+            self.has_loss = true;
+        }
+    }
+
     /// Whether every worker's `--input` has been searched, so that no copy is left to find.
     pub fn is_complete(&self, cluster: Observer) -> bool {
         let catalog = cluster.catalog();
@@ -69,26 +123,42 @@ impl InputSearch {
     /// Begins all due searches at once, so that one pass over the catalog's files serves them all.
     pub(super) fn review(&mut self, cluster: &mut Decider) {
         let catalog = cluster.catalog();
+        let replicated = catalog.tables().versions().filter(|it| it.replicas.is_some());
+        let files: usize = replicated.map(|it| it.table.files.len()).sum();
+        let gap = RELISTING_GAP + RELISTING_GAP_PER_FILE * files as u32;
+        if files > 0 && cluster.fleet.now() > self.relisted_at + gap {
+            self.relisted_at = cluster.fleet.now();
+            catalog.roster().stable().for_each(|it| self.schedule(it, Scope::Replicated));
+        }
         let has_input = |worker| {
             cluster.outbox.is_in_session(worker) && !catalog.roster()[worker].site.is_ephemeral()
         };
         let due = self.due.extract_if(.., |worker, _| !self.searches.contains_key(worker));
         let due = due.filter(|&(worker, _)| has_input(worker));
-        let mut due = Vec::from_iter(due.map(|(worker, scope)| (worker, scope, Search::default())));
+        let mut due = Vec::from_iter(
+            due.map(|(worker, scope)| (worker, scope, Search { scope, ..Search::default() })),
+        );
         if due.is_empty() {
             return;
         }
         for version in catalog.tables().versions() {
             let Some(folder) = common_folder(&version.table.files) else { continue };
+            let folder = version.replicas.as_ref().map_or(folder, |it| &it.folder);
+            let replicas = version
+                .replicas
+                .iter()
+                .flat_map(|it| version.table.files.iter().map(|file| it.of(file)));
+            let owners = BTreeSet::from_iter(replicas.flat_map(|it| &it.owners));
             let mut held = BTreeMap::<_, usize>::new();
             let holders = version.table.files.iter().flat_map(|file| &file.holders);
             holders.for_each(|&holder| *held.entry(holder).or_default() += 1);
             for (worker, scope, search) in &mut due {
                 let enough = match scope {
+                    Scope::Replicated => 0,
                     Scope::WithNoFileHere => 1,
                     Scope::WithAnyFileElsewhere => version.table.files.len(),
                 };
-                if held.get(worker) < Some(&enough) {
+                if owners.contains(worker) || *held.get(worker).unwrap_or(&0) < enough {
                     search.tables.push((version.table.job, folder.to_owned()));
                 }
             }
@@ -101,19 +171,31 @@ impl InputSearch {
         let &(version, _) = search.tables.last().expect("it was asked about a table");
         match (answer, cluster.catalog().tables().version(version)) {
             (Answer::Listed(listed), Some(version)) => {
-                search.unread = uncredited(listed, worker, version);
+                search.unsound = unlisted(&listed, worker, version);
+                search.unread = unproven(listed, worker, version, search.scope);
+            }
+            (Answer::Failed { fault, .. }, Some(version)) if search.unread.is_empty() => {
+                if fault == Fault::Missing || matches!(&fault, Fault::Disk(it) if is_io_error(it)) {
+                    search.unsound = unlisted(&[], worker, version);
+                }
             }
             (Answer::InputsVerified(verdicts), Some(_)) => {
                 let read = search.unread.drain(..verdicts.len().min(search.unread.len()));
-                let sound = read.zip(verdicts).filter(|&(_, is_sound)| is_sound);
-                search.sound.extend(sound.map(|((path, _), _)| path));
+                for ((path, _), is_sound) in read.zip(verdicts) {
+                    if is_sound { &mut search.sound } else { &mut search.unsound }.push(path);
+                }
             }
             _ => search.unread.clear(),
         }
+        self.uncredit(worker, version, std::mem::take(&mut search.unsound), cluster.log);
         if search.unread.is_empty() {
             search.tables.pop();
             let paths = std::mem::take(&mut search.sound);
-            let files = cluster.catalog().tables().version(version).map(|it| positions(paths, it));
+            let files = cluster.catalog().tables().version(version).map(|it| {
+                let mut files = positions(paths, it);
+                files.retain(|&at| !it.table.files[at as usize].holders.contains(&worker));
+                files
+            });
             if let Some(files) = files.filter(|it| !it.is_empty()) {
                 tracing::info!(%worker, %version, files = files.len(), "attached files are found");
                 cluster.log.must_apply(TableCommand::FoundInputs { version, worker, files });
@@ -148,14 +230,38 @@ fn common_folder(files: &[TableFile]) -> Option<&str> {
     Some(slashes.find(|&at| last.starts_with(&first[..=at])).map_or(".", |at| &first[..at]))
 }
 
-fn uncredited(
+/// Whether a replicated version counts on the worker's `--input` for this file.
+fn counts_on_own_copy(version: &Version, file: &TableFile, worker: WorkerId) -> bool {
+    let is_own = |replicas: &Replicas| !replicas.of(file).stores.contains(&worker);
+    file.holders.contains(&worker) && version.replicas.as_ref().is_some_and(is_own)
+}
+
+/// The copies that count in a replicated version, and are not in their worker's listing.
+fn unlisted(listed: &[(String, u64)], worker: WorkerId, version: &Version) -> Vec<String> {
+    let listed = BTreeSet::from_iter(listed.iter().map(|(path, bytes)| (path.as_str(), *bytes)));
+    let files = version.table.files.iter().filter(|it| counts_on_own_copy(version, it, worker));
+    let files = files.map(|file| (file.location.to_string(), file.stats.bytes));
+    files
+        .filter(|(path, bytes)| !listed.contains(&(path.as_str(), *bytes)))
+        .map(|it| it.0)
+        .collect()
+}
+
+fn unproven(
     listed: Vec<(String, u64)>,
     worker: WorkerId,
     version: &Version,
+    scope: Scope,
 ) -> VecDeque<(String, FileStats)> {
     let candidate = |(path, bytes): (String, u64)| {
         let file = version.file_at(&Location::Input(path.clone()))?;
-        (file.stats.bytes == bytes && !file.holders.contains(&worker)).then_some((path, file.stats))
+        let is_due = match scope {
+            Scope::Replicated => file.holders.is_empty(),
+            _ if !file.holders.contains(&worker) => true,
+            Scope::WithNoFileHere => false,
+            Scope::WithAnyFileElsewhere => counts_on_own_copy(version, file, worker),
+        };
+        (file.stats.bytes == bytes && is_due).then_some((path, file.stats))
     };
     listed.into_iter().filter_map(candidate).collect()
 }

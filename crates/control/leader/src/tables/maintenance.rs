@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, TableCommand, Version};
+use lazyjoin_catalog::{Catalog, ManagedFile, TableCommand, Version};
 use lazyjoin_model::{FileStats, JobId, Outcome, SegmentId, TableFile, Work, WorkerId};
 use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::client::Balance;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question, StoredCopy};
 use lazyjoin_scheduler::Step;
 
@@ -68,9 +69,12 @@ impl Maintenance {
     }
 
     /// Whether the worker has listed its copy of this file, but has yet to confirm it.
-    pub fn is_unshown(&self, worker: WorkerId, file: &TableFile) -> bool {
-        let unshown = self.unshown.get(&worker).zip(file.location.segment());
-        unshown.is_some_and(|(unshown, segment)| unshown.contains_key(&segment))
+    pub fn is_unshown(&self, worker: WorkerId, segment: SegmentId) -> bool {
+        self.unshown.get(&worker).is_some_and(|unshown| unshown.contains_key(&segment))
+    }
+
+    pub fn balance(&self, cluster: Observer) -> Balance {
+        self.repairs.moves.balance(cluster)
     }
 
     /// Whether the worker has listed copies that the catalog does not name yet.
@@ -121,9 +125,9 @@ impl Maintenance {
         }
         let due = std::mem::take(&mut self.inventories_due).into_iter();
         let mut credited = BTreeMap::from_iter(due.map(|worker| (worker, Vec::new())));
-        let files = catalog.tables().versions().flat_map(|version| version.table.all_files());
-        let published = files.filter_map(|file| Some((file.location.segment()?, &file.holders)));
-        let published = published.flat_map(|(id, all)| all.iter().map(move |&holder| (id, holder)));
+        let files = catalog.tables().versions().flat_map(Version::managed_files);
+        let published =
+            files.flat_map(|it| it.stores.iter().map(move |&holder| (it.segment, holder)));
         let joins = catalog.jobs().all_running().iter().flat_map(|job| &job.join);
         let accepted = joins.flat_map(|join| join.ledger.segments());
         let accepted = accepted.flat_map(|it| it.holders().map(|holder| (it.segment.id, holder)));
@@ -156,8 +160,8 @@ impl Maintenance {
         credited.retain(|segment| !listed.contains(segment));
         if self.listed.insert(worker) {
             let unshown = listed.iter().filter_map(|&segment| {
-                let file = tables.version(segment.job)?.stored(segment)?;
-                file.holders.contains(&worker).then_some((segment, file.stats))
+                let managed = tables.version(segment.job)?.managed(segment)?;
+                managed.stores.contains(&worker).then_some((segment, managed.file.stats))
             });
             self.unshown.insert(worker, unshown.collect());
             end_failed_uploads(worker, log);
@@ -197,7 +201,7 @@ impl Maintenance {
     /// Schedules a sweep of every worker if the job has published files in their stores, since tasks
     /// that lost a race will have left others. A job that failed has a tombstone instead.
     pub fn job_ended(&mut self, job: JobId, cluster: Observer) {
-        if cluster.catalog().tables().version(job).is_some_and(Version::is_stored) {
+        if cluster.catalog().tables().version(job).and_then(Version::rule).is_some() {
             for worker in cluster.outbox.sessions() {
                 self.sweep_soon(job, worker, cluster.fleet.now());
             }
@@ -215,6 +219,9 @@ impl Maintenance {
         }
         self.ask_for_inventories(cluster.log.catalog(), cluster.outbox);
         self.input_search.review(&mut cluster.decider());
+        if self.input_search.take_loss() {
+            self.repairs.invalidate();
+        }
         if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
             return;
         }
@@ -225,7 +232,7 @@ impl Maintenance {
             }
             self.ask_about_found(worker, cluster.outbox);
         }
-        for (job, worker) in self.trimming.review(&mut cluster.decider()) {
+        for (job, worker) in self.trimming.review(&self.repairs.moves, &mut cluster.decider()) {
             self.sweep_soon(job, worker, cluster.fleet.now());
         }
 
@@ -246,7 +253,6 @@ impl Maintenance {
         result: Result<(), Fault>,
         cluster: &mut Director,
     ) {
-        let mut steps = Vec::new();
         if self.lost_early.remove(&(worker, segment)) {
             self.sweep_soon(segment.job, worker, cluster.fleet.now());
         } else if result.is_ok() {
@@ -260,7 +266,7 @@ impl Maintenance {
             // The file may be there, and only its sync have failed.
             self.sweep_soon(segment.job, worker, cluster.fleet.now());
         }
-        self.repairs.copies.finished(segment, worker, result, cluster.fleet.now(), &mut steps);
+        let steps = self.repairs.finished(segment, worker, result, cluster.fleet.now());
         self.carry_out(steps, cluster);
     }
 
@@ -314,10 +320,10 @@ impl Maintenance {
             let Some(version) = log.catalog().tables().version(job) else { continue };
             let (mut orphans, mut found) = (Vec::new(), Vec::new());
             for copy in segments {
-                match version.stored(copy.segment) {
+                match version.managed(copy.segment) {
                     None => orphans.push(copy.segment),
-                    Some(file) if file.holders.contains(&worker) => {}
-                    Some(file) => found.extend(
+                    Some(managed) if managed.stores.contains(&worker) => {}
+                    Some(ManagedFile { file, .. }) => found.extend(
                         has_same_contents(copy, file).then_some((copy.segment, file.stats)),
                     ),
                 }

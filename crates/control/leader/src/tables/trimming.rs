@@ -1,5 +1,5 @@
 //! Deletes the copies of a published file beyond the two that it needs. They arise when a worker
-//! returns after its files were repaired.
+//! returns after its files were repaired, and when a file moves. A user's own copy is never deleted.
 //!
 //! ```text
 //! two holders verify their copies --> trim logged --> witnessed --> deleted --> acknowledged
@@ -11,11 +11,12 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_catalog::{Catalog, TableCommand};
-use lazyjoin_model::{FileStats, JobId, SegmentId, TableFile, WorkerId, WorkerState};
+use lazyjoin_catalog::{Catalog, ManagedFile, TableCommand};
+use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_scheduler::Fleet;
 
+use super::moves::Moves;
 use super::rules::Attainable;
 use crate::cluster::outbox::Topic;
 use crate::cluster::views::{Asker, Decider, Observer};
@@ -68,14 +69,19 @@ impl Trimming {
     pub fn answer(&mut self, worker: WorkerId, segment: SegmentId, answer: &Answer) -> bool {
         if let Some(trim) = self.trims.get_mut(&segment) {
             trim.awaited.retain(|&other| other != worker);
-            trim.is_aborted |= *answer != Answer::MissingCopies(Vec::new());
+            trim.is_aborted |= *answer != Answer::MissingCopies(Vec::new())
+                && *answer != Answer::InputsVerified(vec![true]);
         }
         matches!(answer, Answer::MissingCopies(missing) if missing.contains(&segment))
     }
 
     /// Returns each worker whose trim was aborted after it was logged, with the file's job. It
     /// still has its copy, so it should be swept to be credited with that again.
-    pub fn review(&mut self, cluster: &mut Decider) -> Vec<(JobId, WorkerId)> {
+    pub(super) fn review(
+        &mut self,
+        moves: &Moves,
+        cluster: &mut Decider,
+    ) -> Vec<(JobId, WorkerId)> {
         let (mut spared, attainable) = (Vec::new(), Attainable::now(cluster.observer()));
         self.trims.retain(|&segment, trim| {
             let goes_on = trim.advance(segment, &attainable, cluster);
@@ -84,23 +90,25 @@ impl Trimming {
             }
             goes_on
         });
-        self.begin(&attainable, &mut cluster.asker());
+        self.begin(moves, &attainable, &mut cluster.asker());
         spared
     }
 
-    fn begin(&mut self, attainable: &Attainable, cluster: &mut Asker) {
+    fn begin(&mut self, moves: &Moves, attainable: &Attainable, cluster: &mut Asker) {
         let mut verifying = BTreeMap::<_, usize>::new();
         for &worker in self.trims.values().flat_map(|trim| &trim.awaited) {
             *verifying.entry(worker).or_default() += 1;
         }
         let catalog = cluster.log.catalog();
-        let versions = catalog.tables().versions().filter(|version| version.is_stored());
+        let versions = catalog.tables().versions().filter(|version| version.rule().is_some());
         // A join may be scanning the very copy that would go.
         let idle = versions.filter(|version| !catalog.jobs().is_reading(version.table.job));
-        for file in
-            idle.flat_map(|version| version.table.all_files()).filter(|it| it.holders.len() > 2)
+        for managed in idle.flat_map(|it| it.managed_files()).filter(|it| it.file.holders.len() > 2)
         {
-            let Some((segment, trim)) = Trim::of(file, attainable, cluster.observer()) else {
+            let ManagedFile { segment, file, stores } = managed;
+            let Some(trim) =
+                Trim::of(managed, moves.leaving(segment), attainable, cluster.observer())
+            else {
                 continue;
             };
             let has_room = |it| verifying.get(it).is_none_or(|&n| n < VERIFYING_PER_WORKER_MAX);
@@ -109,7 +117,12 @@ impl Trimming {
             }
             for holder in trim.retained {
                 *verifying.entry(holder).or_default() += 1;
-                let question = Question::Verify(vec![(segment, file.stats)]);
+                let question = match &file.location {
+                    Location::Input(path) if !stores.contains(&holder) => {
+                        Question::VerifyInputs(vec![(path.clone(), file.stats)])
+                    }
+                    _ => Question::Verify(vec![(segment, file.stats)]),
+                };
                 cluster.outbox.ask(holder, question, Topic::Trim(segment));
             }
             self.trims.insert(segment, trim);
@@ -120,23 +133,24 @@ impl Trimming {
 impl Trim {
     /// Chooses the copies to retain. Holders are listed in the order in which they got their
     /// copies, so retaining the earliest puts the file back where its job placed it: on two
-    /// partners, and evenly over the disks.
+    /// partners, and evenly over the disks. But the user's own come first, and one that is `leaving` last.
     fn of(
-        file: &TableFile,
+        ManagedFile { segment, file, stores }: ManagedFile,
+        leaving: Option<WorkerId>,
         attainable: &Attainable,
         cluster: Observer,
-    ) -> Option<(SegmentId, Trim)> {
-        let segment = file.location.segment()?;
-        let up =
-            Vec::from_iter(file.holders.iter().copied().filter(|&it| is_up(it, cluster.fleet)));
+    ) -> Option<Trim> {
+        let up = file.holders.iter().copied().filter(|&it| is_up(it, cluster.fleet));
+        let mut up = Vec::from_iter(up.filter(|_| !stores.is_empty()));
+        up.sort_by_key(|it| (Some(*it) == leaving, stores.contains(it)));
         let mut pairs = (0..up.len()).flat_map(|late| (0..late).map(move |early| [early, late]));
         let retained = pairs.find_map(|pair| {
             Some(pair.map(|at| up[at]))
                 .filter(|&it| are_enough(segment, it, attainable, cluster.catalog()))
         })?;
-        let surplus = up.into_iter().rfind(|worker| !retained.contains(worker))?;
+        let surplus = up.into_iter().rfind(|it| !retained.contains(it) && stores.contains(it))?;
         let (stats, phase, awaited) = (file.stats, TrimPhase::Verifying, retained.to_vec());
-        Some((segment, Trim { stats, retained, surplus, phase, awaited, is_aborted: false }))
+        Some(Trim { stats, retained, surplus, phase, awaited, is_aborted: false })
     }
 
     /// Returns whether there is more to do.
@@ -188,7 +202,7 @@ fn are_enough(
     attainable: &Attainable,
     catalog: &Catalog,
 ) -> bool {
-    let rule = catalog.tables().version(segment.job).and_then(|version| version.redundancy);
+    let rule = catalog.tables().version(segment.job).and_then(|version| version.rule());
     catalog.are_enough_holders(segment, retained)
         && rule.is_some_and(|rule| catalog.roster().spreads(attainable.demanded(rule), retained))
 }

@@ -265,7 +265,7 @@ impl Departures {
         let is_lacking = |it| copies.is_some_and(|all| all.is_lacking(it, file));
         let others = || file.holders.iter().copied().filter(stays);
         let verified = || others().filter(|&it| is_sound(it));
-        let Some(rule) = version.redundancy else {
+        let Some(rule) = version.rule() else {
             // Nothing can be done for an attached file, so a forced retirement does not wait for one.
             let may_be_shown = losses != DataLoss::Accepted && !others().all(is_lacking);
             return match verified().next() {
@@ -335,7 +335,7 @@ fn doubt(
         return Some("it has yet to show what it stores".into());
     }
     let is_missed = |file: &&TableFile| !file.holders.iter().any(|&it| fleet.is_live(it));
-    let mut stored = catalog.tables().all_named().filter(|(_, version)| version.is_stored());
+    let mut stored = catalog.tables().all_named().filter(|(_, version)| version.rule().is_some());
     let missed =
         stored.find_map(|(name, it)| Some((name, it.table.needed_files().find(is_missed)?)));
     if let Some((table, TableFile { location, .. })) = missed {
@@ -381,7 +381,7 @@ fn explain_stranding(version: &Version, file: &TableFile, lack: Lack, cluster: O
         None => "a table that a join is reading".into(),
     };
     let location = &file.location;
-    match version.redundancy {
+    match version.rule() {
         None => {
             format!("`{location}` of {table} is attached, and no other worker that is up has it")
         }

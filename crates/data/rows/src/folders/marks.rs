@@ -16,7 +16,7 @@ const STARTED: &str = "_started_";
 const COMMITTED: &str = "_committed_";
 
 /// What a footer shows of the table that its file was written for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Mark {
     None,
     Of(TableFormat),

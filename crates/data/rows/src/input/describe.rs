@@ -31,7 +31,7 @@ const COMPRESSION_GUESS: f64 = 2.0;
 const ROW_GROUP_BYTES_GUESS: u64 = Part::WHOLE_GROUPS_BYTES;
 
 /// What [`describe`] learns of a file.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Description {
     pub stats: FileStats,
     pub schema: Schema,

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use lazyjoin_budget::pulling::Outcome;
 use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Arrival, Event, StoredCopy};
+use lazyjoin_protocol::session::{Arrival, Event, Need, StoredCopy};
 use lazyjoin_wire::Meter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::Id;
@@ -22,7 +22,7 @@ use crate::compute::Steps;
 use crate::traffic::{Counters, ReceivedBytes};
 use crate::transfer::{self, IncomingFile, Peer, TransferError};
 
-/// Further copies wait their turns in order.
+/// Further copies wait their turns in order. Those of retirements have as many turns of their own.
 const COPIES_IN_FLIGHT: usize = 16;
 
 /// The holders of a file that needs a temporary replica may be very slow. So each gets the
@@ -34,6 +34,16 @@ pub struct Copies {
     /// The size of each temporary replica that is stored or on its way, until its job is closed.
     replica_bytes: BTreeMap<SegmentId, u64>,
     turns: Arc<Semaphore>,
+    retirement_turns: Arc<Semaphore>,
+}
+
+/// Where a copy comes from, and what it is for.
+pub struct Source {
+    pub from: WorkerId,
+    pub location: Location,
+    /// A segment in this worker's store that has the same stats.
+    pub twin: Option<SegmentId>,
+    pub need: Need,
 }
 
 struct RunningCopy {
@@ -47,20 +57,19 @@ struct RunningCopy {
 
 impl Default for Copies {
     fn default() -> Copies {
-        let turns = Arc::new(Semaphore::new(COPIES_IN_FLIGHT));
-        Copies { running: BTreeMap::new(), replica_bytes: BTreeMap::new(), turns }
+        let [turns, retirement_turns] =
+            [(); 2].map(|()| Arc::new(Semaphore::new(COPIES_IN_FLIGHT)));
+        Copies { running: BTreeMap::new(), replica_bytes: BTreeMap::new(), turns, retirement_turns }
     }
 }
 
 impl Copies {
     /// An order for a copy that is under way changes nothing, unless it names another source.
-    /// `twin` is a segment in this worker's store that has the same `stats`.
     pub fn start(
         &mut self,
         segment: SegmentId,
         stats: FileStats,
-        from: WorkerId,
-        twin: Option<SegmentId>,
+        Source { from, location, twin, need }: Source,
         counters: Counters,
         context: &mut Context,
     ) {
@@ -68,11 +77,17 @@ impl Copies {
             return;
         }
         let (meter, received) = (Meter::default(), ReceivedBytes::new(counters));
-        let turn = self.turn();
+        let turn = self.turn(need);
         let file = IncomingFile::new(context.node.clone(), segment, stats);
         let disk_steps = file.watch.steps().clone();
-        let source = (context.peer(from), Location::Store(segment));
-        let work = transfer::copy(file, source, twin, turn, meter.clone(), received);
+        let (node, source) = (context.node.clone(), (context.peer(from), location));
+        let copy = transfer::copy(file, source, twin, turn, meter.clone(), received);
+        let work = async move {
+            if need == Need::Balance {
+                transfer::check_spare_room(&node, stats.bytes).await?;
+            }
+            copy.await
+        };
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
         let copy = RunningCopy { from: Some(from), stats, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
@@ -92,15 +107,16 @@ impl Copies {
         let file = IncomingFile::new(context.node.clone(), segment, stats);
         let disk_steps = file.watch.steps().clone();
         self.replica_bytes.insert(segment, stats.bytes);
-        let (all_bytes, turn) = (self.replica_bytes.values().sum(), self.turn());
+        let (all_bytes, turn) = (self.replica_bytes.values().sum(), self.turn(Need::Ordinary));
         let work = transfer::replicate(file, location, holders, all_bytes, turn, meter.clone());
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
         let copy = RunningCopy { from: None, stats, meter, disk_steps, spawned };
         self.running.insert(segment, copy);
     }
 
-    fn turn(&self) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
-        self.turns.clone().acquire_owned().map(|turn| turn.expect("the semaphore is never closed"))
+    fn turn(&self, need: Need) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
+        let turns = if need == Need::Retirement { &self.retirement_turns } else { &self.turns };
+        turns.clone().acquire_owned().map(|turn| turn.expect("the semaphore is never closed"))
     }
 
     pub fn cancel(&mut self, segment: SegmentId) {

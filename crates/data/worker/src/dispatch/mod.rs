@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 
 use lazyjoin_budget::pulling::Action;
 use lazyjoin_budget::turns::{queued, queued_for_threads};
-use lazyjoin_model::{JobId, Traffic};
+use lazyjoin_model::{JobId, Location, Traffic};
 use lazyjoin_protocol::session::{
     Computation, Event, Heartbeat, HeartbeatTimes, JobDescriptor, JobEvent, Order, Question,
     RetainedWork,
@@ -49,7 +49,7 @@ use crate::session::Signal;
 use crate::store::ManifestDrafts;
 use crate::waits::InputWatch;
 use context::Context;
-use copies::Copies;
+use copies::{Copies, Source};
 use job::{Job, JobInfo};
 use spawner::{Done, Spawned};
 
@@ -256,11 +256,13 @@ impl Dispatcher {
                 }
             }
             Order::Close(job) => self.close_job(job),
-            Order::Copy { segment, stats, from } => {
+            Order::Copy { segment, stats, from, attached, need } => {
                 let job = self.jobs.get(&segment.job);
                 let counters = job.map(|job| job.info.counters.clone()).unwrap_or_default();
                 let twin = job.and_then(|job| job.tasks.identical_twin(segment, stats));
-                self.copies.start(segment, stats, from, twin, counters, context);
+                let location = attached.map_or(Location::Store(segment), Location::Input);
+                let source = Source { from, location, twin, need };
+                self.copies.start(segment, stats, source, counters, context);
             }
             Order::Replicate { copy, stats, replica_sources, source } => {
                 self.copies.start_replica(copy, stats, source, &replica_sources, context)
@@ -369,6 +371,9 @@ impl Dispatcher {
             Notice::Uploaded(job) => outbox.send(Event::Uploaded(job)),
             Notice::Indexed(segment, index) => outbox.send(Event::Indexed(segment, index)),
             Notice::InputChanged => outbox.send(Event::Input(node.mount.state())),
+            Notice::InputDiffers(path, checksum) => {
+                outbox.send(Event::InputDiffers(path, checksum))
+            }
             Notice::ManifestLost => outbox.send(Event::ManifestLost),
             Notice::Lost(segment) => {
                 tracing::debug!(%segment, "a segment is missing or damaged");

@@ -13,6 +13,7 @@
 //!
 //! A file that is missing, or has the wrong length or checksum, is reported lost at once.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, Metadata};
 use std::io;
@@ -21,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{FileStats, JobId, SegmentId};
+use lazyjoin_model::{FileStats, JobId, SegmentId, managed_serial};
 use lazyjoin_protocol::session::StoredCopy;
 use tokio::sync::{Notify, mpsc};
 
@@ -50,6 +51,8 @@ pub struct Inventory {
 #[derive(Default)]
 struct State {
     copies: HashMap<StoredCopy, Condition>,
+    /// Every job that any of them belongs to.
+    jobs: HashSet<JobId>,
     /// The serials that this process has written or read in full, and has synced. A job has an
     /// entry only once its folder, and every folder above it, has been synced.
     verified: HashMap<JobId, HashSet<u64>>,
@@ -107,7 +110,7 @@ impl Inventory {
         fs::rename(draft, self.path_of(copy))?;
         let mut state = lock(&self.state);
         state.unverify(copy.segment);
-        state.copies.insert(copy, Condition::Healthy(stamp));
+        state.entry(copy).insert_entry(Condition::Healthy(stamp));
         Ok(())
     }
 
@@ -118,7 +121,7 @@ impl Inventory {
         fs::hard_link(self.path_of(from), &path)?;
         let healthy = Condition::Healthy(FileStamp::of(&path.metadata()?));
         self.unverify(to.segment);
-        lock(&self.state).copies.insert(to, healthy);
+        lock(&self.state).entry(to).insert_entry(healthy);
         Ok(self.condition(from) == Some(healthy) && self.is_verified(from.segment))
     }
 
@@ -132,6 +135,7 @@ impl Inventory {
     pub(super) fn forget_job(&self, job: JobId) {
         let mut state = lock(&self.state);
         state.verified.remove(&job);
+        state.jobs.remove(&job);
         state.copies.retain(|copy, _| copy.segment.job != job);
     }
 
@@ -168,7 +172,7 @@ impl Inventory {
             Ok(_) => return false,
             Err(_) => Condition::Suspect,
         };
-        *lock(&self.state).copies.entry(copy).or_insert(seen) != Condition::ReportedLost
+        *lock(&self.state).entry(copy).or_insert(seen) != Condition::ReportedLost
     }
 
     /// Checks that a remembered copy is there, has its length and has not been touched.
@@ -242,6 +246,16 @@ impl Inventory {
         self.condition(copy).is_some_and(|it| it != Condition::ReportedLost)
     }
 
+    /// The managed copies of an attached file that are in service, under any job. Does not block.
+    pub fn managed_copies(&self, path: &str, stats: &FileStats) -> Vec<SegmentId> {
+        let (serial, state) = (managed_serial(path, stats), lock(&self.state));
+        let is_held = |&name: &SegmentId| {
+            let condition = state.copies.get(&StoredCopy::new(name, stats));
+            condition.is_some_and(|&it| it != Condition::ReportedLost)
+        };
+        state.jobs.iter().map(|&job| SegmentId { job, serial }).filter(is_held).collect()
+    }
+
     /// Does not block.
     pub(super) fn condition(&self, copy: StoredCopy) -> Option<Condition> {
         lock(&self.state).copies.get(&copy).copied()
@@ -281,6 +295,11 @@ impl Inventory {
 }
 
 impl State {
+    fn entry(&mut self, copy: StoredCopy) -> Entry<'_, StoredCopy, Condition> {
+        self.jobs.insert(copy.segment.job);
+        self.copies.entry(copy)
+    }
+
     fn unverify(&mut self, segment: SegmentId) {
         if let Some(serials) = self.verified.get_mut(&segment.job) {
             serials.remove(&segment.serial);

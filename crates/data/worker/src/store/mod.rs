@@ -4,6 +4,7 @@
 //! store/JOB/SERIAL-BYTES-CHECKSUM.parquet    a segment
 //! store/JOB/SERIAL-BYTES-CHECKSUM.damaged    one that failed its checksum
 //! store/JOB/manifest.json                    the table's manifest, on a few workers
+//! store/JOB/descriptions                     what an attach has learnt of the user's files
 //! dropped/JOB-settled                        a record that this version was dropped
 //! dropped/JOB                                the same by an earlier release, which may be false
 //! recovered/JOB-renamed, JOB-kept            what a recovery has decided of this version
@@ -17,6 +18,7 @@
 
 mod adoption;
 mod confirmation;
+mod descriptions;
 mod direct;
 mod draft;
 mod earlier_records;
@@ -30,6 +32,7 @@ mod unlistable;
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
@@ -39,6 +42,7 @@ use tokio::sync::{Notify, mpsc};
 
 pub use adoption::adopt;
 pub use confirmation::{confirm, has, verify};
+pub use descriptions::{Descriptions, Records};
 pub use draft::Draft;
 pub use earlier_records::follow_earlier_records;
 pub use lazyjoin_protocol::session::StoredCopy;
@@ -69,6 +73,8 @@ pub struct Store {
     deleting: Mutex<()>,
     /// Wakes the scrub for a full pass.
     scrub_request: Notify,
+    /// Whether the inventory has all that an earlier process left.
+    is_listed: AtomicBool,
 }
 
 /// Deletions that have been ordered, and not yet carried out.
@@ -96,7 +102,7 @@ impl Store {
         let unlistable = Unlistable::new(disk.clone(), notices.clone());
         let manifests = Manifests::new(disk.clone(), notices, deleted_jobs.clone());
         let drop_records = DropRecords::new(disk.clone());
-        let (pending, deleting, scrub_request) = Default::default();
+        let (pending, deleting, scrub_request, is_listed) = Default::default();
         Store {
             inventory,
             manifests,
@@ -107,6 +113,7 @@ impl Store {
             pending,
             deleting,
             scrub_request,
+            is_listed,
         }
     }
 
@@ -122,6 +129,13 @@ impl Store {
     /// Like [`Store::list`], but leaves out the folders that have been unreadable for some time.
     pub fn list_readable(&self, job: Option<JobId>) -> io::Result<Vec<StoredCopy>> {
         self.list_excusing(job, |folder, error| self.unlistable.excuse(folder, error))
+    }
+
+    /// Fills the inventory, unless some listing already has.
+    pub fn list_once(&self) {
+        if !self.is_listed.load(Ordering::Acquire) {
+            self.list_readable(None).ok();
+        }
     }
 
     fn list_excusing(
@@ -144,6 +158,7 @@ impl Store {
             }
         }
         segments.sort_by_key(|copy| copy.segment);
+        self.is_listed.fetch_or(job.is_none(), Ordering::Release);
         outcome.map(|()| segments)
     }
 

@@ -12,6 +12,7 @@ use super::StoredCopy;
 const IN_SERVICE: &str = "parquet";
 const SET_ASIDE: &str = "damaged";
 const MANIFEST: &str = "manifest.json";
+const DESCRIPTIONS: &str = "descriptions";
 
 /// Where the worker whose `--data` is `data` keeps a segment.
 pub fn segment_path(data: &Path, segment: SegmentId, stats: &FileStats) -> PathBuf {
@@ -23,9 +24,13 @@ pub fn manifest_path(data: &Path, job: JobId) -> PathBuf {
     job_folder(data, job).join(MANIFEST)
 }
 
+pub fn descriptions_path(data: &Path, job: JobId) -> PathBuf {
+    job_folder(data, job).join(DESCRIPTIONS)
+}
+
 /// Whether a file in a job's folder has a name that the worker gives.
 pub fn is_own(path: &Path) -> bool {
-    path.ends_with(MANIFEST) || parse_segment_name(path).is_some()
+    path.ends_with(MANIFEST) || path.ends_with(DESCRIPTIONS) || parse_segment_name(path).is_some()
 }
 
 pub fn job_folder(data: &Path, job: JobId) -> PathBuf {

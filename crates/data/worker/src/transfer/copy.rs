@@ -80,6 +80,18 @@ pub async fn copy(
     Ok(())
 }
 
+/// Fails unless the disk would still have room for all of `--scratch`, or be a quarter empty.
+pub async fn check_spare_room(node: &Node, bytes: u64) -> Result<(), TransferError> {
+    let (disk, budget) = (node.disk.clone(), node.current_budget());
+    let space = node.disk.file_ops.run(move || disk.space()).await;
+    let space = space.map_err(|error| TransferError::Local(write_fault(error)))?;
+    let scratch_bytes = budget.runs.scratch_bytes.saturating_add(budget.blocks.scratch_bytes);
+    match space.free_bytes >= bytes.saturating_add(scratch_bytes.min(space.bytes / 4)) {
+        true => Ok(()),
+        false => Err(TransferError::Local(Fault::DiskFull)),
+    }
+}
+
 /// A file on its way into the store. It appears there only if it has the length and the checksum in
 /// `stats`, and fails with [`Fault::Transfer`] otherwise.
 pub struct IncomingFile {

@@ -16,7 +16,7 @@ mod trains;
 use lazyjoin_protocol::Fault;
 
 pub use connections::{Connections, IDLE_MAX, Peer};
-pub use copy::{IncomingFile, copy};
+pub use copy::{IncomingFile, check_spare_room, copy};
 pub use peers::Peers;
 pub use pull::{Delivery, pull};
 pub use replicate::{read_range, replicate};

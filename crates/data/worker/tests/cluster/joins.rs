@@ -305,9 +305,17 @@ async fn a_worker_that_has_written_an_identical_twin_keeps_it_as_the_copy() {
         _ => None,
     };
     let other_stats = FileStats { checksum: Checksum(!stats.checksum.0), ..stats };
-    second.order(Order::Copy { segment, stats: other_stats, from }).await;
+    second
+        .order(Order::Copy {
+            segment,
+            stats: other_stats,
+            from,
+            attached: None,
+            need: Need::Ordinary,
+        })
+        .await;
     assert!(!second.expect(copied).await, "a twin with another checksum passed for the copy");
-    second.order(Order::Copy { segment, stats, from }).await;
+    second.order(Order::Copy { segment, stats, from, attached: None, need: Need::Ordinary }).await;
     second.tell(JobOrder::Release(twin.id)).await;
     assert!(second.expect(copied).await, "the identical twin was not used");
 

@@ -51,7 +51,13 @@ impl Sample {
     }
 
     async fn copy(&self, session: &mut Session, from: u32) -> Result<(), Fault> {
-        let order = Order::Copy { segment: self.id, stats: self.stats, from: WorkerId(from) };
+        let order = Order::Copy {
+            segment: self.id,
+            stats: self.stats,
+            from: WorkerId(from),
+            attached: None,
+            need: Need::Ordinary,
+        };
         session.order(order).await;
         session
             .expect(|event| match event {

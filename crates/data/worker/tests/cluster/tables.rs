@@ -42,7 +42,11 @@ impl Job {
                 write(&input.join(format!("{side}/{file}.parquet")), side, numbers, padding);
             }
             let answer = session
-                .ask(Question::Describe { folder: side.to_string(), marks: Default::default() })
+                .ask(Question::Describe {
+                    job: JobId(1),
+                    folder: side.to_string(),
+                    marks: Default::default(),
+                })
                 .await;
             let Answer::Described(mut described) = answer else { panic!("{answer:?}") };
             schemas[side] = described.schemas.remove(0);

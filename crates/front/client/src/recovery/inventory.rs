@@ -311,7 +311,7 @@ fn rank(manifest: &Manifest) -> impl Ord {
 }
 
 fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileStats)> {
-    manifest.table.all_files().filter_map(|file| Some((file.location.segment()?, file.stats)))
+    manifest.table.all_files().filter_map(|file| Some((manifest.stored_name(file)?, file.stats)))
 }
 
 #[cfg(test)]
@@ -347,6 +347,7 @@ pub(super) mod tests {
             request: None,
             input_digests: None,
             record: None,
+            replicated_folder: None,
         }
     }
 

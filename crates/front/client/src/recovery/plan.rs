@@ -296,11 +296,20 @@ fn describe(
         worker.is_some_and(|(address, _)| present.contains(address))
     };
     let files_with = |copies: usize| {
-        let has = |file: &&TableFile| file.holders.iter().filter(is_present).count() == copies;
+        let managed = |file: &TableFile| {
+            let name = manifest.replicated_folder.as_ref().and(manifest.stored_name(file));
+            name.map_or(0, |name| inventory.holders_of(name, &file.stats).len())
+        };
+        let has = |file: &&TableFile| {
+            file.holders.iter().filter(is_present).count() + managed(file) == copies
+        };
         table.needed_files().filter(has).count() as u64
     };
     let (stored_in, files_short, files_missing) = match table.files.first().map(|it| &it.location) {
         Some(Location::Store(_)) | None => (StoredIn::Store, files_with(1), files_with(0)),
+        Some(_) if manifest.replicated_folder.is_some() => {
+            (StoredIn::Input, files_with(1), files_with(0))
+        }
         Some(Location::Input(_)) => (StoredIn::Input, 0, files_with(0)),
         Some(Location::Object(_)) => (StoredIn::ObjectStorage, 0, 0),
     };

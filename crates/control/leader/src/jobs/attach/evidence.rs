@@ -80,7 +80,7 @@ impl Evidence {
     /// Succeeds if no file can have been missed, and returns the gaps that `--min-copies` makes
     /// harmless.
     pub fn judge(&self, options: &AttachOptions) -> Result<Vec<Gap>, Objection> {
-        let stated = options.min_copies.map(|copies| copies as usize);
+        let stated = options.min_copies.or(options.replicates.then_some(1)).map(|it| it as usize);
         let expected = stated.or(self.copies.keys().last().copied()).unwrap_or(0);
         let scarcest = self.copies.first_key_value();
         let missing = |gaps: &[Gap]| scarcest.filter(|&(seen, _)| seen + gaps.len() < expected);
@@ -118,10 +118,10 @@ impl Evidence {
         self.without_files.retain(|it| it != worker);
     }
 
-    /// Objects to files that were seen only once, unless the user has stated a number of copies.
+    /// Objects to files that were seen only once, unless the user has stated a number of copies, or asks for more.
     pub fn single_copies(&self, options: &AttachOptions) -> Option<Objection> {
         let FileCount { files, example } =
-            self.copies.get(&1).filter(|_| options.min_copies.is_none())?;
+            self.copies.get(&1).filter(|_| options.min_copies.is_none() && !options.replicates)?;
         let subject = match files {
             1 => format!("`{example}` lies"),
             _ => format!("`{example}` and {} more lie", files - 1),
@@ -135,7 +135,8 @@ impl Evidence {
                 suspect.unwrap_or_default()
             ),
             advice: "Keep each file on two workers; or check that every worker runs with its \
-                     --input mounted, and pass --min-copies 1"
+                     --input mounted, and pass --replicate to have second copies made, or \
+                     --min-copies 1 to go without"
                 .into(),
         })
     }

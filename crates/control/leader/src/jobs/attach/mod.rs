@@ -3,8 +3,12 @@
 //! It publishes only once every worker has listed its files or is down, and [`evidence`] finds that
 //! no file can have been missed, unless the user has accepted that some may be. A worker that is lost
 //! after it has answered counts as if it had been lost before.
+//!
+//! With `--replicate` the files then get their second copies, and the same must still hold at the commit.
 
 mod evidence;
+mod inheritance;
+mod replicating;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,16 +16,18 @@ use std::time::Duration;
 use lazyjoin_catalog::{JobCommand, WorkerCommand};
 use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Location,
-    Summary, TableFile, WorkerId, WorkerState,
+    SegmentId, Summary, TableFile, WorkerId, WorkerState,
 };
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Heartbeat, Question};
 use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
 
 use self::evidence::{Evidence, FileCount, Gap};
+use self::inheritance::{Absence, Draft, Inheritance};
+use self::replicating::Replicating;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::cluster::views::{Director, Observer, Proposer};
 use crate::progress::recent::RecentProgress;
 use crate::progress::stall_timer::StallTimer;
 use crate::schemas::{Schemas, evolution_warning};
@@ -47,12 +53,18 @@ pub(crate) struct Attach {
     /// What the answers so far say about the workers' inputs.
     evidence: Evidence,
     schemas: Schemas,
+    /// The workers whose answers show that a file which they did not list is not there.
+    sighted: BTreeSet<WorkerId>,
+    replicating: Option<Replicating>,
+    /// What `replicating` works on. It lasts until the answers change.
+    draft: Option<Draft>,
 }
 
 impl Attach {
     pub fn new(job: JobId, folder: String, options: AttachOptions, timer: StallTimer) -> Attach {
         let (answered, confirmers, lapsed, ready_at, missed, files, evidence, schemas) =
             Default::default();
+        let replicating = options.replicates.then(|| Replicating::new(job));
         Attach {
             job,
             folder,
@@ -66,10 +78,13 @@ impl Attach {
             files,
             evidence,
             schemas,
+            sighted: BTreeSet::new(),
+            replicating,
+            draft: None,
         }
     }
 
-    pub fn review(&mut self, cluster: &mut Decider) {
+    pub fn review(&mut self, cluster: &mut Director) {
         if cluster.catalog().jobs().running(self.job).is_none() {
             return;
         }
@@ -86,14 +101,17 @@ impl Attach {
         self.missed.extend(down.iter().map(|&worker| cluster.address(worker)));
         let are_hung = self.timer.has_expired(cluster.fleet.now());
         if (awaited.is_empty() || are_hung) && !cluster.outbox.is_checking_a_rival() {
-            return self.conclude(&down, &awaited, &mut cluster.proposer());
+            return self.conclude(&down, &awaited, cluster);
         }
 
         self.ready_at = None;
         for &worker in &awaited {
             if !cluster.outbox.is_asking_about(worker, self.job) {
-                let question =
-                    Question::Describe { folder: self.folder.clone(), marks: self.options.marks };
+                let question = Question::Describe {
+                    job: self.job,
+                    folder: self.folder.clone(),
+                    marks: self.options.marks,
+                };
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
             }
         }
@@ -113,7 +131,9 @@ impl Attach {
         if lapsed.is_empty() {
             return;
         }
+        self.draft = None;
         for &worker in &lapsed {
+            self.sighted.remove(&worker);
             self.confirmers.withdraw(worker);
             self.evidence.forget(&cluster.address(worker));
         }
@@ -132,7 +152,7 @@ impl Attach {
     }
 
     /// Publishes, fails, or goes on waiting for the workers that may yet start.
-    fn conclude(&mut self, down: &[WorkerId], hung: &[WorkerId], cluster: &mut Proposer) {
+    fn conclude(&mut self, down: &[WorkerId], hung: &[WorkerId], cluster: &mut Director) {
         let mut evidence = self.evidence(down, cluster.observer());
         evidence.gaps.extend(hung.iter().map(|&worker| Gap::Hung(cluster.address(worker))));
         let may_improve = self.answered.is_empty()
@@ -158,7 +178,7 @@ impl Attach {
         if !may_improve {
             cluster.log.fail(self.job, Failure::IncompleteInput(obstacle));
         } else if self.timer.has_expired(cluster.fleet.now()) {
-            self.timer.give_up(vec![obstacle], cluster);
+            self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
     }
 
@@ -183,18 +203,34 @@ impl Attach {
         evidence
     }
 
-    fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Proposer) {
-        if !self.schemas.unify_some() || self.timer.awaits_witnesses(cluster) {
+    fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Director) {
+        let is_unified = self.draft.is_some() || self.schemas.unify_some();
+        if !is_unified || self.timer.awaits_witnesses(&mut cluster.proposer()) {
             return;
+        }
+        match self.replicate(cluster) {
+            Ok(true) => {}
+            Ok(false) => return self.ready_at = None,
+            Err(failure) => return cluster.log.fail(self.job, failure),
         }
         let ready_at = *self.ready_at.get_or_insert(cluster.fleet.now());
         if !self.confirmers.are_all_heard_since(ready_at, cluster.observer()) {
             return;
         }
-        let files = std::mem::take(&mut self.files).into_values().collect();
-        let table = match self.schemas.table(self.job, &self.folder, files) {
-            Ok(table) => table,
-            Err(failure) => return cluster.log.fail(self.job, failure),
+        let (table, replicas, replicated) = match self.replicating.as_ref().zip(self.draft.take()) {
+            Some((replicating, draft)) => {
+                warnings.extend(draft.warning());
+                let (table, replicas, tally) =
+                    replicating.finish(draft, &self.counted(cluster.observer()));
+                (table, Some(replicas), Some(tally))
+            }
+            None => {
+                let files = std::mem::take(&mut self.files).into_values().collect();
+                match self.schemas.table(self.job, &self.folder, files) {
+                    Ok(table) => (table, None, None),
+                    Err(failure) => return cluster.log.fail(self.job, failure),
+                }
+            }
         };
         // This comes after the faults of the files themselves, which no flag would mend.
         if let Some(objection) = evidence.single_copies(&self.options) {
@@ -215,20 +251,122 @@ impl Attach {
             }
         }
         let counts = evidence.copies.iter().map(|(&copies, it)| (copies as u32, it.files));
-        let summary = Summary { warnings, files_by_copies: counts.collect(), ..Summary::default() };
+        let summary = Summary {
+            warnings,
+            files_by_copies: counts.collect(),
+            replicated,
+            ..Summary::default()
+        };
         let (summary, confirmations) =
-            (summary.into(), Some(self.confirmers.incarnations(cluster.observer())));
-        cluster.log.conclude(self.job, JobCommand::Publish { table, summary, confirmations });
+            (summary.into(), self.confirmers.incarnations(cluster.observer()));
+        let command = match replicas {
+            Some(replicas) => JobCommand::Replicate { table, replicas, confirmations, summary },
+            None => JobCommand::Publish { table, summary, confirmations: Some(confirmations) },
+        };
+        cluster.log.conclude(self.job, command);
+    }
+
+    /// The workers whose word on their copies counts.
+    fn counted(&self, cluster: Observer) -> BTreeSet<WorkerId> {
+        self.confirmers.all_counted(cluster).map(|(worker, _)| worker).collect()
+    }
+
+    /// Returns whether every file has all the managed copies that it is to get.
+    fn replicate(&mut self, cluster: &mut Director) -> Result<bool, Failure> {
+        if self.options.replicates && self.draft.is_none() {
+            self.draft = Some(self.new_draft(cluster.observer())?);
+        }
+        let (workers, now) = (self.counted(cluster.observer()), cluster.fleet.now());
+        let (Some(replicating), Some(draft)) = (&mut self.replicating, &self.draft) else {
+            return Ok(true);
+        };
+        let is_done = replicating.review(draft, &workers, cluster);
+        if replicating.has_advanced() {
+            self.timer.advance(now);
+        }
+        if !is_done && self.timer.has_expired(now) {
+            self.timer.give_up(vec![replicating.obstacle(draft)], &mut cluster.proposer());
+        }
+        Ok(is_done)
+    }
+
+    fn new_draft(&mut self, cluster: Observer) -> Result<Draft, Failure> {
+        let job = cluster.catalog().jobs().running(self.job).expect("the attach is running");
+        let absence_at = |worker| match self.sighted.contains(&worker) {
+            true if self.options.accepted_inputs.contains(&cluster.address(worker)) => {
+                Absence::Replaced
+            }
+            true => Absence::Deleted,
+            false => Absence::Unknown,
+        };
+        let is_given_up = |stores: &[WorkerId]| {
+            self.options.allows_absent && !stores.iter().any(|it| self.answered.contains(it))
+        };
+        let earlier =
+            cluster.catalog().tables().named(&job.request.into).filter(|it| it.replicas.is_some());
+        let inheritance = Inheritance { earlier, absence_at, is_given_up };
+        inheritance.draft(self.job, &self.folder, job.redundancy, &self.files, &mut self.schemas)
+    }
+
+    /// Whether it has segments under its job's own name.
+    pub fn is_storing(&self) -> bool {
+        self.replicating.is_some()
+    }
+
+    /// A worker has answered about its managed copies.
+    pub fn shown(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Director) {
+        if self.replicating.as_mut().is_some_and(|it| it.answered(worker, answer)) {
+            self.review(cluster);
+        }
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
+        if self.replicating.as_mut().is_some_and(|it| it.hear(worker, heartbeat, cluster)) {
+            self.timer.advance(cluster.fleet.now());
+        }
+    }
+
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: Result<(), Fault>,
+        cluster: &mut Director,
+    ) {
+        // The user has changed the file since it was listed, so its owners list their files again.
+        if matches!(result, Err(Fault::Missing | Fault::Changed))
+            && let Some(draft) = self.draft.as_ref().filter(|_| segment.job == self.job)
+            && let Some(changed) = draft.replicas.get(segment.serial, &draft.table)
+        {
+            changed.file.holders.iter().for_each(|&owner| self.confirmers.withdraw(owner));
+        }
+        if let Some(replicating) = self.replicating.as_mut().filter(|_| segment.job == self.job)
+            && replicating.copied(worker, segment, result, self.draft.as_ref(), cluster)
+        {
+            self.review(cluster);
+        }
+    }
+
+    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId) {
+        if let Some(replicating) = self.replicating.as_mut().filter(|_| segment.job == self.job) {
+            replicating.lost(worker, segment.serial);
+        }
+    }
+
+    pub fn end_session(&mut self, worker: WorkerId) {
+        self.replicating.iter_mut().for_each(|it| it.end_session(worker));
     }
 
     /// Checks what a worker saw against the history of its input.
     fn note_input(&mut self, worker: WorkerId, described: &Described, cluster: &mut Proposer) {
         let (address, state) = (cluster.address(worker), &described.input);
         if self.options.accepted_inputs.contains(&address) {
+            self.sighted.insert(worker);
             return set_history(worker, InputHistory::accepted(state), cluster.log);
         }
         note_input_state(worker, state, cluster.log);
         let history = cluster.catalog().inputs().history(worker);
+        self.sighted.extend(history.fault(state).is_none().then_some(worker));
         match history.fault(state) {
             Some(fault) => self.evidence.gaps.push(Gap::Input(address, fault)),
             None if history.is_unproven(state) => {
@@ -244,8 +382,9 @@ impl Attach {
         worker: WorkerId,
         answer: Answer,
         progress: &mut RecentProgress,
-        cluster: &mut Decider,
+        cluster: &mut Director,
     ) {
+        self.draft = None;
         let outcome = match answer {
             Answer::Described(described) => {
                 self.merge(worker, described, progress, &mut cluster.proposer())

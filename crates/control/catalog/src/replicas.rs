@@ -1,0 +1,118 @@
+//! Which copies of a replicated table's files are the user's own, and which are managed.
+//!
+//! A file's `holders` are the workers that can serve it in either way, and nothing that reads a
+//! table needs to know more. Only what looks after the copies does.
+
+use std::collections::BTreeMap;
+
+use lazyjoin_model::{Failure, JobId, Redundancy, SegmentId, Table, TableFile, WorkerId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replicas {
+    /// What was attached. Only an attach of the same folder takes over files that no owner has.
+    pub folder: String,
+    pub rule: Redundancy,
+    /// By their [serials](lazyjoin_model::managed_serial).
+    files: BTreeMap<u64, Replica>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replica {
+    /// In the table's files.
+    position: u32,
+    /// The workers that have been seen with the file under their `--input`, though it may be gone now.
+    /// Only they can show that the user has deleted it.
+    pub owners: Vec<WorkerId>,
+    /// The workers that have a managed copy. Each is among the file's holders.
+    pub stores: Vec<WorkerId>,
+}
+
+/// A file whose copies the cluster looks after.
+#[derive(Clone, Copy)]
+pub struct ManagedFile<'a> {
+    /// Its name in the workers' stores.
+    pub segment: SegmentId,
+    pub file: &'a TableFile,
+    /// The holders that have it in their stores. Any others have it under `--input`.
+    pub stores: &'a [WorkerId],
+}
+
+impl Replicas {
+    /// `table` is sorted. Its holders become the owners, and no file has a managed copy yet.
+    pub fn new(folder: String, rule: Redundancy, table: &Table) -> Result<Replicas, Failure> {
+        let mut files = BTreeMap::new();
+        for (file, position) in table.files.iter().zip(0..) {
+            let replica = Replica { position, owners: file.holders.clone(), stores: Vec::new() };
+            if let Some(other) = files.insert(serial(file), replica) {
+                return Err(Failure::BadRequest(format!(
+                    "the copies of `{}` and `{}` would have the same name; rename one of them",
+                    table.files[other.position as usize].location, file.location
+                )));
+            }
+        }
+        Ok(Replicas { folder, rule, files })
+    }
+
+    /// What is known of this file of its table.
+    pub fn of(&self, file: &TableFile) -> &Replica {
+        &self.files[&serial(file)]
+    }
+
+    pub fn of_mut(&mut self, file: &TableFile) -> &mut Replica {
+        self.files.get_mut(&serial(file)).expect("it is a file of the table")
+    }
+
+    pub fn get<'a>(&'a self, serial: u64, table: &'a Table) -> Option<ManagedFile<'a>> {
+        self.files.get(&serial).map(|replica| replica.managed(serial, table))
+    }
+
+    pub fn all<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = ManagedFile<'a>> {
+        self.files.iter().map(|(&serial, replica)| replica.managed(serial, table))
+    }
+
+    /// Notes that a managed copy was made or lost, and returns its file. If the worker has the user's
+    /// copy too, the next search of its `--input` makes it a holder again.
+    pub fn set_store<'a>(
+        &mut self,
+        serial: u64,
+        worker: WorkerId,
+        holds: bool,
+        table: &'a mut Table,
+    ) -> Option<&'a TableFile> {
+        let replica = self.files.get_mut(&serial)?;
+        let file = &mut table.files[replica.position as usize];
+        if holds || replica.stores.contains(&worker) {
+            for workers in [&mut replica.stores, &mut file.holders] {
+                workers.retain(|&it| it != worker);
+                workers.extend(holds.then_some(worker));
+            }
+        }
+        Some(file)
+    }
+
+    pub(crate) fn remove_worker(&mut self, worker: WorkerId) {
+        for Replica { owners, stores, .. } in self.files.values_mut() {
+            [owners, stores].into_iter().for_each(|workers| workers.retain(|&it| it != worker));
+        }
+    }
+
+    /// Keeps only the managed copies whose workers are still holders in `table`.
+    pub(crate) fn narrow_to(&mut self, table: &Table) {
+        for Replica { position, stores, .. } in self.files.values_mut() {
+            stores.retain(|it| table.files[*position as usize].holders.contains(it));
+        }
+    }
+}
+
+impl Replica {
+    fn managed<'a>(&'a self, serial: u64, table: &'a Table) -> ManagedFile<'a> {
+        let segment = SegmentId { job: table.job, serial };
+        ManagedFile { segment, file: &table.files[self.position as usize], stores: &self.stores }
+    }
+}
+
+fn serial(file: &TableFile) -> u64 {
+    let name = file.location.name_in_store(JobId(0), &file.stats);
+    name.expect("only files on the workers are replicated").serial
+}

@@ -1,0 +1,146 @@
+//! `attach --replicate` gives each file a second copy, keeps it, and makes it only once.
+
+use std::fs;
+use std::path::PathBuf;
+
+use lazyjoin_testbed::{Cluster, Node};
+use serde_json::{Value, json};
+
+use crate::attach_inputs::place_scans;
+use crate::harness::{JOIN, Shell, cluster, entries, parquet_files, wait_until};
+use crate::recovering::lose_coordinators;
+
+const ATTACH: &str = "attach scans scans --replicate --replace";
+
+/// Each of the first three workers has two of the six files, and no other has those.
+fn replicated(workers: usize) -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(workers);
+    place_scans(&cluster, &shell, "scans", [&[0], &[1], &[2]]);
+    shell.fails("attach scans scans", 1, &["on only one worker", "--replicate"]);
+    assert_eq!(copied_and_kept(&shell.json(ATTACH)), json!([6, 0]));
+    shell.ok("load parcels parcels");
+    (cluster, shell)
+}
+
+fn copied_and_kept(summary: &Value) -> Value {
+    json!([summary["replicated"]["copied_files"], summary["replicated"]["kept_files"]])
+}
+
+fn managed_copies(cluster: &Cluster, shell: &Shell) -> Vec<PathBuf> {
+    let version = shell.json("describe scans")["version"].as_str().unwrap().to_owned();
+    let running =
+        cluster.workers().filter(|&it| cluster.is_running(it) && cluster.data_dir(it).exists());
+    running
+        .flat_map(|it| parquet_files(&cluster.data_dir(it)))
+        .filter(|path| path.parent().unwrap().ends_with(&version))
+        .collect()
+}
+
+fn wait_until_whole_with(copies: usize, cluster: &Cluster, shell: &Shell) {
+    wait_until(|| {
+        managed_copies(cluster, shell).len() == copies && shell.json("status")["short"] == json!([])
+    });
+}
+
+fn assert_joins(shell: &Shell) {
+    shell.ok(&format!("{JOIN} --replace"));
+    shell.check_table("out", "inner");
+}
+
+#[test]
+fn a_join_and_a_reader_do_without_any_one_worker_as_soon_as_the_attach_has_ended() {
+    let (cluster, shell) = replicated(3);
+    for worker in cluster.workers() {
+        cluster.kill(worker);
+        assert_joins(&shell);
+        assert_eq!(shell.json(&format!("export scans without-{worker}"))["rows"], 12_000);
+        cluster.start_node(worker).unwrap();
+        cluster.wait_until_up().unwrap();
+    }
+}
+
+#[test]
+fn the_next_attach_copies_only_what_is_new_or_changed_and_forgets_what_was_deleted() {
+    let (cluster, shell) = replicated(3);
+    assert_eq!(copied_and_kept(&shell.json(ATTACH)), json!([0, 6]));
+
+    let [deleted, changed] = &entries(&cluster.input_dir(0).join("scans"))[..] else { panic!() };
+    fs::rename(deleted, changed).unwrap();
+    fs::copy(shell.path("scans/3.parquet"), cluster.input_dir(1).join("scans/new.parquet"))
+        .unwrap();
+    assert_eq!(copied_and_kept(&shell.json(ATTACH)), json!([2, 4]));
+    cluster.kill(Node::Worker(0));
+    assert_joins(&shell);
+
+    cluster.start_node(Node::Worker(0)).unwrap();
+    for table in ["scans", "parcels", "out"] {
+        shell.ok(&format!("drop {table}"));
+    }
+    wait_until(|| cluster.workers().all(|it| parquet_files(&cluster.data_dir(it)).is_empty()));
+}
+
+#[test]
+fn a_file_that_is_already_on_two_workers_gets_no_copy_until_it_loses_one() {
+    let (cluster, shell) = cluster(3);
+    place_scans(&cluster, &shell, "scans", [&[0, 1], &[1, 2], &[2]]);
+    assert_eq!(copied_and_kept(&shell.json(ATTACH)), json!([2, 0]));
+    fs::remove_file(cluster.input_dir(0).join("scans/0.parquet")).unwrap();
+    wait_until_whole_with(3, &cluster, &shell);
+}
+
+#[test]
+fn a_lost_managed_copy_and_a_changed_own_one_are_both_replaced() {
+    let (cluster, shell) = replicated(3);
+    managed_copies(&cluster, &shell).iter().for_each(|path| fs::remove_file(path).unwrap());
+    shell.ok("scrub");
+    wait_until_whole_with(6, &cluster, &shell);
+
+    let own = cluster.input_dir(0).join("scans/0.parquet");
+    let mut bytes = fs::read(&own).unwrap();
+    bytes[100] ^= 1;
+    fs::write(&own, bytes).unwrap();
+    shell.ok("scrub");
+    wait_until_whole_with(7, &cluster, &shell);
+    assert_joins(&shell);
+}
+
+#[test]
+fn files_outlive_the_retirement_of_their_only_owner_through_later_attaches_and_a_recovery() {
+    let (cluster, shell) = replicated(4);
+    let owner = Node::Worker(0);
+    shell.ok(&format!("retire {}", cluster.address(owner)));
+    cluster.wait_for_exit(owner);
+    let summary = shell.json(ATTACH);
+    assert_eq!((&summary["rows"], copied_and_kept(&summary)), (&json!(12_000), json!([0, 8])));
+    assert!(
+        summary["warnings"].to_string().contains("kept from their managed copies"),
+        "{summary}"
+    );
+
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    wait_until_whole_with(8, &cluster, &shell);
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+    cluster.kill(Node::Worker(1));
+    assert_joins(&shell);
+}
+
+#[test]
+fn files_outlive_a_disk_that_is_replaced_by_an_empty_one() {
+    let (cluster, shell) = replicated(3);
+    let owner = Node::Worker(0);
+    cluster.wipe(owner).unwrap();
+    fs::remove_dir_all(cluster.input_dir(0).join("scans")).unwrap();
+    cluster.start_node(owner).unwrap();
+    wait_until_whole_with(8, &cluster, &shell);
+    shell.fails(ATTACH, 1, &["is now empty"]);
+    shell.ok(&format!("{ATTACH} --accept-input {}", cluster.address(owner)));
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+    assert_joins(&shell);
+}
+
+#[test]
+fn a_store_is_not_replicated() {
+    let (_cluster, shell) = cluster(2);
+    shell.fails("attach t s3://bucket/folder/ --replicate", 2, &["a store keeps its own copies"]);
+}
