@@ -75,6 +75,9 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The scrub, and what proves that a copy is lost](scrub.md)
 - [A leader that workers cannot reach](handing-over.md)
 - [Copies across racks, partners, and trimming](copysets.md)
+- [Second copies of attached files](managed-copies.md)
+- [Moving files to new workers](rebalancing.md)
+- [Attaching an unchanged table again](attaching-again.md)
 - [Patience, sharing short scratch, and remembering cuts](patience.md)
 - [Connections](connections.md)
 - [A connection for each pair, a pool, or QUIC](transport.md)

@@ -368,3 +368,11 @@ fn a_weighted_join_beside_hung_threads_ends_in_time() {
 fn a_join_with_a_short_stall_timeout_goes_around_two_workers_that_serve_nobody() {
     assert_eq!(run(831_002_579, false).violation, None);
 }
+
+#[test]
+fn tmp_count() {
+    for seed in [541_003_758, 841_004_024, 814_006_933] {
+        let late = in_parallel(&Vec::from_iter(0..100), 6, |&t| lazyjoin_simulator::run_retimed(seed, t).violation.map(|it| it.detail));
+        println!("{seed} {:?}", Vec::from_iter(late.into_iter().flatten()));
+    }
+}

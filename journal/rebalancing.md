@@ -1,0 +1,38 @@
+# Moving files to new workers
+
+## The problem
+
+After two workers had joined a cluster and a refresh had run, they held 9 MB beside the others' 550. A refresh keeps its files where they are, so nothing ever filled a new disk.
+
+## A move is a repair and a trim
+
+The leader could already make one more copy of a file, and delete a third copy once two others had been read and the decision witnessed. A move is those two, with the target pinned and a hint of which copy should go.
+So it has no command, no stored state and no safety argument of its own. A new leader does not know the hint, and trims the newest copy, which undoes at most a few seconds of moves.
+`placement.rs` plans all three kinds of copy from the catalog and the fleet, and `repairs.rs` carries them out in the order retirement, repair, move.
+
+## Which file, and where
+
+| Rule | Verdict |
+|---|---|
+| From workers above the mean to those below it | Not built. With racks of unequal size, every worker of the small rack is above the mean, so a new one there would never fill. |
+| From a file's fuller holder to the emptiest partner of its other holder, if they differ by an eighth of the mean | Chosen. It keeps the copysets, and every move lowers the sum of the squares, so it ends. |
+
+Files are visited in a scattered order, so that a new worker gets some of every table. The gap must also be 4 MiB and one and a half files, so small clusters stay as they are.
+
+## How fast
+
+An idle cluster moves files at full speed, and calls its moves off when a job begins. While jobs run, a worker earns 3% of its link's rate, and a move begins once both ends have earned its bytes. Pausing altogether would never balance a cluster that is always busy.
+
+The first version kept 16 files in flight for each worker. On links of 16 Mbit/s they all ended together after 8 s, so an idle gap of 3 s between joins moved 2 MB and threw the rest away. It now keeps three seconds of the link in flight.
+
+FIGURES
+
+## What testing found
+
+The audit killed the new worker at each step. After its last restart, `status` said `settled` while that worker was still empty: a failed move made it rest for a minute, and a resting worker was left out of the comparison.
+Only a refusal by its own disk now costs a minute, and `status` says `waiting` for as long as it rests.
+
+## What is left
+
+- It evens out bytes, and not the share of each disk that is used. A small disk only stops taking files once it lacks room for scratch.
+- A table that some join is always reading never moves, since nothing is trimmed of it.
