@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
-
 from cluster import fingerprint
 from errands import Errand
 from nemesis import ROUNDS
@@ -30,9 +29,12 @@ def wait_until(condition: Callable[[], Any], seconds: float) -> Any:
 
 def stored(it: Errand, version: str | None = None) -> dict[str, set[str]]:
     """The names of each worker's stored files, of one version or of all, with their folders."""
+
     def names(worker: str) -> set[str]:
         paths = [path for path in it.cluster.files(worker) if path.suffix == ".parquet"]
-        return {f"{path.parts[-2]}/{path.name}" for path in paths if version in (None, path.parts[-2])}
+        return {
+            f"{path.parts[-2]}/{path.name}" for path in paths if version in (None, path.parts[-2])
+        }
 
     return {worker: names(worker) for worker in it.cluster.workers}
 
@@ -43,7 +45,9 @@ def are_apart(it: Errand, workers: list[str]) -> bool:
 
 def strike(nemesis: Any, workers: list[str]) -> None:
     """Kills the leader or one of these workers for a moment, perhaps with all that it has not synced."""
-    node = nemesis.rng.choice([nemesis.find_leader() or workers[0], *nemesis.rng.choices(workers, k=2)])
+    node = nemesis.rng.choice(
+        [nemesis.find_leader() or workers[0], *nemesis.rng.choices(workers, k=2)]
+    )
     with nemesis.rng.choice([nemesis.killed, nemesis.without_power])([node]):
         time.sleep(nemesis.rng.uniform(0.2, 2))
 
@@ -68,7 +72,9 @@ def nights_with_single_copies(nemesis: Any, it: Errand) -> None:
 
     def attach(step: Callable[[], object] | None) -> dict[str, Any]:
         with ThreadPoolExecutor() as pool:
-            job = pool.submit(it.ask, SECOND_COPY, "attach", table, it.name, "--replicate", "--replace")
+            job = pool.submit(
+                it.ask, SECOND_COPY, "attach", table, it.name, "--replicate", "--replace"
+            )
             if step:
                 wait_until(lambda: job.done() or step(), 30)
                 strike(nemesis, it.cluster.workers)
@@ -89,14 +95,18 @@ def nights_with_single_copies(nemesis: Any, it: Errand) -> None:
     gone = next(iter(files))
     gone.unlink()
     del files[gone]
-    it.claim(SECOND_COPY, "the files that a night copies", attach(None)["replicated"]["copied_files"], 1)
+    it.claim(
+        SECOND_COPY, "the files that a night copies", attach(None)["replicated"]["copied_files"], 1
+    )
 
     victim = it.rng.choice(it.cluster.workers)
     with nemesis.wiped([victim]):
         for path in [path for path, (owner, _) in files.items() if owner == victim]:
             path.unlink()
         truth = pa.concat_tables(rows for _, rows in files.values())
-        it.claim(SECOND_COPY, "a replicated table without one machine", it.cat(SECOND_COPY, table), truth)
+        it.claim(
+            SECOND_COPY, "a replicated table without one machine", it.cat(SECOND_COPY, table), truth
+        )
     strike(nemesis, it.cluster.workers)
     wait_until(lambda: not unsafe(), it.load.settings["settle_seconds"])
     it.claim(SECOND_COPY, "the attached files that were not repaired", unsafe(), [])
@@ -118,7 +128,9 @@ def a_worker_fills_up(nemesis: Any, it: Errand) -> None:
         nonlocal last
         before, last = last, stored(it, version)
         for name in names:
-            if not are_apart(it, [worker for worker in last if name in last[worker] | before[worker]]):
+            if not are_apart(
+                it, [worker for worker in last if name in last[worker] | before[worker]]
+            ):
                 short.add(name)
         return last
 
@@ -134,7 +146,9 @@ def a_worker_fills_up(nemesis: Any, it: Errand) -> None:
     for is_landing in True, False, True, False:
         before = look()
 
-        def changed(before: dict[str, set[str]] = before, is_landing: bool = is_landing) -> list[str]:
+        def changed(
+            before: dict[str, set[str]] = before, is_landing: bool = is_landing
+        ) -> list[str]:
             now = look()
             return [w for w in now if (now[w] - before[w] if is_landing else before[w] - now[w])]
 

@@ -273,11 +273,17 @@ fn a_retirement_is_not_held_up_by_a_join_on_the_only_worker_that_can_take_its_fi
     assert_eq!(run(829_000_415, false).violation, None);
 }
 
-/// In the first, two copies share one slow link with those of a join. In the second, two copies share
-/// a rack's uplink with the fetches of two joins. In the third, two joins fill the target's queue.
+/// Two copies share one slow link with those of a join.
+#[test]
+fn a_retirements_copies_do_not_queue_behind_those_of_a_join() {
+    assert_eq!(run(541_003_758, false).violation, None);
+}
+
+/// In the first, two copies share a rack's uplink with the fetches of two joins. In the second, two joins
+/// fill the target's link.
 #[test]
 fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
-    for seed in [541_003_758, 841_004_024, 814_006_933] {
+    for seed in [841_004_024, 814_006_933] {
         is_known_to_fail("Late retirements", "never retires", seed);
     }
 }
@@ -367,12 +373,4 @@ fn a_weighted_join_beside_hung_threads_ends_in_time() {
 #[test]
 fn a_join_with_a_short_stall_timeout_goes_around_two_workers_that_serve_nobody() {
     assert_eq!(run(831_002_579, false).violation, None);
-}
-
-#[test]
-fn tmp_count() {
-    for seed in [541_003_758, 841_004_024, 814_006_933] {
-        let late = in_parallel(&Vec::from_iter(0..100), 6, |&t| lazyjoin_simulator::run_retimed(seed, t).violation.map(|it| it.detail));
-        println!("{seed} {:?}", Vec::from_iter(late.into_iter().flatten()));
-    }
 }
