@@ -25,7 +25,17 @@ An idle cluster moves files at full speed, and calls its moves off when a job be
 
 The first version kept 16 files in flight for each worker. On links of 16 Mbit/s they all ended together after 8 s, so an idle gap of 3 s between joins moved 2 MB and threw the rest away. It now keeps three seconds of the link in flight.
 
-FIGURES
+Four workers with links of 16 Mbit/s stored 105 MiB each, and two more were added. This was one run on a busy machine, and the calm joins came last.
+
+| | |
+|---|--:|
+| A join that began while files moved at full speed | 8.8, 9.6, 8.9 s |
+| The join straight after each | 8.6, 8.8, 9.0 s |
+| The same join once the cluster had settled | 7.9, 8.0, 8.3 s |
+| The means' ratio, against a bar of 1.1 | 1.11 |
+| The fullest worker over the mean, once settled | 1.04 |
+
+The moves' bytes do not explain that ratio, since the links carried 77 to 80 MB in either case. An earlier run took 8.1 to 8.7 s while files moved, and its calm joins were spoilt by other load. It needs a quiet machine.
 
 ## What testing found
 

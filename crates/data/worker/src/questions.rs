@@ -287,7 +287,9 @@ async fn describe_file(
     let opening = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
         let (file, path) = OpenFile::of_input(&shared, &own, |_, fault| fault)?;
         let stamp = file.stamp;
-        if let Some(recalled) = earlier.zip(stamp).and_then(|(it, stamp)| it.recall(&own, stamp)) {
+        if let Some(recalled) =
+            earlier.as_ref().zip(stamp).and_then(|(it, stamp)| it.recall(&own, stamp))
+        {
             return Ok((Opened::Described(recalled), path, stamp));
         }
         if is_suspect {
@@ -301,16 +303,17 @@ async fn describe_file(
         Ok((Opened::Described(description.map_err(file_fault)?), path, stamp))
     });
     let (opened, path, stamp) = opening.await?;
-    let mut description = match opened {
+    let description = match opened {
         Opened::Described(description) => description,
         Opened::Large(file) => describe_in_parts(node, file, watch).await?,
     };
     if let Some((records, stamp)) = records.clone().zip(stamp) {
+        let added = description.clone();
         let adding = for_question(node, Lane::InOrder, watch).run(move |_| {
-            records.add(&relative, stamp, &description);
-            Ok::<_, Fault>(description)
+            records.add(&relative, stamp, &added);
+            Ok::<_, Fault>(())
         });
-        description = adding.await?;
+        adding.await?;
     }
     description.mark.check(&path.to_string_lossy(), marks).map_err(Fault::Marked)?;
     node.sums.insert(description.sums);
