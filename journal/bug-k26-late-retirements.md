@@ -25,3 +25,18 @@ Three ways to make joins yield were built in the simulator. Each cell is the sec
 
 Only the last helps every time. But in 841004024 it moved a join's commit from 133 s to 256 s, and in 541003758 the join was so late that it met a later fault, and failed. A held join runs for a thirteenth of the time, so a retirement of hours would ruin a night's jobs.
 That is worse than a slow retirement, so none was kept. A fix needs weights between the transfers on one link, which the workers do not have.
+
+## A third attempt: more flows
+
+TCP shares a link by flows, so flows are weights that need no throttle and leave no link idle. A source now sends up to 16 of a retirement's files at once, where it sent about three, and at the target they have turns of their own.
+
+Six workers had links of 16 Mbit/s, and one with 37 MB of a table was retired 4 s into a join. With no join, that takes 6.5 s in either build. The runs were on a busy machine.
+
+| The worker has | Retired after, before | Now | The join, before | Now |
+|---|--:|--:|--:|--:|
+| 147 files, one run | 21.1 s | 10.4 s | 34.1 s | 34.9 s |
+| 29 files, two runs | 18.4, 18.5 s | 16.4, 16.8 s | 33.0, 32.5 s | 33.4, 33.0 s |
+
+Seed 541003758 now passes in all of 100 timings. The other two fail in 7 and in 1, so the bug stays open for a worker with few files, which has too few flows.
+Fetching one file over several connections would give it more. That was not built: ranges have no credit, so they would queue for seconds on a slow link.
+In two runs on a starved machine, the worker also stayed for 7 and 14 s after its table's files were copied, probably to hand over its part of the join.
