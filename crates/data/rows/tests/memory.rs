@@ -227,16 +227,19 @@ fn every_stage_stays_within_its_memory_budget() {
         check("scan into bands", MEMORY_BYTES_MIN, peak_bytes(|| drop(scan().unwrap())));
         let runs = job.scan(Side::Left, 0, all).unwrap().1;
         for target in [128 << 10, 1 << 20, 8 << 20] {
-            let rows =
-                || RunSelection::all(&job.resolved, (Side::Left, Content::Rows), runs.clone());
-            let mut division = Division::new(rows(), all, 1 << 30).unwrap();
-            let divide = || {
-                while let Some(chunk) = division.next(target).unwrap() {
-                    chunk.divide(0);
-                }
-            };
-            check("division", Merge::memory_bytes(target), peak_bytes(divide));
-            let mut merge = Merge::new(rows(), all).at_level(pipeline::LIGHT);
+            let rows = RunSelection::all(&job.resolved, (Side::Left, Content::Rows), runs.clone());
+            for content in [Content::Rows, Content::Keys] {
+                let selection =
+                    RunSelection::all(&job.resolved, (Side::Left, content), runs.clone());
+                let mut division = Division::new(selection, all, 1 << 30).unwrap();
+                let divide = || {
+                    while let Some(chunk) = division.next(target).unwrap() {
+                        chunk.divide(0);
+                    }
+                };
+                check("division", Merge::memory_bytes(target), peak_bytes(divide));
+            }
+            let mut merge = Merge::new(rows, all).at_level(pipeline::LIGHT);
             let peak = peak_bytes(|| {
                 while !merge.is_done() {
                     merge.next(target).unwrap();

@@ -64,10 +64,11 @@ pub fn pack(subject: Subject, batch: &Batch, bytes_max: usize) -> Option<Block> 
         plain.with_own_dictionary(BLOCK_BYTES_MAX / 4).unwrap_or(plain)
     };
     let batch = Batch { columns: batch.columns.iter().map(recoded).collect() };
-    let packer = Packer::new(&batch, None, false).cut(&vec![0; batch.rows()], 1);
+    let packer = Packer::new(&batch, None, false);
+    let cut = packer.cut(&vec![0; batch.rows()], 1);
     let mut bounds = vec![0];
-    packer.pieces().iter().for_each(|piece| bounds.push(bounds[bounds.len() - 1] + piece.bytes()));
-    let bytes = packer.write(&bounds, bounds[bounds.len() - 1]);
+    cut.pieces.iter().for_each(|piece| bounds.push(bounds[bounds.len() - 1] + piece.bytes()));
+    let bytes = cut.write(&bounds, bounds[bounds.len() - 1], |out| packer.write(out));
     let piece = |&[start, end]: &[usize; 2]| Piece::at(packer.frame(), &bytes, start..end);
     let pieces = Vec::from_iter(bounds.array_windows().map(piece));
     let fits = pieces.iter().map(Piece::decoded_bytes_max).sum::<usize>() <= bytes_max;

@@ -1,13 +1,15 @@
 //! Blocks decode to the rows that were encoded, and the decoder handles any bytes without a panic
 //! or a large allocation.
 
+use std::ops::Range;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
 use crate::column::hash::{mix, reduce, row_hashes};
 use crate::column::{Column, Kind};
-use crate::piece::{Packer, Piece};
+use crate::piece::{Cut, Output, Packer, Piece, Regrouper};
 
 const SUBJECT: Subject = Subject { side: Side::Left, content: Content::Rows, partition: 7 };
 
@@ -104,6 +106,29 @@ fn encode(batch: &Batch, is_light: bool) -> Block {
     }
 }
 
+/// The pieces in the order of their groups, and where each lies.
+fn write(cut: &Cut, fill: impl FnOnce(&mut Output)) -> (Vec<u8>, Vec<Range<usize>>) {
+    let (mut starts, mut places, mut end) = (vec![0; cut.pieces.len()], Vec::new(), 0);
+    for piece in cut.order() {
+        let start = end;
+        end += cut.pieces[piece as usize].bytes();
+        starts[piece as usize] = start;
+        places.push(start..end);
+    }
+    (cut.write(&starts, end, fill), places)
+}
+
+/// Packs the rows in their own order, 37 to a piece, and then moves them into their groups.
+fn regrouped(packer: &Packer, batch: &Batch, group_of: &[u32], groups: u32) -> Vec<u8> {
+    let in_order = Vec::from_iter((0..batch.rows() as u32).map(|row| row / 37));
+    let cut = packer.cut(&in_order, batch.rows().div_ceil(37) as u32);
+    let (bytes, places) = write(&cut, |out| packer.write(out));
+    let pieces = Vec::from_iter(places.into_iter().map(|at| Piece::at(packer.frame(), &bytes, at)));
+    let kinds = Vec::from_iter(batch.columns.iter().map(|column| column.values.kind));
+    let rows = Regrouper::new(&bytes, &pieces, &kinds);
+    write(&rows.cut(group_of, groups), |out| rows.write(out)).0
+}
+
 proptest! {
     #[test]
     fn a_block_decodes_to_its_rows(batch in batch(), levels: [bool; 3]) {
@@ -115,7 +140,8 @@ proptest! {
         assert_same_rows(&batch, &decoded);
     }
 
-    /// Each batch's frame is the previous one, widened as need be, or an exact one.
+    /// Each batch's frame is the previous one, widened as need be, or an exact one. Pieces that are
+    /// regrouped have the very bytes of those that are packed.
     #[test]
     fn pieces_of_any_sizes_and_frames_decode_to_their_rows(
         batches in alike_batches(),
@@ -127,15 +153,12 @@ proptest! {
         for (batch, widens) in batches.iter().zip(widens) {
             let batch = Batch { columns: batch.columns.iter().map(|it| it.with_own_dictionary(1 << 16).unwrap_or(it.clone())).collect() };
             let group_of = Vec::from_iter((0..batch.rows()).map(|row| reduce(mix(row as u64), groups)));
-            let packer = Packer::new(&batch, previous.as_ref(), widens).cut(&group_of, groups);
-            let (order, mut starts, mut end) = (packer.order(), vec![0; packer.pieces().len()], 0);
-            for &piece in &order {
-                let start = end;
-                end += packer.pieces()[piece as usize].bytes();
-                starts[piece as usize] = start;
-                cells.push((packer.frame().clone(), bytes.len() + start..bytes.len() + end));
-            }
-            bytes.extend(packer.write(&starts, end));
+            let packer = Packer::new(&batch, previous.as_ref(), widens);
+            let (packed, places) = write(&packer.cut(&group_of, groups), |out| packer.write(out));
+            prop_assert!(regrouped(&packer, &batch, &group_of, groups) == packed);
+            let after = |at: Range<usize>| bytes.len() + at.start..bytes.len() + at.end;
+            cells.extend(places.into_iter().map(|at| (packer.frame().clone(), after(at))));
+            bytes.extend(packed);
             previous = Some(packer.frame().clone());
             let mut rows = Vec::from_iter(0..batch.rows());
             rows.sort_by_key(|&row| group_of[row]);

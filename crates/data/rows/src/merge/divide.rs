@@ -1,8 +1,8 @@
 //! The second level of partitioning, which sorts the rows of a few [`Bands`] into their partitions.
 //!
-//! It takes the cells of those bands from many runs, a *chunk* at a time. It unpacks them, and packs
-//! the rows again into ordinary runs. A chunk has far more rows than a band has partitions, so the new
-//! cells are large. Chunks are independent, so several threads can share the work.
+//! It takes the cells of those bands from many runs, a *chunk* at a time. It moves their rows into
+//! ordinary runs, as they are if they have one frame, and otherwise by unpacking and packing them. A chunk
+//! has far more rows than a band has partitions, so the new cells are large. Chunks are independent, so several threads can share the work.
 
 use std::sync::Arc;
 
@@ -10,15 +10,20 @@ use lazyjoin_model::Span;
 
 use super::gather::{Gathered, GatheredCell, Gatherer, MergeError, Order, RunSelection};
 use crate::column::hash::mix;
-use crate::piece::{Piece, Unpacker};
-use crate::run::{Bands, Run, RunBuilder};
+use crate::piece::{Frame, Piece, Regrouper, Unpacker};
+use crate::run::{Bands, Cells, Draft, Run, RunBuilder};
 
 /// A larger chunk would keep other pulls waiting, and its rows would leave the processor's cache.
 const CHUNK_BYTES_MAX: usize = 2 << 20;
 /// Reading ahead must leave each partition this much of a chunk.
 const CELL_BYTES_MIN: usize = 4 << 10;
-/// The rows that are unpacked at once may take twice a chunk's target, and this much more.
-const DECODED_EXTRA_BYTES: usize = 1 << 20;
+/// Pieces are moved as they are if one in so many of a chunk has their frame.
+const FRAMES_MAX: usize = 6;
+/// The rows that are moved at once may take twice a chunk's target, and this much more.
+const PORTION_EXTRA_BYTES: usize = 1 << 20;
+/// What the work takes for each piece, and for each row that is unpacked besides its values.
+const PIECE_BYTES: usize = 96;
+const UNPACKED_ROW_BYTES: usize = 32;
 
 /// A cursor over the pooled rows of some bands, which yields each of them in exactly one chunk.
 pub struct Division {
@@ -35,7 +40,7 @@ pub struct BandChunk {
     bands: Bands,
     partitions: Span,
     gathered: Gathered,
-    decoded_bytes_max: usize,
+    portion_bytes_max: usize,
 }
 
 impl Division {
@@ -54,7 +59,8 @@ impl Division {
     /// each run is read in a longer piece. It begins with the first of those if that is near.
     pub fn widened(self, within: Span, bytes: u64, run_bytes_target: usize) -> Division {
         let zone = self.bands.zone_of(self.partitions.start);
-        let (labels, width) = (self.bands.labels_of(zone), self.bands.width_at(zone.start));
+        let (labels, width) =
+            (self.bands.labels_of(zone), self.bands.widths()[self.bands.zone_at(zone.start)]);
         let of_run = |run: &Run| run.bytes_before(labels.end) - run.bytes_before(labels.start);
         let zone_bytes: u64 = self.selection.runs.iter().map(|it| of_run(&it.run)).sum();
         let count = (bytes * u64::from(labels.len()) / zone_bytes.max(1))
@@ -101,7 +107,7 @@ impl Division {
             bands: self.bands,
             partitions: self.partitions,
             gathered,
-            decoded_bytes_max: 2 * target + DECODED_EXTRA_BYTES,
+            portion_bytes_max: 2 * target + PORTION_EXTRA_BYTES,
         };
         Ok(self.cells.next(&self.selection, (target / 3 * 2).max(1))?.map(chunk))
     }
@@ -114,34 +120,99 @@ fn chunk_bytes(run_bytes_target: usize) -> usize {
 impl BandChunk {
     /// Runs of its rows, which have no bands. The `salt` should differ for each chunk.
     pub fn divide(self, salt: u64) -> Vec<(Run, Vec<u8>)> {
-        let RunSelection { resolved, side, content, .. } = &*self.selection;
-        let Gathered { bytes, cells, .. } = &self.gathered;
-        let pieces = Vec::from_iter(cells.iter().map(|cell| self.piece(cell)));
-        // Runs of equal size, since a short last one would have tiny cells.
-        let total_bytes: usize = pieces.iter().map(Piece::decoded_bytes_max).sum();
-        let even_bytes = total_bytes.div_ceil(total_bytes.div_ceil(self.decoded_bytes_max));
-
-        let dictionary_bytes_max = self.decoded_bytes_max / 32;
-        let bands = Bands::none(self.partitions);
-        let mut builder = RunBuilder::new(resolved, (*side, *content), bands, dictionary_bytes_max);
-        let (mut unpacker, mut runs, mut end) = (Unpacker::default(), Vec::new(), 0);
-        while end < pieces.len() {
-            let (start, mut decoded_bytes) = (end, 0);
-            while end < pieces.len() && decoded_bytes < even_bytes {
-                (decoded_bytes, end) = (decoded_bytes + pieces[end].decoded_bytes_max(), end + 1);
+        let (mut runs, mut rest) = (Vec::new(), Vec::from_iter(&self.gathered.cells));
+        let mut salts = (0..).map(|it| mix(salt.wrapping_add(it)));
+        let mut salt = || salts.next().expect("there is no end to them");
+        for frame in self.common_frames() {
+            let has_it = |cell: &&GatheredCell| is_same(self.selection.frame(cell), frame);
+            let alike: Vec<_>;
+            (alike, rest) = rest.into_iter().partition(has_it);
+            let row_bytes = Regrouper::row_bytes(frame);
+            let portions = self.portions(&alike, |piece| piece.rows * row_bytes);
+            runs.extend(portions.map(|cells| self.regroup(frame, cells, salt())));
+        }
+        if !rest.is_empty() {
+            let RunSelection { resolved, side, content, .. } = &*self.selection;
+            let (bands, dictionary_bytes_max) =
+                (Bands::none(self.partitions), self.portion_bytes_max / 32);
+            let mut builder =
+                RunBuilder::new(resolved, (*side, *content), bands, dictionary_bytes_max);
+            let mut unpacker = Unpacker::default();
+            let bytes_of =
+                |piece: Piece| piece.decoded_bytes_max() + piece.rows * UNPACKED_ROW_BYTES;
+            for cells in self.portions(&rest, bytes_of) {
+                let (pieces, partitions) = self.open(cells);
+                let pieces = (&self.gathered.bytes[..], &pieces[..]);
+                runs.extend(builder.repack(&mut unpacker, pieces, partitions, salt()));
             }
-            let (cells, pieces) = (&cells[start..end], &pieces[start..end]);
-            let partitions = cells.iter().zip(pieces).flat_map(|(cell, piece)| {
-                let first = self.bands.partitions_of(cell.label).start;
-                let positions = &bytes[piece.bytes.end..cell.bytes.end as usize];
-                let number =
-                    |it: &[u8]| it.iter().rev().fold(0, |sum, &it| sum << 8 | u32::from(it));
-                positions.chunks(self.bands.position_bytes()).map(move |it| first + number(it))
-            });
-            let salt = mix(salt.wrapping_add(start as u64));
-            runs.extend(builder.repack(&mut unpacker, (bytes, pieces), partitions, salt));
         }
         runs
+    }
+
+    /// The frames that many of its cells have, unless only some of their columns are wanted.
+    fn common_frames(&self) -> Vec<&Arc<Frame>> {
+        let RunSelection { resolved, side, content, .. } = &*self.selection;
+        let (cells, columns) = (&self.gathered.cells, resolved.kinds(*side, *content).len());
+        let mut counts = Vec::<(&Arc<Frame>, usize)>::new();
+        let sample = cells.iter().step_by(cells.len().div_ceil(8 * FRAMES_MAX));
+        for frame in sample.clone().map(|cell| self.selection.frame(cell)) {
+            match counts.iter_mut().find(|it| is_same(it.0, frame)) {
+                Some((_, count)) => *count += 1,
+                None => counts.push((frame, 1)),
+            }
+        }
+        counts.retain(|&(frame, count)| {
+            frame.columns == columns && count * FRAMES_MAX >= sample.len()
+        });
+        counts.into_iter().map(|(frame, _)| frame).collect()
+    }
+
+    /// Cuts `cells` into portions that fit in memory. They are of equal size, since a short last one
+    /// would have tiny cells.
+    fn portions<'a, 'b>(
+        &self,
+        mut cells: &'a [&'b GatheredCell],
+        memory_of: impl Fn(Piece) -> usize + Copy,
+    ) -> impl Iterator<Item = &'a [&'b GatheredCell]> {
+        let bytes_of = move |cell: &&GatheredCell| PIECE_BYTES + memory_of(self.piece(cell));
+        let total_bytes: usize = cells.iter().map(bytes_of).sum();
+        let even_bytes = total_bytes.div_ceil(total_bytes.div_ceil(self.portion_bytes_max).max(1));
+        std::iter::from_fn(move || {
+            let mut bytes = 0;
+            let has_room = |cell: &&&GatheredCell| {
+                let before = bytes;
+                bytes += bytes_of(cell);
+                before < even_bytes
+            };
+            cells.split_off(..cells.iter().take_while(has_room).count()).filter(|it| !it.is_empty())
+        })
+    }
+
+    fn regroup(&self, frame: &Arc<Frame>, cells: &[&GatheredCell], salt: u64) -> (Run, Vec<u8>) {
+        let RunSelection { resolved, side, content, .. } = &*self.selection;
+        let (pieces, partitions) = self.open(cells);
+        let rows = Regrouper::new(&self.gathered.bytes, &pieces, resolved.kinds(*side, *content));
+        let cut = rows.cut(&partitions, self.partitions.len());
+        let cells = Cells::of_partitions(self.partitions, partitions);
+        let draft = Draft { bands: Bands::none(self.partitions), cells: &cells, cut: &cut };
+        draft.write((frame.clone(), 0), salt, |out| rows.write(out))
+    }
+
+    /// The pieces of `cells`, and the partition of each of their rows, counted from its own first one.
+    fn open(&self, cells: &[&GatheredCell]) -> (Vec<Piece<'_>>, Vec<u32>) {
+        let pieces = Vec::from_iter(cells.iter().map(|cell| self.piece(cell)));
+        let mut partitions = Vec::with_capacity(pieces.iter().map(|piece| piece.rows).sum());
+        for (cell, piece) in cells.iter().zip(&pieces) {
+            let first = self.bands.partitions_of(cell.label).start - self.partitions.start;
+            let positions = &self.gathered.bytes[piece.bytes.end..cell.bytes.end as usize];
+            if self.bands.position_bytes() == 1 {
+                partitions.extend(positions.iter().map(|&it| first + u32::from(it)));
+            } else {
+                let positions = positions.as_chunks().0.iter().copied().map(u16::from_le_bytes);
+                partitions.extend(positions.map(|it| first + u32::from(it)));
+            }
+        }
+        (pieces, partitions)
     }
 
     fn piece(&self, cell: &GatheredCell) -> Piece<'_> {
@@ -150,4 +221,8 @@ impl BandChunk {
         piece.bytes.end -= piece.rows * self.bands.position_bytes();
         piece
     }
+}
+
+fn is_same(one: &Arc<Frame>, other: &Arc<Frame>) -> bool {
+    Arc::ptr_eq(one, other) || one == other
 }

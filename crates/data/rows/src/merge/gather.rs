@@ -149,7 +149,7 @@ impl RunSelection {
     }
 
     #[inline]
-    pub(super) fn frame(&self, cell: &GatheredCell) -> &Frame {
+    pub(super) fn frame(&self, cell: &GatheredCell) -> &Arc<Frame> {
         let RunSource { run, source } = self.sources[cell.rank as usize];
         &self.runs[run].run.frames[source]
     }

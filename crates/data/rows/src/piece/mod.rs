@@ -26,18 +26,22 @@
 //! Both directions handle one column of many pieces at a time. So their loops are hundreds of rows
 //! long, however small the pieces are.
 
+mod cut;
 mod fields;
 mod frame;
 mod pack;
 mod pattern;
+mod regroup;
 mod survey;
 mod unpack;
 
 use std::ops::Range;
 
 use crate::bits::Cursor;
+pub use cut::{Cut, Output, PlannedPiece};
 pub use frame::{Form, Frame};
-pub use pack::{Packer, PlannedPiece};
+pub use pack::Packer;
+pub use regroup::Regrouper;
 pub use unpack::{Unpacker, Unread};
 
 const SPECIAL: u16 = 0;

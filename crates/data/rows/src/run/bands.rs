@@ -14,15 +14,19 @@ use lazyjoin_model::{Partitioning, Span};
 const MEMORY_BYTES_PER_COLUMN: usize = 4 << 10;
 const BANDS_MIN: usize = 32;
 const BANDS_MAX: usize = 4096;
-/// Narrower bands would save less than their dividing costs.
-const WIDTH_MIN: u32 = 6;
+/// Dividing costs more than it saves unless a partition has under about 20 rows in a run. So a band has
+/// at least the first of these many partitions. Pages take less of a larger scan, whose runs are then
+/// longer, so the least width rises by one for so much memory, up to the second.
+const WIDTH_MIN: [u32; 2] = [3, 5];
+const MEMORY_BYTES_PER_WIDTH: usize = 8 << 20;
 /// A row's place in its band is stored in at most two bytes.
 const WIDTH_MAX: u32 = 1 << 16;
 
 /// The bands of the runs that one worker makes of one side, in one pass.
 ///
-/// The cells of a run are sorted by their *label*. That of a partition is its number, and those of
-/// the bands follow the last partition.
+/// The partitions fall into *groups*, each of which is a band or a partition that is in none. The cells of
+/// a run are sorted by their *label*. That of a partition is its number. That of a band is the number of
+/// its group, counted on from the last partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Bands {
     /// The shuffled partitions, and then the local hot ones, which have more rows each.
@@ -34,6 +38,7 @@ struct Zone {
     partitions: Span,
     /// The partitions of a band. At one, nothing is pooled.
     width: u32,
+    groups: u32,
 }
 
 impl Bands {
@@ -46,16 +51,23 @@ impl Bands {
     ) -> Bands {
         let count = memory_bytes / (MEMORY_BYTES_PER_COLUMN * columns.max(1));
         let count = count.clamp(BANDS_MIN, BANDS_MAX) as u32;
+        let least =
+            (1 + (memory_bytes / MEMORY_BYTES_PER_WIDTH) as u32).clamp(WIDTH_MIN[0], WIDTH_MIN[1]);
         let edge = partitioning.local_hot().start.clamp(pass.start, pass.end);
         let (shuffled, local_hot) = (Span::new(pass.start, edge), Span::new(edge, pass.end));
         let local_hot_count = if shuffled.is_empty() { count } else { count / 2 };
-        Bands { zones: [Zone::new(shuffled, count), Zone::new(local_hot, local_hot_count)] }
+        Bands {
+            zones: [
+                Zone::new(shuffled, count, least),
+                Zone::new(local_hot, local_hot_count, least),
+            ],
+        }
     }
 
     /// Each of `partitions` has a cell of its own.
     pub(crate) fn none(partitions: Span) -> Bands {
         let rest = Span::new(partitions.end, partitions.end);
-        Bands { zones: [partitions, rest].map(|partitions| Zone { partitions, width: 1 }) }
+        Bands { zones: [partitions, rest].map(|partitions| Zone::of_width(partitions, 1)) }
     }
 
     pub(crate) fn partitions(self) -> Span {
@@ -63,18 +75,23 @@ impl Bands {
     }
 
     pub fn count(self) -> u32 {
-        self.zones.iter().map(Zone::bands).sum()
+        self.zones.iter().filter(|zone| zone.width > 1).map(|zone| zone.groups).sum()
     }
 
-    /// How many cells a run has if its rows are spread evenly.
+    /// The number of groups, which is how many cells a run has if its rows are spread evenly.
     pub fn cells(self) -> u32 {
-        self.zones.iter().map(|zone| zone.partitions.len().div_ceil(zone.width)).sum()
+        self.group_counts().iter().sum()
+    }
+
+    /// Those of the shuffled partitions, and those of the local hot ones.
+    pub(crate) fn group_counts(self) -> [u32; 2] {
+        self.zones.map(|zone| zone.groups)
     }
 
     /// The partitions that are pooled with this one, or `None` if it is in no band.
     pub fn band_of(self, partition: u32) -> Option<Span> {
         let is_pooled = |zone: &Zone| zone.width > 1 && zone.partitions.contains(partition);
-        self.zones.iter().any(is_pooled).then(|| self.partitions_of(self.place(partition).0))
+        self.zones.iter().any(is_pooled).then(|| self.group(self.place(partition).0))
     }
 
     /// The leading part of `partitions` that is either all in bands of one width, or all in none.
@@ -88,7 +105,8 @@ impl Bands {
     pub(crate) fn labels_of(self, partitions: Span) -> Span {
         let pooled = self.zones.iter().filter(|zone| zone.width > 1);
         let parts = pooled.map(|zone| zone.partitions.intersect(partitions));
-        let labels = |it: Span| Span::new(self.place(it.start).0, self.place(it.end - 1).0 + 1);
+        let label = |partition| self.first_label() + self.place(partition).0;
+        let labels = |it: Span| Span::new(label(it.start), label(it.end - 1) + 1);
         let labels = parts.filter(|it| !it.is_empty()).map(labels);
         labels.reduce(|first, last| Span::new(first.start, last.end)).unwrap_or(Span::new(0, 0))
     }
@@ -101,42 +119,42 @@ impl Bands {
         label >= self.first_label()
     }
 
-    /// Whether some of the partition's rows may be in a band.
+    /// The partitions of a shuffled band, and those of a local hot one. It is one if there is no such band.
+    pub(crate) fn widths(self) -> [u32; 2] {
+        self.zones.map(|zone| zone.width)
+    }
+
+    /// Which of [`Bands::widths`] the partition has.
     #[inline]
-    pub(crate) fn pools(self, partition: u32) -> bool {
-        self.width_at(partition) > 1
+    pub(crate) fn zone_at(&self, partition: u32) -> usize {
+        usize::from(partition >= self.zones[1].partitions.start)
     }
 
     /// The partitions whose bands are as wide as this one's.
     pub(crate) fn zone_of(self, partition: u32) -> Span {
-        self.zone(partition).partitions
+        self.zones[self.zone_at(partition)].partitions
     }
 
+    /// The number of the partition's group, and its position in that.
     #[inline]
-    pub(crate) fn width_at(self, partition: u32) -> u32 {
-        self.zone(partition).width
-    }
-
-    #[inline]
-    fn zone(self, partition: u32) -> Zone {
-        self.zones[usize::from(partition >= self.zones[1].partitions.start)]
-    }
-
-    /// The label of the band of a partition that has one, and the partition's position in that band.
-    #[inline]
-    pub(crate) fn place(self, partition: u32) -> (u32, u32) {
-        let [first, second] = self.zones;
-        let (zone, before) =
-            if partition < second.partitions.start { (first, 0) } else { (second, first.bands()) };
+    pub(crate) fn place(&self, partition: u32) -> (u32, u16) {
+        let at = self.zone_at(partition);
+        let (zone, before) = (&self.zones[at], at as u32 * self.zones[0].groups);
         let within = partition - zone.partitions.start;
-        (self.first_label() + before + within / zone.width, within % zone.width)
+        (before + within / zone.width, (within % zone.width) as u16)
     }
 
-    pub(crate) fn partitions_of(self, label: u32) -> Span {
-        let ([first, second], band) = (self.zones, label - self.first_label());
-        let (zone, band) = band.checked_sub(first.bands()).map_or((first, band), |it| (second, it));
-        let start = zone.partitions.start + band * zone.width;
+    pub(crate) fn group(self, number: u32) -> Span {
+        let [first, second] = self.zones;
+        let (zone, at) =
+            number.checked_sub(first.groups).map_or((first, number), |it| (second, it));
+        let start = zone.partitions.start + at * zone.width;
         Span::new(start, (start + zone.width).min(zone.partitions.end))
+    }
+
+    /// The partitions of the band with this label.
+    pub(crate) fn partitions_of(self, label: u32) -> Span {
+        self.group(label - self.first_label())
     }
 
     /// What a pooled row takes to say which partition of its band it has.
@@ -146,14 +164,13 @@ impl Bands {
 }
 
 impl Zone {
-    fn new(partitions: Span, bands_max: u32) -> Zone {
+    fn new(partitions: Span, bands_max: u32, width_min: u32) -> Zone {
         let width = partitions.len().div_ceil(bands_max).min(WIDTH_MAX);
-        Zone { partitions, width: if width < WIDTH_MIN { 1 } else { width } }
+        Zone::of_width(partitions, if width < width_min { 1 } else { width })
     }
 
-    #[inline]
-    fn bands(&self) -> u32 {
-        if self.width > 1 { self.partitions.len().div_ceil(self.width) } else { 0 }
+    fn of_width(partitions: Span, width: u32) -> Zone {
+        Zone { partitions, width, groups: partitions.len().div_ceil(width) }
     }
 }
 
@@ -168,15 +185,18 @@ mod tests {
                 Partitioning { local_hot_partitions: hot, ..Partitioning::plain(0, partitions) };
             for pass in [Span::new(0, partitions), Span::new(partitions / 3, partitions)] {
                 let bands = Bands::new(&partitioning, pass, 8, 8 << 20);
-                assert!(bands.cells() <= WIDTH_MIN * (256 + 128), "{bands:?}");
+                assert!(bands.cells() <= WIDTH_MIN[0] * (256 + 128), "{bands:?}");
                 let labels = bands.labels_of(pass);
                 assert_eq!(labels.len(), bands.count());
                 let tiled = labels.iter().flat_map(|label| bands.partitions_of(label).iter());
-                assert!(tiled.eq(pass.iter().filter(|&it| bands.pools(it))), "{bands:?}");
-                for partition in pass.iter().filter(|&it| bands.pools(it)) {
-                    let (label, position) = bands.place(partition);
-                    assert_eq!(bands.partitions_of(label).start + position, partition);
-                    assert!(position < 1 << (8 * bands.position_bytes()));
+                assert!(
+                    tiled.eq(pass.iter().filter(|&it| bands.band_of(it).is_some())),
+                    "{bands:?}"
+                );
+                for partition in pass.iter().filter(|&it| bands.band_of(it).is_some()) {
+                    let (group, position) = bands.place(partition);
+                    assert_eq!(bands.group(group).start + u32::from(position), partition);
+                    assert!(u32::from(position) < 1 << (8 * bands.position_bytes()));
                 }
             }
         }

@@ -12,10 +12,12 @@ use lazyjoin_model::Side;
 use crate::Content;
 use crate::column::Batch;
 use crate::column::dictionary::Dictionary;
-use crate::piece::Frame;
+use crate::piece::{Frame, Packer};
 
 /// So many bytes of runs pay for one byte of memory.
 const RUN_BYTES_PER_BYTE: usize = 256;
+/// One steady run in so many is tried with a fresh frame.
+const STEADY_RUNS_PER_TRIAL: usize = 32;
 
 /// Those of one join, which its scans share.
 #[derive(Debug, Default)]
@@ -45,7 +47,7 @@ struct Reviewed {
     literal_bytes_per_row: f64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Frames {
     latest: Option<Arc<Frame>>,
     /// The bytes of runs that must still pay for the last frame that was not a widened one.
@@ -107,20 +109,36 @@ impl Habit {
         new_bytes
     }
 
-    /// The latest frame, and whether the next must be that one, widened as need be.
-    pub fn frame(&self) -> (Option<Arc<Frame>>, bool) {
-        let state = lock(&self.frames);
-        (state.latest.clone(), state.debt_bytes > 0)
+    /// Chooses the frame of a run, and returns the memory that this adds. Until the last fresh frame is paid
+    /// for, it is the latest one, widened as need be. A `steady` run keeps to that unless it would lose much.
+    pub fn packer<'a>(&self, batch: &'a Batch, is_steady: bool) -> (Packer<'a>, usize) {
+        let Frames { latest, debt_bytes } = lock(&self.frames).clone();
+        let mut packer = Packer::new(batch, latest.as_ref(), debt_bytes > 0);
+        let mut new_debt_bytes = RUN_BYTES_PER_BYTE * packer.frame().memory_bytes(None);
+        if debt_bytes == 0 && is_steady && latest.is_some() {
+            let fresh_bits = packer.bits();
+            drop(packer);
+            packer = Packer::new(batch, latest.as_ref(), true);
+            if fresh_bits < packer.bits() / 8 * 7 {
+                packer = Packer::new(batch, latest.as_ref(), false);
+            }
+            new_debt_bytes = new_debt_bytes.max(STEADY_RUNS_PER_TRIAL * fresh_bits as usize / 8);
+        }
+        let mut state = lock(&self.frames);
+        // Another scan may have widened it meanwhile.
+        if !latest.as_ref().is_some_and(|it| Arc::ptr_eq(it, packer.frame())) {
+            state.latest = Some(packer.frame().clone());
+        }
+        if debt_bytes == 0 {
+            state.debt_bytes = new_debt_bytes;
+        }
+        let frame_bytes = packer.frame().memory_bytes(latest.as_deref());
+        (packer, frame_bytes)
     }
 
-    /// Notes a run of `run_bytes`, and its frame.
-    pub fn note_run(&self, run_bytes: usize, frame: &Arc<Frame>, is_widened: bool) {
+    pub fn note_run(&self, run_bytes: usize) {
         let mut state = lock(&self.frames);
-        if !is_widened {
-            state.debt_bytes = RUN_BYTES_PER_BYTE * frame.memory_bytes(None);
-        }
-        (state.latest, state.debt_bytes) =
-            (Some(frame.clone()), state.debt_bytes.saturating_sub(run_bytes));
+        state.debt_bytes = state.debt_bytes.saturating_sub(run_bytes);
         drop(state);
         let mut state = lock(&self.dictionaries);
         state.debt_bytes = state.debt_bytes.saturating_sub(run_bytes);

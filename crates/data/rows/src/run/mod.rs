@@ -19,6 +19,7 @@
 mod bands;
 mod builder;
 mod combine;
+mod draft;
 mod habits;
 mod pooling;
 
@@ -33,7 +34,9 @@ use crate::xxh3::xxh3_64_with_seed;
 pub use bands::Bands;
 pub(crate) use builder::RunBuilder;
 pub use combine::combine_runs;
+pub(crate) use draft::Draft;
 pub(crate) use habits::Habits;
+pub(crate) use pooling::Cells;
 
 const CHECKSUM_BYTES: usize = 8;
 /// A row or a cell of this size gets a granule to itself.

@@ -169,7 +169,7 @@ pub fn scan(
     let (mut combiner, mut due, mut is_read) =
         (Combiner::of(resolved, split.id.side), Vec::<Batch>::new(), false);
     loop {
-        let note = |partition, bytes| sizes.add(partition, bytes);
+        let note = |partitions: &[_], bytes: &[_]| sizes.add(partitions, bytes);
         if let Some((copies, routes)) = router.next_copies() {
             builder.push(copies, &routes, note);
         } else if let Some(held) = due.pop() {

@@ -3,6 +3,8 @@
 
 use lazyjoin_model::{Partitioning, Span};
 
+use crate::simd::prefetch;
+
 /// The most skewed partitions that are reported from each of the two ranges of partitions.
 const HEAVY_MAX: usize = 64;
 
@@ -13,9 +15,19 @@ impl Sizes {
         Sizes(vec![0; partitions as usize])
     }
 
-    #[inline]
-    pub fn add(&mut self, partition: u32, bytes: usize) {
-        self.0[partition as usize] += bytes as u64;
+    /// Adds each row that has a partition.
+    pub fn add(&mut self, partitions: &[Option<u32>], bytes: &[usize]) {
+        // A million sizes do not stay in the processor's cache.
+        const ROWS_AHEAD: usize = 32;
+        let sizes = self.0.as_mut_slice();
+        for (row, (partition, &bytes)) in partitions.iter().zip(bytes).enumerate() {
+            if let Some(&Some(later)) = partitions.get(row + ROWS_AHEAD) {
+                prefetch(sizes, later as usize);
+            }
+            if let &Some(partition) = partition {
+                sizes[partition as usize] += bytes as u64;
+            }
+        }
     }
 
     /// Rows are added with a guess of their size. This corrects them all by what the `kept`

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow_array::{Int64Array, StringArray};
+use arrow_array::{ArrayRef, Float64Array, Int64Array, StringArray};
 use lazyjoin_model::{BlockLevel, JoinType, Partitioning, Side, Span};
 use lazyjoin_rows::{Content, Division, MEMORY_BYTES_MIN, Merge, RunSelection, StoredRun};
 
@@ -93,4 +93,90 @@ fn frequent_keys_and_long_rows_are_not_divided() {
     let [own, pooled] = [runs, divided].map(rows_of);
     assert!((2900..3100).contains(&own), "{own}");
     assert_eq!(own + pooled, 30_000);
+}
+
+/// Pieces with one frame are moved without being decoded, so every form of a column must survive that.
+/// Columns that drift give each run another frame, and those are decoded.
+#[test]
+fn every_form_of_a_column_is_divided_whether_or_not_runs_share_their_frames() {
+    for drift in [0, 1 << 40] {
+        let file = |number: i64| {
+            let rows = || number * 3000..(number + 1) * 3000;
+            let texts = |text: fn(i64) -> Option<String>| -> ArrayRef {
+                Arc::new(StringArray::from_iter(rows().map(text)))
+            };
+            let numbers = |of: &dyn Fn(i64) -> Option<i64>| -> ArrayRef {
+                Arc::new(Int64Array::from_iter(rows().map(of)))
+            };
+            let floats = |of: fn(i64) -> Option<f64>| -> ArrayRef {
+                Arc::new(Float64Array::from_iter(rows().map(of)))
+            };
+            parquet(&batch([
+                ("key", numbers(&|row| Some(row * 7919 % 30_011))),
+                ("drifting", numbers(&|row| Some(number * number * drift + row % 2))),
+                (
+                    "half_null",
+                    numbers(&|row| {
+                        (row % 2 == 0).then_some(row.wrapping_mul(0x1234_5678_9abc_def1))
+                    }),
+                ),
+                ("all_null", numbers(&|_| None)),
+                (
+                    "mostly_decimal",
+                    floats(|row| {
+                        Some(if row % 50 == 0 {
+                            (row as f64).sqrt()
+                        } else {
+                            (row % 900) as f64 / 4.0
+                        })
+                    }),
+                ),
+                (
+                    "half_decimal",
+                    floats(|row| {
+                        (row % 5 != 0).then_some(if row % 3 == 0 {
+                            (row as f64).sqrt()
+                        } else {
+                            0.5
+                        })
+                    }),
+                ),
+                ("code", texts(|row| Some(format!("1Z{:018}", row * 104_729)))),
+                (
+                    "code_or_text",
+                    texts(|row| {
+                        (row % 7 != 0).then(|| {
+                            if row % 5 == 0 {
+                                format!("x{row}")
+                            } else {
+                                format!("AB{:011}", row * 31)
+                            }
+                        })
+                    }),
+                ),
+                ("text", texts(|row| Some(format!("{row}{}", "é".repeat(row as usize % 70))))),
+                (
+                    "entry_or_text",
+                    texts(|row| {
+                        Some(if row % 9 == 0 {
+                            format!("rare {row}")
+                        } else {
+                            format!("usual {}", row % 4)
+                        })
+                    }),
+                ),
+            ]))
+        };
+        let (left, nothing) = (
+            Vec::from_iter((0..12).map(file)),
+            parquet(&batch([("key", Arc::new(Int64Array::from(vec![-1])))])),
+        );
+        let [few, many] = [3, 2000].map(|partitions| {
+            let mut job =
+                Job::new(&left, std::slice::from_ref(&nothing), &["key"], JoinType::Left).unwrap();
+            job.partitioning.partitions = partitions;
+            lines(&read(job.segment().unwrap()))
+        });
+        assert!(few.len() == 36_000 && few == many, "{drift}");
+    }
 }

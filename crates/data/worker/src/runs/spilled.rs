@@ -60,6 +60,15 @@ impl SpilledRun {
         if self.is_of_group { 0 } else { bytes }
     }
 
+    /// Another run with the same bytes.
+    #[cfg(test)]
+    pub fn twin(&self, runs: &Runs) -> Arc<SpilledRun> {
+        let (job, side, counters) =
+            (lazyjoin_model::JobId(0), lazyjoin_model::Side::Left, self.counters.clone());
+        let group = RunGroup { of_files: None, job, side, counters };
+        SpilledRun::new(runs, Run::clone(&self.run), self.extent.clone(), &group)
+    }
+
     pub fn stored(self: Arc<Self>, runs: &Runs) -> StoredRun {
         let read_ahead_bytes = self.read_ahead_bytes(runs);
         let run = self.run.clone();

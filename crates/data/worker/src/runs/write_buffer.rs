@@ -114,6 +114,11 @@ impl WriteBuffer {
         self.spill(runs).ok();
     }
 
+    #[cfg(test)]
+    pub fn spill_all(&self, runs: &Runs) {
+        self.candidates_by_group().into_iter().for_each(|it| spill_as_one_run(it, runs).unwrap());
+    }
+
     /// Spills one group after another, the largest first. The last few runs stay, since a small
     /// spilled run costs as many reads as a large one.
     fn spill(&self, runs: &Runs) -> Result<(), Fault> {

@@ -1,9 +1,14 @@
 //! Pulls in several orders with little memory, and counts the reads that the kernel sees.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use lazyjoin_budget::Budget;
-use lazyjoin_model::{BlockLevel, GIB, MIB, Span};
+use lazyjoin_model::{BlockLevel, FileStats, GIB, MIB, Span};
 
 use super::Sender;
+use crate::runs::write_buffer::RunPlace;
+use crate::runs::{RunSlot, SplitRuns};
 
 /// The bytes that serving read and wrote are multiples of the runs' bytes.
 #[derive(Debug)]
@@ -14,6 +19,28 @@ struct Cost {
 }
 
 impl Sender {
+    /// Spills all runs, and then serves them as if each had been scanned so many times. Only their place on
+    /// disk is shared, so a sender can have far more runs than this machine has room for.
+    fn multiply(&mut self, copies: u32) {
+        let runs = &*self.runs;
+        runs.write_buffer.spill_all(runs);
+        let (scanned, mut index) = (std::mem::take(&mut self.splits), 0..);
+        for _ in 0..copies {
+            let mut twins = HashMap::new();
+            let mut twin = |slot: &Arc<RunSlot>| {
+                let RunPlace::Scratch { spilled, source } = slot.place() else { unreachable!() };
+                let twin = twins.entry(Arc::as_ptr(&spilled)).or_insert_with(|| spilled.twin(runs));
+                RunSlot::new(RunPlace::Scratch { spilled: twin.clone(), source })
+            };
+            for ((_, split), index) in scanned.iter().zip(&mut index) {
+                let (resolved, runs) =
+                    (split.resolved.clone(), split.runs.iter().map(&mut twin).collect());
+                self.splits.push((index, Arc::new(SplitRuns { resolved, runs, ..**split })));
+            }
+        }
+        self.run_bytes *= u64::from(copies);
+    }
+
     /// Pulls every split for each of `tasks`.
     fn cost_of(&self, tasks: &[Span]) -> Cost {
         self.cost_of_work(|| tasks.iter().for_each(|&task| drop(self.pull(task, |_| true))))
@@ -85,59 +112,60 @@ fn receivers_that_follow_the_scan_at_their_own_pace_share_its_divisions() {
     assert!(cost.read < 2.0 && cost.written < 0.02, "{cost:?}");
 }
 
-/// Each has `--memory` in MiB, the partitions, the MB of input, and a divisor for the tasks that are served at each level.
-const CASES: &str = "128,256,1500,4 128,2048,1500,4 128,13834,1500,4 8192,1048576,3000,4";
-
 /// Prints a table of `journal/two-levels.md`. `MEASURED_FILE` names a file of the testbed's table `scans`, which
-/// is scanned over and over. Run it with `cargo test --release -p lazyjoin-worker cost_of_a_row -- --ignored --nocapture`.
+/// is scanned over and over. `MEASURED_LINES=07` would choose the first line and the last.
+/// Run it with `cargo test --release -p lazyjoin-worker cost_of_a_row -- --ignored --nocapture`.
 #[test]
-#[ignore = "a measurement, which takes minutes"]
+#[ignore = "a measurement, which takes minutes and 2 GB of memory and 5 GB of disk"]
 fn the_cost_of_a_row_against_the_number_of_partitions() {
     let path = std::env::var("MEASURED_FILE").unwrap();
     let nanoseconds = || -> f64 {
         let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         text.split(' ').next().unwrap().parse().unwrap()
     };
-    let cases = std::env::var("CASES").unwrap_or(CASES.into());
-    for case in cases.split(' ') {
-        let [memory, partitions, megabytes, served] =
-            Vec::from_iter(case.split(',').map(|it| it.parse::<u64>().unwrap()))[..]
-        else {
-            panic!()
-        };
-        let (budget, partitions) = (Budget::new(memory * MIB, 16 * GIB, 8), partitions as u32);
-        let folder = tempfile::tempdir().unwrap();
+    let full_size =
+        [1024, 1 << 14, 1 << 17, 1 << 20].map(|partitions| (8 * GIB, partitions, 5, 32));
+    let cases = [256, 1024, 2048, 13_834].map(|partitions| (128 * MIB, partitions, 1, 3));
+    for (at, (memory_bytes, partitions, gib, copies)) in
+        cases.into_iter().chain(full_size).enumerate()
+    {
+        if std::env::var("MEASURED_LINES").is_ok_and(|it| !it.contains(&at.to_string())) {
+            continue;
+        }
+        let (budget, folder) =
+            (Budget::new(memory_bytes, 16 * GIB, 8), tempfile::tempdir().unwrap());
         let mut sender = Sender::of_file(budget, partitions, (path.as_ref(), "parcel_id"), folder);
         sender.scan_bytes = budget.scan_bytes() as usize;
-        let splits = megabytes * 1_000_000 / sender.file.1.stats.bytes;
-        let (rows, began) = ((splits * sender.file.1.stats.rows) as f64, nanoseconds());
-        sender.scan(splits as usize).unwrap();
-        print!(
-            "{memory} MiB, {partitions} partitions: {:.1} bytes, scan {:.0} ns",
-            sender.run_bytes as f64 / rows,
-            (nanoseconds() - began) / rows
+        let FileStats { bytes, rows, .. } = sender.file.1.stats;
+        let began = nanoseconds();
+        sender.scan((gib * GIB / bytes) as usize).unwrap();
+        let rows = (gib * GIB / bytes * rows) as f64;
+        let (row_bytes, scan) = (sender.run_bytes as f64 / rows, (nanoseconds() - began) / rows);
+        let mut line = format!(
+            "{partitions} partitions in {} MiB: scan {scan:.0} ns, {row_bytes:.1} bytes",
+            memory_bytes / MIB
         );
-        let tasks = sender.tasks((sender.run_bytes / 1_700_000) as u32, 8);
-        for (level, tasks) in [sender.level, BlockLevel::Dense]
-            .into_iter()
-            .zip(tasks.chunks(tasks.len() / served as usize))
-        {
-            let (began, mut sent) = (nanoseconds(), [0.0; 2]);
+
+        sender.multiply(copies);
+        let tasks = sender.tasks(partitions.min((sender.run_bytes / 1_800_000) as u32), 8);
+        let half_gib = tasks.chunks((tasks.len() / copies as usize / gib as usize / 2).max(1));
+        for (level, tasks) in [sender.level, BlockLevel::Dense].into_iter().zip(half_gib) {
+            let (began, mut sent_rows, mut sent_bytes) = (nanoseconds(), 0.0, 0.0);
             sender.level = level;
             let cost = sender.cost_of_work(|| {
                 for block in tasks.iter().flat_map(|&task| sender.pull(task, |_| true)) {
-                    sent = [sent[0] + f64::from(block.rows), sent[1] + block.bytes.len() as f64];
+                    sent_rows += f64::from(block.rows);
+                    sent_bytes += block.bytes.len() as f64;
                 }
             });
-            let part = sent[0] / rows;
+            let part = sent_rows / rows / f64::from(copies);
             let [reads, read, written] =
                 [cost.reads_per_mb, cost.read, cost.written].map(|it| it / part);
-            print!(
-                "; serve {:.0} ns, {:.1} bytes, {reads:.1} reads/MB, {read:.2} read, {written:.2} written",
-                (nanoseconds() - began) / sent[0],
-                sent[1] / sent[0]
+            let (serve, row_bytes) = ((nanoseconds() - began) / sent_rows, sent_bytes / sent_rows);
+            line += &format!(
+                "; serve {serve:.0} ns, {row_bytes:.1} bytes, {reads:.1} reads a MB, {read:.2} read, {written:.2} written"
             );
         }
-        println!();
+        println!("{line}");
     }
 }
