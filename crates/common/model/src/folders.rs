@@ -14,8 +14,8 @@ pub const WORKER_STAMP: &str = "worker-format-1";
 /// The file that marks a worker's store if that lies outside its `--data`, or where locks may not work.
 pub const STORE_CLAIM: &str = ".lazyjoin-claim";
 
-/// How many of a file's first bytes [`is_table_file`] needs.
-pub const MARKER_BYTES: u64 = 64;
+/// How many of a file's first bytes [`is_table_file`] needs. They hold the whole of a short document.
+pub const MARKER_BYTES: u64 = 4096;
 
 /// Parquet's magic numbers. The second is that of an encrypted file, which is recognised so that
 /// the reader can refuse it with a clear error.
@@ -28,20 +28,26 @@ const UNFINISHED_SUFFIXES: [&str; 4] = ["._COPYING_", ".copying", ".inprogress",
 /// How ORC, Avro, Arrow, Feather, SequenceFile and RCFile begin. ORC's is checked apart, since a word can begin so.
 const OTHER_MARKERS: [&[u8]; 5] = [b"Obj\x01", b"ARROW1", b"FEA1", b"SEQ\x06", b"RCF\x01"];
 const OTHER_EXTENSIONS: [&str; 5] = ["orc", "avro", "arrow", "arrows", "feather"];
+const ROWS_EXTENSIONS: &str = "csv dat jsonl ndjson psv tbl tsv xls xlsx";
 /// Those of documents, pictures, programs, settings, checksums, flags, the state of Spark's streams, and Iceberg's statistics.
-const SIDE_EXTENSIONS: &str = "adoc doc docx htm html md odt pdf pptx rst rtf gif jpeg jpg png svg bat hql ipynb jar \
-     java py pyc r scala sh sql avsc cfg conf ddl ini properties proto thrift toml yaml yml asc crc crc32 md5 \
-     sha1 sha256 sha512 sig done lock log ok pid changelog compact delta snapshot puffin";
+const SIDE_EXTENSIONS: &str = "adoc bib cff doc docx htm html md odt pdf pptx rst rtf gif jpeg jpg png svg bat hql \
+     ipynb jar java py pyc r scala sh sql avsc cfg conf config ddl dvc ini properties proto qmd qml thrift toml yaml \
+     yml asc crc crc32 md5 sha1 sha256 sha512 sig complete ctl done err flag lock log ok pid ready stderr stdout \
+     success trg changelog compact delta snapshot sst puffin";
 const CODECS: [&str; 14] = [
     "gz", "gzip", "bz2", "xz", "zst", "zstd", "lz4", "lzo", "snappy", "sz", "br", "brotli",
     "deflate", "zip",
 ];
 /// A name that ends with one of these is that of a file about the table, such as `orders_schema.csv`.
-const DESCRIPTIONS: &str = "changelog checksum checksums codebook config datadictionary description dictionary docs licence \
-     license makefile manifest md5sums metadata readme schema sha256sums stderr stdout success";
+const DESCRIPTIONS: &str = "checksum checksums codebook datadictionary dictionary manifest md5sum md5sums metadata readme \
+     schema sha1sums sha256sum sha256sums sha512sums";
 /// These also end the names of tables, such as `price_index.csv`, so they count only alone or after [`SUBJECTS`].
-const REPORTS: &str = "columns counts done files index info list log logs notes params partitions report settings \
-     statistics stats summary thumbs version";
+const REPORTS: &str =
+    "columns counts files index infos list log logs notes statistics stats summary";
+/// These can be a table's whole name, as in `report.csv`, so they count only if the file is not in a form for rows.
+const DOCUMENTS: &str = "authors bag bagit catalog changelog citation collection config copying croissant datapackage \
+     description dict docs done info licence license makefile md5 model nohup notice params partitions report \
+     requirements settings sha1 sha256 sha512 slurm state stderr stdout success tagmanifest thumbs version";
 const SUBJECTS: &str = "column data dataset etl export file job load manifest partition row run \
                         summary table";
 
@@ -104,7 +110,7 @@ pub fn is_table_file(name: &str, head: &[u8]) -> Result<bool, &'static str> {
             Err("it is compressed as a whole, so its rows cannot be read; decompress it, or \
                  begin its name with `_` to leave it out")
         }
-        false if is_side_file(unpacked.unwrap_or(&name), head) => Ok(false),
+        false if is_side_file(unpacked.unwrap_or(&name), unpacked.is_some(), head) => Ok(false),
         false => Err(
             "it may be a data file that is not Parquet, so its rows would be missing; convert it \
              to Parquet, begin its name with `_` to leave it out, or join or attach a glob \
@@ -115,21 +121,54 @@ pub fn is_table_file(name: &str, head: &[u8]) -> Result<bool, &'static str> {
 
 /// Whether a file says that it has no rows of the table, as a manifest or a checksum does. `name` is in lower
 /// case, and lacks the suffix of any codec.
-fn is_side_file(name: &str, head: &[u8]) -> bool {
+fn is_side_file(name: &str, is_compressed: bool, head: &[u8]) -> bool {
     let (stem, extension) = name.rsplit_once('.').unwrap_or((name, ""));
     let is_orc = matches!(head, [b'O', b'R', b'C', rest @ ..] if rest.iter().any(|&it| it < b'\t'));
     let has_rows = is_orc
         || OTHER_MARKERS.iter().any(|it| head.starts_with(it))
         || OTHER_EXTENSIONS.contains(&extension);
-    // Spark's streams number the entries of a checkpoint, which often lies in the table's folder.
+    // Spark's streams number the entries of a checkpoint, which often lies in the table's folder. The first for
+    // Kafka begins with a zero.
     let is_checkpoint =
-        is_number(name) && [b"v1\n", b"v2\n"].iter().any(|it| head.starts_with(*it));
+        is_number(name) && [&b"v1\n"[..], b"v2\n", b"\0v1\n"].iter().any(|it| head.starts_with(it));
+    // Windows, GDAL and Synology's servers put more than one suffix after a file's name.
+    let is_beside_parquet = is_named_parquet(stem)
+        || !is_in(ROWS_EXTENSIONS, extension)
+            && [".parquet:", ".parquet.aux.", ".parquet@"].iter().any(|it| name.contains(it));
     !has_rows
         && (is_checkpoint
-            || is_named_parquet(stem)
+            || is_beside_parquet
             || is_about_the_table(stem)
             || is_in(SIDE_EXTENSIONS, extension)
-            || is_in(DESCRIPTIONS, extension))
+            || is_in(DESCRIPTIONS, extension)
+            || is_document(stem, extension, is_compressed, head))
+}
+
+/// Whether it has the name of a document, and nothing that suggests rows.
+fn is_document(stem: &str, extension: &str, is_compressed: bool, head: &[u8]) -> bool {
+    let words = words(stem);
+    // No writer of rows puts a brace on a line of its own.
+    let is_indented = head.starts_with(b"{\n") || head.starts_with(b"{\r");
+    let is_one_object = head.starts_with(b"{")
+        && (head.len() as u64) < MARKER_BYTES
+        && !head.trim_ascii_end().contains(&b'\n')
+        && !head.windows(2).any(|it| it == b"}{");
+    let is_json = extension == "json" || head.starts_with(b"{") || head.starts_with(b"[{");
+    let may_be_rows = is_in(ROWS_EXTENSIONS, extension)
+        || is_json && !is_indented && !is_one_object
+        || is_compressed && extension == "txt";
+    let is_filler = |it: &&str| is_in(DOCUMENTS, it) || is_in(SUBJECTS, it) || is_number(it);
+    // `docs-00001` is a part of a table, and `slurm-4711.out` is not.
+    let is_part = words.last().is_some_and(|it| is_number(it) && it.starts_with('0'));
+    let is_named_so = match words.as_slice() {
+        // Amazon RDS writes these beside the tables of an export.
+        ["export", "info", ..] | ["export", "tables", "info", ..] => true,
+        ["deletion", "vector", ..] => extension == "bin",
+        [date @ .., "notes"] if date.iter().all(|it| is_number(it)) => true,
+        [.., last] if is_indented && is_in(DOCUMENTS, last) => true,
+        all => all.iter().any(|it| is_in(DOCUMENTS, it)) && all.iter().all(is_filler) && !is_part,
+    };
+    is_named_so && !may_be_rows
 }
 
 fn is_in(list: &str, word: &str) -> bool {
@@ -146,14 +185,11 @@ fn is_number(word: &str) -> bool {
 
 fn is_about_the_table(stem: &str) -> bool {
     match words(stem).as_slice() {
-        // Amazon RDS writes these beside the tables of an export.
-        ["export", "info", ..] | ["export", "tables", "info", ..] => true,
-        ["deletion", "vector", ..] => true,
-        [.., last] if is_in(DESCRIPTIONS, last) => true,
+        // Redshift puts that word right after the prefix of an unload.
+        [.., last] if is_in(DESCRIPTIONS, last) || last.ends_with("manifest") => true,
         [first, date @ ..] if is_in(DESCRIPTIONS, first) && date.iter().all(|it| is_number(it)) => {
             true
         }
-        [date @ .., "notes"] if date.iter().all(|it| is_number(it)) => true,
         [before @ .., last] => is_in(REPORTS, last) && before.iter().all(|it| is_in(SUBJECTS, it)),
         [] => false,
     }
@@ -251,6 +287,62 @@ mod tests {
             ("load.py", b"import os"),
             ("3f2a.csv.metadata", b"\n\x1b"),
             ("0", b"v1\n{}\n{}\n"),
+        ] {
+            assert_eq!(is_table_file(name, head), Ok(false), "{name}");
+        }
+    }
+
+    #[test]
+    fn rows_are_refused_though_their_name_could_be_a_documents() {
+        let long_row = format!("{{\"text\": \"{}", "a".repeat(MARKER_BYTES as usize));
+        for (name, head) in [
+            ("product_description.csv", &b"id\n1\n"[..]),
+            ("product_description.txt", b"1|a\n"),
+            ("payment_success.csv", b"id\n1\n"),
+            ("report.csv", b"id\n1\n"),
+            ("report.xlsx", b"PK\x03\x04"),
+            ("report.json", &long_row.as_bytes()[..MARKER_BYTES as usize]),
+            ("state.json", b"[{\"id\": 1}]"),
+            ("info", b"{\"id\":1}{\"id\":2}"),
+            ("docs-00001.jsonl", b"{}\n"),
+            ("docs-00001.gz", GZIP),
+            ("config.json", b"{}\n{}\n"),
+            ("config.json.gz", GZIP),
+            ("drivers_license.json", b"{}\n"),
+            ("export_info_1.csv", b"id\n1\n"),
+            ("2027_01_notes.csv", b"id\n1\n"),
+            ("deletion_vector_1.csv", b"id\n1\n"),
+            ("part-0.docs", b"1\n"),
+        ] {
+            assert!(is_table_file(name, head).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn what_other_programs_leave_beside_a_table_is_left_out() {
+        for (name, head) in [
+            ("venuemanifest", &b"{\n"[..]),
+            ("0.parquet:Zone.Identifier", b"[ZoneTransfer]\r\n"),
+            ("0.parquet.aux.xml", b"<PAMDataset>"),
+            ("0.parquet@SynoEAStream", b"\0\x05\x16\x07"),
+            ("dataset_info.json", b"{\n"),
+            ("dataset_infos.json", b"{\"default\": {"),
+            ("dataset_dict.json", b"{\"splits\": [\"train\"]}"),
+            ("datapackage.json", b"{\n"),
+            ("spark_config.json", b"{\r\n"),
+            ("deletion_vector_3f2a.bin", b"\x01"),
+            ("SHA512SUMS", b"d41d  0.parquet\n"),
+            ("md5sum.txt", b"d41d  0.parquet\n"),
+            ("tagmanifest-md5.txt", b"d41d  0.parquet\n"),
+            ("manifest-sha256.txt", b"d41d  0.parquet\n"),
+            ("bag-info.txt", b"Payload-Oxum: 1.1\n"),
+            ("NOTICE", b"Includes"),
+            ("CITATION.cff", b"cff-version"),
+            ("nohup.out", b"Done."),
+            ("slurm-4711.out", b"Done."),
+            ("day.dvc", b"outs:\n"),
+            ("orders.ctl", b"3\n"),
+            ("0", b"\0v1\n{}"),
         ] {
             assert_eq!(is_table_file(name, head), Ok(false), "{name}");
         }
