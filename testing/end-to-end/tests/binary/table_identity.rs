@@ -1,10 +1,11 @@
 //! A table stays the same table when it gets a new id, log or location, and a join into it erases no unread row.
 
+use lazyjoin_testbed::s3::{Gate, ServerMode};
 use lazyjoin_testbed::{Cluster, ClusterSpec};
 
 use crate::harness::spec;
 use crate::s3::Lake;
-use crate::table_logs::{copy_ids, python, with_ids};
+use crate::table_logs::{copy_ids, held_at, python, with_ids};
 use crate::writing::lake_with_catalog;
 
 /// Adds the id 5, and a column.
@@ -186,4 +187,34 @@ fn a_join_into_its_attached_iceberg_input_erases_nothing_after_it_was_made_again
 #[test]
 fn an_iceberg_input_that_was_made_again_is_known_under_another_name_of_its_catalog() {
     replace_an_iceberg_input("iceberg:alias.db.out", MAKE_AGAIN, "out");
+}
+
+/// The name is then known only from the manifest of the attach.
+#[test]
+fn the_name_of_an_iceberg_input_is_looked_up_after_a_recovery_too() {
+    let change = format!("{MAKE_AGAIN}\niceberg().append(pa.table({{'id': [3]}}))");
+    let (lake, cluster) = with_attached_iceberg_input("iceberg:alias.db.out", &change);
+    crate::recovering::lose_coordinators(&cluster);
+    lake.shell.ok("recover");
+    let line = "join t t --on id --into iceberg:lake.db.out --replace";
+    lake.shell.fails(line, 1, &["changed rows that this job would remove"]);
+}
+
+/// The gate holds the listing of the other input, so the table is made again before the job has looked at it.
+#[test]
+fn an_iceberg_input_that_is_made_again_after_its_listing_is_known_under_another_name() {
+    let (lake, _cluster) = with_attached_iceberg_input("iceberg:alias.db.out", "");
+    let line =
+        "join iceberg:alias.db.out s3://lake/ids --on id --into iceberg:lake.db.out --replace";
+    let join = held_at(&lake, Gate::Read, line);
+    let make_again = "table = iceberg(); catalog = table.catalog
+names = {'source': {'namespace': ['db'], 'name': 'out'}, 'destination': {'namespace': ['db'], 'name': 'old'}}
+catalog._session.post(f'{uri}/catalog/v1/tables/rename', json=names).raise_for_status()
+with catalog.create_table_transaction('db.out', table.schema()) as new:
+    new.append(pa.table({'id': [3]}))";
+    python(&lake, make_again);
+    lake.release(ServerMode::Normal);
+    let stderr = join.exits(1).stderr;
+    assert!(stderr.contains("changed rows that this job would remove"), "{stderr}");
+    python(&lake, "expect(iceberg().scan().to_arrow(), [3])");
 }

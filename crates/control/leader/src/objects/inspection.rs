@@ -129,11 +129,11 @@ pub(super) fn table_write(
     })
 }
 
-/// The name of a table in a store that a user has attached. A join's own listing is too recent to doubt.
+/// The name by which a worker has listed a table in a store, for an attach or for the join itself.
 fn attached_from(table: &Table, catalog: &Catalog) -> Option<Url> {
     let request = &catalog.jobs().ended(table.job)?.job.request;
     match &request.work {
-        Work::Attach { folder, .. } if !Url::is_meant_by(&request.into) => Url::parse(folder).ok(),
+        Work::Attach { folder, options } if !options.is_listed_by_client => Url::parse(folder).ok(),
         _ => None,
     }
 }
