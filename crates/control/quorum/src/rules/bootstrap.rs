@@ -325,7 +325,7 @@ impl Evidence {
     /// A log counts only among the coordinators that it names, or a wrong `--peers` would give the
     /// cluster a second quorum. They may change their addresses if every one of them brings its disk.
     ///
-    /// Among the logs of several clusters, a majority of the disks decides nothing.
+    /// Among the logs of several clusters, neither the workers nor a majority of the disks decide alone.
     fn cluster(&self) -> Result<Option<ClusterId>, BootstrapObstacle> {
         let disks = |cluster| self.logs().filter(|(_, log)| log.cluster == cluster).count();
         let is_at_home = |&(at, log): &(usize, &LogHistory)| {
@@ -336,10 +336,14 @@ impl Evidence {
         if clusters.len() > 1 {
             let named = Vec::from_iter(self.clusters_of_workers());
             let running = Vec::from_iter(clusters.iter().filter(|&&it| self.has_taken_over(it)));
+            let is_backed = |cluster| {
+                clusters.contains(&cluster)
+                    && (disks(cluster) >= majority(self.members)
+                        || self.has_run_on(cluster)
+                        || !self.has_rival_with_witnesses(cluster))
+            };
             return match (&named[..], &running[..]) {
-                ([only], _) if clusters.contains(only) && !self.has_silent_arbiter() => {
-                    Ok(Some(*only))
-                }
+                ([only], _) if is_backed(*only) && !self.has_silent_arbiter() => Ok(Some(*only)),
                 (_, [only]) => Ok(Some(**only)),
                 _ => Err(BootstrapObstacle::SeveralClusters),
             };
@@ -351,6 +355,16 @@ impl Evidence {
             }
             None => Ok(clusters.first().copied()),
         }
+    }
+
+    fn has_run_on(&self, cluster: ClusterId) -> bool {
+        self.logs().any(|(at, log)| log.cluster == cluster && self.reports[at].has_caught_up)
+    }
+
+    /// Whether some coordinator has a log of another cluster, in which workers may have confirmed a commit.
+    fn has_rival_with_witnesses(&self, cluster: ClusterId) -> bool {
+        let mut rivals = self.logs().filter(|(_, log)| log.cluster != cluster);
+        rivals.any(|(at, _)| !self.reports[at].witnesses.members().is_empty())
     }
 
     /// Whether the logs of two clusters have a witness in common that has not answered. It may belong to either.
@@ -366,8 +380,7 @@ impl Evidence {
 
     /// A stable worker that names another cluster than this one, unless this one has run on.
     fn dissenter(&self, cluster: ClusterId) -> Option<&Address> {
-        let has_run_on =
-            self.logs().any(|(at, log)| log.cluster == cluster && self.reports[at].has_caught_up);
+        let has_run_on = self.has_run_on(cluster);
         let is_stable = |worker| !self.reports.iter().any(|it| it.ephemeral.contains(worker));
         let others = self.witnessed_positions().filter(|it| !has_run_on && it.1.cluster != cluster);
         others.map(|(worker, _)| worker).find(|&it| is_stable(it))

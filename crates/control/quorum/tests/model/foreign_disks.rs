@@ -115,6 +115,21 @@ fn disks_overrule_a_worker(workers: usize) -> Option<String> {
     )
 }
 
+/// Finds an outage in which the earlier cluster wins beside a log of the running one, without most of the
+/// coordinators' disks. Every worker may have a disk of the earlier one.
+fn a_minority_overrules_a_coordinator(workers: usize) -> Option<String> {
+    search(
+        workers,
+        |it| it.role == Role::Witness,
+        |outage @ Outage { coordinators, .. }| {
+            let earlier = coordinators.iter().filter(|&&it| it == EarlierDisk).count();
+            coordinators.iter().any(|it| it.cluster() == Some(RUNNING))
+                && earlier < majority(COORDINATORS)
+                && outage.winner(None) == Some(EARLIER)
+        },
+    )
+}
+
 fn search(
     workers: usize,
     is_possible: impl Fn(&Worker) -> bool,
@@ -227,4 +242,9 @@ fn foreign_disks_never_outvote_a_coordinator_and_a_witness_that_have_restarted()
 #[test]
 fn foreign_disks_never_win_against_a_worker_that_answers() {
     (1..=5).for_each(|workers| assert_eq!(disks_overrule_a_worker(workers), None));
+}
+
+#[test]
+fn foreign_disks_on_every_worker_and_a_minority_of_the_coordinators_do_not_win() {
+    (1..=5).for_each(|workers| assert_eq!(a_minority_overrules_a_coordinator(workers), None));
 }
