@@ -57,6 +57,9 @@ def outcomes(history, judged):
                 yield Violation("P21", "The id of a job that had failed is free again.", [outcome.request, request])
             elif outcome.state == "committed" and is_recalled_failure(request):
                 yield Violation("P21", "A job was committed, and then on record as failed.", [outcome.request, request])
+        if request.command == "job" and is_recalled_failure(request) and request.reply.get("state") == "failed":
+            if (commit := history.jobs[request.job].commit) and commit.end >= request.begin:
+                yield Violation("P21", "A job was on record as failed, and then committed.", [request, commit.request])
     for job in history.jobs.values():
         judged["jobs"] += 1
         for later in job.sightings:

@@ -335,6 +335,7 @@ STORIES = CONTEST_STORIES | excuse_stories(SCANS, RESULT) | {
     "a recovery recalls a failure": lambda s: s.join_of_nothing().job("k", "failed").recover(scans0=None).job("k", "failed", **RECALLED),
     "P21 a recovery forgets a failure": lambda s: s.join_of_nothing().job("k", "failed").recover(scans0=None).job("k", None, **FORGOTTEN),
     "P21 a recovery recalls a commit as a failure": lambda s: s.load("m", NEW_SCANS).recover(scans0=NEW_SCANS).job("l", "failed", **RECALLED),
+    "P21 a job commits after a recovery has recalled its failure": lambda s: s.join_of_nothing().recover(scans0=None).job("k", "failed", **RECALLED).load("m", SCANS).join("k", RESULT),
     "a recovery forgets a join that had no input": lambda s: s.join_of_nothing().recover(scans0=None).job("k", None, **FORGOTTEN),
     "P1 a join that had no input runs, and is forgotten": lambda s: s.join_of_nothing().job("k", "running").recover(scans0=None).job("k", None, **FORGOTTEN),
     "P1 a join that had no input commits": lambda s: s.join_of_nothing().job("k", "committed"),
