@@ -616,6 +616,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B270: `pow(10, -5)` was not `1e-5`](bug-b270-powers-of-ten.md)
 - [B271: the rule for other formats missed rows and refused side files](bug-b271-rows-or-a-side-file.md)
 - [B311: only its name leaves a file out](bug-b311-only-a-name-leaves-a-file-out.md)
+- [B312 and B313: the list of side files lost rows, and refused ordinary folders](bug-b312-what-the-list-of-side-files-missed.md)
+- [A review of the fixes to the last known losses, with B314 to B316](review-of-the-last-known-losses.md)
 - [B261: the name of an attached Iceberg input is looked up again](bug-b261-an-inputs-name-is-looked-up-again.md)
 - [B273: `--replace-partitions` believed an imported file's false count of nulls](bug-b273-a-false-count-erases-rows.md)
 - [K25: a join crawls on a slow disk, behind a scarce uplink, or with `--placement even`](bug-k25-joins-that-crawl.md)

@@ -75,4 +75,4 @@ No node with a disk of the true cluster X answers, and most coordinators and wit
 
 Every disk and message is the same in both, so whatever restarts in the second does in the first. To wait for every worker of Y would not help, since X's survivors can be machines that Y never had. And X's worker that calls later cannot stop the running Y, or any stray worker could stop any cluster.
 
-This is [K3](bug-k3-old-disks-forget-a-commit.md)'s first form word for word: coordinators and witnesses return together to an earlier state of their disks, and no node that answers knows better. It is now listed there, and needs an independent review.
+This is [K3](bug-k3-old-disks-forget-a-commit.md)'s first form word for word: coordinators and witnesses return together to an earlier state of their disks, and no node that answers knows better. It is now listed there. A model that [reviewed it](review-of-the-last-known-losses.md#the-arguments) agreed, and found two more cases, in which a true coordinator answers.

@@ -24,6 +24,8 @@ One was a table that was made again, and attached through another address of its
 
 **Cost.** One load of metadata for each such input, when the job begins. If that catalog is down the job waits, and if it denies the request the job exits with 2. A copy whose original has lost its name is taken for the original, and the join then conflicts where it need not.
 
+[B314](review-of-the-last-known-losses.md#what-it-found) extends the lookup to the inputs that a join lists itself.
+
 **What is another table.** One with a new UUID, a name that the input never had, and none of the input's files. Nothing relates it to the input, and to replace it is what the command says.
 
 **Tests.** In `table_identity.rs`, the alias now has another address. One new test moves and renames a table and leaves no trace, and another holds that an unrelated table is still replaced.

@@ -61,4 +61,4 @@ This differs from the cases in which `recover` asks. Those follow a disaster, an
 The triage's remedy is built for the user who states `--min-copies`, since that flag makes a claim which the empty inputs could break.
 
 One source outside the cluster could tell some of these histories apart: an `/etc/fstab` that lists the folder, while nothing is mounted there. It is absent in containers and with mount units, so it would narrow the case and not end it. It was not built.
-This argument needs an independent review.
+A model [reviewed this argument](review-of-the-last-known-losses.md#the-arguments), and found that it holds as long as the interface does.
