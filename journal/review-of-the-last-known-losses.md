@@ -50,5 +50,5 @@ The guarantees denied the case. They now list it as K3's fourth.
 
 ## The known issues
 
-By reading, no entry but K3 is a lost commit, a wrong row or a false outcome. The unexplained "missing copy" of K41 and K61 to K66 lost no data when it was seen, but its cause is unknown.
+By reading, no entry but K3 is a lost commit, a wrong row or a false outcome. The missing copy of [K64](bug-k64-a-copy-reported-missing.md) was most likely a false warning, but that is not proved.
 Some wrong answers are not on that page, since they are assumptions or documented rules: K9's empty inputs, rows in a file that is named as a side file, and a rewrite in HDFS of a table that an earlier release attached.
