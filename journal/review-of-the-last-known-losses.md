@@ -52,3 +52,5 @@ The guarantees denied the case. They now list it as K3's fourth.
 
 By reading, no entry but K3 is a lost commit, a wrong row or a false outcome. The missing copy of [K64](bug-k64-a-copy-reported-missing.md) was most likely a false warning, but that is not proved.
 Some wrong answers are not on that page, since they are assumptions or documented rules: K9's empty inputs, rows in a file that is named as a side file, and a rewrite in HDFS of a table that an earlier release attached.
+
+Of the 78 scripts that showed earlier bugs, 76 hold on a release build that has every fix above but B315's. Those for K6 and for B45's second case give no verdict, as before, since their fixes took their triggers away.
