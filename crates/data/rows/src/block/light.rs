@@ -20,6 +20,11 @@ use crate::piece::{self, Form, Packer, Piece, Unpacker, Unread};
 /// The first byte, where a dense block has its row count.
 pub const MARK: u8 = 0;
 
+/// A block adds to a column's dictionary only if it has so many rows for each entry, and a row for so many
+/// bytes of those. That bounds both the work and the memory by its own.
+const ROWS_PER_ENTRY: usize = 4;
+const ENTRY_BYTES_PER_ROW: usize = 8;
+
 /// A block of `pieces`, which lie in `bytes` and have the same columns. Returns `None` if their
 /// frames would take more than `frame_bytes_max`.
 pub fn assemble(
@@ -93,7 +98,8 @@ pub fn read(
         pieces.push(piece);
     }
     let mut forms = Vec::new();
-    for column in &out.columns {
+    let rows: usize = pieces.iter().map(|piece| piece.rows).sum();
+    for column in &mut out.columns {
         let (mut stated, mut unformed) = (Vec::new(), pieces.as_mut_slice());
         while !unformed.is_empty() {
             let alike = unformed.split_off_mut(..input.count(usize::MAX).filter(|&it| it > 0)?)?;
@@ -105,10 +111,14 @@ pub fn read(
             alike.iter_mut().for_each(|piece| piece.record_bits += record_bits);
             forms.push((form, alike.len()));
         }
+        // Senders have seen different strings. Any that the column's dictionary lacked would be a literal.
+        for dictionary in stated.iter().filter(|it| it.data().len() < ENTRY_BYTES_PER_ROW * rows) {
+            column.values.extend_dictionary(dictionary, rows / ROWS_PER_ENTRY);
+        }
     }
     unpacker.read(&mut forms, body, &mut pieces, out, visit)?;
     let is_whole = input.0.is_empty() && pieces.iter().all(Unread::is_empty);
-    is_whole.then(|| pieces.iter().map(|piece| piece.rows).sum())
+    is_whole.then_some(rows)
 }
 
 fn write_dictionary<'a>(

@@ -129,6 +129,22 @@ fn regrouped(packer: &Packer, batch: &Batch, group_of: &[u32], groups: u32) -> V
     write(&rows.cut(group_of, groups), |out| rows.write(out)).0
 }
 
+#[test]
+fn strings_stay_coded_although_each_block_has_other_entries() {
+    let (mut decoder, mut decoded) = (Decoder::default(), Batch::new(&[Kind::Bytes]));
+    let mut all = decoded.clone();
+    for names in [["air", "rail"], ["ship", "air"], ["mail", "truck"]] {
+        let mut batch = empty_like(&all);
+        for column in [&mut batch.columns[0], &mut all.columns[0]] {
+            (0..400).for_each(|row| column.values.push_bytes(names[row % 2].as_bytes()));
+            column.nulls.resize(column.values.len(), false);
+        }
+        decoder.decode(SUBJECT, &encode(&batch, true).bytes, &mut decoded).unwrap();
+    }
+    assert_same_rows(&all, &decoded);
+    assert_eq!(decoded.columns[0].values.literal_bytes(0), 0);
+}
+
 proptest! {
     #[test]
     fn a_block_decodes_to_its_rows(batch in batch(), levels: [bool; 3]) {

@@ -219,6 +219,31 @@ impl Values {
         self.dictionary = Some(dictionary.clone());
     }
 
+    /// Adds the entries of `other` to this column's dictionary, if the column has no literals yet and there
+    /// would be at most `entries_max` in all. Coded rows keep their places.
+    pub fn extend_dictionary(&mut self, other: &Arc<Dictionary>, entries_max: usize) {
+        let entries_max = entries_max.min(Dictionary::ENTRIES_MAX);
+        let Some(own) = self.dictionary.as_ref().filter(|it| it.data.len() == self.data.len())
+        else {
+            if self.data.is_empty() && other.places.len() <= entries_max {
+                self.begin_with(other);
+            }
+            return;
+        };
+        if own.places.len().max(other.places.len()) > entries_max {
+            return;
+        }
+        let is_new = |&&entry: &&u64| own.find(&other.data, entry).is_none();
+        let after_own = |&entry: &u64| entry + place(own.data.len(), 0);
+        let new = Vec::from_iter(other.places.iter().filter(is_new).map(after_own));
+        if !new.is_empty() && own.places.len() + new.len() <= entries_max {
+            let (data, entries) =
+                ([own.data(), other.data()].concat(), [&own.places[1..], &new].concat());
+            self.data.clear();
+            self.begin_with(&Dictionary::of(&data, &entries).0);
+        }
+    }
+
     /// Makes the strings from `start` on empty, and frees their bytes. The earlier ones must be empty already.
     pub fn blank_from(&mut self, start: usize) {
         if self.kind == Kind::Bytes {

@@ -2,7 +2,7 @@
 //! dictionaries, and the join's table of keys.
 
 use super::short::{self, PADDING};
-use super::{Kind, Values, map_places, reserve, start_of};
+use super::{Kind, Values, map_places, reserve, start_of, total_length};
 use crate::simd::{Lookup, for_each_where, prefetch};
 
 /// A table with fewer slots than this is kept at a much lower load, because collisions would cost
@@ -232,6 +232,10 @@ impl Distinct {
         self.extend_numbers(source, head, &mut numbers);
         if self.len() - known > HEAD - HEAD / 32 {
             self.expect(self.len() + rest.len() * (self.len() - known) / HEAD);
+            reserve(&mut self.values.words, rest.len());
+            if source.kind == Kind::Bytes {
+                reserve(&mut self.values.data, total_length(rest) + 2 * PADDING.len());
+            }
         }
         rest.chunks(HEAD).for_each(|tile| self.extend_numbers(source, tile, &mut numbers));
         numbers

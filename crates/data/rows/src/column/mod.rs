@@ -132,6 +132,14 @@ pub fn greatest(numbers: &[u32]) -> u32 {
     )
 }
 
+/// The least of `numbers`, or else the greatest that there could be.
+pub fn least(numbers: &[u32]) -> u32 {
+    crate::simd::vectorized(
+        #[inline(always)]
+        || numbers.iter().fold(u32::MAX, |least, &it| it.min(least)),
+    )
+}
+
 /// Applies `map` to the place of each string, but skips the call for a place that it has seen
 /// recently.
 ///
@@ -240,6 +248,15 @@ impl Values {
             #[inline(always)]
             || places.iter().fold(0, |longest, &place| longest.max(place as u32)) as usize,
         )
+    }
+
+    /// An upper bound on [`Values::longest`], which takes no pass over the rows if they have no literals.
+    pub fn length_max(&self) -> usize {
+        match &self.dictionary {
+            Some(it) if it.data().len() == self.data.len() => it.length_max(),
+            None if self.data.is_empty() => 0,
+            _ => self.longest(),
+        }
     }
 
     /// Removes all values. It keeps the string buffer for reuse, unless that is larger than
@@ -405,8 +422,8 @@ impl Batch {
         self.columns.iter().map(|column| SLOT_BYTES + bytes(&column.values)).sum()
     }
 
-    /// An upper bound on [`Batch::row_bytes`]: the sum of each column's longest value.
+    /// An upper bound on [`Batch::row_bytes`].
     pub fn row_bytes_max(&self) -> usize {
-        self.columns.iter().map(|column| SLOT_BYTES + column.values.longest()).sum()
+        self.columns.iter().map(|column| SLOT_BYTES + column.values.length_max()).sum()
     }
 }

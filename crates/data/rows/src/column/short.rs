@@ -14,7 +14,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{length_of, reserve, start_of};
-use crate::simd::{alike_bytes, flags_where};
+use crate::simd::{alike_bytes, flags_where, prefetch};
 
 pub const WINDOW_BYTES: usize = 32;
 
@@ -58,7 +58,12 @@ pub fn append_all(data: &[u8], places: &mut [u64], out: &mut Vec<u8>) {
             reserve(out, bytes + COPIED_BYTES);
             out.resize(end + bytes + COPIED_BYTES, 0);
             let copies = out.as_mut_slice();
-            for place in places {
+            for at in 0..places.len() {
+                if let Some(&later) = places.get(at + 16) {
+                    prefetch(data, start_of(later));
+                    prefetch(data, start_of(later) + COPIED_BYTES - 1);
+                }
+                let place = &mut places[at];
                 let (length, string_at) = (length_of(*place), std::mem::take(place));
                 if length > 0 {
                     let start = start_of(string_at);

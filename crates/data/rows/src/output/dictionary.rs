@@ -2,7 +2,7 @@
 
 use super::statistics::integer_extremes;
 use crate::column::distinct::Distinct;
-use crate::column::{Kind, Values, start_of};
+use crate::column::{Kind, Values, greatest, start_of};
 use crate::simd::{Lookup, fill, for_each_where, gather};
 
 const SLOTS_MAX: usize = 8192;
@@ -36,14 +36,21 @@ impl KnownIndexes {
             let (places, code_of) = (coded.places(), coded.coder_of_many());
             self.slots.resize(places.len() + 1, UNKNOWN);
             let (mut is_seen, mut distinct) = (vec![false; places.len() + 1], Vec::new());
+            // A page soon has every entry of a small dictionary, but seldom the empty string.
+            let mut lacks_some = true;
             let indexes = self.by_slot(dictionary, source, words, code_of, |codes, tile| {
-                codes.iter().for_each(|&code| is_seen[code as usize] = true);
-                if std::mem::take(&mut is_seen[places.len()]) {
+                if lacks_some {
+                    codes.iter().for_each(|&code| is_seen[code as usize] = true);
+                    lacks_some = is_seen[1..places.len()].contains(&false);
+                } else {
+                    is_seen[0] |= crate::column::least(codes) == 0;
+                }
+                if greatest(codes) == places.len() as u32 {
                     let is_literal = |code| code == places.len() as u32;
                     for_each_where(codes, is_literal, |at| distinct.push(tile[at]));
                 }
             });
-            for_each_where(&is_seen, |it| it, |code| distinct.push(places[code]));
+            for_each_where(&is_seen[..places.len()], |it| it, |code| distinct.push(places[code]));
             return Indexed { indexes, distinct: Some(distinct) };
         }
         if source.kind == Kind::Bytes {
@@ -92,7 +99,7 @@ impl KnownIndexes {
             visit(slots, tile);
             let known = Lookup::of(&self.slots).expect("there is a last slot");
             crate::simd::append(&mut indexes, slots, move |slot| known.at(slot as usize));
-            if crate::column::greatest(&indexes[start..]) != UNKNOWN {
+            if greatest(&indexes[start..]) != UNKNOWN {
                 continue;
             }
             let (own, mut unknown) = (&mut indexes[start..], Vec::new());
@@ -127,4 +134,66 @@ fn number_places(places: &[u64]) -> (Vec<u32>, Vec<u64>) {
         *number = slot.1;
     }
     (numbers, distinct)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::column::dictionary::Dictionary;
+    use crate::column::{Column, place};
+
+    /// Each page's indexes must stand for its values, and its distinct ones must be just those.
+    fn check(source: &Values, page_rows: usize) {
+        let (mut known, mut dictionary) = (KnownIndexes::default(), Distinct::new(source.kind, 0));
+        let value = |values: &Values, word: u64| match values.kind {
+            Kind::Bytes => values.bytes(word).to_vec(),
+            _ => word.to_le_bytes().to_vec(),
+        };
+        let all = |words: &[u64]| BTreeSet::from_iter(words.iter().map(|&it| value(source, it)));
+        for words in source.words.chunks(page_rows) {
+            let Indexed { indexes, distinct } = known.index(&mut dictionary, source, words);
+            let entries = &dictionary.values;
+            let found = indexes.iter().map(|&it| value(entries, entries.words[it as usize]));
+            assert!(found.eq(words.iter().map(|&it| value(source, it))));
+            assert!(distinct.is_none_or(|distinct| all(&distinct) == all(words)));
+        }
+        assert_eq!(dictionary.len(), all(&source.words).len());
+    }
+
+    proptest! {
+        #[test]
+        fn integers_whose_range_moves_keep_their_indexes(
+            first in prop_oneof![Just(i64::MIN), Just(-700), Just(i64::MAX - 2000)],
+            steps in vec(prop_oneof![2000 => -3..5i64, 1 => any::<i64>()], 1..3000),
+            page_rows in 1..1500usize,
+        ) {
+            let (mut source, mut number) = (Values::new(Kind::Integer), first);
+            for step in steps {
+                number = number.wrapping_add(step);
+                source.words.push(number as u64);
+            }
+            check(&source, page_rows);
+        }
+
+        /// Zero is the empty string, and the letters from `entries` on are literals.
+        #[test]
+        fn coded_strings_and_literals_keep_their_indexes(
+            letters in vec(prop_oneof![600 => 1..4u8, 1 => 0..9u8], 1..3000),
+            entries in 1..9usize,
+            page_rows in 1..3000usize,
+        ) {
+            let mut column = Column::new(Kind::Bytes);
+            for letter in letters {
+                column.values.push_bytes(&b" abcdefgh"[usize::from(letter)..][..usize::from(letter > 0)]);
+                column.nulls.push(false);
+            }
+            let places = Vec::from_iter((1..entries).map(|at| place(at, 1)));
+            check(&column.with_dictionary(&Dictionary::of(b" abcdefgh", &places).0).values, page_rows);
+        }
+    }
 }

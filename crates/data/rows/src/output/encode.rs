@@ -115,8 +115,6 @@ fn strings<const N: usize>(
     head: impl Fn(u64) -> [u8; N],
     body: &mut PageBody,
 ) {
-    /// Strings are fetched so many places ahead, since they lie all over their column.
-    const AHEAD: usize = 16;
     let (out, bytes) = (&mut body.bytes, N * places.len() + total_length(places));
     let first = out.len();
     out.reserve_exact(bytes + TEXT_WINDOW_BYTES);
@@ -127,11 +125,7 @@ fn strings<const N: usize>(
         #[inline(always)]
         move || {
             let mut end = 0;
-            for (at, &place) in places.iter().enumerate() {
-                if let Some(&later) = places.get(at + AHEAD) {
-                    simd::prefetch(from, start_of(later));
-                    simd::prefetch(from, start_of(later) + TEXT_WINDOW_BYTES - 1);
-                }
+            for &place in places {
                 to[end..end + N].copy_from_slice(&head(place));
                 flags[(end + N) / 8] |= 1 << ((end + N) % 8);
                 let (start, length, to) = (start_of(place), length_of(place), &mut to[end + N..]);

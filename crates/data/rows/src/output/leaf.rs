@@ -9,13 +9,14 @@ use std::ops::Range;
 use super::chunk::ChunkWriter;
 use super::compress::Compressor;
 use super::dictionary::KnownIndexes;
-use super::page::Page;
+use super::page::{CACHED_STRING_BYTES_MAX, Page};
 use super::runs::Runs;
 use super::staged::Staged;
 use super::{PAGE_ROWS_MAX, Selection, unwritable};
 use crate::JoinError;
-use crate::column::{Column, length_of};
+use crate::column::{Column, Kind, Values, length_of, start_of};
 use crate::schema::EntryFormat;
+use crate::simd::prefetch;
 
 /// The rows of a leaf that is not null in all of them.
 pub type Source<'a> = (Selection<'a>, &'a Runs<'a>);
@@ -57,6 +58,8 @@ impl LeafWriter<'_> {
                     rows_max = page.entries / 2;
                     continue;
                 }
+                let mut copies = Values::new(Kind::Bytes);
+                let page = page.with_strings_together(&mut copies, bytes_max / 4);
                 self.chunk.write_page((&page, &mut known), zstd, is_last).map_err(unwritable)?;
             } else {
                 self.stage(source, rows, bytes_max, zstd)?;
@@ -89,7 +92,14 @@ impl LeafWriter<'_> {
             return Ok(false);
         }
         let (format, mut has_written) = (EntryFormat::of(&self.staged.leaf), false);
-        for row in rows[part].iter().map(|&row| row as usize) {
+        let (rows, Values { words, data, .. }) = (&rows[part], &column.values);
+        for (at, row) in rows.iter().map(|&row| row as usize).enumerate() {
+            // The rows lie all over the column, and each takes too long for the processor to look ahead.
+            if let Some(&[sooner, .., later]) = rows.get(at + 4..at + 9) {
+                prefetch(words, later as usize);
+                prefetch(&column.nulls, later as usize);
+                prefetch(data, start_of(words[sooner as usize]));
+            }
             if column.nulls[row] {
                 self.staged.push_nulls(1).ok_or_else(|| self.chunk.unsuited())?;
                 continue;
@@ -159,10 +169,10 @@ impl LeafWriter<'_> {
 /// gather miss each line.
 fn warm(column: &Column) {
     const LINE_BYTES: usize = 64;
-    const BYTES_MAX: usize = 4 << 20;
-    fn touch<T: Copy + Into<u64>>(items: &[T]) -> u64 {
-        let items = if size_of_val(items) <= BYTES_MAX { items } else { &[] };
+    fn touch<T: Copy + Into<u64>>(items: &[T], bytes_max: usize) -> u64 {
+        let items = if size_of_val(items) <= bytes_max { items } else { &[] };
         items.iter().step_by(LINE_BYTES / size_of::<T>()).fold(0, |all, &item| all | item.into())
     }
-    std::hint::black_box(touch(&column.values.data) | touch(&column.values.words));
+    let Values { data, words, .. } = &column.values;
+    std::hint::black_box(touch(data, CACHED_STRING_BYTES_MAX) | touch(words, 4 << 20));
 }

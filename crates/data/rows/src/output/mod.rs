@@ -276,7 +276,7 @@ impl<'a> SegmentWriter<'a> {
             return part.len();
         }
         if runs.covers_much_of(part.clone(), values.len()) {
-            let (longest, bytes_max) = (values.longest(), self.staged_bytes_max);
+            let (longest, bytes_max) = (values.length_max(), self.staged_bytes_max);
             if longest <= SHORT_VALUE_BYTES_MAX
                 && (longest * runs.count_within(part.clone()) <= bytes_max
                     || values.string_bytes() + longest * runs.repeats <= bytes_max)

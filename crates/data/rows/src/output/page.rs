@@ -7,10 +7,13 @@ use parquet::basic::Encoding;
 
 use super::compress::PageBody;
 use super::runs::{Runs, expand};
-use super::{Selection, encode};
-use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of, total_length};
+use super::{SHORT_VALUE_BYTES_MAX, Selection, encode};
+use crate::column::{Column, Kind, SLOT_BYTES, Values, length_of, short, total_length};
 use crate::schema::{Leaf, Physical};
 use crate::simd::{for_each_where, gather};
+
+/// The strings of a larger column do not stay in the processor's cache.
+pub const CACHED_STRING_BYTES_MAX: usize = 1 << 20;
 
 /// The strings stay where they are: in the join's batch, or in a [`Staged`](super::staged::Staged).
 pub struct Page<'a> {
@@ -80,6 +83,24 @@ impl<'a> Page<'a> {
             string_bytes,
             recurs: runs.recur,
         })
+    }
+
+    /// The same page, but if its strings lie all over a large column, they are `copies` that lie end to end.
+    /// Encoding, statistics and indexes would each miss the cache for every string.
+    pub fn with_strings_together(self, copies: &'a mut Values, bytes_max: usize) -> Page<'a> {
+        let Page { source, ref words, recurs, .. } = self;
+        if source.data.len() <= CACHED_STRING_BYTES_MAX || source.dictionary().is_some() || recurs {
+            return self;
+        }
+        // Strings that share their bytes are cheap as they are, and long ones are read in order anyway.
+        let (bytes, mean_bytes) = (total_length(words), source.data.len() / source.len().max(1));
+        if bytes > bytes_max.min(words.len() * (2 * mean_bytes).min(SHORT_VALUE_BYTES_MAX)) {
+            return self;
+        }
+        let mut words = self.words.into_owned();
+        short::append_all(&source.data, &mut words, &mut copies.data);
+        copies.data.extend_from_slice(&short::PADDING);
+        Page { words: words.into(), source: copies, ..self }
     }
 
     /// How many rows begin among the entries, or `None` if the first continues an earlier row.

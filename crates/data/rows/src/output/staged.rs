@@ -117,13 +117,13 @@ impl Staged {
         mut is_first: bool,
         bytes_max: usize,
     ) -> Option<()> {
-        let repetitions = u64::from(self.leaf.repetition_max()) + 1;
+        let repetitions = u32::from(self.leaf.repetition_max()) + 1;
         let (shift, defined) = (self.leaf.definition_shift(), self.leaf.definition_max());
         let end_bytes = self.bytes() + bytes_max.max(1);
         while is_first || (!entries.is_done() && self.bytes() < end_bytes) {
-            let levels = entries.next(&mut self.values)?;
+            let levels = u32::try_from(entries.next(&mut self.values)?).ok()?;
             let (definition, repetition) = (levels / repetitions, levels % repetitions);
-            let is_level = (1..=u64::from(defined + shift)).contains(&definition);
+            let is_level = (1..=u32::from(defined + shift)).contains(&definition);
             (is_level && (repetition == 0) == std::mem::take(&mut is_first)).then_some(())?;
             self.repetitions.push(repetition as u8);
             self.definitions.push(definition as u8 - shift);

@@ -7,10 +7,10 @@ use std::cmp::Ordering;
 
 use lazyjoin_model::{ColumnStats, Scalar};
 
-use crate::bits::load;
+use crate::bits::{load, mask};
 use crate::column::{Values, length_of, start_of};
 use crate::schema::{Number, Physical, ScalarClass, ScalarType};
-use crate::simd::vectorized;
+use crate::simd::{for_each_where, vectorized};
 
 /// Longer strings are shortened, since every file's bounds are repeated in its table's metadata.
 const BOUND_BYTES_MAX: usize = 64;
@@ -109,16 +109,41 @@ fn extremes<Key: Ord + Copy>(words: &[u64], key: impl Fn(u64) -> Key) -> [u64; 2
     [least.1, greatest.1]
 }
 
-/// Strings are ranked by their first eight bytes, so that few comparisons need the rest.
+/// Strings are ranked by eight bytes at a time, so that few are compared in full.
 fn string_extremes(values: &Values, words: &[u64]) -> [u64; 2] {
-    let rank = |word: u64| {
-        let unused = u64::MAX.checked_shr(8 * length_of(word).min(8) as u32).unwrap_or(0);
-        load(&values.data, start_of(word)).swap_bytes() & !unused
+    const TIED_MAX: usize = 16;
+    let ranks_at = |offset: usize, words: &[u64]| {
+        let rank = |&word: &u64| {
+            let bits = 8 * length_of(word).saturating_sub(offset).min(8) as u32;
+            (load(&values.data, start_of(word) + offset) & mask(bits)).swap_bytes()
+        };
+        let ranks = Vec::from_iter(words.iter().map(rank));
+        let ends = integer_extremes(&ranks, |rank| rank);
+        (ranks, ends)
     };
-    let ranks = Vec::from_iter(words.iter().map(|&word| rank(word)));
-    let [least, greatest] = integer_extremes(&ranks, |rank| rank);
-    let tied = words.iter().zip(ranks).filter(|&(_, rank)| rank == least || rank == greatest);
-    extremes(&Vec::from_iter(tied.map(|(&word, _)| word)), |word| values.bytes(word))
+    let those_of = |rank: u64, ranks: &[u64], words: &[u64]| {
+        let mut tied = Vec::new();
+        vectorized(
+            #[inline(always)]
+            || for_each_where(ranks, |it| it == rank, |at| tied.push(words[at])),
+        );
+        tied.dedup();
+        tied
+    };
+    // What all strings begin with is passed over once for both ends.
+    let (mut offset, (mut ranks, mut ends)) = (0, ranks_at(0, words));
+    while ends[0] == ends[1] && offset + 8 < length_of(words[0]).min(BOUND_BYTES_MAX) {
+        offset += 8;
+        (ranks, ends) = ranks_at(offset, words);
+    }
+    [0, 1].map(|end| {
+        let (mut tied, mut offset) = (those_of(ends[end], &ranks, words), offset + 8);
+        while tied.len() > TIED_MAX && offset < length_of(tied[0]).min(BOUND_BYTES_MAX) {
+            let (ranks, ends) = ranks_at(offset, &tied);
+            (tied, offset) = (those_of(ends[end], &ranks, &tied), offset + 8);
+        }
+        extremes(&tied, |word| values.bytes(word))[end]
+    })
 }
 
 #[inline]
@@ -218,6 +243,18 @@ mod tests {
                 let (Some((min, max)), text) = (&total.bounds, Scalar::Text(text)) else { break };
                 prop_assert!(*min <= text && text <= *max);
             }
+        }
+
+        #[test]
+        fn the_extremes_of_strings_that_begin_alike_are_exact(
+            texts in prop::collection::vec("a{8}(a{7}[ab]|\\x00)(a{8}|b{7}[ab])?[\\x00ab]{0,3}", 1..150),
+            cut in 0..12usize,
+        ) {
+            let mut values = Values::new(Kind::Bytes);
+            let texts = Vec::from_iter(texts.iter().map(|it| &it.as_bytes()[cut.min(it.len())..]));
+            texts.iter().for_each(|text| values.push_bytes(text));
+            let found = string_extremes(&values, &values.words).map(|it| values.bytes(it));
+            prop_assert_eq!(found, [*texts.iter().min().unwrap(), *texts.iter().max().unwrap()]);
         }
     }
 

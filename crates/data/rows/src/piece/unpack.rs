@@ -26,6 +26,8 @@ pub struct Unread {
     records: usize,
     pub record_bits: usize,
     field_at: usize,
+    /// The byte of each record at which its window begins.
+    window_at: Option<usize>,
     /// Its first row in the tile.
     row: usize,
     /// The bit at which the next lane begins, and the byte at which the next text ends.
@@ -43,13 +45,15 @@ pub struct Unpacker {
     rows: Vec<u16>,
     /// The byte at which each row's record begins.
     records: Vec<usize>,
+    /// Eight bytes of each row's record. Loading those is most of the work, and they hold several fields.
+    windows: Vec<u64>,
 }
 
-/// The bytes of a tile's pieces, and [`Unpacker::records`].
-#[derive(Clone, Copy)]
+/// The bytes of a tile's pieces, with [`Unpacker::records`] and [`Unpacker::windows`].
 struct Tile<'a> {
     bytes: &'a [u8],
     records: &'a [usize],
+    windows: &'a mut [u64],
 }
 
 impl Unread {
@@ -59,7 +63,17 @@ impl Unread {
         let (end, mut input) = (range.end, Cursor(bytes.get(range)?));
         let rows = input.count(ROWS_MAX).filter(|&rows| rows > 0)?;
         let records = end - input.0.len();
-        Some(Unread { rows, records, record_bits: 0, field_at: 0, row: 0, at: 0, end, count: 0 })
+        Some(Unread {
+            rows,
+            records,
+            record_bits: 0,
+            field_at: 0,
+            window_at: None,
+            row: 0,
+            at: 0,
+            end,
+            count: 0,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,7 +84,8 @@ impl Unread {
 impl Default for Unpacker {
     fn default() -> Unpacker {
         let (fields, rows) = (vec![0; ROWS_MAX + STEP], vec![0; ROWS_MAX + 1]);
-        Unpacker { fields, tags: Vec::new(), rows, records: vec![0; ROWS_MAX] }
+        let (records, windows) = (vec![0; ROWS_MAX], vec![0; ROWS_MAX]);
+        Unpacker { fields, tags: Vec::new(), rows, records, windows }
     }
 }
 
@@ -182,7 +197,7 @@ impl Unpacker {
         nulls: &mut Vec<bool>,
     ) -> Option<()> {
         let fields = read_records(
-            Tile { bytes, records: &self.records },
+            &mut Tile { bytes, records: &self.records, windows: &mut self.windows },
             pieces,
             form.tag_width(),
             &mut self.fields,
@@ -251,7 +266,10 @@ impl Unpacker {
         pieces: &mut [Unread],
         out: &mut Values,
     ) -> Option<&[u64]> {
-        let (fields, tile) = (&mut self.fields, Tile { bytes, records: &self.records });
+        let (fields, tile) = (
+            &mut self.fields,
+            &mut Tile { bytes, records: &self.records, windows: &mut self.windows },
+        );
         let read: ReadFields = if form.is_in_record(tag) { read_records } else { read_lane };
         if tag == SPECIAL {
             return Some(match out.kind {
@@ -304,35 +322,45 @@ fn map(words: &mut [u64], map: impl Fn(u64) -> u64 + Copy) {
     );
 }
 
-type ReadFields = for<'a> fn(Tile<'_>, &mut [Unread], u32, &'a mut [u64]) -> &'a mut [u64];
+type ReadFields = for<'a> fn(&mut Tile<'_>, &mut [Unread], u32, &'a mut [u64]) -> &'a mut [u64];
 
 /// Reads the next field of every record into the start of `out`, and returns that.
 fn read_records<'a>(
-    Tile { bytes, records }: Tile<'_>,
+    &mut Tile { bytes, records, ref mut windows }: &mut Tile<'_>,
     pieces: &mut [Unread],
     width: u32,
     out: &'a mut [u64],
 ) -> &'a mut [u64] {
-    let (first_row, mut end) = (pieces[0].row, 0);
+    let (mask, mut end) = (mask(width), 0);
     // A field is loaded with the bytes after it, which the last records may not have.
-    let place = |it: &Unread| (it.field_at, it.at / 8 + 16 <= bytes.len());
+    let place = |it: &Unread| (it.field_at, it.window_at, it.at / 8 + 16 <= bytes.len());
     for alike in pieces.chunk_by_mut(|one, next| place(one) == place(next)) {
-        let ((field_at, has_room), last) = (place(&alike[0]), &alike[alike.len() - 1]);
-        let records = &records[first_row + end..last.row + last.rows];
+        let ((field_at, mut window_at, has_room), last) =
+            (place(&alike[0]), &alike[alike.len() - 1]);
+        let (rows, field_end) = (alike[0].row..last.row + last.rows, field_at + width as usize);
+        let (records, windows) = (&records[rows.clone()], &mut windows[rows]);
         let fields = &mut out[end..][..records.len()];
-        let (byte, shift, mask) = (field_at / 8, field_at as u32 % 8, mask(width));
         match WordLookup::of(bytes).filter(|_| has_room) {
             _ if width == 0 => fields.fill(0),
-            Some(words) if shift + width <= 64 => {
-                fill(fields, records, move |record| words.at(record + byte) >> shift & mask)
+            Some(words) => {
+                let byte =
+                    window_at.filter(|byte| field_end <= 8 * byte + 64).unwrap_or(field_at / 8);
+                if window_at.replace(byte) != Some(byte) {
+                    fill(windows, records, move |record| words.at(record + byte));
+                }
+                let shift = (field_at - 8 * byte) as u32;
+                fill(fields, windows, move |window| window >> shift & mask);
+                if shift + width > 64 {
+                    for (field, record) in fields.iter_mut().zip(records) {
+                        *field |= words.at(record + byte + 8) << (64 - shift) & mask;
+                    }
+                }
             }
-            Some(words) => fill(fields, records, move |record| {
-                let high = words.at(record + byte + 4) << (32 - shift);
-                (words.at(record + byte) >> shift | high) & mask
-            }),
             None => fill(fields, records, |record| bits_at(bytes, 8 * record + field_at, width)),
         }
-        alike.iter_mut().for_each(|piece| piece.field_at += width as usize);
+        alike
+            .iter_mut()
+            .for_each(|piece| (piece.field_at, piece.window_at) = (field_end, window_at));
         end += records.len();
     }
     &mut out[..end]
@@ -340,7 +368,7 @@ fn read_records<'a>(
 
 /// Reads the next lane of every piece into the start of `out`, and returns that.
 fn read_lane<'a>(
-    Tile { bytes, .. }: Tile<'_>,
+    &mut Tile { bytes, .. }: &mut Tile<'_>,
     pieces: &mut [Unread],
     width: u32,
     out: &'a mut [u64],
@@ -391,7 +419,7 @@ fn read_lane<'a>(
 fn read_pattern<'a>(
     pattern: &Pattern,
     read: ReadFields,
-    tile: Tile<'_>,
+    tile: &mut Tile<'_>,
     pieces: &mut [Unread],
     fields: &'a mut [u64],
     data: &mut Vec<u8>,

@@ -17,6 +17,7 @@ mod plain;
 mod refresh;
 mod remote;
 mod reproducible;
+mod senders;
 mod sieve;
 mod spills;
 mod spread;

@@ -14,7 +14,7 @@ use zstd::zstd_safe::{CCtx, CParameter, InBuffer, OutBuffer, compress_bound};
 use frame::{FrameWriter, WINDOW_BYTES_MAX};
 use matcher::Matcher;
 pub use repeats::Repeats;
-use words::Text;
+use words::{Seek, Text};
 
 const ZSTD_LEVEL: i32 = 1;
 
@@ -45,6 +45,8 @@ pub enum Method {
     Stored,
     /// Huffman codes alone, which suit dictionary indexes of which some are common.
     Huffman,
+    /// What each string shares with the one before it.
+    Prefixes,
     /// The matches that are usual in the page's [`Shape`].
     Shaped,
     /// zstd's own search for matches.
@@ -135,29 +137,35 @@ impl Compressor {
         searched.shrink_to_fit();
         let bytes_max = (searched.len() as f64 * self.growth_max) as usize;
         let stored = (body.bytes.len() <= bytes_max).then_some(Method::Stored);
-        let quicker = stored.into_iter().chain([Method::Huffman, Method::Shaped]).find_map(|it| {
-            Some((it, self.without_search(body, it).filter(|frame| frame.len() <= bytes_max)?))
-        });
+        let quicker = stored
+            .into_iter()
+            .chain([Method::Huffman, Method::Prefixes, Method::Shaped])
+            .find_map(|it| {
+                Some((it, self.without_search(body, it).filter(|frame| frame.len() <= bytes_max)?))
+            });
         quicker.unwrap_or((Method::Search, searched))
     }
 
     fn without_search(&mut self, body: &mut PageBody, method: Method) -> Option<Vec<u8>> {
-        if method == Method::Shaped {
-            return self.by_shape(body);
+        match (method, &body.shape) {
+            (Method::Prefixes, Some((_, Shape::Text(_)))) => {
+                return self.by_shape(body, Seek::Prefixes);
+            }
+            (Method::Shaped, _) => return self.by_shape(body, Seek::Words),
+            (Method::Prefixes | Method::Search, _) => return None,
+            (Method::Stored | Method::Huffman, _) => body.spell_out(),
         }
-        body.spell_out();
         let mut frame = FrameWriter::new(body.bytes.len(), words::WINDOW_BYTES)?;
-        match method {
-            Method::Stored => frame.push_raw(&body.bytes),
-            Method::Huffman => body
-                .sections(body.bytes.len())
-                .for_each(|section| frame.push_literals(section, &mut self.matcher.coder)),
-            Method::Shaped | Method::Search => return None,
+        if method == Method::Stored {
+            frame.push_raw(&body.bytes);
+        } else {
+            let (sections, coder) = (body.sections(body.bytes.len()), &mut self.matcher.coder);
+            sections.for_each(|section| frame.push_literals(section, coder));
         }
         Some(frame.finish())
     }
 
-    fn by_shape(&mut self, body: &PageBody) -> Option<Vec<u8>> {
+    fn by_shape(&mut self, body: &PageBody, seek: Seek) -> Option<Vec<u8>> {
         let (start, shape) = body.shape.as_ref()?;
         let window_bytes = match shape {
             Shape::Doubles(words) if 8 * words.len() > WINDOW_BYTES_MAX => return None,
@@ -170,7 +178,7 @@ impl Compressor {
             Shape::Doubles(words) => matcher.push_doubles(words, &mut frame),
             Shape::Repeats(repeats) => matcher.push_repeats(repeats, &mut frame)?,
             Shape::Text(starts) => {
-                matcher.push_words(Text { bytes: &body.bytes[*start..], starts }, &mut frame)
+                matcher.push_words(Text { bytes: &body.bytes[*start..], starts }, seek, &mut frame)
             }
         }
         Some(frame.finish())

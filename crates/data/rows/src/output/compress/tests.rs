@@ -9,7 +9,8 @@ use rand::{Rng as _, SeedableRng as _};
 use super::frame::{BLOCK_BYTES_MAX, EntropyCoder, MATCH_BYTES_MIN, Match};
 use super::*;
 
-const METHODS: [Method; 4] = [Method::Shaped, Method::Stored, Method::Huffman, Method::Search];
+const METHODS: [Method; 5] =
+    [Method::Shaped, Method::Prefixes, Method::Stored, Method::Huffman, Method::Search];
 
 fn page<'a>(head: &[u8], shape: Shape<'a>) -> PageBody<'a> {
     let mut body = PageBody { bytes: head.into(), ..PageBody::default() };
@@ -174,5 +175,10 @@ fn a_trial_finds_the_quickest_method_that_loses_little() {
     let mut word = || vocabulary.choose(&mut rng).unwrap().as_slice();
     let phrases = Vec::from_iter((0..20_000).map(|_| [word(), word(), word()].join(&b' ')));
     assert_eq!(trial(text(&[], &phrases)), Method::Shaped);
+    let mut keys = Vec::from_iter(
+        (0..20_000).map(|_| format!("order-{:016x}", rng.random::<u64>()).into_bytes()),
+    );
+    keys.sort();
+    assert_eq!(trial(text(&[], &keys)), Method::Prefixes);
     assert_eq!(trial(text(&[], &vec![paragraph; 200])), Method::Search);
 }

@@ -21,6 +21,14 @@ const AHEAD: usize = 32;
 /// Each loop takes the words that begin in so many bytes.
 const TILE_BYTES: usize = 1024;
 
+/// Where matches are sought.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Seek {
+    /// At the start of each string, in the string before it. That is enough for sorted keys.
+    Prefixes,
+    Words,
+}
+
 /// Strings end to end.
 #[derive(Clone, Copy)]
 pub struct Text<'a> {
@@ -30,10 +38,10 @@ pub struct Text<'a> {
 }
 
 impl Matcher {
-    pub fn push_words(&mut self, text: Text<'_>, frame: &mut FrameWriter) {
+    pub fn push_words(&mut self, text: Text<'_>, seek: Seek, frame: &mut FrameWriter) {
         let bytes = text.bytes.len();
         let slots_log = (bytes / 4).clamp(256, SLOTS).ilog2();
-        self.forget(1 << slots_log);
+        self.forget(if seek == Seek::Words { 1 << slots_log } else { 1 });
         let block_bytes = bytes.div_ceil(bytes.div_ceil(BLOCK_BYTES_MAX).max(1)).max(1);
         for start in (0..bytes).step_by(block_bytes.next_multiple_of(64)) {
             let block = start..bytes.min(start + block_bytes.next_multiple_of(64));
@@ -41,7 +49,7 @@ impl Matcher {
             let own = block.clone();
             let counts = vectorized(
                 #[inline(always)]
-                move || match_words(text, own, (latest, slots_log), found),
+                move || match_words((text, seek), own, (latest, slots_log), found),
             );
             if self.end_block(counts, frame).is_none() {
                 frame.push_raw(&text.bytes[block]);
@@ -53,7 +61,7 @@ impl Matcher {
 /// `block` begins at a multiple of 64, and ends at one unless it is the last.
 #[inline(always)]
 fn match_words(
-    text: Text<'_>,
+    (text, seek): (Text<'_>, Seek),
     block: Range<usize>,
     (latest, slots_log): (&mut [u32; SLOTS], u32),
     mut found: Found<'_>,
@@ -65,12 +73,15 @@ fn match_words(
     // Words too near either end of the text are left out, so that every comparison stays inside it.
     let searched = block.start.max(64)..block.end.min(bytes.len().saturating_sub(64 + AHEAD));
     for tile in searched.clone().step_by(TILE_BYTES) {
-        let count = find_words(text, tile..searched.end.min(tile + TILE_BYTES), &mut starts);
+        let count =
+            find_words((text, seek), tile..searched.end.min(tile + TILE_BYTES), &mut starts);
         let count = count.min(TILE_BYTES);
+        // With one slot, each string finds the one before it.
+        let slot_mask = if seek == Seek::Words { SLOTS - 1 } else { 0 };
         for at in 0..count {
             let hashed = load(bytes, starts[at] as usize) << (64 - 8 * HASHED_BYTES);
             let slot = hashed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - slots_log);
-            offsets[at] = std::mem::replace(&mut latest[slot as usize % SLOTS], starts[at]);
+            offsets[at] = std::mem::replace(&mut latest[slot as usize & slot_mask], starts[at]);
         }
         for at in 0..count {
             let around = |start: u32| {
@@ -117,13 +128,18 @@ fn match_words(
 
 /// Lists where the words of a tile begin, and returns how many they are.
 #[inline(always)]
-fn find_words(text: Text<'_>, tile: Range<usize>, starts: &mut [u32; TILE_BYTES + 16]) -> usize {
+fn find_words(
+    (text, seek): (Text<'_>, Seek),
+    tile: Range<usize>,
+    starts: &mut [u32; TILE_BYTES + 16],
+) -> usize {
     let is_letter = |byte: u8| (byte >= b'A') | (byte.wrapping_sub(b'0') < 10);
     let mut count = 0;
     for at in tile.step_by(64) {
         let letters = flags_where(text.bytes[at..].first_chunk().expect("it is inside"), is_letter);
         let continued = letters << 1 | u64::from(is_letter(text.bytes[at - 1]));
-        let (mut flags, mut next) = (letters & !continued | load(text.starts, at / 8), count);
+        let words = if seek == Seek::Words { letters & !continued } else { 0 };
+        let (mut flags, mut next) = (words | load(text.starts, at / 8), count);
         count += flags.count_ones() as usize;
         // Most stretches have no more words than are listed at once, so their number causes no branch.
         while next < count {

@@ -59,16 +59,22 @@ impl Table {
                 state = (state + states / 2 + states / 8 + 3) & (states - 1);
             }
         }
-        let mut ranks = self.shares;
+        // Each symbol's states in their order, so that the loop below takes the same branch again and again.
+        let (mut next, mut start, mut sorted) = (self.shares, 0, [0u8; 1 << STATES_LOG_MAX]);
+        next.iter_mut().for_each(|next| start += std::mem::replace(next, start));
         for (state, &symbol) in owners[..states].iter().enumerate() {
-            let (symbol, rank) = (usize::from(symbol), ranks[usize::from(symbol)]);
-            if rank == self.shares[symbol] {
-                self.firsts[symbol] = state as u8;
+            sorted[usize::from(next[usize::from(symbol)])] = state as u8;
+            next[usize::from(symbol)] += 1;
+        }
+        let mut sorted = sorted.as_slice();
+        for (symbol, &share) in self.shares.iter().enumerate().filter(|it| *it.1 > 0) {
+            let own = sorted.split_off(..share.into()).expect("the shares add up");
+            self.firsts[symbol] = own[0];
+            for (rank, &state) in (usize::from(share)..).zip(own) {
+                let bits = self.states_log - rank.ilog2();
+                let first = (symbol << STATES_LOG_MAX) + (rank << bits) - states;
+                self.steps[first..][..1 << bits].fill((bits << 8) as Step | Step::from(state));
             }
-            ranks[symbol] += 1;
-            let bits = self.states_log - rank.ilog2();
-            let first = (symbol << STATES_LOG_MAX) + (usize::from(rank) << bits) - states;
-            self.steps[first..][..1 << bits].fill((bits << 8) as Step | state as Step);
         }
     }
 

@@ -168,25 +168,41 @@ fn split(
         }
         (symbol as u8, width)
     }
-    let count = extras.len();
-    let (previous, matches) = (&matches[..count], &matches[1..][..count]);
-    let (of_literals, of_offsets, of_lengths) =
-        (&mut of_literals[..count], &mut of_offsets[..count], &mut of_lengths[..count]);
-    let low = |number: u32, width: u32| u64::from(number & !u32::MAX.wrapping_shl(width));
-    for at in 0..count {
-        let (own, previous) = (matches[at], previous[at]);
-        let (literals, length) = (own.literals_end() - previous.literals_end(), own.length() - 3);
-        let repeats = (own.offset() == previous.offset()) & (literals > 0);
-        let offset = if repeats { 1 } else { own.offset() + 3 };
-        let (literals_width, length_width, offset_width);
-        (of_literals[at], literals_width) = symbol(literals, LITERALS_BOUNDS);
-        (of_lengths[at], length_width) = symbol(length, LENGTH_BOUNDS);
-        offset_width = (offset | 1).ilog2();
-        of_offsets[at] = offset_width as u8;
-        let bits = low(offset, offset_width).wrapping_shl(length_width) | low(length, length_width);
-        extras[at] = bits.wrapping_shl(literals_width)
-            | low(literals, literals_width)
-            | u64::from(literals_width + length_width + offset_width) << EXTRA_BITS;
+    let low = |number: u32, width: u32| number & !u32::MAX.wrapping_shl(width);
+    // The middle loop has nothing wider than 32 bits, and so takes twice as many sequences at once.
+    let [mut literals, mut offsets, mut lengths, mut widths] = [[0u32; TILE]; 4];
+    for start in (0..extras.len()).step_by(TILE) {
+        let len = TILE.min(extras.len() - start);
+        let (previous, matches) = (&matches[start..][..len], &matches[start + 1..][..len]);
+        for at in 0..len {
+            let (own, previous) = (matches[at], previous[at]);
+            (literals[at], lengths[at]) =
+                (own.literals_end() - previous.literals_end(), own.length() - 3);
+            let repeats = (own.offset() == previous.offset()) & (literals[at] > 0);
+            offsets[at] = if repeats { 1 } else { own.offset() + 3 };
+        }
+        let (of_literals, of_offsets, of_lengths) = (
+            &mut of_literals[start..][..len],
+            &mut of_offsets[start..][..len],
+            &mut of_lengths[start..][..len],
+        );
+        for at in 0..len {
+            let (literals_width, length_width, offset_width);
+            (of_literals[at], literals_width) = symbol(literals[at], LITERALS_BOUNDS);
+            (of_lengths[at], length_width) = symbol(lengths[at], LENGTH_BOUNDS);
+            offset_width = (offsets[at] | 1).ilog2();
+            of_offsets[at] = offset_width as u8;
+            literals[at] = low(lengths[at], length_width).wrapping_shl(literals_width)
+                | low(literals[at], literals_width);
+            offsets[at] = low(offsets[at], offset_width);
+            lengths[at] = literals_width + length_width;
+            widths[at] = lengths[at] + offset_width;
+        }
+        for (at, extra) in (0..len).zip(&mut extras[start..]) {
+            *extra = u64::from(literals[at])
+                | u64::from(offsets[at]).wrapping_shl(lengths[at])
+                | u64::from(widths[at]) << EXTRA_BITS;
+        }
     }
 }
 
