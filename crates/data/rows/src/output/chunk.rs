@@ -57,8 +57,9 @@ const FEW_VALUES: usize = 32;
 /// A shorter page takes about as long by any [`Method`].
 const TRIED_PAGE_BYTES_MIN: usize = 1 << 10;
 
-/// A dictionary begins with room for as many values as the last had, but for no more than so many pages have.
-const EXPECTED_PAGES: usize = 8;
+/// A dictionary's table begins with room for as many values as the last had, but for at most one in so many
+/// of [`LeafMemory::spare_bytes`]. Then those of all leaves fit in the memory of a row group.
+const SPARE_BYTES_PER_EXPECTED: usize = 4;
 
 /// A value at least this long counts as a blob.
 const BLOB_BYTES_MIN: usize = 32 << 10;
@@ -365,7 +366,7 @@ impl<'a> ChunkWriter<'a> {
         match encoding {
             Some(CachedEncoding::Dictionary { layout: usual, len }) => {
                 (*layout, *len_when_chosen) = (usual, len);
-                distinct.expect(len.min(EXPECTED_PAGES * page.words.len()));
+                distinct.expect(len.min(self.memory.spare_bytes / SPARE_BYTES_PER_EXPECTED));
             }
             Some(CachedEncoding::Direct(encoding)) => {
                 self.mode = Mode::Direct { encoding, pages_left: PAGES_PER_CHOICE }
