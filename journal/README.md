@@ -33,7 +33,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The sieve: skipping rows that cannot match](sieve.md)
 - [The columnar data path](columnar-path.md)
 - [Where a full join's CPU goes](cpu-budget.md)
-- [The receiver's CPU: frames, vectors and passes](receiver-cpu.md)
+- [The receiver's CPU: matchers, vectors and passes](receiver-cpu.md)
 - [Wide tables, huge row groups and other shapes](odd-shapes.md)
 - [Leaving popular rows where they are](homes.md)
 - [Not sending rows that match nothing](filter.md)

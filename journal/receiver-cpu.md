@@ -1,11 +1,11 @@
-# The receiver's CPU: frames, vectors and passes
+# The receiver's CPU: matchers, vectors and passes
 
 ## The problem
 
 A profile of cf155d66, on three workers with the `fast` size's links, gave the receiver about 450 of a Zipf row's 1,130 ns: compressing the result 138, gathering and encoding 92, copying and clearing about 60,
 unpacking 48, the hash join 39 and row hashes 27. Checksums of bytes took 70 over all threads. The plan was to unpack one column at a time straight into the writer, since a partition makes a round trip through memory at 110 bytes a row.
 
-**That plan was not built, because the round trip is not the cost.** The receiver is bound by instructions, and most of those were spent after the gather. Removing instructions took about 30% off the join.
+**That plan was not built, because the round trip is not the cost.** The receiver is bound by instructions, and most of those were spent after the gather. Removing instructions took about a quarter off the join.
 
 ## How it was measured
 
@@ -49,10 +49,19 @@ These come from profiles before and after, by function. Each is one profile, so 
 
 The slots for known indexes were not timed apart. Whole received blocks and aligned writes are outside this program: an earlier trial gave the first 2 to 4% of a cluster's CPU together with two other changes, and the second about 5% on ext4 and nothing on tmpfs.
 
-### Frames
+### Our own frames: built, and taken out
 
-The library's entropy stage took 16 ns for each match: it converts the matches, counts three kinds of symbols in full, and works out each step of each state as it goes. `output/compress/frame/` writes the same format.
-It finds symbols and extra bits with vectors, counts a sample, and has a table with every step ready, so a state takes one load. Huffman codes are no quicker than the library's, and are ours only because the library does not offer them apart.
+The library's entropy stage takes 16 ns for each match: it converts the matches, counts three kinds of symbols in full, and works out each step of each state as it goes. So I wrote the same format in about 700 lines.
+That found symbols and extra bits with vectors, counted a sample, and had a table with every step ready, so that a state took one load. Its Huffman codes were no quicker than the library's.
+It is `output/compress/frame/` in the commit before "Leave the entropy coding of result pages to the library".
+
+| The entropy stage by itself; two profiles each, side by side | Library | Ours, with what still went to the library | Gain, of the receiver's join | Of the whole job |
+|---|--:|--:|--:|--:|
+| Zipf | 84, 86 | 62, 59 | 5.5% | 2.2% |
+| TPC-H | 104, 103 | 75, 73 | 4.4% | 1.9% |
+
+**That is too little for owning a codec** whose mistakes would lie in users' files, where no row checksum sees them. So the matchers stayed, and give their matches to the library as before.
+They took 39 against 62 on Zipf data, and 95 against 145 on TPC-H, with zstd's own search included. The whole job is taken as 1,130 and 1,550 ns a row.
 
 | Page, alone | zstd level 1, ns a byte | Ours | Size over zstd's |
 |---|--:|--:|--:|
@@ -60,7 +69,7 @@ It finds symbols and extra bits with vectors, counts a sample, and has a table w
 | runs of prices | 1.11 | 0.57 | 0.98 |
 | dictionary indexes | 1.03 | 0.93 | 1.00 |
 
-Property tests have the library read back frames of any matches. 4,074 frames of eight kinds of result were also read by two decoders that share no code with it, klauspost/compress 1.21 and aircompressor 2.0. DuckDB, pyarrow and Polars read the same rows.
+It was not taken out for any fault. Property tests had the library read back frames of any matches. 4,074 frames of eight kinds of result were also read by two decoders that share no code with it, klauspost/compress 1.21 and aircompressor 2.0. DuckDB, pyarrow and Polars read the same rows.
 
 ### Text
 
@@ -90,6 +99,8 @@ Small tables are better computed than gathered: the symbols of matches took 8.6 
 [An earlier xxh3](cpu-budget.md#what-failed) gained nothing in a loop of its own. In a join the library reached 4 GB/s, and explicit instructions with prefetching reach 9.
 
 ## The outcome
+
+**The figures in this section and in the tables above were taken with our own frames.** Without them, expect 25 to 35 ns more on the nightly and TPC-H data. That build was not timed, nor were its sizes measured.
 
 | Data | Before | After | Ratio | Result's size |
 |---|--:|--:|--:|--:|

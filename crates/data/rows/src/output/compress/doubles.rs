@@ -3,20 +3,19 @@
 //! The low four or five bytes of a decimal fraction, such as a price or a coordinate, depend only on its
 //! last digits. So they recur, but far apart, and only at the start of a value.
 
-use super::frame::{BLOCK_BYTES_MAX, FrameWriter, Match};
-use super::matcher::{Found, Matcher, SLOTS};
+use super::matcher::{Found, Match, Matcher, SLOTS};
+use super::sequences::{BLOCK_BYTES_MAX, MATCH_BYTES_MIN, Sequences};
 use crate::simd::vectorized;
 
 /// So many words are looked up, then compared, and then written, so that their cache misses overlap.
 const TILE: usize = 256;
-/// A shorter match costs more than its bytes would.
-const MATCH_BYTES_MIN: u32 = 4;
 
 impl Matcher {
     /// `words` take no more than the frame's window.
-    pub fn push_doubles(&mut self, words: &[u64], frame: &mut FrameWriter) {
+    pub fn push_doubles(&mut self, words: &[u64], page: &mut Sequences) {
         const BLOCK_WORDS: usize = BLOCK_BYTES_MAX / 8;
         self.forget(SLOTS);
+        page.sequences.reserve_exact(words.len() + words.len().div_ceil(BLOCK_WORDS));
         for first in (0..words.len()).step_by(BLOCK_WORDS) {
             let words = &words[..words.len().min(first + BLOCK_WORDS)];
             let (latest, found) = self.begin_block(words.len() - first);
@@ -24,11 +23,7 @@ impl Matcher {
                 #[inline(always)]
                 move || match_words(words, first, latest, found),
             );
-            if self.end_block(counts, frame).is_none() {
-                frame.push_raw(&Vec::from_iter(
-                    words[first..].iter().flat_map(|it| it.to_le_bytes()),
-                ));
-            }
+            self.end_block(counts, page);
         }
     }
 }
@@ -61,7 +56,7 @@ fn match_words(
             let theirs = earlier[at] as usize;
             let differences = tile[at] ^ words[theirs.min(last)];
             let alike = differences.trailing_zeros() / 8;
-            let alike = if alike >= MATCH_BYTES_MIN { alike } else { 0 };
+            let alike = if alike >= MATCH_BYTES_MIN as u32 { alike } else { 0 };
             let is_same_before = (before[at] ^ words[theirs.wrapping_sub(1).min(last)]) >> 56 == 0;
             backs[at] = u32::from((alike > 0) & (theirs > 0) & is_same_before);
             (rests[at], rest_bytes[at]) = (tile[at].wrapping_shr(8 * alike), 8 - alike);

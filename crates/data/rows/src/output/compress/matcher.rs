@@ -4,7 +4,8 @@
 //! Matches come at random, so the loops have no branch for them: they always write one, and then
 //! count it or not.
 
-use super::frame::{EntropyCoder, FrameWriter, Match};
+use super::sequences::{PADDING_BYTES, Sequence, Sequences};
+use crate::column::reserve;
 
 pub const SLOTS: usize = 1 << 16;
 const LITERALS: usize = 128 << 10;
@@ -13,11 +14,39 @@ pub const STRIDE: usize = 16;
 
 #[derive(Default)]
 pub struct Matcher {
-    pub coder: EntropyCoder,
     /// Where each value, or each hash, was last seen. These are empty until a page needs them.
     latest: Vec<u32>,
     literals: Vec<u8>,
     matches: Vec<Match>,
+}
+
+/// Says that once so many of its block's literals have been copied, some earlier bytes come again.
+#[derive(Clone, Copy)]
+pub struct Match(u64);
+
+impl Match {
+    /// Stands before the first match of a block.
+    pub const NONE: Match = Match(0);
+
+    #[inline(always)]
+    pub fn new(offset: u32, length: u32) -> Match {
+        Match(u64::from(offset) << 40 | u64::from(length) << 20)
+    }
+
+    #[inline(always)]
+    fn after(self, literals: usize) -> Match {
+        Match(self.0 + literals as u64)
+    }
+
+    fn literals_end(self) -> u32 {
+        self.0 as u32 & 0xf_ffff
+    }
+
+    fn sequence(self, previous: Match) -> Sequence {
+        let (offset, match_bytes) = ((self.0 >> 40) as u32, (self.0 >> 20) as u32 & 0xf_ffff);
+        let literal_bytes = self.literals_end() - previous.literals_end();
+        Sequence { offset, literal_bytes, match_bytes, unused: 0 }
+    }
 }
 
 /// The literals and the matches of a block so far.
@@ -48,9 +77,15 @@ impl Matcher {
         (self.latest.first_chunk_mut().expect("it is so long"), found)
     }
 
-    /// Adds the block that has these [`Found::counts`] to `frame`, unless it would not shrink.
-    pub fn end_block(&mut self, counts: (usize, usize), frame: &mut FrameWriter) -> Option<()> {
-        frame.push_matches(&self.literals[..counts.0], &self.matches[..counts.1], &mut self.coder)
+    /// Adds the block that has these [`Found::counts`] to `page`.
+    pub fn end_block(&mut self, (literals, matches): (usize, usize), page: &mut Sequences) {
+        let matches = &self.matches[..matches];
+        reserve(&mut page.literals, literals + PADDING_BYTES);
+        page.literals.extend_from_slice(&self.literals[..literals]);
+        reserve(&mut page.sequences, matches.len());
+        page.sequences
+            .extend(matches.array_windows().map(|&[previous, own]| own.sequence(previous)));
+        page.end_block(literals as u32 - matches[matches.len() - 1].literals_end());
     }
 }
 

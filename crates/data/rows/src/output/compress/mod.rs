@@ -1,28 +1,31 @@
 //! Turns a page into one zstd frame, by one of several [`Method`]s. Readers cannot tell them apart.
 
 mod doubles;
-mod frame;
 mod matcher;
 mod repeats;
+mod sequences;
 #[cfg(test)]
 mod tests;
 mod words;
 
 use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective;
-use zstd::zstd_safe::{CCtx, CParameter, InBuffer, OutBuffer, compress_bound};
+use zstd::zstd_safe::{CCtx, CParameter, InBuffer, MAGICNUMBER, OutBuffer, compress_bound};
 
-use frame::{FrameWriter, WINDOW_BYTES_MAX};
 use matcher::Matcher;
 pub use repeats::Repeats;
+use sequences::{EntropyCoder, PADDING_BYTES, Sequences, WINDOW_BYTES};
 use words::{Seek, Text};
 
 const ZSTD_LEVEL: i32 = 1;
 
 /// A window of 256 KiB, which bounds the memory of the zstd context.
-const WINDOW_LOG: u32 = words::WINDOW_BYTES.ilog2();
+const WINDOW_LOG: u32 = 18;
 
 /// The longest page of `PLAIN` doubles, all of which is then zstd's window.
-pub const LONG_PAGE_BYTES_MAX: usize = WINDOW_BYTES_MAX;
+pub const LONG_PAGE_BYTES_MAX: usize = 1 << 20;
+
+/// The matches of text can take over twice its memory, so a longer page is left to the search.
+const MATCHED_TEXT_BYTES_MAX: usize = 2 << 20;
 
 /// Matches between `PLAIN` doubles are too far apart and too short for the defaults of level 1.
 const DOUBLES_PARAMETERS: [CParameter; 3] = [
@@ -112,9 +115,10 @@ impl PageBody<'_> {
     }
 }
 
-/// The zstd context and the buffers that all columns of a segment share.
+/// The zstd contexts and the buffers that all columns of a segment share.
 pub struct Compressor {
     searcher: CCtx<'static>,
+    coder: EntropyCoder,
     matcher: Matcher,
     /// How many times larger than by [`Method::Search`] a quicker method may leave a page.
     pub growth_max: f64,
@@ -124,7 +128,7 @@ impl Compressor {
     pub fn new(growth_max: f64) -> Compressor {
         let mut searcher = CCtx::create();
         searcher.set_parameter(CParameter::CompressionLevel(ZSTD_LEVEL)).expect("a valid level");
-        Compressor { searcher, matcher: Matcher::default(), growth_max }
+        Compressor { searcher, coder: EntropyCoder::new(), matcher: Matcher::default(), growth_max }
     }
 
     pub fn compress(&mut self, body: &mut PageBody, method: Method) -> Vec<u8> {
@@ -155,33 +159,30 @@ impl Compressor {
             (Method::Prefixes | Method::Search, _) => return None,
             (Method::Stored | Method::Huffman, _) => body.spell_out(),
         }
-        let mut frame = FrameWriter::new(body.bytes.len(), words::WINDOW_BYTES)?;
         if method == Method::Stored {
-            frame.push_raw(&body.bytes);
-        } else {
-            let (sections, coder) = (body.sections(body.bytes.len()), &mut self.matcher.coder);
-            sections.for_each(|section| frame.push_literals(section, coder));
+            return stored(&body.bytes);
         }
-        Some(frame.finish())
+        let mut page = Sequences::default();
+        page.literals.reserve_exact(body.len() + PADDING_BYTES);
+        body.sections(body.len()).for_each(|section| page.push_literals(section));
+        self.coder.frame(page, body.len())
     }
 
     fn by_shape(&mut self, body: &PageBody, seek: Seek) -> Option<Vec<u8>> {
-        let (start, shape) = body.shape.as_ref()?;
-        let window_bytes = match shape {
-            Shape::Doubles(words) if 8 * words.len() > WINDOW_BYTES_MAX => return None,
-            Shape::Doubles(_) => WINDOW_BYTES_MAX,
-            Shape::Repeats(_) | Shape::Text(_) => words::WINDOW_BYTES,
-        };
-        let (mut frame, matcher) = (FrameWriter::new(body.len(), window_bytes)?, &mut self.matcher);
-        body.sections(*start).for_each(|section| frame.push_literals(section, &mut matcher.coder));
+        let ((start, shape), bytes) = (body.shape.as_ref()?, body.len());
+        let is_text = matches!(shape, Shape::Text(_));
+        let bytes_max = if is_text { MATCHED_TEXT_BYTES_MAX } else { WINDOW_BYTES };
+        (start + 1..=bytes_max).contains(&bytes).then_some(())?;
+        let (mut page, matcher) = (Sequences::default(), &mut self.matcher);
+        body.sections(*start).for_each(|section| page.push_literals(section));
         match shape {
-            Shape::Doubles(words) => matcher.push_doubles(words, &mut frame),
-            Shape::Repeats(repeats) => matcher.push_repeats(repeats, &mut frame)?,
+            Shape::Doubles(words) => matcher.push_doubles(words, &mut page),
+            Shape::Repeats(repeats) => matcher.push_repeats(repeats, &mut page),
             Shape::Text(starts) => {
-                matcher.push_words(Text { bytes: &body.bytes[*start..], starts }, seek, &mut frame)
+                matcher.push_words(Text { bytes: &body.bytes[*start..], starts }, seek, &mut page)
             }
         }
-        Some(frame.finish())
+        self.coder.frame(page, bytes)
     }
 
     /// Compresses a page that is `body` and then `tail` by [`Method::Search`].
@@ -208,4 +209,21 @@ impl Compressor {
         }
         frame
     }
+}
+
+/// A frame of raw blocks, as RFC 8878 lays it out. An empty page would need an empty block.
+fn stored(page: &[u8]) -> Option<Vec<u8>> {
+    const BLOCK_BYTES: usize = 64 << 10;
+    /// The frame is one segment, whose size follows in four bytes.
+    const DESCRIPTOR: u8 = 0b1010_0000;
+    let bytes = u32::try_from(page.len()).ok().filter(|&bytes| bytes > 0)?;
+    let blocks = page.len().div_ceil(BLOCK_BYTES);
+    let mut frame = [&MAGICNUMBER.to_le_bytes()[..], &[DESCRIPTOR], &bytes.to_le_bytes()].concat();
+    frame.reserve_exact(page.len() + 3 * blocks);
+    for (number, block) in (1..).zip(page.chunks(BLOCK_BYTES)) {
+        let header = (block.len() as u32) << 3 | u32::from(number == blocks);
+        frame.extend_from_slice(&header.to_le_bytes()[..3]);
+        frame.extend_from_slice(block);
+    }
+    Some(frame)
 }

@@ -2,8 +2,8 @@
 
 use std::hint::select_unpredictable;
 
-use super::frame::{BLOCK_BYTES_MAX, FrameWriter, MATCH_BYTES_MIN, Match};
-use super::matcher::Matcher;
+use super::matcher::{Match, Matcher};
+use super::sequences::{BLOCK_BYTES_MAX, MATCH_BYTES_MIN, Sequences};
 use crate::bits::{mask, width};
 use crate::simd::vectorized;
 
@@ -33,15 +33,14 @@ impl Repeats {
 }
 
 impl Matcher {
-    /// Of each run, only the low bytes in which it differs from the last are literal. Returns `None` if a
-    /// block would not shrink.
-    pub fn push_repeats(&mut self, repeats: &Repeats, frame: &mut FrameWriter) -> Option<()> {
+    /// Of each run, only the low bytes in which it differs from the last are literal.
+    pub fn push_repeats(&mut self, repeats: &Repeats, page: &mut Sequences) {
+        page.offsets_repeat = true;
         let &Repeats { size, ref numbers, ref lengths } = repeats;
         let mut runs = numbers.iter().copied().zip(lengths.iter().map(|&it| size * it as usize));
-        // Blocks are about equally long, since a very short one would not shrink.
         let mut left_bytes = repeats.bytes();
         let block_bytes = left_bytes.div_ceil(left_bytes.div_ceil(BLOCK_BYTES_MAX).max(1));
-        let (mut previous, mut rest_bytes) = (!numbers.first()?, 0);
+        let (mut previous, mut rest_bytes) = (!numbers.first().unwrap_or(&0), 0);
         while left_bytes > 0 {
             let mut room = block_bytes.next_multiple_of(size).min(left_bytes);
             left_bytes -= room;
@@ -75,8 +74,7 @@ impl Matcher {
                     (found.counts(), previous, bytes)
                 },
             );
-            self.end_block(counts, frame)?;
+            self.end_block(counts, page);
         }
-        Some(())
     }
 }

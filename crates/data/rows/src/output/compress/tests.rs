@@ -1,4 +1,4 @@
-//! The library must read back every frame that is written without it.
+//! Every method must give a frame that reads back as its page.
 
 use proptest::prelude::*;
 use rand::distr::weighted::WeightedIndex;
@@ -6,7 +6,6 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom as _;
 use rand::{Rng as _, SeedableRng as _};
 
-use super::frame::{BLOCK_BYTES_MAX, EntropyCoder, MATCH_BYTES_MIN, Match};
 use super::*;
 
 const METHODS: [Method; 5] =
@@ -65,48 +64,6 @@ fn of_any_width(rng: &mut StdRng, bits_max: u32) -> usize {
 }
 
 proptest! {
-    #[test]
-    fn fuzz_frames_of_any_matches(
-        seed: u64,
-        blocks in 1..4usize,
-        count in prop_oneof![3 => 0..4usize, 6 => 0..600usize, 1 => 32_500..40_000usize],
-        [literals_bits, length_bits, offset_bits] in [0..18u32, 0..18u32, 0..21u32],
-    ) {
-        let (mut rng, mut coder) = (StdRng::seed_from_u64(seed), EntropyCoder::default());
-        let [literals_bits, length_bits] = [literals_bits, length_bits].map(|it| if count > 600 { 0 } else { it });
-        let before = 1 + of_any_width(&mut rng, offset_bits);
-        let (mut content, mut made) = (skewed_bytes(&mut rng, before), Vec::new());
-        for _ in 0..blocks {
-            let (start, mut end, mut matches) = (content.len(), 0, vec![Match::NONE]);
-            let mut counts = Vec::from_iter((0..=count).map(|_| of_any_width(&mut rng, literals_bits)));
-            let mut room = BLOCK_BYTES_MAX / 2;
-            counts.iter_mut().for_each(|it| (*it, room) = ((*it).min(room), room.saturating_sub(*it)));
-            counts[count] += 1;
-            let literals = skewed_bytes(&mut rng, counts.iter().sum());
-            for own in counts {
-                content.extend(&literals[end..end + own]);
-                end += own;
-                let length = MATCH_BYTES_MIN + of_any_width(&mut rng, length_bits);
-                if end < literals.len() && content.len() - start + literals.len() - end + length <= BLOCK_BYTES_MAX {
-                    let offset = (1 + of_any_width(&mut rng, offset_bits)).min(content.len());
-                    (0..length).for_each(|_| content.push(content[content.len() - offset]));
-                    matches.push(Match::new(offset as u32, length as u32).after(end));
-                }
-            }
-            made.push((start..content.len(), literals, matches));
-        }
-        let mut frame = FrameWriter::new(content.len(), WINDOW_BYTES_MAX).unwrap();
-        frame.push_literals(&content[..before], &mut coder);
-        for (own, literals, matches) in made {
-            if frame.push_matches(&literals, &matches, &mut coder).is_none() {
-                // A block that is left raw would hide a bug, so only one that gains little may be.
-                prop_assert!(own.len() < literals.len() + 10 * matches.len() + 100);
-                frame.push_raw(&content[own]);
-            }
-        }
-        prop_assert!(read(&frame.finish(), content.len()) == content);
-    }
-
     #[test]
     fn fuzz_frames_of_pages(
         head in prop::collection::vec(0..3u8, 0..400),

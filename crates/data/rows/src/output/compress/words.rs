@@ -6,12 +6,12 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::frame::{BLOCK_BYTES_MAX, FrameWriter, Match};
-use super::matcher::{Found, Matcher, SLOTS, STRIDE};
+use super::matcher::{Found, Match, Matcher, SLOTS, STRIDE};
+use super::sequences::{BLOCK_BYTES_MAX, Sequences};
 use crate::bits::load;
 use crate::simd::{alike_bytes, flags_where, vectorized};
 
-pub const WINDOW_BYTES: usize = 256 << 10;
+const WINDOW_BYTES: usize = 256 << 10;
 /// A word is looked up by so many bytes, which may reach into the next.
 const HASHED_BYTES: u32 = 7;
 const MATCH_BYTES_MIN: u32 = 6;
@@ -38,7 +38,8 @@ pub struct Text<'a> {
 }
 
 impl Matcher {
-    pub fn push_words(&mut self, text: Text<'_>, seek: Seek, frame: &mut FrameWriter) {
+    pub fn push_words(&mut self, text: Text<'_>, seek: Seek, page: &mut Sequences) {
+        page.offsets_repeat = seek == Seek::Prefixes;
         let bytes = text.bytes.len();
         let slots_log = (bytes / 4).clamp(256, SLOTS).ilog2();
         self.forget(if seek == Seek::Words { 1 << slots_log } else { 1 });
@@ -46,14 +47,11 @@ impl Matcher {
         for start in (0..bytes).step_by(block_bytes.next_multiple_of(64)) {
             let block = start..bytes.min(start + block_bytes.next_multiple_of(64));
             let (latest, found) = self.begin_block(block.len() / MATCH_BYTES_MIN as usize);
-            let own = block.clone();
             let counts = vectorized(
                 #[inline(always)]
-                move || match_words((text, seek), own, (latest, slots_log), found),
+                move || match_words((text, seek), block, (latest, slots_log), found),
             );
-            if self.end_block(counts, frame).is_none() {
-                frame.push_raw(&text.bytes[block]);
-            }
+            self.end_block(counts, page);
         }
     }
 }
