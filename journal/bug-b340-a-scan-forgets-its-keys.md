@@ -5,7 +5,7 @@
 **Found by** reading `ScanWork::decode` while adding [lists](maps-and-lists.md). A scan that waits over 5 s for its input gives up its thread, and begins again with nothing downloaded.
 Its test of keys was kept among the downloads, so the second attempt took every row.
 
-No result was wrong. The scan reported no set, which the assembly refuses, so the night became a full join, and blamed the table's record. A sieved join lost its sieve in the same way.
+No result was wrong. If another holder had scanned the split too, the two differed, and the join was redone. Otherwise the assembly refused a scan with no set, so the night became a full join, and blamed the table's record. A sieved join lost its sieve in the same way.
 
 **Fix.** The test outlasts the attempt. `a_refresh_whose_scans_give_way_still_takes_only_the_changed_keys` hangs the big table's folder until another join has needed the threads.
 

@@ -84,6 +84,7 @@ fn scan(file: &Path, planned: &Planned, setting: Setting) -> Vec<Run> {
         deletes: &[],
         test: None,
         guide: None,
+        is_result: false,
         page_spiller: &lazyjoin_rows::page_spiller_in_memory(),
     };
     let partitioning = &planned.partitioning;

@@ -34,6 +34,11 @@ def main():
         type=int,
         help="run every history on a cluster whose workers may hold only so many changed keys",
     )
+    parser.add_argument(
+        "--unique-keys",
+        action="store_true",
+        help="on most nights no key of the small table repeats, so that outer joins give back their rows",
+    )
     options = parser.parse_args()
     warnings.simplefilter("ignore")
 
@@ -65,8 +70,14 @@ def main():
                 engine=engine,
                 on_cluster=engine.using(env | nodes),
                 changed_keys_max=room,
+                unique_keys=options.unique_keys,
+                reasons=[],
             )
             outcomes = list(pool.map(functools.partial(passes, trial), cases, cases.values()))
+    given_back = sum("gives back" in reason for reason in trial.reasons)
+    if options.unique_keys:
+        print(f"the result gave back rows on {given_back} of {len(trial.reasons)} nights")
+        outcomes.append(given_back > 0)
     sys.exit(not (outcomes and all(outcomes)))
 
 

@@ -71,4 +71,7 @@ pub struct Split {
     /// What a stage's maps and lists call the file.
     #[serde(default)]
     pub number: Option<u32>,
+    /// Whether the file is one of a refreshed result, which gives back rows of the big table.
+    #[serde(default)]
+    pub is_result: bool,
 }

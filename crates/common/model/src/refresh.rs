@@ -52,6 +52,12 @@ pub struct Files {
     /// The most rows that one refresh has added, and their bytes. They show what a row need take.
     #[serde(default)]
     pub largest_batch: (u64, u64),
+    /// How many rows of the big table have been joined into it. Those that can match nothing may be left out.
+    #[serde(default)]
+    pub joined_rows: u64,
+    /// Whether it may have one of those twice, and lack another.
+    #[serde(default)]
+    pub may_be_uneven: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -149,6 +155,13 @@ pub enum RefreshKind {
     /// It wrote a version, in full or not. Only clients say so, of a job whose summary is lost.
     #[serde(skip)]
     Written,
+}
+
+impl Files {
+    /// Whether its live rows have each of the group's rows of the big table exactly once.
+    pub fn is_one_to_one(&self) -> bool {
+        self.live.rows == self.joined_rows && !self.may_be_uneven
+    }
 }
 
 impl Classes {

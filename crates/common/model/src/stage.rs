@@ -34,6 +34,9 @@ pub struct StagePlan {
     /// Present if the stage makes lists, or if its scans follow them.
     #[serde(default)]
     pub listing: Option<Listing>,
+    /// That of the result's table, if some splits [are of it](crate::Split::is_result).
+    #[serde(default)]
+    pub result: Option<Schema>,
 }
 
 /// What makes a stage cheaper. It has the same result without them.
@@ -88,7 +91,8 @@ pub struct StageTotals {
     /// For a tally, the wrapping sum of the split's digests. For a map, that of a hash of each row's class
     /// and its file's number, which is taken from the keys when it is made, and from its entries when it is read.
     pub digest_sum: u64,
-    /// For a strike, the live rows outside the dirty set and in it, with the sums of their classes.
+    /// For a strike, the live rows outside the dirty set and in it, with the sums of their classes. A
+    /// join that takes rows from the result counts those as struck.
     pub kept: RowChecksum,
     pub struck: RowChecksum,
     /// The rows in the file's new deletion vector, and its size.

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_ledger::StoredVector;
 use lazyjoin_model::{
-    Change, ClassMap, DeletionVector, Files, Reason, Record, ResultFile, RowChecksum, Side,
-    StageTotals,
+    Change, ClassMap, DeletionVector, Files, Reason, Record, ResultFile, RowChecksum, Side, Span,
+    SplitId, StageTotals,
 };
 
 use crate::stages::lone_classes;
@@ -30,6 +30,7 @@ pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
     }
     if let Some(strike) = finished.get(Purpose::Strike) {
         check_same_set(strike, finished.get(Purpose::Join))?;
+        check_given_back(course, strike, finished.get(Purpose::Join))?;
         apply(strike, record.groups.iter_mut().map(|group| &mut group.files))?;
     }
     if let Some(strike) = finished.get(Purpose::LoneStrike) {
@@ -103,6 +104,30 @@ fn check_same_set(strike: &Finished, join: Option<&Finished>) -> Result<(), Reas
     require(sets.len() == 1 && !sets.contains(&StageTotals::default().set))
 }
 
+/// Each group that gives back its dirty rows must have given exactly those that were struck from it.
+fn check_given_back(
+    course: &Course,
+    strike: &Finished,
+    join: Option<&Finished>,
+) -> Result<(), Reason> {
+    let groups = Vec::from_iter(course.group_files().map(|(_, group)| group));
+    let mut owed = vec![RowChecksum::default(); course.record.groups.len()];
+    for (split, totals) in strike.totals(Side::Left) {
+        let group = groups[split.file as usize];
+        if course.gives_back(group) {
+            owed[group as usize] += totals.struck;
+        }
+    }
+    if let Some(join) = join {
+        for ((split, totals), index) in join.totals(course.record.big).zip(0..) {
+            if split.is_result {
+                owed[join.group_at(index).ok_or(Reason::Mismatch)?] += -totals.struck;
+            }
+        }
+    }
+    require(owed.iter().all(|&it| it == RowChecksum::default()))
+}
+
 /// Gives each file its new vector, and removes those that have no live row left.
 ///
 /// A join sums the classes of its input's keys, and a strike those of the stored ones. So a key that did
@@ -140,7 +165,9 @@ fn apply<'a>(
 }
 
 fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
-    let has_classes = record.has_classes();
+    let (has_classes, big) = (record.has_classes(), record.big);
+    let small_splits = Span::new(0, join.plan.extent().splits[big.other()]);
+    let keeps_all = record.spec.how.keeps_unmatched(big);
     let Record { groups, lone, .. } = record;
     let mut parts = Vec::from_iter(groups.iter_mut().map(|group| &mut group.files).chain([lone]));
     let lone = parts.len() - 1;
@@ -153,7 +180,18 @@ fn add_rows(join: &Finished, record: &mut Record) -> Result<(), Reason> {
         require(live.rows == segment.stats.rows)?;
         let home = group.map_or(lone, |group| group as usize);
         parts[home].live += live;
+        // If no row is dropped, the count alone shows whether any is repeated. Otherwise a task must have
+        // seen all partners of its rows, and made one row of each that had any.
+        let is_even = segment.cover.splits[big.other()].encloses(small_splits)
+            && segment.matched_rows[big] == Some(live.rows);
+        parts[home].may_be_uneven |= !keeps_all && !is_even;
         homes.insert(segment.id, home);
+    }
+    for (split, index) in join.plan.splits[big].iter().zip(0..) {
+        let totals = join.ledger.totals(SplitId { side: big, index }).filter(|_| !split.only_dirty);
+        if let Some((group, totals)) = join.group_at(index).zip(totals) {
+            parts[group].joined_rows += totals.shipped.rows;
+        }
     }
     for (file, segment) in
         join.table.files.iter().zip(join.segments).filter(|it| it.0.stats.rows > 0)

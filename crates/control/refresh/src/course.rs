@@ -1,7 +1,7 @@
 //! Compares the tables with what the result remembers, and chooses what to join again.
 
 use lazyjoin_model::{
-    Files, JoinSpec, Location, Reason, Record, RefreshKind, Refreshed, Side, TableFile,
+    Files, JoinSpec, Location, Reason, Record, RefreshKind, Refreshed, Side, Table, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,9 @@ pub struct Course {
     /// Present if the groups' dirty rows are found through maps and lists.
     #[serde(default)]
     pub(crate) mapping: Option<Mapping>,
+    /// Whether the groups that [can](Files::is_one_to_one) give back their own dirty rows.
+    #[serde(default)]
+    pub takes_from_result: bool,
 }
 
 /// A file of the big table.
@@ -107,6 +110,7 @@ impl Course {
             lost_groups: 0,
             set_max: 0,
             mapping: None,
+            takes_from_result: false,
         }
     }
 
@@ -142,6 +146,7 @@ impl Course {
             lost_groups: lost.len() as u32,
             set_max: base.set_max,
             mapping: None,
+            takes_from_result: is_better_source(base, inputs),
         };
         if old.spec.how.emits_alone(small) && !lost.is_empty() {
             // A row may have lost its last partner. Only the result still has the keys of those.
@@ -209,6 +214,23 @@ impl Course {
         self.dirty.is_none_or(|dirty| dirty == 0 || dirty > self.set_max / SPARE_ROOM_MIN)
     }
 
+    /// Whether the group's dirty rows come from its own files, and not from those of the big table.
+    pub(crate) fn gives_back(&self, group: u32) -> bool {
+        self.takes_from_result && self.record.groups[group as usize].files.is_one_to_one()
+    }
+
+    /// The files of the big table from which dirty rows are taken, if there are any.
+    pub(crate) fn sieved_members(&self) -> impl Iterator<Item = &Member> {
+        let is_sieved = |it: &&Member| it.part == JoinedRows::Dirty && !self.gives_back(it.group);
+        self.members.iter().filter(|_| self.has_rows()).filter(is_sieved)
+    }
+
+    /// The files of all groups in the record's order, each with its group.
+    pub(crate) fn group_files(&self) -> impl Iterator<Item = (&Location, u32)> {
+        let groups = self.record.groups.iter().zip(0..);
+        groups.flat_map(|(group, at)| group.files.files.iter().map(move |it| (&it.file, at)))
+    }
+
     /// Whether the groups have any files. Those of a semi or anti join with the small table on the left do not.
     pub(crate) fn has_rows(&self) -> bool {
         self.record.spec.how.emits_pairs() || self.record.big == Side::Left
@@ -265,6 +287,13 @@ impl Course {
         if again > 0 {
             text += &format!(", and {again} to compact or mend the result");
         }
+        let given = self
+            .members
+            .iter()
+            .filter(|it| it.part == JoinedRows::Dirty && self.gives_back(it.group));
+        if let given @ 1.. = given.count() {
+            text += &format!(", and {given} whose rows the result gives back");
+        }
         text + &match self.dirty {
             Some(keys) if self.mapping.is_some() => {
                 format!("; changed keys in the {small} table: {keys}, found through maps")
@@ -273,6 +302,22 @@ impl Course {
             None => format!("; it will be full if most keys of the {small} table have changed"),
         }
     }
+}
+
+/// Whether dirty rows should come from the result, in those groups that have each row once.
+fn is_better_source(base: &Base, inputs: &Inputs) -> bool {
+    let Record { spec, big, .. } = base.record;
+    let is_far = |table: &Table| {
+        table
+            .files
+            .iter()
+            .any(|it| matches!(&it.location, Location::Object(it) if !it.is_in_file_system()))
+    };
+    spec.how.emits_pairs()
+        && spec.steps.keeps_every_row()
+        && base.record.groups.iter().any(|group| group.files.is_one_to_one())
+        && (!is_far(base.table) || is_far(inputs.tables[*big]))
+        && (base.gives_back_columns)()
 }
 
 /// Fails unless the base was made by the same join of earlier versions of such tables.

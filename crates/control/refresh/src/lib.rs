@@ -29,7 +29,7 @@ pub use stages::{Finished, Purpose, Stage, StageInput, Stages};
 
 /// Raise the number whenever a hash, a class or the meaning of a query changes within a version, and
 /// whenever earlier results may be wrong. Every table's next refresh is then full.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/4");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/5");
 
 /// The version of the result that a refresh begins from.
 pub struct Base<'a> {
@@ -42,6 +42,8 @@ pub struct Base<'a> {
     pub set_max: u64,
     /// The most that each of its scans has room for, as a piece of a list.
     pub list_max: u64,
+    /// Whether its files have every column of the big table that the join needs, as the join had it.
+    pub gives_back_columns: &'a dyn Fn() -> bool,
 }
 
 #[derive(Debug)]

@@ -9,7 +9,7 @@ use lazyjoin_model::{ClassMap, FileIdentity, MappedFile, Reason, Record, Side, S
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::identity_of_result;
-use crate::{Base, Course, Inputs, JoinedRows, Purpose, Stages};
+use crate::{Base, Course, Inputs, Purpose, Stages};
 
 /// A map is kept while at least this share of the rows that it stands for are in files that still exist.
 const LIVE_SHARE_MIN: f64 = 0.5;
@@ -68,8 +68,7 @@ impl Mapping {
     /// Whether lists of about the share `struck` of each file's rows would come in too many pieces.
     pub fn is_too_slow(&self, course: &Course, struck: f64, inputs: &Inputs) -> bool {
         let (big, dirty) = (course.record.big, course.dirty.unwrap_or(0) as f64);
-        let old = course.members.iter().filter(|it| it.part == JoinedRows::Dirty);
-        let reread = old.map(|member| {
+        let reread = course.sieved_members().map(|member| {
             let stats = inputs.file(big, member.file).stats;
             let classes = (stats.rows as f64 * struck).min(dirty);
             stats.bytes as f64 * (classes / self.piece_classes_max as f64).floor()
@@ -155,16 +154,14 @@ pub(crate) fn prune(record: &mut Record, base: &Base, inputs: &Inputs) {
 }
 
 fn needed(course: &Course, base: &Base, inputs: &Inputs) -> Vec<Needed> {
-    let (record, big) = (&course.record, course.record.big);
-    let old = course.members.iter().filter(|it| it.part == JoinedRows::Dirty && course.has_rows());
-    let of_big = old.map(|member| Needed {
+    let big = course.record.big;
+    let of_big = course.sieved_members().map(|member| Needed {
         place: Place::Big(member.file),
         identity: inputs.identity(big, member.file),
         rows: inputs.file(big, member.file).stats.rows,
     });
-    let files = record.groups.iter().flat_map(|group| &group.files.files);
-    let of_result = files.zip(0..).map(|(it, position)| {
-        let file = base.file(&it.file).expect("the course checked it");
+    let of_result = course.group_files().zip(0..).map(|((file, _), position)| {
+        let file = base.file(file).expect("the course checked it");
         let (place, identity) = (Place::Result(position), identity_of_result(file));
         Needed { place, identity, rows: file.stats.rows }
     });

@@ -57,6 +57,9 @@ pub struct Stage {
     pub dirty: Vec<TableFile>,
     /// The small table's rows of these files' classes are taken too.
     pub wanted: Vec<TableFile>,
+    /// Files of the base that give back the big table's dirty rows, each with its group. In the stage's
+    /// table they follow all of the big table's files.
+    pub given_back: Vec<(TableFile, u32)>,
     /// How many classes are dirty.
     pub dirty_classes: u64,
     /// See [`StagePlan::listing`](lazyjoin_model::StagePlan::listing).
@@ -93,6 +96,11 @@ impl Finished<'_> {
             let totals = self.ledger.totals(SplitId { side, index });
             (split, totals.and_then(|it| it.stage).unwrap_or_default())
         })
+    }
+
+    /// The group of the big table's split at this index, if the stage is cut by groups.
+    pub(crate) fn group_at(&self, index: u32) -> Option<usize> {
+        Some(self.plan.groups.as_ref()?.at(index)? as usize)
     }
 
     /// Its files with rows. It must be a stage that merges none.
@@ -206,8 +214,8 @@ impl Planner<'_> {
         let (course, inputs, record) = (self.course, self.inputs, &self.course.record);
         let Numbers { big, result } = mapping.to_map(course, base, inputs);
         if !big.is_empty() || !result.is_empty() {
-            let files = Vec::from_iter(record.groups.iter().flat_map(|group| &group.files.files));
-            let files = self.of_base(result.keys().map(|&at| &files[at as usize].file));
+            let files = Vec::from_iter(course.group_files());
+            let files = self.of_base(result.keys().map(|&at| files[at as usize].0));
             let files = files.into_iter().map(|file| TableFile { deletes: Vec::new(), ..file });
             let left = StageInput::Input(record.big, big.keys().map(|&it| (it, false)).collect());
             let right = StageInput::Base(files.collect());
@@ -228,7 +236,7 @@ impl Planner<'_> {
         if let Some(big) = self.joined_files() {
             let wanted = self.finished.files(&WANTED);
             let sieves_small = rows(&dirty) + rows(&wanted) <= self.course.set_max;
-            let join = self.join(Purpose::Join, Emits::NoLoneRows, big, sieves_small);
+            let join = self.join_groups(big, sieves_small);
             (join.dirty_classes, join.dirty) = (rows(&dirty), dirty);
             join.wanted = if sieves_small { wanted } else { Vec::new() };
         }
@@ -279,15 +287,19 @@ impl Planner<'_> {
             stage.dirty_classes = dirty_classes;
         };
         if !numbers.result.is_empty() {
-            let files = record.groups.iter().flat_map(|it| &it.files.files).map(|it| &it.file);
+            let files = course.group_files().map(|(file, _)| file);
             let strike = self.add(Purpose::Strike, StageKind::Strike, self.kept(files), nothing());
-            follow(strike, Sides { left: numbers.result, right: BTreeMap::new() });
+            follow(strike, Sides { left: numbers.result.clone(), right: BTreeMap::new() });
         }
         if let Some(big) = joined {
+            let given = Vec::from_iter(course.group_files().map(|(_, it)| course.gives_back(it)));
             let mut of_sides = Sides::default();
-            of_sides[record.big] = numbers.big;
+            let given_back = numbers.result.into_iter().filter(|&(at, _)| given[at as usize]);
+            let first = self.inputs.tables[record.big].files.len() as u32;
+            let given_back = (first..).zip(given_back.map(|(_, number)| number));
+            of_sides[record.big] = numbers.big.into_iter().chain(given_back).collect();
             of_sides[record.big.other()] = mapping.small_numbers(record, self.inputs);
-            follow(self.join(Purpose::Join, Emits::NoLoneRows, big, true), of_sides);
+            follow(self.join_groups(big, true), of_sides);
         }
         Ok(())
     }
@@ -296,9 +308,21 @@ impl Planner<'_> {
     fn joined_files(&self) -> Option<StageInput> {
         let takes_dirty = self.has(JoinedRows::Dirty) && self.course.dirty != Some(0);
         let has_any = takes_dirty || self.has(JoinedRows::New) || self.has(JoinedRows::Again);
-        let is_sieved =
-            |it| (it != JoinedRows::Dirty || takes_dirty).then_some(it == JoinedRows::Dirty);
-        (has_any && self.course.has_rows()).then(|| self.big(is_sieved))
+        let whole = self.course.members.iter().filter(|it| it.part != JoinedRows::Dirty);
+        let sieved = self.course.sieved_members().filter(|_| takes_dirty);
+        let files = whole.map(|it| (it.file, false)).chain(sieved.map(|it| (it.file, true)));
+        (has_any && self.course.has_rows())
+            .then(|| StageInput::Input(self.course.record.big, files.collect()))
+    }
+
+    fn join_groups(&mut self, big: StageInput, sieves_small: bool) -> &mut Stage {
+        let is_given =
+            |&(_, group): &(_, u32)| self.course.dirty != Some(0) && self.course.gives_back(group);
+        let (files, groups): (Vec<_>, Vec<_>) = self.course.group_files().filter(is_given).unzip();
+        let given_back = self.of_base(files).into_iter().zip(groups).collect();
+        let join = self.join(Purpose::Join, Emits::NoLoneRows, big, sieves_small);
+        join.given_back = given_back;
+        join
     }
 
     fn renew_lone_rows(&mut self) {
@@ -346,7 +370,8 @@ impl Planner<'_> {
         left: StageInput,
         right: StageInput,
     ) -> &mut Stage {
-        let (dirty, wanted, dirty_classes, listing, numbers, middles) = Default::default();
+        let (dirty, wanted, given_back, dirty_classes, listing, numbers, middles) =
+            Default::default();
         let sources = Sides { left, right };
         self.stages.push_mut(Stage {
             purpose,
@@ -354,6 +379,7 @@ impl Planner<'_> {
             sources,
             dirty,
             wanted,
+            given_back,
             dirty_classes,
             listing,
             numbers,

@@ -42,8 +42,9 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
         inputs: Sides::from_fn(|_| JobId(0)),
         result: Schema::default(),
         partitioning: Partitioning { popular, ..Partitioning::plain(0, 1) },
-        splits: found
-            .map(|it| vec![Split { file: 0, part, only_dirty: it.set != 0, number: None }]),
+        splits: found.map(|it| {
+            vec![Split { file: 0, part, only_dirty: it.set != 0, number: None, is_result: false }]
+        }),
         estimates: Sides::default(),
         local_hot_sets: None,
         stage: None,
@@ -105,6 +106,7 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
         is_reachable,
         set_max: u64::MAX,
         list_max: u64::MAX,
+        gives_back_columns: &|| false,
     });
     let stages = Vec::from_iter((6..).zip(found).map(|(job, found)| stage(job, found)));
     let purposes = [Purpose::Tally, Purpose::Strike, Purpose::Join];

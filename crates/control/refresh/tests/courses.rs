@@ -56,6 +56,7 @@ fn second(before: &Table, after: &Table) -> Result<String, Reason> {
         is_reachable: &|_| true,
         set_max: u64::MAX,
         list_max: u64::MAX,
+        gives_back_columns: &|| false,
     };
     let course = Course::new(&Ok(base), &inputs(after));
     let mark = |part| if part == JoinedRows::Dirty { "" } else { "+" };

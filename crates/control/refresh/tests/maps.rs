@@ -89,6 +89,7 @@ impl Nights {
             is_reachable,
             set_max: SET_MAX,
             list_max: 9999,
+            gives_back_columns: &|| false,
         });
         let (base, mut course, mut ran) =
             (base.ok_or(Reason::NoTable), None::<Box<Course>>, Vec::new());
@@ -127,6 +128,7 @@ impl Nights {
                 part,
                 only_dirty,
                 number: stage.numbers[side].get(&file).copied(),
+                is_result: false,
             }))
         });
         if stage.purpose == Purpose::Map {

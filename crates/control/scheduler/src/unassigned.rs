@@ -121,8 +121,13 @@ mod tests {
 
     /// Two shuffled partitions, and two in each of three local hot sets.
     fn plan() -> Plan {
-        let split =
-            Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false, number: None };
+        let split = Split {
+            file: 0,
+            part: Part { index: 0, count: 1 },
+            only_dirty: false,
+            number: None,
+            is_result: false,
+        };
         let owners = [(0, 1), (1, 3), (3, 4)].map(|(at, end)| (WorkerId(at), Span::new(at, end)));
         Plan {
             inputs: Sides::from_fn(|_| JobId(1)),

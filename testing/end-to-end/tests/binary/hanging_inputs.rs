@@ -332,21 +332,19 @@ fn a_read_outlasts_a_fault_late_in_a_long_check_of_an_attached_file() {
 /// B340
 #[test]
 fn a_refresh_whose_scans_give_way_still_takes_only_the_changed_keys() {
-    let shell = Shell::new();
-    let input = shell.path("shared");
-    copy_folder(&shell.path("scans"), &input.join("scans"));
-    let shared_input = Some(input.clone());
-    let (_cluster, shell) = hanging_cluster(shell, ClusterSpec { shared_input, ..spec(2) });
+    let (cluster, shell) = hanging_cluster(Shell::new(), spec(2));
+    // With a second holder, its scans would differ from the first, and the join would be redone.
+    place_scans(&cluster, &shell, "scans", [&[0]; 3]);
     shell.ok("attach scans scans");
     shell.ok("load parcels parcels");
     shell.ok("load other scans");
     let refresh = "join scans parcels --on id --into kept --refresh";
     shell.ok(&format!("{refresh} --right-where `id <> 700`"));
 
-    hang(&shell, &input);
+    hang(&shell, &cluster.input_dir(0));
     let night = shell.spawn_job(&format!("{refresh} --stall-timeout 1h --json"), "night");
     wait_until(|| shell.path("struck").exists());
-    shell.ok("join other parcels --on id --into meanwhile");
+    shell.ok("join other parcels --on id --into meanwhile --placement even");
     fs::remove_file(shell.path("hung")).unwrap();
     let summary = night.exits(0).json().unwrap();
     assert_eq!(summary["refresh"], "incremental", "{}", summary["refresh_reason"]);

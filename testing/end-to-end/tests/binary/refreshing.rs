@@ -5,7 +5,9 @@ use std::fs;
 use lazyjoin_testbed::{Cluster, ClusterSpec};
 use serde_json::Value;
 
-use crate::harness::{JOIN, Shell, cluster_with_tables, parquet_files, spec, wait_until};
+use crate::harness::{
+    JOIN, Shell, cluster_with_tables, copy_folder, parquet_files, spec, wait_until,
+};
 
 /// A cluster with `scans` by day and `parcels`, which a test changes from night to night. Both have null
 /// keys, repeated keys and keys that the other lacks, and a fifth of the scans have one key.
@@ -83,6 +85,24 @@ impl Nights {
                    ORDER BY random()) TO 'parcels/all.parquet'"
         ));
         self.shell.ok("load parcels parcels --replace");
+    }
+
+    /// Every key of the scans has one parcel, but for those that are `repeated` and those that are `missing`.
+    fn set_unique_parcels(&self, version: u32, repeated: &str, missing: &str) {
+        self.shell.sql(&format!(
+            "COPY (SELECT i AS id, concat('city ', i % 9, if(i % 50 = {version}, ' moved', '')) AS city
+                   FROM range(2000) t(i), range(2) c(copy)
+                   WHERE (copy = 0 OR {repeated}) AND NOT ({missing})) TO 'parcels/all.parquet'"
+        ));
+        self.shell.ok("load parcels parcels --replace");
+    }
+
+    /// Returns how many files of the big table the result has stood in for.
+    #[track_caller]
+    fn refresh_from_result(&self) -> u32 {
+        let reason = self.refresh("incremental")["refresh_reason"].to_string();
+        let before = reason.split_once(" whose rows the result gives back");
+        before.map_or(0, |(it, _)| it.rsplit(' ').next().unwrap().parse().unwrap())
     }
 
     fn command(&self) -> String {
@@ -215,6 +235,91 @@ fn maps_outlast_nights_that_do_not_need_them() {
     nights.set_parcels(2);
     nights.refresh_by_maps();
     nights.drop_all();
+}
+
+#[test]
+fn an_outer_join_gives_back_its_rows_unless_a_key_has_two_partners() {
+    for nights in
+        [Nights::start("scans", "left", "parcels"), Nights::by_maps("parcels", "full", "scans")]
+    {
+        nights.set_unique_parcels(0, "false", "i % 10 = 1");
+        nights.refresh("full");
+        nights.set_unique_parcels(7, "false", "i % 20 = 1");
+        nights.add_scans(&[(6, 6), (4, 6)]);
+        assert_eq!(nights.refresh_from_result(), 6);
+        // Only the first day has this key.
+        nights.set_unique_parcels(8, "i = 1", "i % 20 = 11");
+        assert_eq!(nights.refresh_from_result(), 8);
+        nights.set_unique_parcels(9, "false", "false");
+        assert_eq!(nights.refresh_from_result(), 7);
+        nights.set_unique_parcels(10, "false", "false");
+        assert_eq!(nights.refresh_from_result(), 8);
+    }
+}
+
+#[test]
+fn an_inner_join_gives_back_its_rows_only_while_each_has_one_partner() {
+    let nights = Nights::start("scans", "inner", "parcels");
+    nights.set_unique_parcels(0, "false", "false");
+    nights.refresh("full");
+    // The first day has as many rows of the one key as of the other, so its count stays as it was.
+    let counts =
+        "SELECT min(id), max(id) FROM (SELECT id, count(*) AS n FROM 'scans/day=0/*.parquet'
+                  WHERE id < 150 GROUP BY id) WHERE n = 8";
+    let keys = nights.shell.sql(counts).remove(0);
+    assert_ne!(keys[0], keys[1]);
+    nights.set_unique_parcels(1, &format!("i = {}", keys[0]), &format!("i = {}", keys[1]));
+    assert_eq!(nights.refresh_from_result(), 6);
+    nights.set_unique_parcels(2, "false", "i = 7");
+    assert_eq!(nights.refresh_from_result(), 5);
+    nights.set_unique_parcels(3, "false", "false");
+    assert_eq!(nights.refresh_from_result(), 0);
+    nights.set_unique_parcels(4, "false", "false");
+    assert_eq!(nights.refresh_from_result(), 5);
+}
+
+#[test]
+fn a_result_gives_back_only_columns_that_it_has_as_they_were() {
+    for (select, files) in [
+        ("id,scan AS renamed,upper(scan) || city AS both", 6),
+        ("id,upper(scan) || city AS both", 0),
+        ("scan,city", 0),
+    ] {
+        let mut nights = Nights::start("scans", "left", "parcels");
+        nights.join += &format!(" --select `{select}` --left-where `day <> 9 AND scan > '1'`");
+        nights.sql = format!("SELECT {select} {} WHERE scan > '1'", nights.sql);
+        nights.set_unique_parcels(0, "false", "i % 10 = 1");
+        nights.refresh("full");
+        nights.set_unique_parcels(7, "false", "i % 20 = 1");
+        assert_eq!(nights.refresh_from_result(), files, "{select}");
+    }
+}
+
+#[test]
+fn a_result_gives_back_every_type_and_the_big_table_is_not_read() {
+    let nights = Nights::start("scans", "left", "parcels");
+    let Nights { cluster, shell, .. } = &nights;
+    fs::remove_dir_all(shell.path("scans")).unwrap();
+    fs::create_dir_all(shell.path("scans/day=0")).unwrap();
+    shell.sql(
+        "COPY (SELECT (i % 700)::INTEGER AS id, md5(i::TEXT) AS scan, if(i % 3 = 0, '', NULL) AS blank,
+               (i * 7)::UBIGINT + 9223372036854775807 AS large, (i / 7)::DECIMAL(30, 5) AS exact,
+               if(i % 11 = 0, 'nan'::DOUBLE, i / 3) AS ratio, i % 2 = 0 AS flag,
+               TIMESTAMP '1500-01-01' + to_days(i::INTEGER) AS long_ago, DATE '1200-01-01' + i::INTEGER AS date,
+               [i, NULL, 2 * i][1:i % 4] AS list, {'a': i, 'b': {'c': [i::TEXT]}} AS nested,
+               MAP {i: i::TEXT} AS map, md5(i::TEXT)::UUID AS uuid
+               FROM range(9000) t(i)) TO 'scans/day=0/0.parquet'",
+    );
+    shell.ok("drop scans");
+    copy_folder(&shell.path("scans"), &cluster.input_dir(0).join("scans"));
+    shell.ok("attach scans scans");
+    nights.set_unique_parcels(0, "false", "i % 10 = 1");
+    nights.refresh("full");
+    fs::remove_dir_all(cluster.input_dir(0).join("scans")).unwrap();
+    for version in 1..3 {
+        nights.set_unique_parcels(version, "false", "i % 20 = 1");
+        assert_eq!(nights.refresh_from_result(), 1);
+    }
 }
 
 #[test]

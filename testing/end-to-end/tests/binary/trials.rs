@@ -44,6 +44,11 @@ fn refreshes_by_maps_agree_with_duckdb_after_every_night_of_random_histories() {
 }
 
 #[test]
+fn refreshes_that_take_rows_from_their_results_agree_with_duckdb_after_every_night() {
+    passes("refresh", "--only history --seed 200 --unique-keys");
+}
+
+#[test]
 fn refreshes_agree_with_duckdb_after_rewritten_inputs_damaged_results_and_crashes() {
     passes("refresh", "--only mishaps --histories 6");
 }

@@ -356,7 +356,13 @@ impl State {
 /// A join of [`INPUT`] with itself, in two partitions.
 pub fn plan() -> Plan {
     let splits = Sides::from_fn(|_| {
-        vec![Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false, number: None }]
+        vec![Split {
+            file: 0,
+            part: Part { index: 0, count: 1 },
+            only_dirty: false,
+            number: None,
+            is_result: false,
+        }]
     });
     let inputs = Sides::from_fn(|_| INPUT);
     let partitioning = Partitioning::plain(0, 2);

@@ -16,8 +16,10 @@ pub fn totals(stage: &StageDescriptor, scan: &Scan, file: &Content) -> StageTota
     let set = stage.dirty.iter().map(|it| it.stats.checksum.0).fold(0, u64::wrapping_add);
     let set = if scan.number.is_some() { StageTotals::LISTED } else { set };
     let mut totals = StageTotals { set, ..StageTotals::default() };
-    if stage.plan.kind == StageKind::Strike {
+    if stage.plan.kind == StageKind::Strike || (scan.is_result && scan.part.index == 0) {
         totals.struck = classes(scan.stats.rows / ROWS_PER_DIRTY_ROW);
+    }
+    if stage.plan.kind == StageKind::Strike {
         totals.kept = classes(scan.stats.rows - totals.struck.rows);
         totals.dead_rows = file.stats.rows - totals.kept.rows;
         totals.vector_bytes = totals.dead_rows.div_ceil(ROWS_PER_VECTOR_BYTE);

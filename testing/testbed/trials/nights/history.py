@@ -264,6 +264,13 @@ class History:
             for it in self.small
         ]
 
+    def drop_repeated_keys(self) -> None:
+        seen = set()
+        for at, file in enumerate(self.small):
+            rows = [it for it in file.live_rows() if not (it[0] in seen or seen.add(it[0]))]
+            if len(rows) < len(file.live_rows()):
+                self.small[at] = File(next(self.numbers), None, tuple(rows))
+
     def dump_small(self):
         rows, count = (
             [row for it in self.small for row in it.live_rows()],
@@ -332,6 +339,9 @@ def random_history(seed, nights, trial):
     ]
     left_out = draw.choice([(), (), ("memo",), ("k", "key", "memo"), ("tag", "label")])
     query = Query(JOINS[seed % 6], seed % 12 < 6, draw.choice(CONDITIONS), left_out=left_out)
+    unique = [History.drop_repeated_keys] * trial.unique_keys
+    if trial.unique_keys:
+        query.how = "full" if seed % 3 == 0 else "left" if query.is_big_left else "right"
     partitions = [
         it
         for it in ["day", "memo"]
@@ -349,7 +359,9 @@ def random_history(seed, nights, trial):
     )
 
     history.night(
-        *draw.sample([History.filter_small, History.filter_big], draw.randrange(3)), expect=["full"]
+        *draw.sample([History.filter_small, History.filter_big], draw.randrange(3)),
+        *unique,
+        expect=["full"],
     )
     for night in range(nights):
         changes = (
@@ -367,7 +379,10 @@ def random_history(seed, nights, trial):
             + ["unchanged"] * (night > 0)
             + ["full"] * bool(has_lost_keys or set(changes) & set(UPHEAVALS))
         )
+        if unique and night != 3:
+            changes, expect = changes + unique, [*expect, "incremental"]
         reason = history.night(*changes, expect=expect)["refresh_reason"]
+        trial.reasons.append(reason)
         if trial.changed_keys_max and (keys := re.search(r"changed keys in .*: (\d+)", reason)):
             assert int(keys[1]) <= trial.changed_keys_max or "maps" in reason, reason
         assert "do not add up" not in reason and "damaged" not in reason, reason

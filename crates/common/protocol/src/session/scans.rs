@@ -20,6 +20,8 @@ pub struct Scan {
     pub only_dirty: bool,
     /// See [`Split::number`].
     pub number: Option<u32>,
+    /// See [`Split::is_result`].
+    pub is_result: bool,
     /// Whether the runs are to keep nothing but keys.
     pub keys_only: bool,
 }
@@ -28,7 +30,7 @@ impl Scan {
     /// For whole rows, from where the table has the file.
     pub fn of(
         split: SplitId,
-        Split { file, part, only_dirty, number }: Split,
+        Split { file, part, only_dirty, number, is_result }: Split,
         table: &Table,
     ) -> Scan {
         let file = &table.files[file as usize];
@@ -45,6 +47,7 @@ impl Scan {
             part,
             only_dirty,
             number,
+            is_result,
             keys_only: false,
         }
     }

@@ -10,7 +10,7 @@ use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
 use rand::Rng;
 
 use super::patience::Patience;
-use super::stage_plan::plan_stage;
+use super::stage_plan::{gives_back_columns, plan_stage};
 use crate::cluster::views::{Decider, Observer};
 use crate::objects::prepare_stage;
 
@@ -90,7 +90,7 @@ pub(crate) fn forecast(
     if matches!(&request.work, Work::Join(join) if !join.is_refreshable_in_part()) {
         return Refreshed { kind: RefreshKind::Full, reason: Reason::Query.to_string() };
     }
-    with_base(base, Patience::new(rule, request.stall_timeout, cluster), cluster, |base| {
+    with_base(base, None, Patience::new(rule, request.stall_timeout, cluster), cluster, |base| {
         Course::new(base, &inputs(request, plan, cluster)).describe(base)
     })
 }
@@ -117,7 +117,7 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
     let base = cluster.catalog().base_of(job.id).expect("it knows its base");
     let base = base
         .map(|(version, is_named)| parts_of(version, is_named, job.redundancy, cluster.catalog()));
-    with_base(base, Patience::of(job, cluster), cluster, |base| {
+    with_base(base, Some(job), Patience::of(job, cluster), cluster, |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
                 base,
@@ -155,8 +155,13 @@ fn may_get_further(
     cluster: Observer,
 ) -> bool {
     let Some(base) = base.as_ref().ok().filter(|_| !is_full(job)) else { return false };
-    let reads_base =
-        !matches!(purpose, Purpose::Index | Purpose::MapSmall | Purpose::Join | Purpose::LoneJoin);
+    let reads_base = match purpose {
+        Purpose::Index | Purpose::MapSmall | Purpose::LoneJoin => false,
+        Purpose::Join => {
+            job.refresh.iter().flat_map(|it| &it.course).any(|it| it.takes_from_result)
+        }
+        _ => true,
+    };
     if !matches!(failure, Failure::Stuck { .. }) {
         return reads_base;
     }
@@ -207,8 +212,10 @@ fn has_lost_file(job: &Job, mut record: Record, cluster: Observer) -> bool {
     files.any(has_given_up(job, false, cluster))
 }
 
+/// A forecast has no `job`.
 fn with_base<T>(
     base: Result<BaseParts, Reason>,
+    job: Option<&Job>,
     patience: Patience,
     cluster: Observer,
     then: impl FnOnce(&Result<Base, Reason>) -> T,
@@ -222,6 +229,10 @@ fn with_base<T>(
     };
     let set_max = room(|_| StagePlan::set_bytes(1));
     let list_max = room(|scans| scans * StagePlan::LISTED_CLASS_BYTES);
+    let gives_back_columns = || {
+        let catalog = cluster.catalog();
+        job.zip(base.ok()).is_some_and(|(job, it)| gives_back_columns(job, it.0, it.1, catalog))
+    };
     then(&base.map(|(record, table, is_current)| Base {
         record,
         table,
@@ -229,6 +240,7 @@ fn with_base<T>(
         is_reachable: &is_reachable,
         set_max,
         list_max,
+        gives_back_columns: &gives_back_columns,
     }))
 }
 

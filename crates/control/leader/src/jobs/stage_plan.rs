@@ -3,8 +3,9 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::{
-    JobId, Plan, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
+    JobId, Plan, Record, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
 };
 use lazyjoin_refresh::{Purpose, Stage, StageInput};
 use lazyjoin_rows::ResolvedJoin;
@@ -41,15 +42,22 @@ pub(super) fn plan_stage(
         }
         view
     };
-    let views = stage
+    let mut views = stage
         .sources
         .map(|it| if let StageInput::Base(files) = it { Some(view(files)) } else { None });
     let [dirty, wanted] =
         [&stage.dirty, &stage.wanted].map(|it| (!it.is_empty()).then(|| view(it)));
-    let tables = Sides::from_fn(|side| match stage.sources[side] {
-        StageInput::Input(input, _) => inputs[input],
-        StageInput::Base(_) => views[side].as_ref().expect("it was just made"),
+    let (big, giver) = (course.record.big, base.filter(|_| !stage.given_back.is_empty()));
+    let given_back = stage.given_back.iter().map(|(file, _)| file);
+    if let Some(base) = giver {
+        views[big] =
+            Some(followed_by(inputs[big], given_back, base, JobId(cluster.random.random())));
+    }
+    let tables = Sides::from_fn(|side| match (&views[side], &stage.sources[side]) {
+        (None, &StageInput::Input(input, _)) => inputs[input],
+        (view, _) => view.as_ref().expect("it was just made"),
     });
+    let first_given = inputs[big].files.len();
 
     let how = request.spec.how;
     let mut draft =
@@ -61,7 +69,9 @@ pub(super) fn plan_stage(
     for side in Side::BOTH {
         let StageInput::Input(input, files) = &stage.sources[side] else { continue };
         let mut is_left_out = vec![true; tables[side].files.len()];
-        for &(file, is_sieved) in files {
+        let given =
+            (first_given..tables[side].files.len()).filter(|_| side == big && giver.is_some());
+        for (file, is_sieved) in files.iter().copied().chain(given.map(|it| (it as u32, true))) {
             (is_left_out[file as usize], sieved[side][file as usize]) = (false, is_sieved);
         }
         draft.rule_out(side, &is_left_out);
@@ -89,6 +99,7 @@ pub(super) fn plan_stage(
             target: BuildHasherDefault::<DefaultHasher>::new().hash_one(&job.request.into),
         },
         listing: stage.listing,
+        result: giver.map(|base| base.schema.clone()),
     });
     if matches!(stage.kind, StageKind::Join(_)) {
         Side::BOTH.into_iter().for_each(|side| draft.only_dirty(side, sieved[side].clone()));
@@ -96,7 +107,8 @@ pub(super) fn plan_stage(
     if stage.purpose == Purpose::Join {
         let mut groups = vec![0; inputs[course.record.big].files.len()];
         course.members.iter().for_each(|member| groups[member.file as usize] = member.group);
-        draft.cut_by(course.record.big, groups);
+        groups.extend(stage.given_back.iter().map(|&(_, group)| group));
+        draft.cut_by(big, groups);
     }
     let mut plan = match (stage.purpose, course.full) {
         (Purpose::Join, Some(_)) => draft.plan_like(full),
@@ -105,7 +117,38 @@ pub(super) fn plan_stage(
     for side in Side::BOTH {
         for split in &mut plan.splits[side] {
             split.number = stage.numbers[side].get(&split.file).copied();
+            split.is_result = giver.is_some() && side == big && split.file as usize >= first_given;
         }
     }
     Some((plan, [views.left, views.right, dirty, wanted].into_iter().flatten().collect()))
+}
+
+/// A view of all of `input`'s files, in their places, and then of some of `base`'s.
+fn followed_by<'a>(
+    input: &Table,
+    files: impl Iterator<Item = &'a TableFile>,
+    base: &Table,
+    id: JobId,
+) -> Table {
+    let mut view = Table { job: id, origin: None, ..input.clone() };
+    view.files
+        .extend(files.map(|file| TableFile { deletes: base.deletes_of(file), ..file.clone() }));
+    view.hidden.extend(base.vector_files().cloned());
+    view.hidden.sort_by(|one, other| one.location.cmp(&other.location));
+    view
+}
+
+/// See [`Base::gives_back_columns`](lazyjoin_refresh::Base::gives_back_columns).
+pub(super) fn gives_back_columns(
+    job: &Job,
+    record: &Record,
+    base: &Table,
+    catalog: &Catalog,
+) -> bool {
+    let inputs = job.join.as_ref().expect("it is a join").plan.inputs;
+    let schemas =
+        inputs.map(|&id| catalog.tables().table(id).expect("inputs are kept").schema.clone());
+    let layout = catalog.jobs().writing(job.id).map(|writing| &writing.output.layout);
+    let join = ResolvedJoin::new(&schemas, &catalog.spec_of(job));
+    join.is_ok_and(|join| join.is_given_back(record.big, &base.schema, layout))
 }

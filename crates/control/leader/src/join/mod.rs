@@ -455,6 +455,7 @@ fn describe_lookups(job: JobId, catalog: &Catalog) -> Vec<Vec<(Scan, Vec<WorkerI
                 part: Part { index: 0, count: 1 },
                 only_dirty: false,
                 number: None,
+                is_result: false,
             };
             (Scan::of(SplitId { side: Side::Right, index }, whole, table), file.holders.clone())
         }))

@@ -22,8 +22,13 @@ fn table(files: u32) -> Table {
 
 pub fn planned(owners: &[(WorkerId, Span)]) -> (Plan, Sides<Table>) {
     let tables = Sides { left: table(owners[owners.len() - 1].1.end), right: table(1) };
-    let split =
-        |file| Split { file, part: Part { index: 0, count: 1 }, only_dirty: false, number: None };
+    let split = |file| Split {
+        file,
+        part: Part { index: 0, count: 1 },
+        only_dirty: false,
+        number: None,
+        is_result: false,
+    };
     let plan = Plan {
         inputs: Sides::from_fn(|_| JobId(1)),
         result: Schema::default(),

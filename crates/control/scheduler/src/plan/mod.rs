@@ -289,6 +289,7 @@ impl<'a> Draft<'a> {
                     part: Part { index, count },
                     only_dirty,
                     number: None,
+                    is_result: false,
                 })
             })
             .collect()

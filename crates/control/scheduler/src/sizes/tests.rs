@@ -14,8 +14,13 @@ const HOT: u32 = 42;
 /// Nothing is scanned yet, and this part of the rows is expected to pass.
 fn planned(passing_part: f64) -> Sizes {
     let split_bytes = EXTENT.splits.map(|&count| vec![SPLIT_BYTES; count as usize]);
-    let split =
-        Split { file: 0, part: Part { index: 0, count: 1 }, only_dirty: false, number: None };
+    let split = Split {
+        file: 0,
+        part: Part { index: 0, count: 1 },
+        only_dirty: false,
+        number: None,
+        is_result: false,
+    };
     let estimates = EXTENT.splits.map(|&count| {
         let bytes = u64::from(count) * SPLIT_BYTES;
         let rows = (bytes as f64 / 40.0 * passing_part) as u64;

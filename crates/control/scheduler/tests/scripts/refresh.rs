@@ -24,6 +24,7 @@ fn stage(kind: StageKind) -> StagePlan {
         wanted,
         hints,
         listing: None,
+        result: None,
     }
 }
 

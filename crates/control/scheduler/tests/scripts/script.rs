@@ -74,6 +74,7 @@ impl Script {
             part: Part { index: 0, count: 1 },
             only_dirty: false,
             number: None,
+            is_result: false,
         };
         let owners = vec![(WORKERS[0], Span::new(0, 10)), (WORKERS[1], Span::new(10, 20))];
         let plan = Plan {

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 use lazyjoin_model::{
-    Emits, Part, PartitionValues, Side, SieveTotals, SplitId, SplitTotals, StageKind, StageTotals,
+    Emits, Part, PartitionValues, RowChecksum, Side, SieveTotals, SplitId, SplitTotals, StageKind,
+    StageTotals,
 };
 
 use super::maps::{Lister, Mapper, mark};
@@ -24,6 +25,8 @@ pub(crate) struct StageReader<'a> {
     source: Source<'a>,
     /// If its keys are in a sieve, the sum of their classes.
     class_sum: u64,
+    /// The rows that it has taken from a file of the result, and the sum of their classes.
+    taken: RowChecksum,
     test: Option<KeyTest>,
     list: Option<Followed<'a>>,
     summary: Option<Summary<'a>>,
@@ -92,6 +95,7 @@ impl<'a> StageReader<'a> {
             reader: source.open(test.as_ref())?,
             source,
             class_sum: 0,
+            taken: RowChecksum::default(),
             test,
             list,
             is_read: is_list_empty && summary.is_none(),
@@ -116,10 +120,14 @@ impl<'a> StageReader<'a> {
                 let classes = matchable_classes(resolved, batch, rows, sieve.classes());
                 self.class_sum = classes.into_iter().fold(self.class_sum, u64::wrapping_add);
             }
-            if let (Some(Followed { number: Some(number), sum, .. }), Some(test)) =
+            let keys = &batch.columns[..resolved.keys()];
+            if let Some(test) = self.test.as_ref().filter(|_| self.source.split.is_result) {
+                let row = |hash_sum| RowChecksum { rows: 1, hash_sum };
+                self.taken += classes_of(keys, rows, test.classes).into_iter().map(row).sum();
+            } else if let (Some(Followed { number: Some(number), sum, .. }), Some(test)) =
                 (&mut self.list, &self.test)
             {
-                let classes = classes_of(&batch.columns[..resolved.keys()], rows, test.classes);
+                let classes = classes_of(keys, rows, test.classes);
                 *sum =
                     classes.into_iter().map(|it| mark(it, *number)).fold(*sum, u64::wrapping_add);
             }
@@ -185,7 +193,8 @@ impl<'a> StageReader<'a> {
         let listed = self.list.as_ref().map(|_| StageTotals::LISTED);
         let set = listed.or(split.test.map(|test| test.set.checksum()));
         let (earlier_rows, listed_sum) = self.list.map_or((0, 0), |it| (it.earlier_rows, it.sum));
-        let tested = set.map(|_| StageTotals { listed_sum, ..StageTotals::default() });
+        let tested =
+            set.map(|_| StageTotals { listed_sum, struck: self.taken, ..StageTotals::default() });
         let (yielded_rows, found) = match self.summary {
             None => (earlier_rows + count.passed, tested),
             Some(Summary::Repeats(_)) => (self.output_rows, tested),
@@ -207,7 +216,7 @@ impl<'a> Source<'a> {
     fn open(&self, test: Option<&KeyTest>) -> Result<SplitReader<'a>, FileError> {
         let Source { resolved, split, memory, cancelled } = *self;
         let (side, test) = (split.id.side, test.filter(|_| !resolved.is_strike()));
-        let (condition, columns) = (resolved.condition(side), resolved.read(side));
+        let (condition, columns) = resolved.read(&split);
         let sieve = test.and_then(|it| Some((it.sieve.as_deref()?, resolved.ranked_key(side)?)));
         let reader = SplitReader::within(sieve, condition, split, columns, memory, cancelled)?;
         Ok(reader.testing(test, resolved.keys()))
@@ -300,6 +309,7 @@ pub fn read_classes(
         deletes: &[],
         test: None,
         guide: None,
+        is_result: false,
         page_spiller,
     };
     let (columns, bytes) = (&index_columns()[..1], context.memory_bytes / 4);

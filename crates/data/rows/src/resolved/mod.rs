@@ -3,6 +3,7 @@
 
 mod computed;
 mod file_filter;
+mod given_back;
 mod joined;
 mod key_text;
 mod keys;

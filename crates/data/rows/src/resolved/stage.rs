@@ -10,7 +10,8 @@ use lazyjoin_predicate::Names;
 use parquet::basic::{Repetition, Type as Storage};
 use parquet::schema::types::Type;
 
-use super::{AnalysisError, Parts, ResolvedJoin, ResultLeaf, Shipped};
+use super::{AnalysisError, Condition, Parts, ResolvedJoin, ResultLeaf, Shipped};
+use crate::Split;
 use crate::column::Batch;
 use crate::refresh::classes_of;
 use crate::schema::{self, Field, Leaf, SchemaError};
@@ -34,6 +35,8 @@ pub(crate) struct ResolvedStage {
     stores_classes: bool,
     /// The columns that scans decode, if those are not what they ship.
     read: Option<Sides<Vec<Shipped>>>,
+    /// Those that give back what the big side ships, in a file of the result.
+    given_back: Vec<Shipped>,
 }
 
 /// What one side of a tally makes of its rows.
@@ -82,6 +85,11 @@ impl ResolvedJoin {
                 (Some((parts.shipped[input][..null_safe.len()].to_vec(), right)), Some(input))
             }
         };
+        let given_back = stage.result.as_ref().map_or(Some(Vec::new()), |table| {
+            Some(parts.given_back(big, table)?.into_iter().map(|(_, stored)| stored).collect())
+        });
+        let given_back =
+            given_back.ok_or(AnalysisError::Unsupported("taking such rows from a result"))?;
         if let StageKind::Join(emits) = stage.kind {
             if emits == Emits::OnlyLoneRows {
                 parts.shipped[big].truncate(null_safe.len());
@@ -120,6 +128,7 @@ impl ResolvedJoin {
             listed,
             keeps_small_null_keys: stage.how.keeps_unmatched(small),
             stores_classes,
+            given_back,
             read: read.map(|(left, right)| Sides { left, right }),
         });
         Ok(ResolvedJoin(Arc::new(parts)))
@@ -130,14 +139,9 @@ impl ResolvedJoin {
     pub fn keys_survive(&self, layout: &Layout) -> bool {
         let Ok(columns) = schema::decode(&layout.schema) else { return false };
         let names = Names::from_iter(columns.iter().map(Field::name));
-        // Such a column is read from the table's metadata, where Delta has an empty text as null.
-        let is_partition = |column: &Field| {
-            let mut fields = layout.partition_by.iter();
-            fields.any(|it| it.transform == Transform::Identity && it.source == [column.name()])
-        };
         let survives = |key: &Field| {
             let column = names.resolve(key.name()).map(|position| &columns[position]);
-            column.is_ok_and(|it| schema::is_stored_unaltered(key, it) && !is_partition(it))
+            column.is_ok_and(|it| schema::is_stored_unaltered(key, it) && !is_partition(layout, it))
         };
         (0..self.keys()).all(|key| self.0.key_in_result(key).is_some_and(survives))
     }
@@ -150,9 +154,14 @@ impl ResolvedJoin {
         self.stage().is_some_and(|stage| stage.kind == StageKind::Strike)
     }
 
-    /// The columns that a side's scans decode.
-    pub(crate) fn read(&self, side: Side) -> &[Shipped] {
-        &self.stage().and_then(|stage| stage.read.as_ref()).unwrap_or(&self.0.shipped)[side]
+    /// What the rows of a split must pass, and the columns that its scan decodes.
+    pub(crate) fn read(&self, split: &Split<'_>) -> (Option<&Condition>, &[Shipped]) {
+        let (side, stage) = (split.id.side, self.stage());
+        if let Some(stage) = stage.filter(|_| split.is_result) {
+            return (None, &stage.given_back);
+        }
+        let columns = stage.and_then(|stage| stage.read.as_ref()).unwrap_or(&self.0.shipped);
+        (self.condition(side), &columns[side])
     }
 
     /// As [`JoinType::emits_pairs`], but a stage may emit none.
@@ -166,10 +175,15 @@ impl Parts {
     /// The column of the result that holds a key as it is compared.
     fn key_in_result(&self, key: usize) -> Option<&Field> {
         let is_it = |leaf: &ResultLeaf| matches!(*leaf, ResultLeaf::Key(at) if at == key);
+        let leaf = self.leaf_in_result(is_it)?;
+        self.result.iter().flat_map(|it| std::iter::repeat_n(it, it.leaves().len())).nth(leaf)
+    }
+
+    /// The first leaf of the result to which the steps pass on such a leaf of the joined row.
+    pub(super) fn leaf_in_result(&self, is_it: impl Fn(&ResultLeaf) -> bool) -> Option<usize> {
         let joined = self.result_leaves.iter().enumerate().filter(|(_, leaf)| is_it(leaf));
         let passed = |leaf| self.steps.iter().try_fold(leaf, |leaf, step| step.passes_on(leaf));
-        let leaf = joined.map(|(at, _)| at).find_map(passed)?;
-        self.result.iter().flat_map(|it| std::iter::repeat_n(it, it.leaves().len())).nth(leaf)
+        joined.map(|(at, _)| at).find_map(passed)
     }
 
     /// The keys' columns in a table that holds the result. They are read as they were written.
@@ -249,6 +263,12 @@ impl ResolvedStage {
             false => classes_of(&batch.columns, rows, self.classes),
         }
     }
+}
+
+/// Such a column is read from the table's metadata, where Delta has an empty text as null.
+pub(super) fn is_partition(layout: &Layout, column: &Field) -> bool {
+    let mut fields = layout.partition_by.iter();
+    fields.any(|it| it.transform == Transform::Identity && it.source == [column.name()])
 }
 
 /// The schema of files that hold a table's columns and [`CLASS_COLUMN`].

@@ -57,6 +57,7 @@ impl RowFilter {
             page_spiller: &page_spiller_in_memory(),
             test: None,
             guide: None,
+            is_result: false,
         };
         let (page_bytes, batch_bytes) =
             (MEMORY_BYTES / PAGES_DIVISOR, MEMORY_BYTES / BATCH_DIVISOR);

@@ -63,6 +63,8 @@ pub struct Split<'a> {
     /// Rows whose keys fail it are dropped. A strike strikes those that pass.
     pub test: Option<&'a KeyTest>,
     pub guide: Option<Guide<'a>>,
+    /// Whether the file is one of a refreshed result, which gives back rows of this side.
+    pub is_result: bool,
     pub page_spiller: &'a PageSpiller,
 }
 
@@ -113,9 +115,8 @@ pub fn prefetch(
     }
     // Deletion vectors can be large too, and they matter here only if they empty a whole row group.
     let split = Split { origin: Origin::Prefetched(remote, &tail), deletes: &[], ..split };
-    let columns = resolved.read(split.id.side);
-    SplitReader::open(resolved.condition(split.id.side), split, columns, 0, 0, cancelled)?
-        .into_prefetched()
+    let (condition, columns) = resolved.read(&split);
+    SplitReader::open(condition, split, columns, 0, 0, cancelled)?.into_prefetched()
 }
 
 /// Reads a split, packs the rows that [`Keep`] selects into runs, and passes each run to `sink`.

@@ -89,6 +89,7 @@ fn open<'a>(
         page_spiller: &page_spiller_in_memory(),
         test: None,
         guide: None,
+        is_result: false,
     };
     let (page_bytes, batch_bytes) = (memory_bytes / PAGES_DIVISOR, memory_bytes / BATCH_DIVISOR);
     SplitReader::open(None, split, columns, page_bytes, batch_bytes, cancelled)

@@ -323,6 +323,12 @@ impl Field {
         Some(field)
     }
 
+    /// Whether the same stored value means the same in both. Neither may be nested.
+    pub(crate) fn is_annotated_like(&self, other: &Field) -> bool {
+        logical_type(&self.node) == logical_type(&other.node)
+            && self.has_int128() == other.has_int128()
+    }
+
     pub fn value_type(&self) -> &DataType {
         hint::value_type(self.hint.data_type())
     }

@@ -159,6 +159,7 @@ impl Job {
             deletes: self.deletes.get(&SplitId { side, index }).map_or(&[], std::slice::from_ref),
             test: self.tests[side].as_ref(),
             guide: None,
+            is_result: false,
             page_spiller: &self.page_spiller,
         }
     }

@@ -41,6 +41,7 @@ impl Refresh {
             wanted,
             hints,
             listing: None,
+            result: None,
         };
         Refresh { spec, stage }
     }

@@ -106,6 +106,7 @@ pub fn split_of<'a>(
         page_spiller,
         test: None,
         guide: None,
+        is_result: scan.is_result,
     }
 }
 

@@ -28,6 +28,7 @@ async fn a_scan_keeps_the_classes_of_a_set_that_another_worker_holds() {
             // No set has this sum, as if a read of its classes had met damage. So its files are read whole.
             hints: StageHints { dirty_sum: Some(1), ..StageHints::default() },
             listing: None,
+            result: None,
         };
         let spec = JoinSpec { how: plan.scheduled_as(), ..join.spec.clone() };
         let stage = Some(StageDescriptor { plan, dirty, wanted: Vec::new() });

@@ -62,6 +62,7 @@ impl Job {
                     part: Part { index: 0, count: 1 },
                     only_dirty: false,
                     number: None,
+                    is_result: false,
                 },
             ));
         }

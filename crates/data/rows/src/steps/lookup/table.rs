@@ -50,7 +50,7 @@ impl<'a> LookupRows<'a> {
     pub fn add(&mut self, file: Split<'_>, context: ExecContext<'_>) -> Result<bool, FileError> {
         let _oversized = OversizedScope::open(&SCANS_AND_JOINS, context.memory_bytes);
         let (join, bytes) = (&self.lookup.join, context.memory_bytes);
-        let (condition, columns) = (join.condition(Side::Right), join.read(Side::Right));
+        let (condition, columns) = (join.condition(Side::Right), join.shipped(Side::Right));
         let (page_bytes, batch_bytes) = (bytes / 3, (bytes / 24).min(2 << 20));
         let mut reader = SplitReader::open(
             condition,

@@ -163,6 +163,7 @@ fn use_of(job: &JobDescriptor, scan: &Scan) -> Option<Use> {
         StageKind::Lists => (Role::Maps, true),
         StageKind::Map(_) if side == Side::Right => (Role::Result, false),
         StageKind::Map(input) => (if input == plan.big { Role::Big } else { Role::Small }, false),
+        _ if scan.is_result => (Role::Result, false),
         _ if side == plan.big => (Role::Big, scan.only_dirty),
         _ => (Role::Small, false),
     };
