@@ -335,7 +335,7 @@ fn a_refresh_whose_scans_give_way_still_takes_only_the_changed_keys() {
     let (cluster, shell) = hanging_cluster(Shell::new(), spec(2));
     // With a second holder, its scans would differ from the first, and the join would be redone.
     place_scans(&cluster, &shell, "scans", [&[0]; 3]);
-    shell.ok("attach scans scans");
+    shell.ok("attach scans scans --min-copies 1");
     shell.ok("load parcels parcels");
     shell.ok("load other scans");
     let refresh = "join scans parcels --on id --into kept --refresh";

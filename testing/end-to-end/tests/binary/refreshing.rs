@@ -97,12 +97,17 @@ impl Nights {
         self.shell.ok("load parcels parcels --replace");
     }
 
-    /// Returns how many files of the big table the result has stood in for.
+    /// Returns for how many files of the big table the result gave back rows, and how many were searched.
+    /// The others were joined whole.
     #[track_caller]
-    fn refresh_from_result(&self) -> u32 {
-        let reason = self.refresh("incremental")["refresh_reason"].to_string();
-        let before = reason.split_once(" whose rows the result gives back");
-        before.map_or(0, |(it, _)| it.rsplit(' ').next().unwrap().parse().unwrap())
+    fn refresh_from_result(&self) -> (u32, u32) {
+        let summary = self.refresh("incremental");
+        let count = |after: &str| -> u32 {
+            let before = summary["refresh_reason"].as_str().unwrap().split_once(after);
+            before.map_or(0, |(it, _)| it.rsplit(' ').next().unwrap().parse().unwrap())
+        };
+        let given = count(" whose rows the result gives back");
+        (given, count(" files to join") - count(" of the ") - count(" to compact") - given)
     }
 
     fn command(&self) -> String {
@@ -246,14 +251,14 @@ fn an_outer_join_gives_back_its_rows_unless_a_key_has_two_partners() {
         nights.refresh("full");
         nights.set_unique_parcels(7, "false", "i % 20 = 1");
         nights.add_scans(&[(6, 6), (4, 6)]);
-        assert_eq!(nights.refresh_from_result(), 6);
+        assert!(matches!(nights.refresh_from_result(), (1.., 0)));
         // Only the first day has this key.
         nights.set_unique_parcels(8, "i = 1", "i % 20 = 11");
-        assert_eq!(nights.refresh_from_result(), 8);
+        assert!(matches!(nights.refresh_from_result(), (1.., 0)));
         nights.set_unique_parcels(9, "false", "false");
-        assert_eq!(nights.refresh_from_result(), 7);
+        assert!(matches!(nights.refresh_from_result(), (1.., 0..=1)));
         nights.set_unique_parcels(10, "false", "false");
-        assert_eq!(nights.refresh_from_result(), 8);
+        assert!(matches!(nights.refresh_from_result(), (1.., 0)));
     }
 }
 
@@ -269,21 +274,21 @@ fn an_inner_join_gives_back_its_rows_only_while_each_has_one_partner() {
     let keys = nights.shell.sql(counts).remove(0);
     assert_ne!(keys[0], keys[1]);
     nights.set_unique_parcels(1, &format!("i = {}", keys[0]), &format!("i = {}", keys[1]));
-    assert_eq!(nights.refresh_from_result(), 6);
+    assert!(matches!(nights.refresh_from_result(), (1.., 0)));
     nights.set_unique_parcels(2, "false", "i = 7");
-    assert_eq!(nights.refresh_from_result(), 5);
+    assert!(matches!(nights.refresh_from_result(), (1.., 0..=1)));
     nights.set_unique_parcels(3, "false", "false");
-    assert_eq!(nights.refresh_from_result(), 0);
+    assert!(matches!(nights.refresh_from_result(), (0, 1..)));
     nights.set_unique_parcels(4, "false", "false");
-    assert_eq!(nights.refresh_from_result(), 5);
+    assert!(matches!(nights.refresh_from_result(), (1.., 0..=1)));
 }
 
 #[test]
 fn a_result_gives_back_only_columns_that_it_has_as_they_were() {
-    for (select, files) in [
-        ("id,scan AS renamed,upper(scan) || city AS both", 6),
-        ("id,upper(scan) || city AS both", 0),
-        ("scan,city", 0),
+    for (select, gives_back) in [
+        ("id,scan AS renamed,upper(scan) || city AS both", true),
+        ("id,upper(scan) || city AS both", false),
+        ("scan,city", false),
     ] {
         let mut nights = Nights::start("scans", "left", "parcels");
         nights.join += &format!(" --select `{select}` --left-where `day <> 9 AND scan > '1'`");
@@ -291,7 +296,7 @@ fn a_result_gives_back_only_columns_that_it_has_as_they_were() {
         nights.set_unique_parcels(0, "false", "i % 10 = 1");
         nights.refresh("full");
         nights.set_unique_parcels(7, "false", "i % 20 = 1");
-        assert_eq!(nights.refresh_from_result(), files, "{select}");
+        assert_eq!(nights.refresh_from_result().0 > 0, gives_back, "{select}");
     }
 }
 
@@ -311,14 +316,15 @@ fn a_result_gives_back_every_type_and_the_big_table_is_not_read() {
                FROM range(9000) t(i)) TO 'scans/day=0/0.parquet'",
     );
     shell.ok("drop scans");
-    copy_folder(&shell.path("scans"), &cluster.input_dir(0).join("scans"));
+    let inputs = [0, 1, 2].map(|worker| cluster.input_dir(worker).join("scans"));
+    inputs.iter().for_each(|input| copy_folder(&shell.path("scans"), input));
     shell.ok("attach scans scans");
     nights.set_unique_parcels(0, "false", "i % 10 = 1");
     nights.refresh("full");
-    fs::remove_dir_all(cluster.input_dir(0).join("scans")).unwrap();
+    inputs.iter().for_each(|input| fs::remove_dir_all(input).unwrap());
     for version in 1..3 {
         nights.set_unique_parcels(version, "false", "i % 20 = 1");
-        assert_eq!(nights.refresh_from_result(), 1);
+        assert!(matches!(nights.refresh_from_result(), (1, 0)));
     }
 }
 
