@@ -123,6 +123,7 @@ impl Sender {
                 page_spiller: &lazyjoin_rows::page_spiller_in_memory(),
                 test: None,
                 guide: None,
+                is_result: false,
             };
             let (cancelled, steps) = &Default::default();
             let context = ExecContext { memory_bytes: self.scan_bytes, cancelled, steps };
