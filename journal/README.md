@@ -139,6 +139,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Scattered rows in a store: kept objects, or the result's pages](kept-objects.md)
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [Maps and lists: a refresh whose changed keys fit in no worker](maps-and-lists.md)
+- [Taking a refresh's dirty rows from its result, and what is left](rows-from-the-result.md)
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
