@@ -10,6 +10,7 @@ use lazyjoin_refresh::{Base, Course, Finished, Inputs, Next, Purpose, Stages, ne
 
 const INDEX_SUM: u64 = 50;
 const SET: u64 = 7;
+const JOIN: u64 = 8;
 
 /// What the one split of each side has found, in the tally, the strike and the join.
 type Found = [Sides<StageTotals>; 3];
@@ -43,7 +44,13 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
         result: Schema::default(),
         partitioning: Partitioning { popular, ..Partitioning::plain(0, 1) },
         splits: found.map(|it| {
-            vec![Split { file: 0, part, only_dirty: it.set != 0, number: None, is_result: false }]
+            vec![Split {
+                file: 0,
+                part,
+                only_dirty: it.set != 0,
+                number: None,
+                is_result: job == JOIN && it.struck.rows > 0,
+            }]
         }),
         estimates: Sides::default(),
         local_hot_sets: None,
@@ -70,6 +77,10 @@ fn stage(job: u64, found: Sides<StageTotals>) -> (Plan, Ledger, Table, [SegmentI
 
 /// The live rows that the refresh commits, or why it starts over.
 fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
+    night_of(false, tamper)
+}
+
+fn night_of(gives_back: bool, tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
     let mut found = Found::default();
     found[0].right.digest_sum = INDEX_SUM;
     let (kept, struck) = (rows(9999, 100), rows(1, 3));
@@ -97,8 +108,10 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
     let group = &mut record.groups[0].files;
     group.files.push(ResultFile { file: result.files[0].location.clone(), vector: None });
     (group.live, group.largest_batch) = (kept + struck, (10_000, 10_000));
+    group.joined_rows = 10_000;
 
     let (record, table, is_reachable) = (&record, &result, &|_: &_| true);
+    let gives_back_columns = &|| gives_back;
     let base = Ok(Base {
         record,
         table,
@@ -106,7 +119,7 @@ fn night(tamper: impl FnOnce(&mut Found)) -> Result<RowChecksum, Reason> {
         is_reachable,
         set_max: u64::MAX,
         list_max: u64::MAX,
-        gives_back_columns: &|| false,
+        gives_back_columns,
     });
     let stages = Vec::from_iter((6..).zip(found).map(|(job, found)| stage(job, found)));
     let purposes = [Purpose::Tally, Purpose::Strike, Purpose::Join];
@@ -141,5 +154,14 @@ fn any_wrong_sum_starts_a_full_join() {
     ];
     for (fault, tamper) in faults {
         assert_eq!(night(tamper), Err(Reason::Mismatch), "{fault}");
+    }
+}
+
+#[test]
+fn a_result_must_give_back_exactly_the_rows_that_are_struck() {
+    let giving = |given| night_of(true, |it| it[2].left.struck = given);
+    assert_eq!(giving(rows(1, 3)), Ok(rows(10_000, 103)));
+    for given in [rows(0, 0), rows(1, 4), rows(2, 3)] {
+        assert_eq!(giving(given), Err(Reason::Mismatch), "{given:?}");
     }
 }
