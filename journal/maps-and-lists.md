@@ -67,3 +67,4 @@ These are single local runs of `testbed month --size nights` on six workers and 
 | Room for a 28th of the changed keys | 152; 65; 60; 55 | 20.8; 11.0; 12.0; 13.8 |
 
 The first of those nights makes all maps, which took 23 MB beside a result of 778.
+The setting bounds whole sets and pieces of lists, but not the one file of dirty or wanted classes that a search holds, which is a worker's share. On six workers that was 13,403 classes of 50,287 dirty ones, where the longest piece had 1,817. On 400 it is a 400th.

@@ -30,6 +30,20 @@ The join stage reads one view, which has the big table's files and then those of
 Columns are matched through the join's leaves and steps (`rows/resolved/given_back.rs`), and any doubt about a type means that the big table is read.
 Before the commit, the rows that each group gave must equal those struck from it, by count and by the sum of their classes. Two scans of the stored keys yield those sums.
 
+## Measured
+
+These are local runs of `testbed month --size nights --how left --changed-keys-over-room 28`, on six workers and 768 MB, taken in turn. The machine had a load of 150 to 300 on 32 cores, which raises CPU times, so the first night is there to compare with.
+The two builds also differ by the shuffle's bands. Nights 0 and 4 of the second run equalled DuckDB's rows.
+
+| Dirty rows from | CPU s: night 0 | 1, which maps | 2 to 4 | Link MB: night 1 | 2 to 4 |
+|---|--:|--:|--:|--:|--:|
+| the big table | 98.2 | 32.3 | 19.4; 18.9; 18.6 | 160 | 62; 58; 58 |
+| the result | 76.9 | 18.0 | 13.4; 13.6; 15.0 | 97 | 65; 60; 58 |
+| the big table | 78.6 | 23.0 | 14.1; 14.8; 14.4 | 153 | 66; 61; 58 |
+| the result | 73.5 | 16.1 | 12.4; 12.5; 13.4 | 98 | 64; 63; 57 |
+
+**An ordinary night gains at most a tenth, which is within this machine's noise.** Nearly every page of the result has a hit, as every page of the input had. The night that makes the maps sends a third less, and the maps take about 12 MB in place of 24.
+
 ## What was rejected
 
 | Option | Why |
@@ -51,7 +65,9 @@ Each step is whole by itself. The first is what the month's inner join needs, si
 3. **Short pages** in a refreshed result. A prototype hit 24% of pages of 1,024 rows, against 98% today, and took rows in a quarter of the CPU, for 9% more bytes. Only this step reads less from the disks.
 4. **The small table's map from the tally's own scan,** which saves one reading of its keys. Keep it for files that have not changed.
 5. **Lone rows through lists.** They are all found again once their classes fit in no worker. The maps already have what is needed, under a second set of lists.
-6. **One patch file for all old groups,** if the leader proves slow with a month's files.
+6. **A map that is found lost** during the night makes it full, as a lost index does. The course should drop that map and run `Map` and `Lists` again, which needs a command that discards only some stages.
+7. **A projection of a night** in the simulator. None has been made. With 160,000 files, each call of `refresh::next` took up to 4.4 s at a load of 150, and a night six calls, so the leader needs measuring there.
+8. **One patch file for all old groups,** if the leader proves slow with a month's files.
 
 ## Rewritten files
 
