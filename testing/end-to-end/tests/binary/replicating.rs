@@ -139,6 +139,59 @@ fn files_outlive_a_disk_that_is_replaced_by_an_empty_one() {
     assert_joins(&shell);
 }
 
+/// Gives the first worker empty disks, and then one new file of 2,000 rows, before it starts.
+fn replace_owner_and_fill(cluster: &Cluster, shell: &Shell) {
+    let (owner, folder) = (Node::Worker(0), cluster.input_dir(0).join("scans"));
+    cluster.wipe(owner).unwrap();
+    entries(&folder).iter().for_each(|it| fs::remove_file(it).unwrap());
+    fs::copy(shell.path("scans/1.parquet"), folder.join("new.parquet")).unwrap();
+    cluster.start_node(owner).unwrap();
+    cluster.wait_until_up().unwrap();
+}
+
+/// No attach takes the first worker's files for deleted, and one that accepts its input keeps them.
+fn assert_doubts_the_owner(attach: &str, rows: u64, cluster: &Cluster, shell: &Shell) {
+    let accept = format!("--accept-input {}", cluster.address(Node::Worker(0)));
+    for flags in ["", "--allow-absent-workers"] {
+        shell.fails(&format!("{attach} {flags}"), 1, &["only 0 of the 2 files", &accept]);
+    }
+    assert_eq!(shell.json(&format!("{attach} {accept}"))["rows"], rows);
+    assert_eq!(shell.json(attach)["rows"], rows);
+}
+
+#[test]
+fn files_outlive_a_retired_owner_whose_address_is_taken_before_a_recovery() {
+    let (cluster, shell) = replicated(4);
+    shell.ok(&format!("retire {}", cluster.address(Node::Worker(0))));
+    cluster.wait_for_exit(Node::Worker(0));
+    replace_owner_and_fill(&cluster, &shell);
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    wait_until_whole_with(8, &cluster, &shell);
+    assert_doubts_the_owner(ATTACH, 14_000, &cluster, &shell);
+}
+
+#[test]
+fn files_outlive_a_new_disk_that_is_written_to_before_the_next_attach() {
+    let (cluster, shell) = replicated(3);
+    replace_owner_and_fill(&cluster, &shell);
+    assert_doubts_the_owner(ATTACH, 14_000, &cluster, &shell);
+}
+
+#[test]
+fn files_outlive_an_empty_disk_that_was_accepted_for_another_table() {
+    let (cluster, shell) = replicated(3);
+    let (owner, other) = (Node::Worker(0), "attach other scans --replicate --replace");
+    shell.ok(other);
+    cluster.wipe(owner).unwrap();
+    fs::remove_dir_all(cluster.input_dir(0).join("scans")).unwrap();
+    cluster.start_node(owner).unwrap();
+    cluster.wait_until_up().unwrap();
+    shell.ok(&format!("{other} --accept-input {}", cluster.address(owner)));
+    assert_doubts_the_owner(ATTACH, 12_000, &cluster, &shell);
+    assert_joins(&shell);
+}
+
 #[test]
 fn a_store_is_not_replicated() {
     let (_cluster, shell) = cluster(2);

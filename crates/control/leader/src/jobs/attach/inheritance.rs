@@ -2,11 +2,14 @@
 //!
 //! A listing shows that the user has deleted a file only if it comes from a worker that had the file. If all
 //! of those are down, have retired or have lost their disks, the file stays in the table.
+//!
+//! A new disk or machine at an owner's address gives the same listing as a deletion, once anything has been
+//! written to it. So an owner is believed only while it lists at least half of the files that it had.
 
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Replicas, Version};
-use lazyjoin_model::{Failure, JobId, Location, Redundancy, Table, TableFile, WorkerId};
+use lazyjoin_model::{Failure, JobId, Location, Redundancy, Roster, Table, TableFile, WorkerId};
 
 use crate::schemas::Schemas;
 
@@ -24,7 +27,8 @@ impl Draft {
         let (example, others) = (&unlisted.next()?.location, unlisted.count());
         Some(format!(
             "`{example}` and {others} more are kept from their managed copies, since the workers that had \
-             them are absent or have other disks now; an attach without --replicate leaves them out"
+             them are absent or have other disks now; if their rows are now in other files too, they count \
+             twice, and an attach without --replicate leaves them out"
         ))
     }
 }
@@ -41,6 +45,7 @@ pub(super) enum Absence {
 
 pub(super) struct Inheritance<'a, A, L> {
     pub earlier: Option<&'a Version>,
+    pub roster: &'a Roster,
     pub absence_at: A,
     /// Whether an unlisted file with these managed copies is to be left out, for want of any to read.
     pub is_given_up: L,
@@ -56,7 +61,7 @@ impl<A: Fn(WorkerId) -> Absence, L: Fn(&[WorkerId]) -> bool> Inheritance<'_, A, 
         listed: &BTreeMap<String, TableFile>,
         schemas: &mut Schemas,
     ) -> Result<Draft, Failure> {
-        let mut unlisted = self.unlisted(folder, listed);
+        let mut unlisted = self.unlisted(folder, listed)?;
         let bare = |file: &TableFile| TableFile { holders: Vec::new(), ..file.clone() };
         let mut files = Vec::from_iter(listed.values().cloned());
         files.extend(unlisted.values().map(|(file, _)| bare(file)));
@@ -90,28 +95,83 @@ impl<A: Fn(WorkerId) -> Absence, L: Fn(&[WorkerId]) -> bool> Inheritance<'_, A, 
         Ok(Draft { table, replicas, earlier: self.earlier.map(|it| it.table.job) })
     }
 
-    /// Each with the owners that may still have it.
+    /// The files to keep. Fails if only a worker that may have another disk shows that one was deleted.
     fn unlisted(
         &self,
         folder: &str,
         listed: &BTreeMap<String, TableFile>,
-    ) -> BTreeMap<&Location, (&TableFile, Vec<WorkerId>)> {
+    ) -> Result<Unlisted<'_>, Failure> {
+        let mut kept = Unlisted::new();
         let Some(Version { table, replicas: Some(replicas), .. }) = self.earlier else {
-            return BTreeMap::new();
+            return Ok(kept);
         };
-        let kept = table.files.iter().filter_map(|file| {
-            let is_unlisted =
-                matches!(&file.location, Location::Input(path) if !listed.contains_key(path));
-            let replica = is_unlisted.then(|| replicas.of(file))?;
+        if !names(&replicas.folder).eq(names(folder)) {
+            return Ok(kept);
+        }
+        let shares = shares(table, replicas, listed);
+        for file in table.files.iter().filter(|it| as_listed(it, listed).is_none()) {
+            let replica = replicas.of(file);
             let owners = |absence| {
                 replica.owners.iter().copied().filter(move |&it| (self.absence_at)(it) == absence)
             };
-            let is_kept =
-                owners(Absence::Deleted).next().is_none() && !(self.is_given_up)(&replica.stores);
-            is_kept.then(|| (&file.location, (file, owners(Absence::Unknown).collect())))
-        });
-        if names(&replicas.folder).eq(names(folder)) { kept.collect() } else { BTreeMap::new() }
+            if owners(Absence::Deleted).any(|it| shares[&it].is_mostly_there())
+                || (self.is_given_up)(&replica.stores)
+            {
+                continue;
+            }
+            if let Some(owner) = owners(Absence::Deleted).next() {
+                let (address, Share { had, has }) = (&self.roster[owner].address, shares[&owner]);
+                return Err(Failure::IncompleteInput(format!(
+                    "{address} lists only {has} of the {had} files that it had, so it may have another \
+                     disk, and the managed copies of `{}` may be the last; pass --accept-input {address} \
+                     to keep such files, or attach once without --replicate if you have deleted them",
+                    file.location
+                )));
+            }
+            kept.insert(&file.location, (file, owners(Absence::Unknown).collect()));
+        }
+        Ok(kept)
     }
+}
+
+/// Files that no worker lists, each with the owners that may still have it.
+type Unlisted<'a> = BTreeMap<&'a Location, (&'a TableFile, Vec<WorkerId>)>;
+
+/// How many files of the earlier version a worker owned, and how many of those paths it still lists.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    had: usize,
+    has: usize,
+}
+
+impl Share {
+    fn is_mostly_there(self) -> bool {
+        2 * self.has >= self.had
+    }
+}
+
+fn shares(
+    table: &Table,
+    replicas: &Replicas,
+    listed: &BTreeMap<String, TableFile>,
+) -> BTreeMap<WorkerId, Share> {
+    let mut shares = BTreeMap::<_, Share>::new();
+    for file in &table.files {
+        let now = as_listed(file, listed);
+        for owner in &replicas.of(file).owners {
+            let share = shares.entry(*owner).or_default();
+            share.had += 1;
+            share.has += usize::from(now.is_some_and(|it| it.holders.contains(owner)));
+        }
+    }
+    shares
+}
+
+fn as_listed<'a>(
+    file: &TableFile,
+    listed: &'a BTreeMap<String, TableFile>,
+) -> Option<&'a TableFile> {
+    if let Location::Input(path) = &file.location { listed.get(path) } else { None }
 }
 
 fn names(folder: &str) -> impl Iterator<Item = &str> {

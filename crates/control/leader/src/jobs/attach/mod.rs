@@ -304,7 +304,8 @@ impl Attach {
         };
         let earlier =
             cluster.catalog().tables().named(&job.request.into).filter(|it| it.replicas.is_some());
-        let inheritance = Inheritance { earlier, absence_at, is_given_up };
+        let roster = cluster.catalog().roster();
+        let inheritance = Inheritance { earlier, roster, absence_at, is_given_up };
         inheritance.draft(self.job, &self.folder, job.redundancy, &self.files, &mut self.schemas)
     }
 
