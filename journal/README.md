@@ -76,6 +76,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A leader that workers cannot reach](handing-over.md)
 - [Copies across racks, partners, and trimming](copysets.md)
 - [Second copies of attached files](managed-copies.md)
+- [B365 to B369: a new disk was taken for a deletion](bug-b365-a-new-disk-is-taken-for-a-deletion.md)
 - [Moving files to new workers](rebalancing.md)
 - [Attaching an unchanged table again](attaching-again.md)
 - [Patience, sharing short scratch, and remembering cuts](patience.md)

@@ -193,6 +193,27 @@ fn files_outlive_an_empty_disk_that_was_accepted_for_another_table() {
 }
 
 #[test]
+fn a_file_whose_managed_copies_are_all_on_absent_workers_is_not_left_out() {
+    let (cluster, shell) = cluster(7);
+    place_scans(&cluster, &shell, "scans", [&[0], &[0], &[0]]);
+    shell.ok(ATTACH);
+    shell.ok(&format!("retire {}", cluster.address(Node::Worker(0))));
+    cluster.wait_for_exit(Node::Worker(0));
+    wait_until_whole_with(12, &cluster, &shell);
+    let copies = managed_copies(&cluster, &shell);
+    let twins = Vec::from_iter(copies.iter().filter(|it| it.file_name() == copies[0].file_name()));
+    let holds = |it: &Node| twins.iter().any(|path| path.starts_with(cluster.data_dir(*it)));
+    let holders = Vec::from_iter(cluster.workers().filter(holds));
+
+    holders.iter().for_each(|&it| cluster.kill(it));
+    wait_until(|| shell.json("status")["workers"].to_string().matches(r#""down""#).count() == 2);
+    let attach = format!("{ATTACH} --allow-absent-workers --stall-timeout 10s");
+    shell.fails(&attach, 1, &["lacks two managed copies"]);
+    holders.iter().for_each(|&it| cluster.start_node(it).unwrap());
+    assert_eq!(shell.json("export scans whole")["rows"], 12_000);
+}
+
+#[test]
 fn a_store_is_not_replicated() {
     let (_cluster, shell) = cluster(2);
     shell.fails("attach t s3://bucket/folder/ --replicate", 2, &["a store keeps its own copies"]);

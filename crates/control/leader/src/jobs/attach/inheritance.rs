@@ -43,15 +43,16 @@ pub(super) enum Absence {
     Replaced,
 }
 
-pub(super) struct Inheritance<'a, A, L> {
+pub(super) struct Inheritance<'a, A> {
     pub earlier: Option<&'a Version>,
     pub roster: &'a Roster,
     pub absence_at: A,
-    /// Whether an unlisted file with these managed copies is to be left out, for want of any to read.
-    pub is_given_up: L,
+    /// Whether an unlisted file that has no managed copy is left out. One that has any never is, even if
+    /// their workers are down, since the commit would delete them.
+    pub gives_up_lost_files: bool,
 }
 
-impl<A: Fn(WorkerId) -> Absence, L: Fn(&[WorkerId]) -> bool> Inheritance<'_, A, L> {
+impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
     /// `schemas` are those of the `listed` files, and are unified.
     pub fn draft(
         &self,
@@ -115,7 +116,7 @@ impl<A: Fn(WorkerId) -> Absence, L: Fn(&[WorkerId]) -> bool> Inheritance<'_, A, 
                 replica.owners.iter().copied().filter(move |&it| (self.absence_at)(it) == absence)
             };
             if owners(Absence::Deleted).any(|it| shares[&it].is_mostly_there())
-                || (self.is_given_up)(&replica.stores)
+                || (self.gives_up_lost_files && replica.stores.is_empty())
             {
                 continue;
             }

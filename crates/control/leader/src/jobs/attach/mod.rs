@@ -299,13 +299,14 @@ impl Attach {
             true => Absence::Deleted,
             false => Absence::Unknown,
         };
-        let is_given_up = |stores: &[WorkerId]| {
-            self.options.allows_absent && !stores.iter().any(|it| self.answered.contains(it))
-        };
+        // After a recovery, the catalog knows of a managed copy only once that has been listed and read.
+        let is_search = |it: &Topic| matches!(it, Topic::Inventory(_) | Topic::Found(_));
+        let gives_up_lost_files = self.options.allows_absent
+            && !self.answered.iter().any(|&it| cluster.outbox.is_asking(it, is_search));
         let earlier =
             cluster.catalog().tables().named(&job.request.into).filter(|it| it.replicas.is_some());
         let roster = cluster.catalog().roster();
-        let inheritance = Inheritance { earlier, roster, absence_at, is_given_up };
+        let inheritance = Inheritance { earlier, roster, absence_at, gives_up_lost_files };
         inheritance.draft(self.job, &self.folder, job.redundancy, &self.files, &mut self.schemas)
     }
 

@@ -301,7 +301,7 @@ impl Replicating {
         match self.short.and_then(|it| draft.replicas.get(it.serial, &draft.table)) {
             Some(ManagedFile { file, .. }) if file.holders.is_empty() => format!(
                 "`{}` is in no worker's --input, and lacks two managed copies; start the workers that are \
-                 down, or pass --allow-absent-workers to leave out a file that none of the others has",
+                 down, or `retire --force` those that are lost and pass --allow-absent-workers to leave it out",
                 file.location
             ),
             Some(ManagedFile { file, .. }) => format!(
