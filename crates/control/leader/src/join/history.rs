@@ -37,7 +37,8 @@ impl History {
         let is_new = !saved.as_ref().is_some_and(JobHistory::has_begun);
         let is_of_this_term = saved.as_ref().is_some_and(|it| {
             let began_millis = it.millis_at(cluster.settings.began_at);
-            it.last_column().is_some_and(|last| last.at_millis >= began_millis)
+            // Stages that start side by side find no snapshot yet, so the submission stands for one.
+            it.last_column().map_or(0, |last| last.at_millis) >= began_millis
         });
         let mut recorder = match is_of_this_term && stages_of(running.owner(), catalog).is_some() {
             true => HistoryRecorder::for_stage(job, deadline, saved, now),

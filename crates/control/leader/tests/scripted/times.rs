@@ -1,13 +1,15 @@
 //! A join's times run from its submission to its commit, whichever stage takes them and whoever leads.
 
-use lazyjoin_model::{Outcome, Timestamp};
+use lazyjoin_history::Kind;
+use lazyjoin_model::*;
 use lazyjoin_protocol::client::{JobState, Phase, Request, Response};
 use lazyjoin_protocol::objects::StorageResponse;
 use lazyjoin_protocol::overview::JoinDetails;
 use lazyjoin_protocol::session::{Answer, Question};
 
-use crate::objects::{compacts, inspects, prepares, publishes};
-use crate::script::Script;
+use crate::objects::{STATS, compacts, inspects, prepares, publishes};
+use crate::script::{Script, submit};
+use crate::trimming::verifies;
 
 const DEADLINE: Timestamp = Timestamp(15_000);
 const MISSED: &str = "the join has missed its deadline";
@@ -91,4 +93,26 @@ fn a_deadline_that_passes_in_any_stage_is_told_and_the_times_are_true() {
         assert_eq!(page.warnings, [MISSED], "{case}");
         assert_eq!(page.job_history.unwrap().ended_at, Some(committed_at), "{case}");
     }
+}
+
+#[test]
+fn stages_that_start_side_by_side_are_not_told_as_a_change_of_leader() {
+    let mut script = Script::with_two_workers();
+    script.attach_table(STATS);
+    let spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner);
+    let names = Sides::from_fn(|side| format!("#{side}"));
+    let mut join = JoinRequest::new(names.clone(), spec.clone(), Policy::Lazy);
+    for name in [names.left, names.right] {
+        let (tables, spec) = (Sides::from_fn(|_| "t".into()), spec.clone());
+        join.query.earlier.push(QueryStage { name, tables, lookups: Vec::new(), spec });
+    }
+    script.feed([submit("out", Work::Join(join))]);
+    let is_told = |script: &mut Script| {
+        script.work_until(verifies);
+        let catalog = script.leader.catalog();
+        let history = catalog.history_store().get(catalog.jobs().named("out").unwrap().0.id);
+        history.unwrap().incidents.kept.iter().any(|it| it.kind == Kind::NewLeader)
+    };
+    assert!(!is_told(&mut script));
+    assert!(is_told(&mut script.with_next_leader()));
 }
