@@ -11,7 +11,8 @@ from pathlib import Path
 
 SHIM = Path(__file__).resolve().parents[1] / "testbed/src/shim/shim.c"
 HEALTHS = ["sound", "full", "failing", "hung"]  # In the order of `enum health`.
-WORD, UNDO = struct.Struct("q"), struct.Struct("qqq")
+WORD, UNDO, RATE = struct.Struct("q"), struct.Struct("qqq"), struct.Struct("d")
+METER_WORDS = 11
 
 
 class Disk:
@@ -23,6 +24,12 @@ class Disk:
         self.unsynced.mkdir()
         (self.home / "unsynced").symlink_to(self.unsynced)
         (self.home / "faults").write_bytes(bytes(3 * WORD.size))
+        (self.home / "meter").write_bytes(bytes(METER_WORDS * WORD.size))
+
+    def set_rate(self, bytes_per_second: float) -> None:
+        """Zero means no limit."""
+        with open(self.home / "meter", "r+b") as file:
+            os.pwrite(file.fileno(), RATE.pack(bytes_per_second), RATE.size)
 
     def set_health(self, health: str) -> None:
         self._set(0, HEALTHS.index(health))

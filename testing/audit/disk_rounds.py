@@ -58,6 +58,30 @@ def flipped_bits(it: Nemesis, nodes: list[str]) -> Iterator[None]:
             it.restart(nodes)
 
 
+@contextmanager
+def slow_disks(it: Nemesis, nodes: list[str]) -> Iterator[None]:
+    """Reading a table back takes them seconds, so their copies are made again elsewhere."""
+    with it.fault("slow disk", [], slow=nodes):
+        for node in nodes:
+            it.cluster.disk(node).set_rate(it.rng.choice([2e5, 1e6]))
+        yield
+        for node in nodes:
+            it.cluster.disk(node).set_rate(0)
+
+
+@a_round(2)
+def slow_and_rotting_disks(it: Nemesis) -> None:
+    """One disk crawls while tables are made. Then bits flip on another, whose copies may be the ones that count instead."""
+    slow, rotting = it.rng.sample(it.workers, 2)
+    with slow_disks(it, [slow]):
+        it.operator.write("load", "scans10", read=0, files=12)
+        with flipped_bits(it, [rotting]):
+            it.operator.write("join", "joined0", inputs=["scans0", "parcels0"], read=0)
+            time.sleep(it.rng.uniform(0, 5))
+    it.operator.export("scans10", expected=("P28", [0]))
+    it.operator.ask(["drop", "scans10"], table="scans10")
+
+
 @a_round(1)
 def quick_scrub(it: Nemesis) -> None:
     """Nobody reads the damaged table and no worker restarts, so only the scrub can find out."""

@@ -32,11 +32,17 @@ pub struct File {
     pub is_synced: bool,
     /// A bit has flipped, which only reading it can show.
     pub is_damaged: bool,
+    /// It has been damaged ever since its sync, so no reading can have found it sound.
+    pub was_never_sound: bool,
 }
 
 impl File {
     pub fn synced(content: Rc<Content>) -> File {
-        File { content, is_synced: true, is_damaged: false }
+        File { is_synced: true, ..File::unsynced(content) }
+    }
+
+    pub fn unsynced(content: Rc<Content>) -> File {
+        File { content, is_synced: false, is_damaged: false, was_never_sound: false }
     }
 }
 

@@ -72,9 +72,12 @@ pub enum FaultKind {
     /// The worker restarts in the rack of the `other` host and, half of the time, names that host's
     /// machine too. Only seeds with racks have this fault.
     Relabel,
-    /// The worker has a tenth of its disk, or of its processors. Only seeds with limits have these two.
+    /// The worker has a tenth of its disk, or of its processors. Only seeds with limited disks have these two.
     SlowDisk,
     SlowProcessors,
+    /// Some of the files that the worker syncs read wrongly from then on. Only seeds that time the reading
+    /// back have this fault.
+    RottingDisk,
 }
 
 /// One fault of a scenario: what happens, to which host, when, and for how long.
@@ -286,6 +289,7 @@ impl Condition {
             SlowProcessors => self.processor_loss = SLOW_LOSS,
             ThreadsHung => self.are_threads_hung = true,
             DiskHung => self.is_disk_hung = true,
+            RottingDisk => self.is_disk_rotting = true,
             DiskFull => self.is_disk_full = true,
             DiskErrors => self.has_disk_errors = true,
             _ => {}

@@ -40,6 +40,8 @@ pub struct HostSpec {
     pub compute_bytes_per_second: f64,
     /// Every byte that is scanned, joined, sent or received crosses the disk once. It may be infinite.
     pub disk_bytes_per_second: f64,
+    /// Whether reading copies back takes its share of that. If not, it takes no longer than any answer.
+    pub is_reading_timed: bool,
     /// The rate of its rack's uplink, each way. It may be infinite.
     pub uplink_bytes_per_second: f64,
 }
@@ -64,6 +66,7 @@ pub struct Condition {
     pub is_disk_hung: bool,
     pub is_disk_full: bool,
     pub has_disk_errors: bool,
+    pub is_disk_rotting: bool,
     /// The fraction of each resource's rate that is lost.
     pub inbound_loss: f64,
     pub outbound_loss: f64,

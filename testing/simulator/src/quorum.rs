@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand, ObjectCommand, TableCommand};
 use lazyjoin_leader::{Action, Input, Leader, Settings};
-use lazyjoin_model::{Address, ClusterId, Timestamp, WitnessedPosition, WorkerId};
+use lazyjoin_model::{Address, ClusterId, JobId, Timestamp, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Need, Order, Question};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -231,6 +231,16 @@ fn deliver_inputs(world: &mut World, at: usize) {
     }
 }
 
+fn count_early_reading(of: JobId, catalog: &Catalog, env: &mut Environment) {
+    let jobs = catalog.jobs();
+    let mut parents = jobs.all_running().iter().filter_map(|it| jobs.running(it.stage?.parent));
+    if jobs.join(of).is_some_and(|it| it.ledger.rows() > 0 && !it.ledger.uncovered().is_empty()) {
+        env.count("path: a copy was read ahead of the last segment".into());
+    } else if parents.any(|it| it.refresh.as_ref().is_some_and(|it| it.base == Some(Ok(of)))) {
+        env.count("path: a kept file was read beside the stages".into());
+    }
+}
+
 fn carry_out(world: &mut World, at: usize, action: Action) {
     let (term, env) = (&mut world.quorum.terms[at], &mut world.env);
     match action {
@@ -263,6 +273,7 @@ fn carry_out(world: &mut World, at: usize, action: Action) {
                 let published =
                     copies.iter().filter(|it| catalog.tables().version(it.0.job).is_some());
                 env.history.to_verify.extend(published.map(|it| (it.0, host_at(&record.address))));
+                copies.first().inspect(|it| count_early_reading(it.0.job, catalog, env));
             }
             if let Some(session) = term.sessions.get(&worker) {
                 session.orders.send(order, env);

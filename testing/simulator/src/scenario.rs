@@ -4,7 +4,7 @@
 //! so that a join without faults takes a few seconds, which is comparable to the leader's timeouts.
 //!
 //! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`], [`GROUP_SEEDS`], [`QUERY_SEEDS`],
-//! [`REFRESH_SEEDS`], [`REPLICA_SEEDS`], [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`], [`TURNOVER_SEEDS`] or, from
+//! [`REFRESH_SEEDS`], [`READ_BACK_SEEDS`], [`REPLICA_SEEDS`], [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`], [`TURNOVER_SEEDS`] or, from
 //! [`SLOW_CPU_SEEDS_FROM`], slow processors. Any change to the order of the draws changes what every
 //! seed does, so regressions are kept as scripts.
 
@@ -28,7 +28,7 @@ use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
 use crate::{
     DEPARTURE_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS,
-    RACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS, TABLE_SEEDS, TURNOVER_SEEDS,
+    RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS, TABLE_SEEDS, TURNOVER_SEEDS,
 };
 
 /// The product's default stall timeout, which is longer than any fault that heals.
@@ -98,6 +98,9 @@ impl Scenario {
         }
         if REPLICA_SEEDS.contains(&seed) {
             return Scenario::draw_with_replicas(seed);
+        }
+        if READ_BACK_SEEDS.contains(&seed) {
+            return Scenario::draw_with_reading_back(seed);
         }
         let scenario = Scenario::draw_ordinary(seed);
         match seed {
@@ -189,6 +192,7 @@ impl Generator {
                 link_bytes_per_second: link_bytes_per_second * if is_uneven { speed } else { 1.0 },
                 compute_bytes_per_second,
                 disk_bytes_per_second: f64::INFINITY,
+                is_reading_timed: false,
                 uplink_bytes_per_second: f64::INFINITY,
             }
         };

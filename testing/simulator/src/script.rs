@@ -113,6 +113,7 @@ fn add_file(scenario: &mut Scenario, it: &mut Fields, number: u64) -> Result<()>
 impl<'a> Fields<'a> {
     fn host(&mut self, number: usize) -> Result<HostSpec> {
         Ok(HostSpec {
+            is_reading_timed: false,
             number,
             site: Site {
                 machine: self.get("machine")?,

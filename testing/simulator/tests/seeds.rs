@@ -2,9 +2,9 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
-    ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS,
-    SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted,
-    sweep,
+    ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS,
+    REPLICA_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run,
+    run_interrupted, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -96,6 +96,13 @@ fn every_promise_holds_while_uplinks_disks_and_processors_set_the_pace() {
     let found = ["a slow disk was named", "slow processors were named"];
     let twins = ["a twin was kept as the second copy", "a twin came out in other bytes"];
     keeps_every_promise(LIMIT_SEEDS.start, 600, &[&paths[..], &found, &twins].concat());
+}
+
+#[test]
+fn every_promise_holds_while_disks_that_read_back_turn_slow_or_rot() {
+    let paths = ["SlowDisk", "a file rotted at its sync", "read ahead of the last segment"];
+    let late = ["a sound copy was dropped for another", "a kept file was read beside the stages"];
+    keeps_every_promise(READ_BACK_SEEDS.start, 400, &[&paths[..], &late].concat());
 }
 
 #[test]

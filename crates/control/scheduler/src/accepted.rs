@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_ledger::{Entry, Segment};
-use lazyjoin_model::WorkerId;
+use lazyjoin_model::{SegmentId, WorkerId};
 
 use crate::by_worker::ByWorker;
 use crate::fleet::STUCK_AFTER;
@@ -29,6 +29,9 @@ pub(crate) struct AcceptedSegments {
     /// Holders that are live, but slow to confirm their copies. Those are made again elsewhere. Each has
     /// the time since which it has been overdue and has read nothing.
     pub unconfirmed_holders: BTreeMap<WorkerId, Duration>,
+    /// Copies that are sound for all that is known, but that their slow disks would read back late. Each
+    /// gets another beside it.
+    pub late_copies: BTreeSet<(WorkerId, SegmentId)>,
     /// The holders that did not count when every segment was last found to have enough copies.
     /// The ledger need not be gone through again until they change.
     settled_without: Option<BTreeSet<WorkerId>>,
@@ -85,7 +88,15 @@ impl AcceptedSegments {
             let is_present = |it: &WorkerId| !absent.contains(it) && view.roster.get(*it).is_some();
             let present: Vec<_> = accepted.holders().filter(is_present).collect();
             if view.roster.spreads(redundancy, present.iter().copied()) {
-                join.copies.end(segment.id, None, out);
+                let mut in_time = present;
+                in_time.retain(|&it| !self.late_copies.contains(&(it, segment.id)));
+                if in_time.is_empty() || view.roster.spreads(redundancy, in_time.iter().copied()) {
+                    join.copies.end(segment.id, None, out);
+                } else {
+                    is_settled = false;
+                    join.copies.want(segment.id, segment.stats, redundancy, in_time);
+                    join.copies.avoid(segment.id, accepted.holders().collect());
+                }
                 continue;
             }
             let mut left = accepted.holders().filter(|&holder| !is_gone(holder, RETIRE_AFTER));
@@ -112,6 +123,7 @@ impl AcceptedSegments {
                 let leaving = || accepted.holders().filter(|&it| fleet.is_leaving(it)).collect();
                 let sources = if present.is_empty() { leaving() } else { present };
                 join.copies.want(segment.id, segment.stats, redundancy, sources);
+                join.copies.put_first(segment.id);
                 join.copies.avoid(segment.id, accepted.holders().collect());
             }
         }

@@ -189,8 +189,12 @@ fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool 
     let is_overloaded = resources.is_overloaded(worker) && !join.shares.are_fixed();
     // Pulls would only take the inbound link from its downloads, and make the scan end unevenly.
     let is_downloading = join.senders.has_downloads(worker);
+    let is_inheriting = view.fleet.is_left_to_inherit(worker)
+        && !join.shares.are_fixed()
+        && join.tasks.counted_len() > 0;
     receiver.is_ready
         && !is_downloading
+        && !is_inheriting
         && !join.senders.lags(worker)
         && !receiver.is_cut_off
         && !is_overloaded

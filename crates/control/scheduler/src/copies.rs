@@ -20,7 +20,7 @@ use crate::by_worker::ByWorker;
 use crate::costs::cheapest;
 use crate::fleet::{Fleet, STUCK_AFTER, SUSPECTED_AFTER};
 use crate::interface::{Step, View};
-use crate::resources::{BACKLOG_FLOWS, CRAWLING, FLOWS_PER_LINK, Resource, SLOW};
+use crate::resources::{BACKLOG_FLOWS, CRAWLING, FLOWS_PER_LINK, SLOW};
 use crate::shares::Shares;
 
 /// After this many failures, the source is more likely at fault than all of the targets.
@@ -28,6 +28,8 @@ const FAILURES_MAX: usize = 3;
 /// A link is shared equally among its flows, and a join keeps about a dozen on each. So this many give a
 /// retirement over half of a link, and leave none of it idle. See `journal/bug-k26-late-retirements.md`.
 pub const RETIRING_FLOWS_PER_LINK: usize = 16;
+/// A retiring worker's stored files may be few and large, and each gets only one flow's share of its target.
+const FLOWS_BESIDE_RETIREMENT: f64 = 2.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Copies {
@@ -60,6 +62,8 @@ struct WantedCopy {
     only_target: Option<WorkerId>,
     /// For a managed copy, the path of the attached file.
     attached: Option<String>,
+    /// Whether it takes the next turn of its holder, and the next place in its target's queue.
+    is_first: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -133,6 +137,11 @@ impl Copies {
     pub fn locate(&mut self, id: SegmentId, location: &Location) {
         let path = if let Location::Input(path) = location { Some(path.clone()) } else { None };
         self.wants.get_mut(&id).expect("the copy is wanted").attached = path;
+    }
+
+    /// For a segment that has lost a holder, or is about to. New segments would otherwise take every turn.
+    pub(crate) fn put_first(&mut self, id: SegmentId) {
+        self.wants.get_mut(&id).expect("the copy is wanted").is_first = true;
     }
 
     /// Stops wanting a copy. `arrived` names the worker that has just made one, if any has.
@@ -284,7 +293,9 @@ impl Copies {
         out: &mut Vec<Step>,
     ) {
         self.partners.values_mut().for_each(|partners| partners.update(staying(roster)));
-        for id in Vec::from_iter(self.wants.keys().copied()) {
+        let mut wanted = Vec::from_iter(self.wants.iter().map(|(&id, it)| (!it.is_first, id)));
+        wanted.sort_unstable();
+        for (_, id) in wanted {
             if let Some(Attempt { from, to, .. }) = self.attempt(id) {
                 // It may be waiting its turn behind the copies of another job.
                 let advanced_at = self.targets[to].advanced_at.max(fleet.received_at(to));
@@ -325,12 +336,11 @@ impl Copies {
             |&w: &WorkerId| f64::from(self.sending[w]) < (flows * speed_out(w)).max(BACKLOG_FLOWS);
         let Some(from) = cheapest(sources, |&w| -speed_out(w)).filter(has_turn) else { return };
         let speed_in = |worker| shares.speed(fleet, worker, Direction::Inbound);
-        let is_disk_slow = |worker| fleet.resources().speed_of(worker, Resource::Disk) < SLOW;
         let is_last_resort = |&to: &WorkerId| {
             want.has_tried(to)
                 || fleet.unreachable_from(to).contains(&from)
                 || fleet.may_be_cut(from, to)
-                || ((speed_in(to) < CRAWLING || is_disk_slow(to)) && !shares.are_fixed())
+                || ((speed_in(to) < CRAWLING || fleet.is_disk_slow(to)) && !shares.are_fixed())
         };
         let partners = partners_under(&mut self.partners, want.redundancy, roster);
         let is_sound = |to: &WorkerId| {
@@ -351,7 +361,9 @@ impl Copies {
         }
         // Other copies must not outnumber those of a retirement on the target's link.
         if !want.is_urgent && !roster.retiring().is_empty() {
-            candidates.retain(|&to| f64::from(self.targets[to].copies) < FLOWS_PER_LINK);
+            let flows_max =
+                |to| if fleet.is_heir(to) { FLOWS_BESIDE_RETIREMENT } else { FLOWS_PER_LINK };
+            candidates.retain(|&to| f64::from(self.targets[to].copies) < flows_max(to));
         }
         let turn = self.turn % candidates.len().max(1);
         candidates.rotate_left(turn);
@@ -428,6 +440,20 @@ impl Copies {
         self.wants.get(&id)?.attempt
     }
 
+    /// The workers to which copies are on their way that a retirement waits for.
+    pub fn urgent_targets(&self) -> BTreeSet<WorkerId> {
+        self.wants
+            .values()
+            .filter(|it| it.is_urgent)
+            .filter_map(|it| Some(it.attempt?.to))
+            .collect()
+    }
+
+    /// The worker to which the copy is on its way.
+    pub fn target(&self, id: SegmentId) -> Option<WorkerId> {
+        Some(self.attempt(id)?.to)
+    }
+
     pub(crate) fn attempts(&self) -> impl Iterator<Item = (SegmentId, Attempt)> {
         self.wants.iter().filter_map(|(&id, want)| Some((id, want.attempt?)))
     }
@@ -461,6 +487,11 @@ impl Copies {
         self.is_hopeless(id) || (keeps_failing && view.stands_still())
     }
 
+    /// Whether some transfer of the wanted copy has failed, and not at its target's disk.
+    pub fn has_failed(&self, id: SegmentId) -> bool {
+        self.wants.get(&id).is_some_and(|want| !want.failed.is_empty())
+    }
+
     /// Whether nobody seems able to fetch the segment from its holders.
     pub fn is_hopeless(&self, id: SegmentId) -> bool {
         self.wants.get(&id).is_some_and(|want| want.failed.len() >= FAILURES_MAX)
@@ -487,8 +518,17 @@ impl Target {
 
 impl WantedCopy {
     fn new(stats: FileStats, redundancy: Redundancy, holders: Vec<WorkerId>) -> WantedCopy {
-        let (avoided, attempt, failed, unable, has_turned, is_urgent, only_target, attached) =
-            Default::default();
+        let (
+            avoided,
+            attempt,
+            failed,
+            unable,
+            has_turned,
+            is_urgent,
+            is_first,
+            only_target,
+            attached,
+        ) = Default::default();
         WantedCopy {
             stats,
             redundancy,
@@ -499,6 +539,7 @@ impl WantedCopy {
             unable,
             has_turned,
             is_urgent,
+            is_first,
             only_target,
             attached,
         }

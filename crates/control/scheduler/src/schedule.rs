@@ -272,6 +272,14 @@ impl Schedule {
         }
     }
 
+    /// Sets the copies that slow disks would read back late, and that should therefore be made again.
+    pub fn set_late_copies(&mut self, late: &BTreeSet<(WorkerId, SegmentId)>) {
+        if self.accepted.late_copies != *late {
+            self.accepted.late_copies.clone_from(late);
+            self.accepted.recheck();
+        }
+    }
+
     /// The worker is getting further with some question, so its confirmation may yet come.
     pub fn note_reading(&mut self, worker: WorkerId, now: Duration) {
         self.accepted.unconfirmed_holders.entry(worker).and_modify(|at| *at = now);
@@ -548,6 +556,14 @@ impl Schedule {
     /// The size that the whole result is expected to have.
     pub fn result_bytes(&self) -> u64 {
         (self.join.forecast.input_bytes * self.join.result_ratio()) as u64
+    }
+
+    /// The seconds until the last copy, and the bytes of the result that have yet to be copied. Nothing is
+    /// known before the first review, or while the join waits for another.
+    pub fn work_left(&self) -> Option<(f64, f64)> {
+        let forecast = &self.join.forecast;
+        (self.is_started && !self.is_held() && !self.is_giving_way())
+            .then_some((forecast.seconds_left, forecast.uncopied_bytes))
     }
 
     /// Why the job may be making no progress. It names files and machines.

@@ -45,17 +45,25 @@ pub struct Space {
 #[derive(Default)]
 struct UnderWay {
     serial: u64,
-    /// When each operation began, and whether it is on the data disk.
-    began: BTreeMap<u64, (Instant, bool)>,
+    began: BTreeMap<u64, (Instant, Operation)>,
     usage: Usage,
     busy_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Operation {
+    Data,
+    Input,
+    Check,
 }
 
 impl UnderWay {
     fn catch_up(&mut self, now: Instant) {
         self.usage.busy += self.busy_since.map_or(Duration::ZERO, |since| now - since);
         // An input that hangs says nothing about the speed of the data disk.
-        let counts = |&(began, is_data): &(Instant, bool)| is_data || now - began <= STALL;
+        let counts = |&(began, kind): &(Instant, Operation)| {
+            kind == Operation::Data || (kind == Operation::Input && now - began <= STALL)
+        };
         self.busy_since = self.began.values().any(counts).then_some(now);
     }
 }
@@ -76,26 +84,32 @@ impl Disk {
 
     /// Does an operation that should be brief, where [`Disk::is_stalled`] can see it.
     pub fn watch<T>(&self, operation: impl FnOnce() -> T) -> T {
-        self.measure(true, operation)
+        self.measure(Operation::Data, operation)
     }
 
     /// Counts a read of `--input` as a use of the disk. It may be another disk, so it stalls nothing.
     pub fn count_input<T>(&self, read: impl FnOnce() -> T) -> T {
-        self.measure(false, read)
+        self.measure(Operation::Input, read)
     }
 
-    fn measure<T>(&self, is_data: bool, operation: impl FnOnce() -> T) -> T {
+    /// For reading a copy back. That would fill any disk, so it is no part of the usage,
+    /// by which the leader judges whether the disk holds up a join.
+    pub fn watch_check<T>(&self, read: impl FnOnce() -> T) -> T {
+        self.measure(Operation::Check, read)
+    }
+
+    fn measure<T>(&self, kind: Operation, operation: impl FnOnce() -> T) -> T {
         let serial = {
             let mut under_way = lock(&self.under_way);
             under_way.serial += 1;
             let serial = under_way.serial;
-            under_way.began.insert(serial, (Instant::now(), is_data));
+            under_way.began.insert(serial, (Instant::now(), kind));
             under_way.catch_up(Instant::now());
             serial
         };
         let outcome = blocked(operation);
         let mut under_way = lock(&self.under_way);
-        under_way.usage.work += 1;
+        under_way.usage.work += u64::from(kind != Operation::Check);
         under_way.began.remove(&serial);
         under_way.catch_up(Instant::now());
         outcome
@@ -109,7 +123,10 @@ impl Disk {
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
-        lock(&self.under_way).began.values().any(|&(began, is_data)| is_data && now - began > STALL)
+        lock(&self.under_way)
+            .began
+            .values()
+            .any(|&(began, kind)| kind != Operation::Input && now - began > STALL)
     }
 
     /// Holds scratch and unfinished files: all that is worthless after a restart.
@@ -299,6 +316,13 @@ mod tests {
         assert_eq!(disk.take_usage(later).busy, Duration::ZERO);
         assert!(disk.watch(|| disk.take_usage(later).busy) > Duration::ZERO);
         assert_eq!(disk.take_usage(later).busy, Duration::ZERO);
+    }
+
+    #[test]
+    fn a_check_can_stall_but_is_no_usage() {
+        let (disk, later) = (Disk::new(PathBuf::new()), Instant::now() + 100 * STALL);
+        assert!(disk.watch_check(|| disk.is_stalled(later)));
+        assert_eq!(disk.take_usage(later), Usage::default());
     }
 
     #[test]

@@ -13,7 +13,7 @@ use crate::harness::{CHECKER, Shell, parquet_files, spec};
 
 const DATA: Nightly = Nightly { bytes: 56_000_000, files: 16, keys: Keys::Uniform, seed: 1 };
 const JOIN: &str = "join scans parcels --on parcel_id --into out";
-/// The leader's `REREAD_BYTES_MAX`.
+/// Several times what a holder reads and confirms in one question, which is the leader's `BATCH_BYTES_MIN`.
 const SMALL_HOLDER_BYTES_MAX: u64 = 32 << 20;
 
 /// Two workers, so that each holds every file. Neither scrubs its store.

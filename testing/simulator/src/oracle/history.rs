@@ -87,6 +87,11 @@ pub struct History {
     pub verified_inputs: BTreeSet<(String, usize)>,
     /// When each copy was last read in full and found sound, for whatever reason.
     pub read_at: BTreeMap<(SegmentId, usize), Duration>,
+    /// By the job that made the file: when a disk whose reading takes time last read one for the first time
+    /// since the latest refresh was submitted.
+    pub(super) newly_read_at: BTreeMap<JobId, Duration>,
+    /// The hard links on each host, as the old name, the host and the new name. Both name one file.
+    links: BTreeSet<(SegmentId, usize, SegmentId)>,
     /// By name: when a client first submitted each refresh.
     pub refreshes: BTreeMap<String, Duration>,
     /// The copies, as segment and host, whose trim is logged and which may therefore be deleted.
@@ -143,11 +148,31 @@ impl History {
         self.written.entry(id).or_default().push(Timed { value: content, at: now });
     }
 
-    pub fn record_linked(&mut self, from: SegmentId, to: SegmentId) {
+    pub fn record_linked(&mut self, from: SegmentId, to: SegmentId, host: usize) {
         // No job has written a managed copy's file.
         if let Some(written) = self.written.get(&from).cloned() {
             self.written.entry(to).or_insert(written);
         }
+        self.links.insert((from, host, to));
+        self.read_at.extend(self.read_at.get(&(from, host)).map(|&at| ((to, host), at)));
+    }
+
+    /// A new file has got this name, and shares nothing with the links of the last.
+    pub fn record_unlinked(&mut self, id: SegmentId, host: usize) {
+        if self.links.iter().any(|&(_, at, to)| (to, at) == (id, host)) {
+            self.read_at.remove(&(id, host));
+        }
+        self.links.retain(|&(from, at, to)| at != host || (from != id && to != id));
+    }
+
+    pub fn record_read(&mut self, id: SegmentId, host: usize, is_timed: bool, now: Duration) {
+        let since = self.refreshes.values().max();
+        if is_timed && self.read_at.get(&(id, host)) < since {
+            self.newly_read_at.insert(id.job, now);
+        }
+        let links = self.links.iter().filter(|&&(from, at, _)| (from, at) == (id, host));
+        let names = links.map(|&(.., to)| to).chain([id]);
+        self.read_at.extend(names.map(|name| ((name, host), now)));
     }
 
     pub fn stats_of(&self, id: SegmentId) -> FileStats {

@@ -194,7 +194,11 @@ fn stuck_join(world: &World) -> Option<Violation> {
     };
     let stuck = jobs.iter().filter(|job| job.join.is_some() && !awaits_stage(job)).find(|job| {
         let job_active_at = history.job_active_at.get(&job.id).copied().unwrap_or_default();
-        let idle = world.env.now - job_active_at.max(history.disturbed_at);
+        // A refresh logs nothing while a slow disk reads its files, each of which it must read once.
+        let files_of = job.refresh.iter().flat_map(|it| it.base?.ok()).chain([job.id]);
+        let read_at = files_of.filter_map(|it| history.newly_read_at.get(&it).copied()).max();
+        let read_at = read_at.filter(|_| job.refresh.is_some()).unwrap_or_default();
+        let idle = world.env.now - job_active_at.max(read_at).max(history.disturbed_at);
         idle > job.request.stall_timeout + UNLOGGED_PROGRESS_MAX
     })?;
     Some(broken(Promise::Ends, format!("`{}` hangs beside other jobs", stuck.request.name)))

@@ -129,6 +129,15 @@ pub fn apply_and_check(world: &mut World, command: Command) {
             match entry {
                 Entry::Accept(..) => env.reach(Milestone::SegmentAccepted),
                 Entry::Totals(..) => {}
+                Entry::DropCopy(id, worker) => {
+                    let host = catalog.roster().get(*worker).map(|it| host_at(&it.address));
+                    let file = host.and_then(|host| world.hosts[host].hardware.disk.store.get(id));
+                    let is_sound = file.is_some_and(|file| !file.is_damaged);
+                    env.count(match is_sound {
+                        true => "path: a sound copy was dropped for another".into(),
+                        false => "path: a ledger took DropCopy".into(),
+                    })
+                }
                 entry => env.count(format!("path: a ledger took {}", variant(entry))),
             }
         }

@@ -151,7 +151,7 @@ fn check_written(world: &World, job: &Job) -> Verdict {
 
 /// A copy can vanish just after it is confirmed. But it must have been there, and synced, when
 /// the last file was finished or later. Its holder must also have read it again. For a refresh, which may
-/// keep old files, both must be true of a time after its submission.
+/// keep old files, both must be true of a time after its submission. A reading counts for the file's hard links too.
 fn check_copies(world: &World, file: &TableFile, job: &Job, finished_at: Duration) -> Verdict {
     let (roster, id) = (world.quorum.catalog.roster(), file.location.segment().expect("stored"));
     let history = &world.env.history;
@@ -160,11 +160,10 @@ fn check_copies(world: &World, file: &TableFile, job: &Job, finished_at: Duratio
     let true_holders = members.filter(|member| {
         let host = host_at(&member.address);
         let disk = &world.hosts[host].hardware.disk;
-        let was_there = disk
-            .store
-            .get(&id)
-            .is_some_and(|it| it.is_synced && it.content.stats == as_written(file))
-            || disk.destroyed.get(&id).is_some_and(|&at| at >= finished_at.max(since));
+        let was_there =
+            disk.store.get(&id).is_some_and(|it| {
+                it.is_synced && !it.was_never_sound && it.content.stats == as_written(file)
+            }) || disk.destroyed.get(&id).is_some_and(|&at| at >= finished_at.max(since));
         was_there && history.read_at.get(&(id, host)).is_some_and(|&at| at >= since)
     });
     let is_durable = (job.redundancy != Redundancy::OneCopy || world.quorum.keeps_one_copy)

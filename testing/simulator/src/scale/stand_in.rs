@@ -1,6 +1,6 @@
 //! One modelled worker: its orders, its processors, its store, and what it reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lazyjoin_budget::Budget;
@@ -30,6 +30,8 @@ const UPLOADS_IN_FLIGHT: usize = 6;
 /// What transfers must leave to scans and joins. Those run at a lower priority than the merges that
 /// serve pulls, but the disk takes all requests in turn.
 const COMPUTING_SHARE: Cost = Cost { processors: 0.1, disk: 0.5 };
+/// The same for the reading back of copies, which also takes whatever is left of the disk.
+const READING_SHARE: f64 = 0.5;
 
 pub struct StandIn {
     setting: Setting,
@@ -45,6 +47,9 @@ pub struct StandIn {
     threads: Threads,
     /// What [`StandIn::demand`] has kept back from the transfers of this step.
     reserved: Cost,
+    /// The questions that wait for copies to be read, each with the seconds that a healthy disk still needs.
+    readings: VecDeque<(u64, Question, f64)>,
+    reserved_for_reading: f64,
     /// Each segment on its way to S3, with the bytes that are left.
     uploads: Vec<(SegmentId, Written, f64)>,
     /// The usage since the last heartbeat, and when the leader's last heartbeat was sent and came.
@@ -87,6 +92,8 @@ impl StandIn {
             may_say_hungry: true,
             threads: Threads::new(setting.budget().workspaces),
             reserved: Cost::default(),
+            readings: VecDeque::new(),
+            reserved_for_reading: 0.0,
             uploads: Vec::new(),
             unreported: Heartbeat::default(),
             leader_heartbeat: None,
@@ -100,6 +107,7 @@ impl StandIn {
 
     pub fn begin_session(&mut self, job: Option<&Job>) -> RetainedWork {
         self.threads.retain(|work| matches!(work, Work::Join(..)));
+        self.readings.clear();
         self.leader_heartbeat = None;
         self.may_say_hungry = true;
         let joining = self.joining().map(|id| Event::Job(id.job, JobEvent::Fetched(id)));
@@ -150,6 +158,13 @@ impl StandIn {
             Order::DeleteSegments(ids) => self.store.retain(|segment, _| !ids.contains(segment)),
             Order::Trim(segment, _) => self.store.retain(|&id, _| id != segment),
             Order::RollCall(number) => self.events.push(Event::Present(number)),
+            Order::Ask(number, Question::Verify(copies)) => {
+                let bytes = copies.iter().map(|(_, stats)| stats.bytes as f64).sum();
+                self.used.read_bytes += bytes;
+                let seconds = self.setting.disk_seconds_for(bytes);
+                self.readings.push_back((number, Question::Verify(copies), seconds));
+            }
+            Order::CancelQuestion(number) => self.readings.retain(|it| it.0 != number),
             Order::Ask(number, question) => {
                 self.events.push(Event::Answer(number, self.answer(question)));
             }
@@ -286,6 +301,8 @@ impl StandIn {
             ),
             disk: reserve(Resource::Disk, wanted.disk, COMPUTING_SHARE.disk),
         };
+        let unread = self.readings.iter().map(|it| it.2).sum();
+        self.reserved_for_reading = reserve(Resource::Disk, unread, READING_SHARE);
         self.transfers.demand(&self.setting, resources, demands);
         demands
             .extend(self.threads.downloading().map(|it| resources.transfer(None, Some(me), *it)));
@@ -398,6 +415,9 @@ impl StandIn {
             disk: resources.left(me, Resource::Disk) + self.reserved.disk,
         };
         let (computed, done) = self.threads.run(seconds, room);
+        // As in a real worker, reading back is no part of the usage.
+        let disk_left = room.disk - computed.disk + self.reserved_for_reading;
+        self.read_back(disk_left);
         let note = |usage: &mut Usage, resource, left: f64| {
             let capacity = resources.capacity(me, resource);
             let used = (capacity - left).max(0.0);
@@ -408,7 +428,7 @@ impl StandIn {
         let Heartbeat { processors, disk, .. } = &mut self.unreported;
         self.used.cpu_seconds +=
             note(processors, Resource::Processors, room.processors - computed.processors);
-        note(disk, Resource::Disk, room.disk - computed.disk);
+        note(disk, Resource::Disk, disk_left);
         for work in done {
             match work {
                 Work::Join(id, written) if self.setting.s3 => {
@@ -419,6 +439,18 @@ impl StandIn {
                     self.report_written(id, written);
                 }
                 Work::Scan(scanned) => self.finish_scan(scanned),
+            }
+        }
+    }
+
+    /// Reads copies for up to so many seconds of a healthy disk.
+    fn read_back(&mut self, mut room: f64) {
+        while let Some((number, _, seconds)) = self.readings.front_mut().filter(|_| room > 0.0) {
+            let spent = seconds.min(room);
+            (*seconds, room) = (*seconds - spent, room - spent);
+            self.unreported.advancing_questions = [*number].into();
+            if let Some((number, question, _)) = self.readings.pop_front_if(|it| it.2 <= 0.0) {
+                self.events.push(Event::Answer(number, self.answer(question)));
             }
         }
     }

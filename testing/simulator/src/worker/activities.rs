@@ -20,6 +20,8 @@ pub struct Activity {
     left: Duration,
     /// For how many steps it has had a thread. Heartbeats report this as its progress.
     steps: u64,
+    /// What it must also read of stored copies.
+    unread_bytes: f64,
 }
 
 pub enum ActivityKind {
@@ -33,11 +35,26 @@ pub enum ActivityKind {
 impl Activity {
     pub fn computing(kind: ActivityKind, bytes: u64, hardware: &Hardware) -> Activity {
         let seconds = bytes as f64 / hardware.spec.compute_bytes_per_second;
-        Activity { kind, left: Duration::from_secs_f64(seconds), steps: 0 }
+        Activity { kind, left: Duration::from_secs_f64(seconds), steps: 0, unread_bytes: 0.0 }
     }
 
     pub fn on_disk(kind: ActivityKind, env: &mut Environment) -> Activity {
-        Activity { kind, left: env.message_delay(), steps: 0 }
+        Activity { kind, left: env.message_delay(), steps: 0, unread_bytes: 0.0 }
+    }
+
+    pub fn answering(
+        number: u64,
+        question: Question,
+        hardware: &Hardware,
+        env: &mut Environment,
+    ) -> Activity {
+        let unread_bytes = match &question {
+            Question::Verify(copies) if hardware.spec.is_reading_timed => {
+                copies.iter().map(|(_, stats)| stats.bytes as f64).sum()
+            }
+            _ => 0.0,
+        };
+        Activity { unread_bytes, ..Activity::on_disk(ActivityKind::Answer(number, question), env) }
     }
 
     /// The split that this scans, if it is a scan for `job`.
@@ -49,7 +66,7 @@ impl Activity {
     }
 
     pub fn is_done(&self) -> bool {
-        self.left.is_zero()
+        self.left.is_zero() && self.unread_bytes <= 0.0
     }
 
     pub fn computation(&self) -> Option<(Computation, u64)> {
@@ -85,6 +102,15 @@ impl Hardware {
     pub fn try_write(&self, env: &mut Environment) -> Result<(), Fault> {
         if self.condition.is_disk_full { Err(Fault::DiskFull) } else { self.try_read(env) }
     }
+}
+
+/// Reads up to so many bytes for the first question that needs any. Returns its number, and the bytes.
+pub fn read(activities: &mut [Activity], room_bytes: f64) -> Option<(u64, f64)> {
+    let first = activities.iter_mut().find(|it| it.unread_bytes > 0.0)?;
+    let ActivityKind::Answer(number, _) = first.kind else { return None };
+    let bytes = first.unread_bytes.min(room_bytes);
+    first.unread_bytes -= bytes;
+    Some((number, bytes))
 }
 
 /// Advances all local work by one step. Only as many scans and joins advance as there are

@@ -262,7 +262,7 @@ impl Job {
         let stats = data::stats(result_bytes(bytes, hot_rows), checksum);
         let content = Rc::new(Content { stats, skew: Skew::default(), origin: Some(origin) });
         env.history.record_written(id, content.clone(), env.now);
-        hardware.disk.store.insert(id, File { content, is_synced: false, is_damaged: false });
+        hardware.disk.store.insert(id, File::unsynced(content));
         Ok(Written {
             stats,
             input_checksums,

@@ -412,8 +412,7 @@ impl Process {
             // ignore it.
             Order::CancelQuestion(_) => {}
             Order::Ask(number, question) => {
-                self.activities
-                    .push(Activity::on_disk(ActivityKind::Answer(number, question), env));
+                self.activities.push(Activity::answering(number, question, hardware, env));
             }
         }
     }
@@ -461,6 +460,12 @@ impl Process {
         self.disk_stuck_since = None;
         let threads = activities::advance(&mut self.activities, &self.jobs, hardware, env);
         self.meter.note_computing(threads, hardware);
+        // Transfers keep half of what the scans and joins have left.
+        let share = if self.transfers.open.is_empty() { 1.0 } else { 0.5 };
+        let room_bytes = share * self.meter.disk_room_bytes(hardware);
+        if let Some((number, bytes)) = activities::read(&mut self.activities, room_bytes) {
+            self.meter.note_reading(number, bytes);
+        }
         while let Some(at) = self.activities.iter().position(Activity::is_done) {
             let kind = self.activities.remove(at).kind;
             self.finish(kind, hardware, env);
@@ -561,8 +566,7 @@ impl Process {
         };
         env.count("path: a twin was kept as the second copy".into());
         self.abandon_copies(|id| id == segment);
-        let File { content, is_damaged, .. } = &hardware.disk.store[&twin];
-        let link = File { content: content.clone(), is_synced: false, is_damaged: *is_damaged };
+        let link = File { is_synced: false, ..hardware.disk.store[&twin].clone() };
         env.history.record_copying(&link.content);
         hardware.disk.store.insert(segment, link);
         self.activities.push(Activity::on_disk(ActivityKind::SyncCopy(segment), env));
@@ -711,10 +715,18 @@ impl Process {
             Err(_) => Err(Fault::Transfer("the peer failed".into())),
         };
         match file {
+            // As in a real worker, a verified link that a refresh has made meanwhile stays.
+            Ok(_)
+                if self.store.confirmed.contains(&segment)
+                    && hardware.disk.store.contains_key(&segment) =>
+            {
+                self.activities.push(Activity::on_disk(ActivityKind::SyncCopy(segment), env));
+            }
             Ok(content) => {
-                // A real worker syncs its draft before that replaces a link which a refresh has made meanwhile.
+                // A real worker syncs its draft before that replaces a file that is not verified.
                 let is_synced = hardware.disk.store.get(&segment).is_some_and(|it| it.is_synced);
-                hardware.disk.store.insert(segment, File { content, is_synced, is_damaged: false });
+                hardware.disk.store.insert(segment, File { is_synced, ..File::unsynced(content) });
+                env.history.record_unlinked(segment, hardware.spec.number);
                 self.activities.push(Activity::on_disk(ActivityKind::SyncCopy(segment), env));
             }
             Err(fault) => self.emit(Event::Copied(segment, Err(fault)), env),

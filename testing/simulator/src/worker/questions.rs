@@ -61,7 +61,9 @@ pub fn answer(
                 let is_sound = store.confirm(id, stats, hardware, env);
                 let (history, copy) =
                     (&mut env.history, is_sound.then_some((id, hardware.spec.number)));
-                history.read_at.extend(copy.map(|it| (it, env.now)));
+                copy.inspect(|&(id, host)| {
+                    history.record_read(id, host, hardware.spec.is_reading_timed, env.now)
+                });
                 history.verified.extend(copy.filter(|it| history.to_verify.contains(it)));
                 !is_sound
             });

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::Link;
+use rand::Rng;
 
 use crate::data::Content;
 use crate::env::Environment;
@@ -33,7 +34,12 @@ impl Store {
     ) -> Result<(), Fault> {
         hardware.try_read(env)?;
         let file = hardware.disk.store.get_mut(&id);
-        file.ok_or_else(|| Fault::Disk("the file is gone".into()))?.is_synced = true;
+        let file = file.ok_or_else(|| Fault::Disk("the file is gone".into()))?;
+        if hardware.condition.is_disk_rotting && !file.is_synced && env.random.random_ratio(1, 3) {
+            (file.is_damaged, file.was_never_sound) = (true, true);
+            env.count("path: a file rotted at its sync".into());
+        }
+        file.is_synced = true;
         self.confirmed.insert(id);
         Ok(())
     }
@@ -76,7 +82,7 @@ impl Store {
             let file = hardware.disk.store[&from].clone();
             hardware.disk.store.insert(to, file);
             self.confirmed.insert(to);
-            env.history.record_linked(from, to);
+            env.history.record_linked(from, to, hardware.spec.number);
         }
         self.confirm(to, stats, hardware, env)
     }

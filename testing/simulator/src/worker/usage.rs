@@ -1,5 +1,6 @@
 //! What a simulated worker reports of its processors and its disk, measured as a real one does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_protocol::session::{Heartbeat, Usage};
@@ -15,6 +16,9 @@ pub struct Meter {
     /// What scans and joins have taken of the disk in this step, and whether they wanted more.
     computed_bytes: f64,
     is_disk_awaited: bool,
+    /// What reading copies back has taken of the disk in this step, and for which questions since the last heartbeat.
+    read_bytes: f64,
+    advancing_questions: BTreeSet<u64>,
 }
 
 impl Meter {
@@ -32,14 +36,22 @@ impl Meter {
         self.is_disk_awaited = speed < processor_speed;
     }
 
+    pub fn note_reading(&mut self, question: u64, bytes: f64) {
+        self.read_bytes = bytes;
+        self.advancing_questions.insert(question);
+    }
+
     /// What the disk has left for transfers in this step.
     pub fn disk_room_bytes(&self, hardware: &Hardware) -> f64 {
-        hardware.disk_bytes_per_second() * STEP.as_secs_f64() - self.computed_bytes
+        hardware.disk_bytes_per_second() * STEP.as_secs_f64()
+            - self.computed_bytes
+            - self.read_bytes
     }
 
     /// Ends a step in which transfers have read and written so many bytes.
     pub fn end_step(&mut self, transferred_bytes: f64, hardware: &Hardware) {
         let bytes = transferred_bytes + std::mem::take(&mut self.computed_bytes);
+        self.read_bytes = 0.0;
         self.disk.work += bytes as u64;
         self.disk.busy += match std::mem::take(&mut self.is_disk_awaited) {
             true => STEP,
@@ -51,6 +63,8 @@ impl Meter {
     pub fn take_usage(&mut self) -> Heartbeat {
         let (processors, disk) =
             (std::mem::take(&mut self.processors), std::mem::take(&mut self.disk));
-        Heartbeat { processors, disk, ..Heartbeat::default() }
+        let advancing_questions =
+            std::mem::take(&mut self.advancing_questions).into_iter().collect();
+        Heartbeat { processors, disk, advancing_questions, ..Heartbeat::default() }
     }
 }

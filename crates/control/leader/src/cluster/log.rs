@@ -441,7 +441,9 @@ impl Log {
                 self.must_apply(QuorumCommand::SetWitnesses(sets));
                 self.changes.phase = ChangePhase::Witnessing(self.catalog.sequence());
             }
-            Some(Step::Retry) if self.witnessed > 0 => self.begin_round(fleet, outbox),
+            Some(Step::Retry) if self.witnessed > 0 && self.round.is_none() => {
+                self.begin_round(fleet, outbox)
+            }
             Some(Step::Retry) | None => {}
         }
     }

@@ -10,6 +10,7 @@ pub mod log;
 pub mod manifests;
 pub mod outbox;
 mod outcomes;
+pub mod read_back;
 mod round;
 pub mod views;
 mod witness_changes;

@@ -5,11 +5,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lazyjoin_ledger::Revision;
 use lazyjoin_model::{Incarnation, JobId, SegmentId, Side, WorkerId};
 use lazyjoin_protocol::parts::AnswerPart;
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
+use super::read_back::ReadBack;
 use crate::interface::{Action, Ticket};
 
 #[derive(Default)]
@@ -28,6 +28,7 @@ pub(crate) struct Outbox {
     /// The workers that a job has told to abandon a copy of this committed version's files. It may land all
     /// the same, so maintenance sweeps there.
     pub abandoned_copies: Vec<(JobId, WorkerId)>,
+    pub read_back: ReadBack,
 }
 
 /// Why a question was asked, which decides the part of the leader that gets the answer.
@@ -70,6 +71,14 @@ pub(crate) enum Topic {
     Look(JobId),
 }
 
+impl Topic {
+    /// Whether a copy that the answer calls missing is one that the leader was counting on.
+    pub fn is_about_credited_copies(&self) -> bool {
+        use Subject::{Confirmation, Kept, ReadBack};
+        matches!(self, Topic::Retirement(_) | Topic::Job(_, ReadBack | Kept | Confirmation))
+    }
+}
+
 /// What a running job has asked about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject {
@@ -77,10 +86,12 @@ pub(crate) enum Subject {
     Files,
     /// The managed copies of an attach.
     Replicas,
-    /// The copies of a load or a refresh.
+    /// A batch of the copies that it is to commit.
     ReadBack,
-    /// A join's copies, as of this revision of its ledger.
-    Copies(Revision),
+    /// A batch of those that a refresh means to keep, while its stages run.
+    Kept,
+    /// All of those that one holder has.
+    Confirmation,
     /// This batch of the objects of an attach.
     Footers(usize),
     /// This batch of the files that an attach stamps.
@@ -148,6 +159,7 @@ impl Outbox {
         if let Some(open) = self.sessions.get_mut(&worker) {
             self.questions_asked += 1;
             open.insert(self.questions_asked, topic);
+            self.read_back.asked(worker, self.questions_asked, &question);
             self.actions.push(Action::Order(worker, Order::Ask(self.questions_asked, question)));
         }
     }
@@ -183,12 +195,13 @@ impl Outbox {
     }
 
     fn forget_closed_questions(&mut self) {
-        let Outbox { sessions, parts, sequels, .. } = self;
+        let Outbox { sessions, parts, sequels, read_back, .. } = self;
         let is_open = |(worker, number): &(WorkerId, u64)| {
             sessions.get(worker).is_some_and(|it| it.contains_key(number))
         };
         parts.retain(|question, _| is_open(question));
         sequels.retain(|question, _| is_open(question));
+        read_back.retain_open(|worker, number| is_open(&(worker, number)));
     }
 
     /// Closes a question, and returns its topic and its whole answer unless it was cancelled or another takes its turn.
@@ -199,6 +212,7 @@ impl Outbox {
         answer: Answer,
     ) -> Option<(Topic, Answer)> {
         let topic = self.sessions.get_mut(&worker)?.remove(&number)?;
+        self.read_back.answered(worker, number, &answer);
         if let (Some(rest), Answer::Appended) = (self.sequels.remove(&(worker, number)), &answer) {
             self.ask_in_turn(worker, rest, topic);
             return None;

@@ -22,6 +22,8 @@ const SETTLING_TIME_MAX: Duration = Duration::from_secs(2);
 /// Workers that are stopped within this time of each other go together, so that the set does not end
 /// as the last few, without which the others could do nothing.
 const LOST_TIME_MIN: Duration = Duration::from_secs(1);
+/// How often a worker whose sync has failed is asked again, while a change waits for it.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct WitnessChanges {
@@ -32,6 +34,7 @@ pub(crate) struct WitnessChanges {
     newcomers: BTreeSet<WorkerId>,
     review: Option<Review>,
     unsettled_since: Option<Duration>,
+    asked_again_at: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +67,7 @@ pub(crate) enum Review {
 /// What the log must do next for a change.
 pub(crate) enum Step {
     Begin(WitnessSets<WorkerId>),
-    /// The change under way lacked its witnesses, and enough of them are there now.
+    /// A change has lacked its witnesses, and enough of them may be there now.
     Retry,
 }
 
@@ -138,15 +141,35 @@ impl WitnessChanges {
                 if awaited == 0 && left >= eligible().count().saturating_sub(1).clamp(1, 2) {
                     next.retain(|it| !is_lost(it));
                 }
-                ((next != sets.current || !catalog.moves().is_empty()) && has_quorum())
-                    .then(|| Step::Begin(WitnessSets { next: Some(next), ..sets.clone() }))
+                if next == sets.current && catalog.moves().is_empty() {
+                    return None;
+                }
+                match has_quorum() {
+                    true => Some(Step::Begin(WitnessSets { next: Some(next), ..sets.clone() })),
+                    false => self.ask_again(catalog, fleet),
+                }
             }
             ChangePhase::Witnessing(_) => {
                 self.review.take_if(|it| *it == Review::Routine).or(self.review)?;
-                has_quorum().then_some(Step::Retry)
+                if has_quorum() { Some(Step::Retry) } else { self.ask_again(catalog, fleet) }
             }
             ChangePhase::Witnessed | ChangePhase::Confirming => None,
         }
+    }
+
+    /// Only a round shows that a disk works again, and an idle log begins none.
+    fn ask_again(&mut self, catalog: &Catalog, fleet: &Fleet) -> Option<Step> {
+        let may_sync = |&it: &WorkerId| {
+            (fleet.is_live(it) && !fleet.is_disk_stalled(it) && self.synced.contains_key(&it))
+                || is_given_up(it, catalog.roster(), fleet)
+        };
+        if fleet.now() < self.asked_again_at + ASK_AGAIN_AFTER
+            || catalog.witness_shortfall(may_sync) > 0
+        {
+            return None;
+        }
+        self.asked_again_at = fleet.now();
+        Some(Step::Retry)
     }
 
     /// Whether replies should wait a moment, so that what a client has seen of the workers is also

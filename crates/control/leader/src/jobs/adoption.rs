@@ -1,5 +1,5 @@
 //! The end of a refresh on the cluster: gives every file of the new version a name of the job's own, and
-//! commits once enough holders have read each back under that name.
+//! commits once enough holders have read each back, under either name, and confirmed it under the new one.
 //!
 //! The files belong to versions that the job pins: the table's last one, and the stages' results. Each
 //! holder makes hard links, so no version shares a name with another, and any tombstone stays safe. If a
@@ -11,7 +11,7 @@
 //! Nothing is logged until the commit. A new leader draws other names, and the sweep after the commit
 //! deletes the earlier ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,15 +19,17 @@ use lazyjoin_catalog::{Job, JobCommand, Tables};
 use lazyjoin_model::{
     JobId, Location, Record, Schema, SegmentId, Summary, Table, TableFile, WorkerId,
 };
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use rand::Rng;
 
+use super::recopying::Recopying;
 use super::refresh::{has_given_up, may_start_over, start_over};
 use super::securing::{Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::read_back::REPLACE_AFTER;
 use crate::cluster::views::{Director, Observer};
 use crate::tables::rules::Attainable;
-use crate::tables::verification::REPLACE_AFTER;
 
 /// The most links in one question, and so for one sync of a folder.
 const BATCH_LINKS_MAX: usize = 4096;
@@ -46,6 +48,8 @@ pub(crate) struct Adoption {
     holders: BTreeMap<WorkerId, Holder>,
     /// It knows the files by their new names, and a holder once that has made its link.
     pub securing: Securing,
+    /// The copies under the old names that were on their way when the stages ended.
+    earlier_copies: Recopying,
     /// Set once the workers that stay have turned out unable to take the files of those that retire.
     relies_on_retiring: bool,
     /// Set once some file has been lost, so that the refresh must join in full.
@@ -122,7 +126,7 @@ impl Adoption {
         let table = Table::of_record(job, schema, &record, |it| renamed.get(it));
         let table = table.expect("no vector has more rows than its file");
         securing.follow(&table);
-        let (record, (holders, relies_on_retiring, is_abandoned)) =
+        let (record, (holders, earlier_copies, relies_on_retiring, is_abandoned)) =
             (record.into(), Default::default());
         Adoption {
             table,
@@ -131,9 +135,28 @@ impl Adoption {
             links,
             holders,
             securing,
+            earlier_copies,
             relies_on_retiring,
             is_abandoned,
         }
+    }
+
+    /// Lets those of the copies end that are under way. Their targets then link them like any holder.
+    pub(super) fn await_copies(&mut self, copies: Recopying, cluster: &mut Director) {
+        let adopted = BTreeSet::from_iter(self.links.values().map(|link| link.from));
+        self.earlier_copies = copies;
+        self.earlier_copies.wind_down(|it| adopted.contains(&it), cluster);
+    }
+
+    pub fn copied(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: &Result<(), Fault>,
+        cluster: &mut Director,
+    ) {
+        self.earlier_copies.ended(worker, segment, result, cluster);
+        self.securing.copied(worker, segment, result.clone(), cluster);
     }
 
     /// Commits if every file has enough confirmed copies, and otherwise asks for the missing links.
@@ -146,9 +169,11 @@ impl Adoption {
         }
         self.relies_on_retiring |= self.securing.timer.is_half_spent(cluster.fleet.now())
             || !Attainable::now(cluster.observer()).allows(job.redundancy);
+        self.earlier_copies.wind_down(|_| true, cluster);
         let linkers = Linkers { holders: &self.holders, takes_retiring: self.relies_on_retiring };
         let promised = |name, cluster: Observer| {
             let mut holders = linkers.of(&self.links[&name], cluster);
+            holders.extend(self.earlier_copies.copies.target(self.links[&name].from));
             holders.retain(|&it| linkers.is_expected(it, cluster));
             holders
         };
@@ -185,11 +210,12 @@ impl Adoption {
         let others = cluster.fleet.live().filter(|it| !cannot_link(it));
         let is_worth_remaking =
             has_expired && cluster.catalog().roster().spreads(job.redundancy, others);
-        (self.links.values().filter(is_unheld))
-            .map(|link| source(link.from, cluster.catalog().tables()))
-            .any(|file| {
-                is_given_up(file) || (is_worth_remaking && file.holders.iter().all(cannot_link))
-            })
+        self.securing.has_undelivered_file(cluster.fleet.now())
+            || (self.links.values().filter(is_unheld))
+                .map(|link| source(link.from, cluster.catalog().tables()))
+                .any(|file| {
+                    is_given_up(file) || (is_worth_remaking && file.holders.iter().all(cannot_link))
+                })
     }
 
     fn ask_for_links(&mut self, cluster: &mut Director) {
@@ -227,7 +253,13 @@ impl Adoption {
         holder.setbacks += u32::from(!missing.is_empty());
         missing.sort_unstable();
         made.retain(|name| missing.binary_search(name).is_err());
-        made.into_iter().for_each(|name| self.securing.add_holder(worker, name, now));
+        for name in made {
+            // A copy that landed meanwhile may have taken the link's place.
+            if !self.securing.holders(name).contains(&worker) {
+                cluster.outbox.read_back.link(worker, self.links[&name].from, name);
+            }
+            self.securing.add_holder(worker, name, now);
+        }
         // Going through the files for every answer would be quadratic in a large cluster.
         if !self.holders.keys().any(|&it| cluster.outbox.is_asking(it, |it| *it == topic)) {
             self.review(cluster);
@@ -236,10 +268,16 @@ impl Adoption {
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         self.securing.hear(worker, heartbeat, cluster);
+        if self.earlier_copies.hear(worker, heartbeat, cluster.fleet.now()) {
+            self.securing.timer.advance(cluster.fleet.now());
+        }
         let is_ours = |&number: &u64| cluster.outbox.topic(worker, number) == Some(&self.topic());
         if heartbeat.advancing_questions.iter().any(is_ours) {
             let holder = self.holders.entry(worker).or_default();
-            holder.advanced_at = cluster.fleet.now();
+            // A process that has not read its files yet does so as it links them.
+            if !cluster.outbox.read_back.is_slow(worker) {
+                holder.advanced_at = cluster.fleet.now();
+            }
             if holder.setbacks <= SETBACKS_MAX {
                 self.securing.timer.advance(cluster.fleet.now());
             }
@@ -251,6 +289,7 @@ impl Adoption {
         let holder = self.holders.entry(worker).or_default();
         *holder = Holder { setbacks: holder.setbacks + 1, ..Holder::default() };
         self.securing.end_session(worker);
+        self.earlier_copies.copies.forget(worker);
     }
 }
 

@@ -17,6 +17,7 @@ pub mod attach;
 mod displacing;
 mod earlier;
 mod heavy;
+mod keeping;
 mod kept_work;
 mod load;
 mod patience;
@@ -45,6 +46,7 @@ use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
 use self::displacing::Displacing;
+use self::keeping::Keeping;
 use self::kept_work::KeptWork;
 use self::load::Load;
 use self::refresh::Step;
@@ -72,6 +74,8 @@ pub(crate) struct Jobs {
     answering: Answering,
     contention: Contention,
     kept: KeptWork,
+    /// One for each refresh.
+    keepings: BTreeMap<JobId, Keeping>,
     displacing: Displacing,
     standstills: Standstills,
     repeats: Repeats,
@@ -136,6 +140,10 @@ impl Jobs {
         answer: Answer,
         cluster: &mut Director,
     ) {
+        if let (Subject::Kept, Some(keeping)) = (subject, self.keepings.get_mut(&job)) {
+            keeping.showing.answer(worker, subject, &answer, &mut cluster.asker());
+            return;
+        }
         let Some(runner) = self.runners.get_mut(&job) else { return };
         if matches!(answer, Answer::Failed { fault: Fault::NoRoom, .. }) {
             self.answering.excuse(job, subject, cluster.fleet.live().count());
@@ -157,6 +165,9 @@ impl Jobs {
         }
         for runner in self.runners.values_mut() {
             runner.hear(worker, heartbeat, &mut self.contention, cluster);
+        }
+        for keeping in self.keepings.values_mut() {
+            keeping.recopying.hear(worker, heartbeat, cluster.fleet.now());
         }
     }
 
@@ -202,17 +213,25 @@ impl Jobs {
         for runner in self.runners.values_mut() {
             runner.copied(worker, segment, &result, &mut self.contention, cluster);
         }
+        for keeping in self.keepings.values_mut() {
+            keeping.recopying.ended(worker, segment, &result, cluster);
+        }
     }
 
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId, cluster: &mut Director) {
         for runner in self.runners.values_mut() {
             runner.lost(worker, segment, &mut self.contention, cluster);
         }
+        self.keepings.values_mut().for_each(|keeping| keeping.showing.lost(worker, segment));
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
         self.kept.forget(worker);
         self.runners.values_mut().for_each(|runner| runner.end_session(worker));
+        for keeping in self.keepings.values_mut() {
+            keeping.showing.end_session(worker);
+            keeping.recopying.copies.forget(worker);
+        }
     }
 
     /// Stops the jobs that have ended in the catalog, and returns them.
@@ -229,10 +248,11 @@ impl Jobs {
         tracing::info!(%job, name, "a job has ended");
         self.answering.retain(|job| self.runners.contains_key(&job));
         self.indexes.remove(&job);
+        self.keepings.remove(&job);
         self.repeats.end_stage(job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
-            matches!(topic, Topic::Job(of, Subject::Files | Subject::Replicas | Subject::ReadBack | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
+            matches!(topic, Topic::Job(of, Subject::Files | Subject::Replicas | Subject::ReadBack | Subject::Kept | Subject::Confirmation | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
         });
         if let Runner::Join(join) = &mut runner {
             join.close(cluster);
@@ -355,7 +375,7 @@ impl Jobs {
                 Runner::Attach(Attach::new(job, folder.clone(), options.clone(), timer).into())
             }
             Work::Load { .. } => {
-                let securing = Securing::new(job, running.redundancy, timer);
+                let securing = Securing::new(job, running.redundancy, timer, cluster.fleet.now());
                 Runner::Load(Load::new(job, securing, cluster.log).into())
             }
         })
@@ -371,7 +391,10 @@ impl Jobs {
         if cluster.is_awaiting_workers() && !cluster.arrivals.has_ended() {
             return None;
         }
-        let securing = Securing::new(job, cluster.catalog().jobs().running(job)?.redundancy, timer);
+        let rule = cluster.catalog().jobs().running(job)?.redundancy;
+        let new = || Keeping::new(job, rule, cluster.fleet.now());
+        let securing =
+            Securing::new(job, rule, timer, self.keepings.entry(job).or_insert_with(new).since);
         Some(match refresh::advance(job, &mut cluster.decider()) {
             Step::Wait(started) => {
                 started.into_iter().for_each(|stage| self.add(stage, cluster.catalog()));
@@ -383,15 +406,17 @@ impl Jobs {
             }
             Step::Commit(change, summary) => {
                 let schema = cluster.catalog().jobs().join(job)?.plan.result.clone();
-                Runner::Adoption(
-                    Adoption::new(job, schema, change.record, *summary, securing, cluster).into(),
-                )
+                let mut adoption =
+                    Adoption::new(job, schema, change.record, *summary, securing, cluster);
+                adoption.await_copies(self.keepings.get_mut(&job)?.hand_over(), cluster);
+                Runner::Adoption(adoption.into())
             }
             Step::Unchanged(summary) if cluster.catalog().jobs().writing(job).is_some() => {
                 Recording::begin(job, summary, timer, cluster.log)
                     .map_or(Runner::Staging, Runner::Recording)
             }
             Step::Unchanged(summary) => {
+                let securing = securing.continuing(self.keepings.get_mut(&job)?.hand_over());
                 Runner::Unchanged(Unchanged::new(job, summary, securing).into())
             }
         })
@@ -467,8 +492,12 @@ impl Jobs {
             for (&job, runner) in &mut self.runners {
                 let parent = cluster.catalog().jobs().running(job);
                 let parent = parent.filter(|_| matches!(runner, Runner::Staging));
+                let is_staging = parent.is_some();
                 if parent.is_some_and(|it| refresh::waits_in_vain(it, cluster.observer())) {
                     *runner = Runner::Queued;
+                }
+                if let Some(keeping) = self.keepings.get_mut(&job).filter(|_| is_staging) {
+                    keeping.review(cluster);
                 }
                 runner.review(&mut self.contention, cluster);
                 log_standstill(job, runner, &mut cluster.proposer());

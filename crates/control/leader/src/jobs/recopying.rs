@@ -44,6 +44,31 @@ impl Recopying {
         has_advanced
     }
 
+    /// A worker has ended a copy, of any job. If that was one of these, its source can send the next.
+    pub fn ended(
+        &mut self,
+        worker: WorkerId,
+        segment: SegmentId,
+        result: &Result<(), Fault>,
+        cluster: &mut Director,
+    ) {
+        if self.copies.is_wanted(segment) && self.finished(worker, segment, result.clone(), cluster)
+        {
+            self.review(Vec::new(), cluster);
+        }
+    }
+
+    /// Gives up every wanted copy that is not under way, or is no longer `of_use`.
+    pub fn wind_down(&mut self, of_use: impl Fn(SegmentId) -> bool, cluster: &mut Director) {
+        let mut steps = Vec::new();
+        for id in Vec::from_iter(self.copies.wanted()) {
+            if self.copies.target(id).is_none() || !of_use(id) {
+                self.copies.end(id, None, &mut steps);
+            }
+        }
+        self.review(steps, cluster);
+    }
+
     /// Returns whether the worker has made the copy.
     pub fn finished(
         &mut self,

@@ -95,17 +95,17 @@ impl Runner {
         cluster: &mut Director,
     ) {
         match (self, subject) {
-            (Runner::Join(join), Subject::Copies(at)) => {
-                join.confirmed(worker, at, answer, &mut contention.progress, cluster)
+            (Runner::Join(join), Subject::ReadBack | Subject::Confirmation) => {
+                join.shown(worker, subject, &answer, &mut contention.progress, cluster)
             }
             (Runner::Attach(attach), Subject::Files) => {
                 attach.described(worker, answer, &mut contention.progress, cluster)
             }
             (Runner::Attach(attach), Subject::Replicas) => attach.shown(worker, answer, cluster),
             (Runner::Adoption(it), Subject::Files) => it.linked(worker, answer, cluster),
-            (runner, Subject::ReadBack) => {
+            (runner, Subject::ReadBack | Subject::Confirmation) => {
                 let securing = runner.securing().expect("a job asks only its own kind of question");
-                if securing.answer(worker, &answer, cluster) {
+                if securing.answer(worker, subject, &answer, cluster) {
                     runner.review(contention, cluster);
                 }
             }
@@ -191,7 +191,9 @@ impl Runner {
         contention: &mut Contention,
         cluster: &mut Director,
     ) {
-        if let Some(securing) = self.securing() {
+        if let Runner::Adoption(adoption) = self {
+            adoption.copied(worker, segment, result, cluster);
+        } else if let Some(securing) = self.securing() {
             securing.copied(worker, segment, result.clone(), cluster);
         } else if let Runner::Attach(attach) = self {
             attach.copied(worker, segment, result.clone(), cluster);

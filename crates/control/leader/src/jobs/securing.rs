@@ -4,31 +4,29 @@
 //! another, and the new holder then reads it too. A join has its scheduler for this, since it can also
 //! make a file again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::Incarnations;
 use lazyjoin_model::{FileStats, JobId, Redundancy, SegmentId, Table, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
+use lazyjoin_protocol::session::{Answer, Heartbeat};
 
 use super::recopying::Recopying;
-use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::outbox::Subject;
+use crate::cluster::read_back::Stored;
 use crate::cluster::views::{Director, Observer, Proposer};
 use crate::progress::stall_timer::StallTimer;
 use crate::progress::watermark::ATTEMPTS_MAX;
-use crate::tables::confirmers::Confirmers;
-use crate::tables::verification::{CommitVerification, REPLACE_AFTER, time_to_answer};
+use crate::tables::late_copies::Held;
+use crate::tables::showing::{Outlook, Showing, by_holder};
 
 /// Its runner reviews it at every tick, and commits on the [`Standing`] that it returns.
 pub(crate) struct Securing {
-    job: JobId,
     rule: Redundancy,
     pub timer: StallTimer,
     files: BTreeMap<SegmentId, File>,
-    readers: BTreeMap<WorkerId, Reader>,
-    confirmers: Confirmers<BTreeSet<SegmentId>>,
-    verification: CommitVerification,
+    showing: Showing<()>,
     recopying: Recopying,
     /// The most copies that have been confirmed at once.
     confirmed_max: usize,
@@ -50,30 +48,17 @@ struct File {
     copies_made: u64,
 }
 
-#[derive(Default)]
-struct Reader {
-    /// What its open question is about, but for the copies that it has lost since.
-    asked: BTreeSet<SegmentId>,
-    /// By when it must answer, or take a step towards that, if a question is open.
-    due_at: Option<Duration>,
-    has_failed: bool,
-}
-
 impl Securing {
-    pub fn new(job: JobId, rule: Redundancy, timer: StallTimer) -> Securing {
-        let (files, readers, confirmers, verification, recopying, confirmed_max) =
-            Default::default();
-        Securing {
-            job,
-            rule,
-            timer,
-            files,
-            readers,
-            confirmers,
-            verification,
-            recopying,
-            confirmed_max,
-        }
+    /// Only readings that were asked for `since` count.
+    pub fn new(job: JobId, rule: Redundancy, timer: StallTimer, since: Duration) -> Securing {
+        let showing = Showing::new(job, Subject::ReadBack, rule, since);
+        let (files, recopying, confirmed_max) = Default::default();
+        Securing { rule, timer, files, showing, recopying, confirmed_max }
+    }
+
+    /// Goes on with these copies of the same files.
+    pub(super) fn continuing(self, recopying: Recopying) -> Securing {
+        Securing { recopying, ..self }
     }
 
     /// Takes on the table's files, with the holders that it names in place of any earlier ones.
@@ -107,6 +92,13 @@ impl Securing {
         self.files.values().any(|file| file.holders.iter().all(has_left))
     }
 
+    /// Whether the job has waited in vain for a copy that its holders do not deliver. One peer's failures do
+    /// not make the fleet say so of a holder.
+    pub fn has_undelivered_file(&self, now: Duration) -> bool {
+        let copies = &self.recopying.copies;
+        self.timer.has_expired(now) && copies.wanted().any(|it| copies.has_failed(it))
+    }
+
     /// The table, with only those holders that count.
     pub fn as_confirmed(&self, table: &Table, cluster: Observer) -> Table {
         let mut table = table.clone();
@@ -126,22 +118,29 @@ impl Securing {
     ) -> Standing {
         let mut awaited = self.scarcest_short_file(cluster.observer());
         let is_held_up = awaited.is_none() && self.timer.awaits_witnesses(&mut cluster.proposer());
-        if awaited.is_none() && !is_held_up && self.confirmers.drop_stale(cluster.observer()) {
+        if awaited.is_none()
+            && !is_held_up
+            && self.showing.confirmers.drop_stale(cluster.observer())
+        {
             awaited = self.scarcest_short_file(cluster.observer());
         }
+        let held = self.held(cluster.observer());
         let is_copying = self.recopy(promised, cluster);
         match awaited {
             None if is_held_up => Standing::AwaitingWitnesses,
-            None => Standing::Secured(self.confirmers.incarnations(cluster.observer())),
+            None => Standing::Secured(self.showing.confirmers.incarnations(cluster.observer())),
             Some(segment) => {
-                self.ask_holders(is_copying, cluster);
+                self.ask_holders(held, is_copying, cluster);
                 Standing::Awaiting(segment)
             }
         }
     }
 
     fn counts(&self, holder: WorkerId, segment: SegmentId, cluster: Observer) -> bool {
-        self.confirmers.counted(holder, cluster).is_some_and(|copies| copies.contains(&segment))
+        self.showing
+            .confirmers
+            .counted(holder, cluster)
+            .is_some_and(|it| it.copies.contains(&segment))
     }
 
     fn confirmed(&self, segment: SegmentId, cluster: Observer) -> impl Iterator<Item = WorkerId> {
@@ -178,13 +177,16 @@ impl Securing {
                 continue;
             }
             let is_expected = |&holder: &WorkerId| {
-                let is_failing = |it: &Reader| it.is_failing(fleet.now());
                 self.counts(holder, segment, view)
                     || (fleet.is_live(holder)
                         && !fleet.is_disk_stalled(holder)
-                        && !self.readers.get(&holder).is_some_and(is_failing))
+                        && !self.showing.is_failing(holder, view))
             };
-            let sources = Vec::from_iter(holders.iter().copied().filter(is_expected));
+            let mut sources = Vec::from_iter(holders.iter().copied().filter(is_expected));
+            let is_in_time = |it: &WorkerId| !self.showing.late.contains(*it, segment);
+            if sources.iter().any(is_in_time) {
+                sources.retain(is_in_time);
+            }
             let promised = promised(segment, view).into_iter().filter(|it| !holders.contains(it));
             let expected = sources.iter().copied().chain(promised);
             if !roster.spreads(self.rule, expected) {
@@ -197,61 +199,63 @@ impl Securing {
         is_needed
     }
 
-    /// While copies are being made, a holder that has confirmed is not asked again for each that it gains.
-    fn ask_holders(&mut self, is_copying: bool, cluster: &mut Director) {
-        let mut held = BTreeMap::<_, Vec<_>>::new();
-        for (&segment, File { stats, holders, .. }) in &self.files {
-            holders.iter().for_each(|&it| held.entry(it).or_default().push((segment, *stats)));
-        }
-        for (holder, copies) in held {
-            let is_due = self.confirmers.counted(holder, cluster.observer()).is_none_or(|shown| {
-                !is_copying && copies.iter().any(|(segment, _)| !shown.contains(segment))
-            });
-            let reader = self.readers.entry(holder).or_default();
-            if is_due && reader.due_at.is_none() && cluster.fleet.is_live(holder) {
-                reader.asked = copies.iter().map(|&(segment, _)| segment).collect();
-                let question = self.verification.question(holder, copies, cluster.fleet.now());
-                self.ask(holder, question, cluster);
-            }
-        }
+    /// Each holder's files, but for those that others have read in its place.
+    fn held(&mut self, cluster: Observer) -> Held {
+        let files = self.files.iter().map(|(&id, it)| ((id, it.stats), it.holders.iter().copied()));
+        let mut held = by_holder(files, cluster);
+        let due = held.iter().filter(|(holder, files)| self.is_due(**holder, files, cluster));
+        let due = Held::from_iter(due.map(|(&holder, files)| (holder, files.clone())));
+        let holders_of = |segment| self.files[&segment].holders.clone();
+        let needless = self.showing.review_late(&due, holders_of, Outlook::default(), cluster);
+        held.retain(|&holder, files| {
+            files.retain(|&(segment, _)| !needless.contains(&(holder, segment)));
+            !files.is_empty()
+        });
+        held
     }
 
-    fn ask(&mut self, holder: WorkerId, question: Question, cluster: &mut Director) {
-        let due_at = cluster.fleet.now() + time_to_answer(&question);
-        self.readers.entry(holder).or_default().due_at = Some(due_at);
-        cluster.outbox.ask(holder, question, Topic::Job(self.job, Subject::ReadBack));
+    fn is_due(&self, holder: WorkerId, files: &[Stored], cluster: Observer) -> bool {
+        files.iter().any(|&(segment, _)| !self.counts(holder, segment, cluster))
+    }
+
+    /// While copies are being made, a holder that has confirmed reads each that it gains, but does not
+    /// confirm all again.
+    fn ask_holders(&mut self, held: Held, is_copying: bool, cluster: &mut Director) {
+        for (holder, files) in held {
+            let has_confirmed =
+                self.showing.confirmers.counted(holder, cluster.observer()).is_some();
+            match self.is_due(holder, &files, cluster.observer()) && !(is_copying && has_confirmed)
+            {
+                true => self.showing.show(holder, files, (), &mut cluster.asker()),
+                false => self.showing.read_ahead(
+                    holder,
+                    &files,
+                    Outlook::default(),
+                    &mut cluster.asker(),
+                ),
+            }
+        }
     }
 
     /// The copies that the answer calls missing must have been reported as [lost](Self::lost). Returns
     /// whether to review at once, since a review for every answer would be quadratic in a large cluster.
-    pub fn answer(&mut self, holder: WorkerId, answer: &Answer, cluster: &mut Director) -> bool {
-        let (reader, now) = (self.readers.entry(holder).or_default(), cluster.fleet.now());
-        let Reader { asked, .. } = std::mem::take(reader);
-        if !matches!(answer, Answer::MissingCopies(_)) {
-            reader.has_failed = true;
-            self.confirmers.withdraw(holder);
-            return false;
+    pub fn answer(
+        &mut self,
+        holder: WorkerId,
+        subject: Subject,
+        answer: &Answer,
+        cluster: &mut Director,
+    ) -> bool {
+        if self.showing.answer(holder, subject, answer, &mut cluster.asker()) {
+            self.timer.advance(cluster.fleet.now());
         }
-        if self.verification.answered(holder, now) {
-            self.confirmers.confirm(holder, asked, cluster.observer());
-        } else {
-            self.timer.advance(now);
-            if let Some(copies) = self.verification.next_batch(holder, now) {
-                self.ask(holder, Question::Verify(copies), cluster);
-            }
-        }
-        self.readers.values().all(|reader| reader.due_at.is_none())
+        matches!(answer, Answer::MissingCopies(_)) && !self.showing.is_asking(cluster.outbox)
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
-        let now = cluster.fleet.now();
-        let is_reading =
-            self.verification.is_advanced_by(worker, heartbeat, self.job, cluster.outbox);
-        if let Some(reader) = self.readers.get_mut(&worker).filter(|_| is_reading) {
-            reader.due_at = reader.due_at.map(|at| at.max(now + REPLACE_AFTER));
-        }
-        if self.recopying.hear(worker, heartbeat, now) || is_reading {
-            self.timer.advance(now);
+        let is_reading = self.showing.is_advanced_by(worker, heartbeat, cluster.outbox);
+        if self.recopying.hear(worker, heartbeat, cluster.fleet.now()) || is_reading {
+            self.timer.advance(cluster.fleet.now());
         }
     }
 
@@ -265,6 +269,8 @@ impl Securing {
         if self.files.contains_key(&segment)
             && self.recopying.finished(worker, segment, result, cluster)
         {
+            // It may have taken the place of a link that was confirmed.
+            self.showing.confirmers.amend(worker, |shown| _ = shown.copies.remove(&segment));
             self.add_holder(worker, segment, cluster.fleet.now());
             self.recopying.review(Vec::new(), cluster);
         }
@@ -274,14 +280,12 @@ impl Securing {
     pub fn lost(&mut self, worker: WorkerId, segment: SegmentId) {
         let Some(file) = self.files.get_mut(&segment) else { return };
         file.holders.retain(|&holder| holder != worker);
-        self.readers.entry(worker).or_default().asked.remove(&segment);
-        self.confirmers.amend(worker, |copies| _ = copies.remove(&segment));
-        self.verification.lost(worker, segment);
+        self.showing.lost(worker, segment);
     }
 
     /// The worker's questions and orders have ended with its session.
     pub fn end_session(&mut self, worker: WorkerId) {
-        self.readers.remove(&worker);
+        self.showing.end_session(worker);
         self.recopying.copies.forget(worker);
     }
 
@@ -297,11 +301,5 @@ impl Securing {
             ),
         };
         self.timer.give_up(vec![obstacle], cluster);
-    }
-}
-
-impl Reader {
-    fn is_failing(&self, now: Duration) -> bool {
-        self.has_failed || self.due_at.is_some_and(|at| now > at)
     }
 }

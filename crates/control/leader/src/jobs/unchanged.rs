@@ -30,7 +30,8 @@ impl Unchanged {
         };
         let has_expired = self.securing.timer.has_expired(cluster.fleet.now());
         if may_start_over(job)
-            && base.table.all_files().any(has_given_up(job, has_expired, cluster.observer()))
+            && (self.securing.has_undelivered_file(cluster.fleet.now())
+                || base.table.all_files().any(has_given_up(job, has_expired, cluster.observer())))
         {
             self.is_abandoned = true;
             return start_over(self.job, &mut cluster.decider());

@@ -1,33 +1,29 @@
 //! The end of a join: has every holder read and confirm its copies, until the ledger yields a manifest.
 //!
-//! If a holder is slow to answer, the scheduler is told to have its copies made again elsewhere.
-//! The commit goes ahead with whichever comes first, the answer or the new copies.
+//! Holders read while the join runs, so that only the last segments are left when the ledger is covered.
+//! The scheduler is told to make those copies again that a slow disk would read late, and all of a holder
+//! that does not answer. The commit goes ahead with whichever comes first, the answer or the new copies.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_ledger::{Confirmation, Confirmations, Mismatch, Rejection, Revision};
-use lazyjoin_model::{FileStats, JobId, SegmentId, WorkerId};
-use lazyjoin_protocol::session::Question;
+use lazyjoin_model::{JobId, SegmentId, WorkerId};
 use lazyjoin_scheduler::{Schedule, View};
 
-use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::outbox::Subject;
 use crate::cluster::views::{Asker, Observer};
-use crate::tables::confirmers::Confirmers;
-use crate::tables::verification::{CommitVerification, REPLACE_AFTER, time_to_answer};
+use crate::tables::late_copies::Held;
+use crate::tables::showing::{Outlook, Showing, Shown, by_holder, review_gap};
 
-/// The least time between two attempts, because going through the ledger for every answer would be
-/// quadratic in a large cluster.
-const ATTEMPT_GAP: Duration = Duration::from_millis(50);
-const ATTEMPT_GAP_PER_SEGMENT: Duration = Duration::from_micros(10);
+/// While the join has a long way to go, the reading is planned only once in this part of the time left.
+const PLANNING_GAP_PART: f64 = 0.02;
 
 pub(super) struct Committer {
     job: JobId,
-    confirmers: Confirmers<Revision>,
-    pub verification: CommitVerification,
-    /// The holders that owe an answer, and by when.
-    asked: BTreeMap<WorkerId, Duration>,
+    pub showing: Showing<Revision>,
     attempted_at: Option<Duration>,
+    planning_due_at: Duration,
 }
 
 pub(super) enum Verdict {
@@ -35,45 +31,52 @@ pub(super) enum Verdict {
     Complete,
     /// The segments cover the join, but their rows are not those that the scans shipped.
     Mismatch(Mismatch),
+    /// A holder confirms all of its copies or none, so these must be dropped from the ledger. They are
+    /// on slow disks, and others have been read in their place.
+    Needless(BTreeSet<(WorkerId, SegmentId)>),
 }
 
 impl Committer {
-    pub fn new(job: JobId) -> Committer {
-        let (confirmers, verification, asked, attempted_at) = Default::default();
-        Committer { job, confirmers, verification, asked, attempted_at }
-    }
-
-    /// The worker has begun a new session, and so owes no answer.
-    pub fn forget(&mut self, worker: WorkerId) {
-        self.asked.remove(&worker);
+    pub fn new(job: JobId, cluster: Observer) -> Committer {
+        let rule = cluster.view(job).expect("it is running").ledger.redundancy();
+        let showing = Showing::new(job, Subject::ReadBack, rule, cluster.fleet.now());
+        Committer { job, showing, attempted_at: None, planning_due_at: Duration::ZERO }
     }
 
     /// Those that still count.
     pub fn confirmations(&self, cluster: Observer) -> Confirmations {
         let roster = cluster.catalog().roster();
-        let confirmation = |(holder, &revision): (WorkerId, _)| {
-            (holder, Confirmation { incarnation: roster[holder].incarnation, revision })
+        let confirmation = |(holder, shown): (WorkerId, &Shown<Revision>)| {
+            (holder, Confirmation { incarnation: roster[holder].incarnation, revision: shown.note })
         };
-        self.confirmers.all_counted(cluster).map(confirmation).collect()
+        self.showing.confirmers.all_counted(cluster).map(confirmation).collect()
     }
 
-    /// For each live holder that has some unconfirmed copy, all of its copies.
-    fn to_confirm(
-        &self,
-        view: View,
-        cluster: Observer,
-    ) -> BTreeMap<WorkerId, Vec<(SegmentId, FileStats)>> {
-        let confirmations = self.confirmations(cluster);
-        let mut copies: BTreeMap<_, (bool, Vec<_>)> = BTreeMap::new();
-        for accepted in view.ledger.segments() {
-            for holder in accepted.holders().filter(|&holder| view.fleet.is_live(holder)) {
-                let (is_due, list) = copies.entry(holder).or_default();
-                *is_due |= !view.ledger.is_confirmed(accepted, holder, &confirmations, view.roster);
-                list.push((accepted.segment.id, accepted.segment.stats));
-            }
+    /// Call this at each tick. It does nothing once the ledger is covered.
+    pub fn read_ahead(&mut self, schedule: &mut Schedule, cluster: &mut Asker) {
+        let (now, observer) = (cluster.fleet.now(), cluster.observer());
+        let view = observer.view(self.job).filter(|view| !view.ledger.uncovered().is_empty());
+        let Some((view, (seconds_left, uncopied_bytes))) =
+            view.zip(schedule.work_left()).filter(|_| now >= self.planning_due_at)
+        else {
+            return;
+        };
+        let gap = Duration::try_from_secs_f64(seconds_left * PLANNING_GAP_PART).unwrap_or_default();
+        let gap = gap.min(Duration::from_secs(10)).max(review_gap(view.ledger.segments().len()));
+        self.planning_due_at = now + gap;
+
+        let coming_bytes = 2.0 * uncopied_bytes / view.fleet.live().count().max(1) as f64;
+        let outlook = Outlook {
+            seconds_left,
+            has_other_work: true,
+            gives_way: false,
+            coming_bytes: coming_bytes as u64,
+        };
+        let held = held(view, observer);
+        self.review_late(&held, outlook, schedule, observer);
+        for (holder, files) in held {
+            self.showing.read_ahead(holder, &files, outlook, cluster);
         }
-        let due = copies.into_iter().filter(|(_, (is_due, _))| *is_due);
-        due.map(|(holder, (_, list))| (holder, list)).collect()
     }
 
     /// Returns how the join ends, once that is known. Until then it asks the holders whatever is
@@ -81,9 +84,9 @@ impl Committer {
     pub fn attempt(&mut self, schedule: &mut Schedule, cluster: &mut Asker) -> Option<Verdict> {
         let now = cluster.fleet.now();
         let view = cluster.view(self.job).filter(|view| view.ledger.uncovered().is_empty())?;
-        let gap = ATTEMPT_GAP.max(ATTEMPT_GAP_PER_SEGMENT * view.ledger.segments().len() as u32);
+        let gap = review_gap(view.ledger.segments().len());
         let is_recent = self.attempted_at.is_some_and(|at| now < at + gap);
-        if is_recent && (!self.asked.is_empty() || schedule.is_copying()) {
+        if is_recent && (self.showing.is_asking(cluster.outbox) || schedule.is_copying()) {
             return None;
         }
         self.attempted_at = Some(now);
@@ -92,61 +95,65 @@ impl Committer {
             Ok(_) if self.drop_stale_confirmations(view, cluster.observer()) => {
                 self.ask_holders(schedule, cluster)
             }
-            Ok(_) => return Some(Verdict::Complete),
-            Err(Rejection::Mismatch(mismatch)) => return Some(Verdict::Mismatch(mismatch)),
+            Ok(_) => Some(Verdict::Complete),
+            Err(Rejection::Mismatch(mismatch)) => Some(Verdict::Mismatch(mismatch)),
             Err(Rejection::TooFewCopies(_)) => self.ask_holders(schedule, cluster),
             // A split's totals are missing, because they were lost with a leader, or some cells are
             // not covered. The scheduler is scanning or joining those again.
-            Err(_) => {}
+            Err(_) => None,
         }
-        None
     }
 
     /// Returns whether the ledger now lacks some confirmation.
     fn drop_stale_confirmations(&mut self, view: View, cluster: Observer) -> bool {
-        self.confirmers.drop_stale(cluster)
+        self.showing.confirmers.drop_stale(cluster)
             && view.ledger.manifest(&self.confirmations(cluster), view.roster).is_err()
     }
 
-    fn ask_holders(&mut self, schedule: &mut Schedule, cluster: &mut Asker) {
-        let (view, now) = (cluster.view(self.job).expect("it is running"), cluster.fleet.now());
-        let topic = Topic::Job(self.job, Subject::Copies(view.ledger.revision()));
-        for (holder, copies) in self.to_confirm(view, cluster.observer()) {
-            if !cluster.outbox.is_asking_about(holder, self.job) {
-                let question = self.verification.question(holder, copies, now);
-                self.asked.entry(holder).or_insert(now + time_to_answer(&question));
-                cluster.outbox.ask(holder, question, topic.clone());
-            }
-            let due_at = *self.asked.entry(holder).or_insert(now + REPLACE_AFTER);
-            schedule.set_unconfirmed(holder, (now > due_at).then_some(now));
+    /// Asks each live holder that has some unconfirmed copy about all of its copies.
+    fn ask_holders(&mut self, schedule: &mut Schedule, cluster: &mut Asker) -> Option<Verdict> {
+        let observer = cluster.observer();
+        let (view, now) = (observer.view(self.job).expect("it is running"), cluster.fleet.now());
+        let confirmations = self.confirmations(observer);
+        let (due, waiting): (Held, Held) =
+            held(view, observer).into_iter().partition(|(holder, files)| {
+                let mut accepted = files.iter().filter_map(|&(id, _)| view.ledger.segment(id));
+                accepted
+                    .any(|it| !view.ledger.is_confirmed(it, *holder, &confirmations, view.roster))
+            });
+        let needless = self.review_late(&due, Outlook::default(), schedule, observer);
+        if !needless.is_empty() {
+            self.attempted_at = None;
+            return Some(Verdict::Needless(needless));
         }
+        let revision = view.ledger.revision();
+        for (holder, files) in due {
+            self.showing.show(holder, files, revision, cluster);
+            let is_failing = self.showing.is_failing(holder, cluster.observer());
+            schedule.set_unconfirmed(holder, is_failing.then_some(now));
+        }
+        for (holder, files) in waiting {
+            self.showing.read_ahead(holder, &files, Outlook::default(), cluster);
+        }
+        None
     }
 
-    /// Has a holder read on at once. In a large join, the next attempt is over a second away.
-    pub fn read_on(&mut self, holder: WorkerId, revision: Revision, cluster: &mut Asker) {
-        let now = cluster.fleet.now();
-        if let Some(copies) = self.verification.next_batch(holder, now) {
-            let question = Question::Verify(copies);
-            self.asked.insert(holder, now + time_to_answer(&question));
-            let topic = Topic::Job(self.job, Subject::Copies(revision));
-            cluster.outbox.ask(holder, question, topic);
-        }
-    }
-
-    /// The holder has answered. It counts as a confirmation at `revision` only if it `has_all` that
-    /// it was asked about, and that was every copy. Returns whether it has more to read.
-    pub fn answered(
+    fn review_late(
         &mut self,
-        holder: WorkerId,
-        revision: Revision,
-        has_all: bool,
+        held: &Held,
+        outlook: Outlook,
+        schedule: &mut Schedule,
         cluster: Observer,
-    ) -> bool {
-        self.asked.remove(&holder);
-        let is_complete = self.verification.answered(holder, cluster.fleet.now());
-        if has_all && is_complete {
-            self.confirmers.confirm(holder, revision, cluster);
-        }
-        !is_complete
+    ) -> BTreeSet<(WorkerId, SegmentId)> {
+        let ledger = cluster.view(self.job).expect("it is running").ledger;
+        let holders_of = |id| ledger.segment(id).into_iter().flat_map(|it| it.holders()).collect();
+        let needless = self.showing.review_late(held, holders_of, outlook, cluster);
+        schedule.set_late_copies(&self.showing.late.0);
+        needless
     }
+}
+
+fn held(view: View, cluster: Observer) -> Held {
+    let files = view.ledger.segments().map(|it| ((it.segment.id, it.segment.stats), it.holders()));
+    by_holder(files, cluster)
 }

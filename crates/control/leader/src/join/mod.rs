@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, Denial, Job, JobCommand, Past, StageCommand};
 use lazyjoin_history::Kind;
-use lazyjoin_ledger::{Entry, Mismatch, Rejection, Revision};
+use lazyjoin_ledger::{Entry, Mismatch, Rejection};
 use lazyjoin_model::{
     Extent, Failure, JobId, JoinSpec, Part, Plan, Policy, Roster, SegmentId, Side, Sides, Sieve,
     Split, SplitId, StagePlan, Summary, Table, Work, WorkerId,
@@ -37,7 +37,7 @@ use self::commit::{Committer, Verdict};
 use self::history::History;
 use self::metrics::Metrics;
 use self::stall_detector::{Gain, StallDetector};
-use crate::cluster::outbox::Topic;
+use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Asker, Decider, Director, Observer, Proposer};
 use crate::objects::seal;
 use crate::progress::recent::RecentProgress;
@@ -117,7 +117,7 @@ impl Join {
             policy,
             schedule: new_schedule(job, &descriptor.spec, policy, &mut cluster.asker()),
             descriptor,
-            committer: Committer::new(job),
+            committer: Committer::new(job, cluster.observer()),
             stalls: StallDetector::new(job, timer),
         };
         join.open_everywhere(progress, cluster);
@@ -160,7 +160,7 @@ impl Join {
             }
             cluster.outbox.order(worker, Order::Open(self.descriptor.clone()));
         }
-        self.committer.forget(worker);
+        self.committer.showing.end_session(worker);
         self.stalls.probes.forget(worker);
         self.drive(progress, cluster, |schedule, view, out| {
             schedule.adopt(worker, retained, view, out)
@@ -175,6 +175,7 @@ impl Join {
             self.stalls.risen_at,
             &mut cluster.proposer(),
         );
+        self.committer.read_ahead(&mut self.schedule, &mut cluster.asker());
         self.try_commit(progress, cluster);
         self.stalls.review(&self.schedule, self.descriptor.output.is_some(), progress, cluster);
     }
@@ -187,7 +188,7 @@ impl Join {
         cluster: Observer,
     ) {
         self.stalls.hear(worker, heartbeat, &self.schedule, progress, cluster);
-        if self.committer.verification.is_advanced_by(worker, heartbeat, self.job, cluster.outbox) {
+        if self.committer.showing.is_advanced_by(worker, heartbeat, cluster.outbox) {
             self.stalls.timer.note_progress(progress, cluster.fleet.now());
         }
         if !heartbeat.advancing_questions.is_empty() {
@@ -242,38 +243,29 @@ impl Join {
         if cluster.catalog().credits(worker, segment) {
             self.history.note(Kind::CopyLost, worker, "", cluster.observer());
         }
-        self.committer.verification.lost(worker, segment);
+        self.committer.showing.lost(worker, segment);
         self.drive(progress, cluster, |schedule, view, out| {
             schedule.lost(worker, segment, view, out)
         });
     }
 
-    /// Takes a holder's answer about the copies that the ledger credited it with at `revision`.
-    pub fn confirmed(
+    /// Takes a holder's answer about its copies. Those that it lacks must have been reported as lost.
+    pub fn shown(
         &mut self,
         holder: WorkerId,
-        revision: Revision,
-        answer: Answer,
+        subject: Subject,
+        answer: &Answer,
         progress: &mut RecentProgress,
         cluster: &mut Director,
     ) {
-        // Any other answer is a fault of the holder's disk. It is asked again, and in time
-        // replaced.
-        let Answer::MissingCopies(missing) = answer else { return };
-        if self.committer.answered(holder, revision, missing.is_empty(), cluster.observer()) {
+        if self.committer.showing.answer(holder, subject, answer, &mut cluster.asker()) {
             // Reading a large result takes long, and each batch of it is progress.
             self.stalls.note_entry(Gain::Copy, progress, cluster.observer());
-            if missing.is_empty() {
-                self.committer.read_on(holder, revision, &mut cluster.asker());
-            }
         }
-        self.schedule.set_unconfirmed(holder, None);
-        if missing.is_empty() {
+        // A holder whose disk fails is asked again at the next tick, and in time replaced.
+        if !self.committer.showing.is_failing(holder, cluster.observer()) {
+            self.schedule.set_unconfirmed(holder, None);
             self.try_commit(progress, cluster);
-        }
-        let job = self.job;
-        for segment in missing.into_iter().filter(|segment| segment.job == job) {
-            self.lost(holder, segment, progress, cluster);
         }
     }
 
@@ -367,6 +359,15 @@ impl Join {
                 cluster.log.conclude(job, JobCommand::Commit { job, confirmations, summary });
             }
             (Some(Verdict::Mismatch(mismatch)), _) => self.redo(mismatch, progress, cluster),
+            (Some(Verdict::Needless(copies)), _) => {
+                for (holder, segment) in copies {
+                    self.committer.showing.lost(holder, segment);
+                    self.drive(progress, cluster, |schedule, view, out| {
+                        schedule.lost(holder, segment, view, out)
+                    });
+                }
+                self.try_commit(progress, cluster)
+            }
             (None, _) => {}
         }
     }
@@ -403,7 +404,9 @@ impl Join {
         cluster.outbox.broadcast(Order::Close(self.job));
         self.schedule =
             new_schedule(self.job, &self.descriptor.spec, self.policy, &mut cluster.asker());
-        self.committer = Committer::new(self.job);
+        let is_ours = |it: &Topic| matches!(it, Topic::Job(of, _) if *of == self.job);
+        cluster.outbox.cancel_questions(is_ours);
+        self.committer = Committer::new(self.job, cluster.observer());
         self.stalls.note_redo();
         self.open_everywhere(progress, cluster);
     }

@@ -3,6 +3,7 @@
 mod input;
 mod shared;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, WorkerCommand};
@@ -91,6 +92,7 @@ impl Leader {
     pub fn handle(&mut self, now: Duration, input: Input) {
         let cluster = &mut self.cluster;
         cluster.fleet.set_now(now);
+        cluster.outbox.read_back.set_now(now);
         match input {
             Input::Tick => self.tick(),
             Input::RetainedWork(worker, retained) => self.begin_session(worker, retained),
@@ -160,6 +162,7 @@ impl Leader {
         let worker = self.sessions.enrol(&hello, fleet.now(), arrivals, log);
         self.end_session(worker);
         self.reads.begin_session(worker, hello.incarnation);
+        self.cluster.outbox.read_back.welcome(worker, hello.incarnation);
         self.sessions.welcome(worker, hello, &mut self.cluster.log);
         worker
     }
@@ -214,6 +217,7 @@ impl Leader {
 
     fn tick(&mut self) {
         self.cluster.fleet.tick();
+        self.review_read_back();
         self.cluster.arrivals.tick(self.cluster.fleet.now());
         self.reads.review(&self.cluster.fleet, &mut self.cluster.log);
         self.hang_up_on_down_workers();
@@ -235,6 +239,20 @@ impl Leader {
         self.keys.warn_of_expiry(self.cluster.observer());
         self.cluster.log.review_witnesses();
         self.cluster.log.flush();
+    }
+
+    fn review_read_back(&mut self) {
+        let Cluster { log, fleet, outbox, .. } = &mut self.cluster;
+        let (jobs, roster) = (log.catalog().jobs(), log.catalog().roster());
+        let running = jobs.all_running().iter();
+        let in_use = BTreeSet::from_iter(running.flat_map(|job| job.pins().chain([job.id])));
+        outbox.read_back.review(
+            |worker| roster.get(worker).is_some(),
+            |job| in_use.contains(&job) || !roster.retiring().is_empty(),
+        );
+        for (worker, _) in roster.iter() {
+            fleet.set_slow_read(worker, outbox.read_back.slow_part(worker));
+        }
     }
 
     /// Acts on whatever the last input changed in the catalog.
@@ -353,6 +371,7 @@ impl Leader {
         match event {
             Event::Heartbeat(heartbeat) => {
                 cluster.fleet.hear(worker, &heartbeat);
+                cluster.outbox.read_back.hear(worker, &heartbeat);
                 if heartbeat.draining {
                     draining::note_drain(worker, cluster.log);
                 }
@@ -364,6 +383,7 @@ impl Leader {
             Event::Job(job, event) => jobs.handle(worker, job, event, cluster),
             Event::Indexed(segment, index) => jobs.note_index(segment, index),
             Event::Copied(segment, result) => {
+                cluster.outbox.read_back.forget(worker, segment);
                 if !jobs.is_storing(segment.job) {
                     maintenance.copied(worker, segment, result.clone(), cluster);
                 }
@@ -401,6 +421,10 @@ impl Leader {
     }
 
     fn answer(&mut self, worker: WorkerId, topic: Topic, answer: Answer) {
+        if let (true, Answer::MissingCopies(missing)) = (topic.is_about_credited_copies(), &answer)
+        {
+            self.lost(worker, missing.iter().copied());
+        }
         let Leader { cluster, jobs, maintenance, .. } = self;
         let cluster = &mut cluster.director();
         match topic {
@@ -423,10 +447,7 @@ impl Leader {
                 self.polls.looked(job, worker, answer, jobs, &mut cluster.decider())
             }
             Topic::Retirement(leaver) => {
-                self.departures.verified(leaver, worker, &answer, cluster.fleet);
-                if let Answer::MissingCopies(missing) = answer {
-                    self.lost(worker, missing);
-                }
+                self.departures.verified(leaver, worker, &answer, cluster.fleet)
             }
             Topic::Found(asked) => {
                 maintenance.found_confirmed(worker, asked, answer, &mut cluster.decider())
@@ -449,9 +470,6 @@ impl Leader {
             }
             Topic::Probe(job) => jobs.probed(worker, job, answer, cluster.fleet),
             Topic::Job(job, subject) => {
-                if let (Subject::ReadBack, Answer::MissingCopies(missing)) = (subject, &answer) {
-                    self.lost(worker, missing.iter().copied());
-                }
                 self.jobs.answer(worker, (job, subject), answer, &mut self.cluster.director());
                 // A cancel that has waited for this comes before the job's next step.
                 if subject == Subject::Recheck {
@@ -468,6 +486,7 @@ impl Leader {
             if self.cluster.catalog().credits(worker, segment) {
                 tracing::warn!(%worker, job = %segment.job, %segment, "a copy is missing or damaged");
             }
+            self.cluster.outbox.read_back.forget(worker, segment);
             if !self.jobs.is_storing(segment.job) {
                 self.maintenance.lost(worker, segment, &mut self.cluster.log);
             }

@@ -17,9 +17,9 @@ use lazyjoin_model::{
 use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_protocol::{Fault, is_io_error};
 
-use super::verification::batch;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::Topic;
+use crate::cluster::read_back::batch;
 use crate::cluster::views::{Decider, Observer};
 
 /// The time between two listings of the replicated tables. It is 17 minutes for a million files.

@@ -17,9 +17,9 @@ use lazyjoin_scheduler::Step;
 use super::input_search::{InputSearch, Scope};
 use super::repairs::Repairs;
 use super::trimming::Trimming;
-use super::verification::batch;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Outbox, Topic};
+use crate::cluster::read_back::batch;
 use crate::cluster::views::{Decider, Director, Observer, Proposer};
 use crate::interface::Action;
 
@@ -237,6 +237,7 @@ impl Maintenance {
         }
 
         let steps = self.repairs.review(cluster.observer());
+        cluster.fleet.set_heirs(self.repairs.copies.urgent_targets());
         self.carry_out(steps, cluster);
         self.lost_early
             .retain(|&(_, segment)| self.repairs.copies.wanted().any(|it| it == segment));

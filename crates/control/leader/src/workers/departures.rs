@@ -261,7 +261,9 @@ impl Departures {
             |&worker: &WorkerId| fleet.state(worker) != WorkerState::Down && !is_going_too(worker);
         let stays =
             |worker: &WorkerId| *worker != leaver && roster.stays(*worker) && is_there(worker);
-        let is_sound = |it| fleet.is_live(it) && copies.is_some_and(|all| all.is_sound(it, file));
+        let is_sound = |it| {
+            fleet.is_live(it) && copies.is_some_and(|all| all.is_sound(it, file, cluster.outbox))
+        };
         let is_lacking = |it| copies.is_some_and(|all| all.is_lacking(it, file));
         let others = || file.holders.iter().copied().filter(stays);
         let verified = || others().filter(|&it| is_sound(it));

@@ -11,15 +11,15 @@ use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::Fleet;
 
 use crate::cluster::outbox::{Outbox, Topic};
+use crate::cluster::read_back::batch;
 use crate::cluster::views::Observer;
-use crate::tables::verification::{batch, reading_time};
 
 /// How old the first verification may be when the worker leaves, beyond twice the time that
 /// verifying everything has taken.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 /// An attached file that was not there is looked for again, since its disk may have been mounted.
 const RETRY_GAP: Duration = Duration::from_secs(3);
-/// A holder that takes this much longer than a slow disk would is passed over, if there is another.
+/// A holder that takes this much longer than its peers would is passed over, if there is another.
 const OVERDUE_AFTER: Duration = Duration::from_secs(3);
 /// The reading of a holder that has failed to show its files more often than this is no progress.
 const FAILURES_MAX: u32 = 3;
@@ -33,6 +33,7 @@ pub(super) struct RemainingCopies {
 
 #[derive(Default)]
 struct Holder {
+    /// The attached files that it has shown. The outbox has the record of stored ones.
     sound: BTreeMap<Location, Checksum>,
     /// The attached files that it could not show, and when to ask again. They stay in the catalog,
     /// because their owner may put them back.
@@ -52,7 +53,14 @@ impl RemainingCopies {
         RemainingCopies { leaver, began_at: now, holders: BTreeMap::new() }
     }
 
-    pub fn is_sound(&self, holder: WorkerId, file: &TableFile) -> bool {
+    pub fn is_sound(&self, holder: WorkerId, file: &TableFile, outbox: &Outbox) -> bool {
+        if let Some(segment) = file.location.segment() {
+            return outbox.read_back.has_read_in_session(
+                holder,
+                (segment, file.stats),
+                self.began_at,
+            );
+        }
         let shown = self.holders.get(&holder).and_then(|it| it.sound.get(&file.location));
         shown == Some(&file.stats.checksum)
     }
@@ -90,8 +98,9 @@ impl RemainingCopies {
     ) -> BTreeMap<WorkerId, Vec<(Location, FileStats)>> {
         let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
         let open = self.holders.iter().filter_map(|(&id, it)| Some((id, it.asked.as_ref()?)));
-        let overdue =
-            open.filter(|(_, (files, at))| fleet.now() > *at + OVERDUE_AFTER + reading_time(files));
+        let overdue = open.filter(|(_, (files, at))| {
+            fleet.now() > *at + OVERDUE_AFTER + cluster.outbox.read_back.usual_time_max(files)
+        });
         let overdue = BTreeSet::from_iter(overdue.map(|(holder, _)| holder));
         let mut due: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
         for file in files {
@@ -99,7 +108,7 @@ impl RemainingCopies {
                 roster.stays(holder)
                     && fleet.is_live(holder)
                     && !overdue.contains(&holder)
-                    && !self.is_sound(holder, file)
+                    && !self.is_sound(holder, file, cluster.outbox)
                     && self.retry_at(holder, file).is_none_or(|at| at <= fleet.now())
             };
             let mut holders = Vec::from_iter(file.holders.iter().copied().filter(is_due));
@@ -165,12 +174,13 @@ impl RemainingCopies {
             // The next question is asked only at the next tick.
             holder.busy += now - asked_at + fleet.heartbeat_interval();
         }
-        for ((location, stats), is_sound) in files.into_iter().zip(are_sound) {
+        let verdicts = files.into_iter().zip(are_sound);
+        for ((location, stats), is_sound) in verdicts.filter(|(it, _)| it.0.segment().is_none()) {
             let file = (location, stats.checksum);
             if is_sound {
                 holder.lacking.remove(&file);
                 holder.sound.insert(file.0, file.1);
-            } else if file.0.segment().is_none() {
+            } else {
                 holder.lacking.insert(file, now + RETRY_GAP + 2 * (now - asked_at));
             }
         }

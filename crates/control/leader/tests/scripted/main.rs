@@ -9,6 +9,7 @@ mod leases;
 mod merging;
 mod objects;
 mod permissions;
+mod reading_back;
 mod records;
 mod script;
 mod stalls;

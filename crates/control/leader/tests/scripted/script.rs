@@ -23,7 +23,7 @@ pub struct Script {
     pub now: Duration,
     pub logged: Vec<Batch>,
     /// The questions that have yet to be answered.
-    asked: Vec<Asked>,
+    pub asked: Vec<Asked>,
     /// The orders for joins that have yet to be obeyed.
     pub ordered: Vec<(WorkerId, JobOrder)>,
     /// The copies that workers have been ordered to make.
@@ -52,10 +52,10 @@ pub struct Script {
     is_confirming: bool,
 }
 
-struct Asked {
-    worker: WorkerId,
-    number: u64,
-    question: Question,
+pub struct Asked {
+    pub worker: WorkerId,
+    pub number: u64,
+    pub question: Question,
 }
 
 impl Script {

@@ -7,6 +7,7 @@ mod cuts;
 mod hung_work;
 mod kept;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, StoreRates, WorkerId, WorkerState};
@@ -19,7 +20,7 @@ use self::cuts::Cuts;
 use self::hung_work::Threads;
 use self::kept::Kept;
 use crate::by_worker::ByWorker;
-use crate::resources::{QueueDelayMeter, Resources};
+use crate::resources::{QueueDelayMeter, Resource, Resources, SLOW};
 
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// That and [`DOWN_AFTER`] grow by this many heartbeats, which come less often in a large cluster.
@@ -51,6 +52,8 @@ pub struct Fleet {
     resources: Resources,
     cuts: Cuts,
     kept: Kept,
+    /// The workers that are fetching the stored files of one that retires.
+    heirs: BTreeSet<WorkerId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -281,6 +284,19 @@ impl Fleet {
         self.workers[worker].retiring = is_retiring;
     }
 
+    pub fn set_heirs(&mut self, heirs: BTreeSet<WorkerId>) {
+        self.heirs = heirs;
+    }
+
+    /// Whether joins should leave its inbound link to those files. That costs them half of the cluster at most.
+    pub(crate) fn is_left_to_inherit(&self, worker: WorkerId) -> bool {
+        self.is_heir(worker) && 2 * self.heirs.len() <= self.willing().count()
+    }
+
+    pub(crate) fn is_heir(&self, worker: WorkerId) -> bool {
+        self.heirs.contains(&worker)
+    }
+
     pub fn is_draining(&self, worker: WorkerId) -> bool {
         self.workers[worker].may_stay_until.is_some()
     }
@@ -397,6 +413,26 @@ impl Fleet {
 
     pub fn capacity(&self, worker: WorkerId) -> Option<Capacity> {
         self.workers[worker].capacity
+    }
+
+    /// Sets at which part of the typical rate it reads its copies back, if that is slow. Call it at every tick.
+    pub fn set_slow_read(&mut self, worker: WorkerId, part: Option<f64>) {
+        self.resources.set_slow_read(worker, part);
+    }
+
+    /// Whether its disk lags its peers', in the work of joins or in reading copies back.
+    pub fn is_disk_slow(&self, worker: WorkerId) -> bool {
+        self.resources.reads_slowly(worker) || self.is_held_up_by_disk(worker)
+    }
+
+    /// Whether that also slows its part in joins.
+    pub fn is_held_up_by_disk(&self, worker: WorkerId) -> bool {
+        self.resources.speed_of(worker, Resource::Disk) < SLOW
+    }
+
+    /// Whether its disk was busy for most of the last heartbeat with other work than reading copies back.
+    pub fn is_disk_wanted(&self, worker: WorkerId) -> bool {
+        self.resources.is_disk_wanted(worker)
     }
 
     pub fn is_disk_stalled(&self, worker: WorkerId) -> bool {

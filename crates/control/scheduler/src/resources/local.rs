@@ -19,6 +19,8 @@ pub(super) struct LocalResource {
     typical: f64,
     /// The part of its last heartbeat's interval for which the median worker waited for it.
     median_busy: f64,
+    /// The same over the last moments.
+    pub usual_busy: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,7 +46,7 @@ impl LocalResource {
             rank(live.iter().map(|&worker| of(&self.workers[worker])), 0.5).unwrap_or(0.0)
         };
         let (median_work, median_busy) = (median(|it| it.work.0), median(|it| it.busy.0));
-        self.median_busy = median(|it| it.latest_busy);
+        (self.median_busy, self.usual_busy) = (median(|it| it.latest_busy), median_busy);
         self.typical = median_work.max(self.typical * DECAY);
         for &worker in live {
             let Instance { estimate, work: Smoothed(work), busy: Smoothed(busy), .. } =
@@ -65,6 +67,16 @@ impl LocalResource {
     /// Whether most workers are waiting for it nearly all the time.
     pub fn are_saturated(&self) -> bool {
         self.median_busy > MARGIN
+    }
+
+    /// Whether this worker is waiting for it now.
+    pub fn is_wanted(&self, worker: WorkerId) -> bool {
+        self.workers[worker].latest_busy > MARGIN
+    }
+
+    /// Whether this worker is waiting for it now, and has been for much of the last moments.
+    pub fn is_waited_for(&self, worker: WorkerId) -> bool {
+        self.is_wanted(worker) && self.busy(worker) > MARGIN / 2.0
     }
 
     pub fn speed(&self, worker: WorkerId) -> f64 {

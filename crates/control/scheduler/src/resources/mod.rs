@@ -23,6 +23,7 @@ mod local;
 mod outdated;
 mod overload;
 mod queue_delay;
+mod slow_reads;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ use crate::costs::cheapest;
 use links::{Links, Path, Sample};
 use local::LocalResource;
 pub(crate) use queue_delay::{QueueDelay, QueueDelayMeter};
+use slow_reads::SlowReads;
 use store::Store;
 pub(crate) use uplinks::Rack;
 use uplinks::Uplinks;
@@ -67,6 +69,7 @@ pub(crate) struct Resources {
     uplinks: Uplinks,
     processors: LocalResource,
     disks: LocalResource,
+    slow_reads: SlowReads,
     store: Store,
     /// For how much of the last moments each kind of resource was the one that most workers waited for.
     bottlenecks: BTreeMap<Bottleneck, Smoothed>,
@@ -136,6 +139,14 @@ impl Resources {
         }
     }
 
+    pub fn set_slow_read(&mut self, worker: WorkerId, part: Option<f64>) {
+        self.slow_reads.set(worker, part, &self.disks);
+    }
+
+    pub fn reads_slowly(&self, worker: WorkerId) -> bool {
+        self.slow_reads.is_slow(worker)
+    }
+
     /// Turns what was observed into rates, if at least `round` has passed since that was last done.
     pub fn advance(&mut self, now: Duration, round: Duration, live: &[WorkerId]) {
         if now - self.round_began_at < round {
@@ -168,7 +179,7 @@ impl Resources {
         match resource {
             Resource::Link(direction) => self.links.speed(worker, direction),
             Resource::Processors => self.processors.speed(worker),
-            Resource::Disk => self.disks.speed(worker),
+            Resource::Disk => self.disks.speed(worker).min(self.slow_reads.speed(worker)),
         }
     }
 
@@ -179,7 +190,7 @@ impl Resources {
     }
 
     fn local_speed(&self, worker: WorkerId) -> f64 {
-        self.processors.speed(worker).min(self.disks.speed(worker))
+        self.processors.speed(worker).min(self.speed_of(worker, Resource::Disk))
     }
 
     /// The kind of resource that most of the cluster has lately been waiting for.
@@ -263,6 +274,10 @@ impl Resources {
     /// The part of the last moments for which the worker was waiting for its processors.
     pub fn processors_busy(&self, worker: WorkerId) -> f64 {
         self.processors.busy(worker)
+    }
+
+    pub fn is_disk_wanted(&self, worker: WorkerId) -> bool {
+        self.disks.is_wanted(worker)
     }
 
     pub fn disk_busy(&self, worker: WorkerId) -> f64 {

@@ -19,7 +19,8 @@ use crate::reader::{CheckedReader, READ_BYTES};
 use crate::waits::InputWatch;
 
 /// Returns the new names that are missing, once all others are known to be intact and synced. A file
-/// that this process has verified under its old name is not read.
+/// that this process has verified under its old name is not read. Any other is, since the leader takes a
+/// reading of the old name for one of the new.
 pub async fn adopt(
     node: &Arc<Node>,
     links: Vec<Link>,
@@ -61,7 +62,7 @@ fn link_all(
             match store.disk.watch(|| store.inventory.link(from, to)) {
                 Ok(is_verified) => verified.extend(is_verified.then_some(link.to.serial)),
                 Err(error) if error.kind() == NotFound => store.inventory.check(from),
-                Err(error) if error.kind() == AlreadyExists => {}
+                Err(error) if error.kind() == AlreadyExists => store.inventory.unverify(link.to),
                 Err(_) => refused.push(link),
             }
             watch.note_step();
@@ -78,12 +79,13 @@ fn copy(
     watch: &InputWatch,
     cancelled: &AtomicBool,
 ) -> Result<(), Fault> {
-    let mut draft = Draft::create(node.store.clone())?;
+    let store = node.store.clone();
+    let mut draft = Draft::create(store.clone())?;
     let mut reader = CheckedReader::open(node, Location::Store(from), stats)?;
     while !reader.is_at_end() && !cancelled.load(Ordering::Relaxed) {
         draft.write_all(&reader.read(READ_BYTES)?).map_err(write_fault)?;
         watch.note_step();
     }
     reader.verify(cancelled)?;
-    draft.commit(to, &stats)
+    draft.commit(to, &stats).inspect(|()| store.inventory.unverify(to))
 }

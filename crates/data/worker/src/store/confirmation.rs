@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use futures::{StreamExt, stream};
 use lazyjoin_model::{FileStats, SegmentId};
@@ -99,14 +100,17 @@ fn is_sound(
     }
     let read = || {
         let path = store.inventory.path_of(copy);
-        let mut reader = store.disk.watch(|| DirectReader::open(&path, Checksummer::new()))?;
+        let mut reader =
+            store.disk.watch_check(|| DirectReader::open(&path, Checksummer::new()))?;
         while !reader.is_at_end && !cancelled.load(Ordering::Relaxed) {
-            store.disk.watch(|| reader.read())?;
+            store.disk.watch_check(|| reader.read())?;
             watch.note_step();
         }
         Ok(reader)
     };
+    let began = Instant::now();
     let outcome = unless_absent(read());
+    tracing::debug!(segment = %copy.segment, bytes = copy.bytes, took = ?began.elapsed(), "read back");
     if cancelled.load(Ordering::Relaxed) {
         return Err(cancellation());
     }

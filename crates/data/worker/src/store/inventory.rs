@@ -104,9 +104,15 @@ impl Inventory {
         names::segment_path(&self.disk.data, segment, &stats)
     }
 
-    /// Renames a synced draft to the name of `copy`.
+    /// Renames a synced draft to the name of `copy`. A verified file that has got that name meanwhile
+    /// stays, since the leader may be counting on a reading of it.
     pub(super) fn add(&self, draft: &Path, copy: StoredCopy) -> io::Result<()> {
         let (_naming, stamp) = (self.naming(copy), FileStamp::of(&draft.metadata()?));
+        let is_untouched =
+            |it: Metadata| self.condition(copy) == Some(Condition::Healthy(FileStamp::of(&it)));
+        if self.is_verified(copy.segment) && self.path_of(copy).metadata().is_ok_and(is_untouched) {
+            return fs::remove_file(draft);
+        }
         fs::rename(draft, self.path_of(copy))?;
         let mut state = lock(&self.state);
         state.unverify(copy.segment);

@@ -1,0 +1,88 @@
+//! Has the files that a refresh means to keep read back beside its stages, and not after them.
+//!
+//! Those that a slow disk would read late get another copy meanwhile. That copy belongs to the base, so
+//! the catalog credits it as it does a repair. Nothing rests on this: the commit asks for whatever is lacking.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use lazyjoin_catalog::Job;
+use lazyjoin_model::{JobId, Redundancy, SegmentId, WorkerId};
+
+use super::recopying::Recopying;
+use crate::cluster::outbox::Subject;
+use crate::cluster::views::Director;
+use crate::tables::showing::{Outlook, Showing, by_holder, review_gap};
+
+/// It lasts from a refresh's first step in this term to its end.
+pub(super) struct Keeping {
+    job: JobId,
+    rule: Redundancy,
+    /// No earlier reading counts for the refresh.
+    pub since: Duration,
+    pub showing: Showing<()>,
+    pub recopying: Recopying,
+    review_due_at: Duration,
+}
+
+impl Keeping {
+    pub fn new(job: JobId, rule: Redundancy, now: Duration) -> Keeping {
+        let showing = Showing::new(job, Subject::Kept, rule, now);
+        Keeping {
+            job,
+            rule,
+            since: now,
+            showing,
+            recopying: Recopying::default(),
+            review_due_at: now,
+        }
+    }
+
+    /// Call this at each tick while the refresh waits for its stages.
+    pub fn review(&mut self, cluster: &mut Director) {
+        let (now, observer) = (cluster.fleet.now(), cluster.observer());
+        if now < self.review_due_at {
+            return;
+        }
+        let catalog = observer.log.catalog();
+        let kept = catalog.jobs().running(self.job).map(kept_files).unwrap_or_default();
+        self.review_due_at = now + review_gap(kept.len());
+        let file = |id: SegmentId| catalog.tables().version(id.job)?.stored(id);
+        let files = kept.iter().filter_map(|&id| Some((id, file(id)?)));
+        let held = by_holder(files.map(|(id, it)| ((id, it.stats), it.holders.clone())), observer);
+        let holders_of = |id| file(id).map_or(Vec::new(), |it| it.holders.clone());
+        // Nothing forecasts the stages that have yet to be planned, and they are often short. So
+        // the files are read whenever the stages leave a disk alone.
+        let outlook = Outlook { has_other_work: true, gives_way: true, ..Outlook::default() };
+        self.showing.review_late(&held, holders_of, outlook, observer);
+
+        let (late, copies) = (&self.showing.late, &mut self.recopying.copies);
+        let (mut unneeded, mut steps) = (BTreeSet::from_iter(copies.wanted()), Vec::new());
+        for (id, file) in late.0.iter().filter_map(|&(_, id)| Some((id, file(id)?))) {
+            let is_in_time = |&it: &WorkerId| observer.fleet.is_live(it) && !late.contains(it, id);
+            let in_time = Vec::from_iter(file.holders.iter().copied().filter(is_in_time));
+            if !catalog.roster().spreads(self.rule, in_time.iter().copied()) {
+                unneeded.remove(&id);
+                copies.want(id, file.stats, self.rule, in_time);
+                copies.avoid(id, file.holders.clone());
+            }
+        }
+        unneeded.into_iter().for_each(|id| copies.end(id, None, &mut steps));
+        self.recopying.review(steps, cluster);
+        for (holder, files) in held {
+            self.showing.read_ahead(holder, &files, outlook, &mut cluster.asker());
+        }
+    }
+
+    /// The stages have ended, so the commit's own reading and copying take over. Returns the copies that
+    /// are under way.
+    pub fn hand_over(&mut self) -> Recopying {
+        self.showing = Showing::new(self.job, Subject::Kept, self.rule, self.since);
+        std::mem::take(&mut self.recopying)
+    }
+}
+
+fn kept_files(job: &Job) -> BTreeSet<SegmentId> {
+    let course = job.refresh.as_ref().and_then(|it| it.course.as_ref());
+    course.iter().flat_map(|it| it.record.locations()).filter_map(|it| it.segment()).collect()
+}
