@@ -54,7 +54,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A worker's memory and scratch](worker-memory.md)
 - [Reading and writing disks in large pieces](disks.md)
 - [Input files on full disks](full-disks.md)
-- [Reading copies back beside the job, and B330 to B332](reading-back-beside-the-job.md)
+- [Reading copies back beside the job, and B330 to B333](reading-back-beside-the-job.md)
 - [Smaller results and smaller runs, with encodings that every reader has](fewer-bytes.md)
 - [Tables that strain a worker](strained-workers.md)
 - [Which allocator, and how it is set](allocator.md)

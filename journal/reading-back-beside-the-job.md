@@ -62,7 +62,7 @@ A copy could also land on a link that had been confirmed, and replace it with a 
 
 ## What the simulator found
 
-A new family of seeds, from 60,000,000, makes reading take time, and has disks that turn slow or rot at their sync. Its first 400 seeds, and the shift that the new orders gave to all older draws, showed three faults that had been there before.
+A new family of seeds, from 60,000,000, makes reading take time, and has disks that turn slow or rot at their sync. Its first 400 seeds, and the shift that the new orders gave to all older draws, showed four faults that had been there before.
 
 - **B330** (seeds 60000001 and 80000005). A kept file's last holder had its data port cut, and only one worker could take the copy. The fleet calls a holder useless only on the word of several peers, so the refresh failed as stuck.
   A refresh whose stall timeout has passed while a copy keeps failing now joins in full.
@@ -71,6 +71,7 @@ A new family of seeds, from 60,000,000, makes reading take time, and has disks t
   My first fix also freed them from the limit on their target's queue, and they then starved the same retirement's stored files. Those are few and large, and each is one flow among a dozen. A join now keeps only two copies open at a worker that is fetching such files.
   Seed 814006933 was still late, behind that worker's pulls, so it also gets no new tasks while at most half of the workers are such heirs. That slows a join during a retirement, by up to half in a small cluster, which was not measured.
   These seeds [have passed and failed by chance before](bug-k26-late-retirements.md), and that issue stays open.
+- **B333** (seed 85000266). An unchanged refresh and a repair sent one large file to two workers at once. The refresh took their counts in turn for one copy that kept starting over, and failed as stuck. It now follows only its own target.
 
 One report was wrong. In seed 60000153 a refresh had to copy its table to a slow disk and read it there, which took over 79 s and advanced throughout. The oracle knew only entries of a ledger as a refresh's activity.
 In this family alone, it now also counts the first reading of each file.

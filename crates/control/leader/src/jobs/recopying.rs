@@ -35,7 +35,10 @@ impl Recopying {
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) -> bool {
         self.copies.hear(worker, heartbeat, now);
         let mut has_advanced = false;
-        for copy in heartbeat.progress.iter().filter(|it| self.copies.is_wanted(it.id)) {
+        // A repair may be sending the same file elsewhere. Both counts in turn would look like one copy that keeps breaking.
+        let is_ours =
+            |id| self.copies.is_wanted(id) && self.copies.target(id).is_none_or(|it| it == worker);
+        for copy in heartbeat.progress.iter().filter(|it| is_ours(it.id)) {
             let rise = self.watermarks.entry(copy.id).or_default().note(copy.bytes, now);
             let is_new =
                 |it: Rise| it.furthest_for >= Some(BEYOND_MIN) || !self.refusing.contains(&worker);
