@@ -75,3 +75,8 @@ A new family of seeds, from 60,000,000, makes reading take time, and has disks t
 
 One report was wrong. In seed 60000153 a refresh had to copy its table to a slow disk and read it there, which took over 79 s and advanced throughout. The oracle knew only entries of a ledger as a refresh's activity.
 In this family alone, it now also counts the first reading of each file.
+
+## The projection
+
+`simulate scale all-at-once disks-turn-slow late-loss` now includes the reading: 64 TB on 400 workers with disks of 800 MB/s, one seed, from a build shortly before the last changes.
+It gave 2,560 s calm, 2,567 s with the late loss, and 2,726 s with 5% of the disks at a tenth. The night with all faults at once had not been computed after 25 minutes on a loaded machine, so its hour is not shown.
