@@ -40,9 +40,11 @@ These are local single runs at the `reduced` size, on a machine with a load of 5
 | Readings are renewed before they lapse, and give way a little | | | 18.8, 0.6 | 34.4, 9.4 |
 | They give way in earnest, and a slow reader loses speed as far as its link could use it | | | 18.9, 4.2 | 30.0, 4.4 |
 | No giving way, and the speed is bounded by the peers' use of their disks | 49.5 and 38.6, 0.4 | 44.0, 0.5 | 20.4, 2.5 | 33.3, 6.0 |
+| Kept files are read in the stages' gaps (a development build, with other changes to the engine) | | | 17.1, 0.7 | 25.2, 0.5 |
 
-The last row's first calm run met a load of over 300. Its second was a `late-loss` whose fault came after the end. Its `all-at-once` took 58.9 s under the same load, so that ratio says nothing.
+The fifth row's first calm run met a load of over 300. Its second was a `late-loss` whose fault came after the end. Its `all-at-once` took 58.9 s under the same load, so that ratio says nothing.
 Its calm refresh was slower than before all of this, because the reading kept the disks from the stages, and then lapsed. Kept files are therefore read only in the stages' gaps.
+A slow disk then cost a refresh 1.48, against a bar of 1.4. What is left lies in the stages: the slow worker takes tasks before it is judged, and they are raced only after seconds.
 
 ## What failed
 
