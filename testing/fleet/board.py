@@ -7,6 +7,7 @@ the file exists, so reading a value is also a barrier. Only data travels this wa
 import http.server
 import json
 import sys
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -15,6 +16,8 @@ from pathlib import Path
 
 STALL_TIMEOUT_SECONDS = 1800
 POLL_SECONDS = 0.05
+# Hundreds of waiting requests would otherwise take the whole core from the work that they wait for.
+POLL_SECONDS_PER_REQUEST = 0.002
 FETCHES_AT_ONCE = 16
 
 
@@ -62,7 +65,7 @@ class Handler(http.server.SimpleHTTPRequestHandler):
     def do_GET(self):
         path, deadline = Path(self.translate_path(self.path)), time.monotonic() + STALL_TIMEOUT_SECONDS
         while not path.is_file() and time.monotonic() < deadline:
-            time.sleep(POLL_SECONDS)
+            time.sleep(max(POLL_SECONDS, POLL_SECONDS_PER_REQUEST * threading.active_count()))
         super().do_GET()
 
     def log_message(self, *_):
