@@ -6,7 +6,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, JobId, Redundancy, RefreshKind, Refreshed, Replicated, ResourceUse, Sides,
+    Address, Bottleneck, JobId, Redundancy, RefreshKind, Refreshed, Replicated, ResourceUse, Sides,
     TableIdentity, Timestamp, Url,
 };
 
@@ -61,6 +61,8 @@ pub struct StageSummary {
     pub bytes: u64,
     /// Counted from the job's submission.
     pub end_millis: u64,
+    #[serde(default)]
+    pub bottleneck: Option<Bottleneck>,
 }
 
 impl Summary {
@@ -70,7 +72,7 @@ impl Summary {
         Some(version)
     }
 
-    /// Adds the times, the traffic and the warnings of one of the job's stages.
+    /// Adds the times, the traffic, the use of resources and the warnings of one of the job's stages.
     pub fn add_stage(&mut self, stage: &Summary) {
         let (ours, its) = (&mut self.phases, stage.phases);
         ours.scan_millis = ours.scan_millis.max(its.scan_millis);
@@ -79,6 +81,7 @@ impl Summary {
         ours.copy_millis = ours.copy_millis.max(its.copy_millis);
         self.traffic += stage.traffic;
         self.moves += stage.moves;
+        self.resources.add_stage(&stage.resources);
         let mut earlier =
             BTreeMap::from_iter(self.workers.drain(..).map(|it| (it.address.clone(), it)));
         for mut share in stage.workers.iter().cloned() {

@@ -1,7 +1,7 @@
 //! Everything that the web page shows. The page is given these very types, as JSON.
 
 use lazyjoin_history::JobHistory;
-use lazyjoin_model::{Address, ResourceUse, Sides, Timestamp};
+use lazyjoin_model::{Address, ResourceUse, Sides, StageSummary, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{Phase, WorkerStatus};
@@ -65,4 +65,8 @@ pub struct JoinDetails {
     pub warnings: Vec<String>,
     pub job_history: Option<JobHistory>,
     pub resources: ResourceUse,
+    /// The SQL, if the job is a statement.
+    pub statement: Option<String>,
+    /// Its earlier stages that have ended.
+    pub stages: Vec<StageSummary>,
 }

@@ -112,6 +112,7 @@ impl Earlier {
             rows: result.rows(),
             bytes: result.bytes(),
             end_millis: summary.phases.commit_millis,
+            bottleneck: summary.resources.bottleneck,
         });
     }
 

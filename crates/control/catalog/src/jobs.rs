@@ -142,6 +142,14 @@ impl Job {
         self.stage.map_or(self.id, |of| of.parent)
     }
 
+    /// The summary of its stages that have ended.
+    pub fn ended_stages(&self) -> Summary {
+        let mut summary = Summary::default();
+        self.stages.finished.iter().for_each(|stage| summary.add_stage(&stage.summary));
+        self.earlier.iter().for_each(|earlier| earlier.add_to(&mut summary));
+        summary
+    }
+
     /// Whether it may do nothing but look for its commit in its table. A lost entry may have set a bound job
     /// free and failed it, and its write would still land if the table had been put back since.
     pub fn may_only_look(&self) -> bool {

@@ -106,6 +106,11 @@ impl ResourceLog {
         };
         ResourceUse {
             bottleneck: self.bottleneck(),
+            bottleneck_millis: Vec::from_iter(
+                self.bottleneck_seconds
+                    .iter()
+                    .map(|(&kind, seconds)| (kind, (seconds * 1e3) as u64)),
+            ),
             store: self.store,
             workers: self.workers.iter().map(worker_use).collect(),
             uplinks: self.uplinks.iter().map(uplink_use).collect(),

@@ -99,9 +99,9 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
         json["file_list"] = json!(list);
     }
     if !summary.stages.is_empty() {
-        let stage = |&StageSummary { ref name, rows, bytes, end_millis }| {
+        let stage = |&StageSummary { ref name, rows, bytes, end_millis, bottleneck }| {
             let end = seconds(end_millis);
-            json!({ "name": name, "rows": rows, "bytes": bytes, "end_seconds": end })
+            json!({ "name": name, "rows": rows, "bytes": bytes, "end_seconds": end, "bottleneck": bottleneck })
         };
         json["stages"] = summary.stages.iter().map(stage).collect();
     }
@@ -162,11 +162,13 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
     if !matches!(request.work, Work::Join(_)) {
         return text;
     }
-    for StageSummary { name, rows, bytes, end_millis } in &summary.stages {
+    for StageSummary { name, rows, bytes, end_millis, bottleneck } in &summary.stages {
         let (rows, bytes, end) = (count(*rows, "row"), size(*bytes), millis(*end_millis));
+        let pace = bottleneck.filter(|_| summary.workers.len() > 1);
+        let pace = pace.map_or(String::new(), |it| format!("; pace set by {it}"));
         text += &match Checks::is_stage(name) {
-            true => format!("stage:   {name} passed by {end}\n"),
-            false => format!("stage:   {name} made {rows}, {bytes}, by {end}\n"),
+            true => format!("stage:   {name} passed by {end}{pace}\n"),
+            false => format!("stage:   {name} made {rows}, {bytes}, by {end}{pace}\n"),
         };
     }
     for side in Side::BOTH {

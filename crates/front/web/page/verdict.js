@@ -7,7 +7,8 @@ function drawVerdict(model, overview) {
   document.title = `${headline}${model.isRunning ? ` ${done(summary)}` : ""} · ${summary.name}`;
   const reason = ([tone, text]) => html("li", {}, key(tone), html("span", {}, text));
   const statistic = ([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
-  const what = `${summary.tables.left} ${summary.how} join ${summary.tables.right} into ${summary.into}`;
+  const { left, right } = summary.tables;
+  const what = `${model.statement == null ? `${left} ${summary.how} join ${right}` : "a statement"} into ${summary.into}`;
   const why = reasons(model, overview);
   put("verdict",
     html("div", {},
@@ -18,7 +19,21 @@ function drawVerdict(model, overview) {
     html("div", {},
       why.length > 0 && html("h3", {}, model.isRunning ? "What limits the speed" : "What limited the speed"),
       html("ul", { id: "why" }, why.map(reason))),
-    html("dl", {}, statistics(model, overview.now).map(statistic)));
+    html("dl", {}, statistics(model, overview.now).map(statistic)),
+    model.statement != null && html("pre", {}, model.statement),
+    model.stages.length > 0 && stagesTable(model.stages));
+}
+
+function stagesTable(stages) {
+  const row = (stage) => html("tr", {},
+    html("td", {}, stage.name),
+    html("td", {}, (stage.bottleneck ?? "–").replace("_", " ")),
+    [number(stage.rows), size(stage.bytes), span(stage.end_millis)].map((text) => html("td.number", {}, text)));
+  const headings = [
+    ["Earlier stage", "Pace set by"].map((title) => html("th", {}, title)),
+    ["Rows", "Result", "Ended after"].map((title) => html("th.number", {}, title)),
+  ];
+  return html("table", {}, html("thead", {}, html("tr", {}, headings)), html("tbody", {}, stages.map(row)));
 }
 
 // The form of "to be" for this many subjects, in the present or the past.

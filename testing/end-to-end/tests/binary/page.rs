@@ -137,6 +137,25 @@ fn local_prints_an_address_that_opens_the_page_and_names_are_never_markup() {
 }
 
 #[test]
+fn the_page_shows_a_statement_and_its_earlier_stages() {
+    let (_cluster, shell) = cluster_from(spec(2));
+    shell.load_samples();
+    let query = "SELECT n, count(*) AS depots FROM \
+                 (SELECT depot, count(*) AS n FROM scans GROUP BY ALL) GROUP BY ALL";
+    let summary = shell.json(&format!("sql `{query}` --into out --job-id counts"));
+    let stage = &summary["stages"][0];
+    assert!(stage["bottleneck"].is_string(), "{summary}");
+
+    shell.ok("job counts --report out.html");
+    let mut browser = Browser::start();
+    browser.open(&format!("file://{}", shell.path("out.html").display()));
+    browser.sees("#verdict small", &["a statement into out"]);
+    browser.sees("#verdict pre", &[query]);
+    browser.sees("#verdict tbody tr", &[stage["name"].as_str().unwrap()]);
+    browser.inspect("statement");
+}
+
+#[test]
 fn a_thousand_workers_stay_legible() {
     let mut overview = synthetic_overview::overview(Duration::from_secs(70 * 60));
     overview.details.as_mut().unwrap().warnings.push(format!("a file named </script>{MARKUP}"));

@@ -116,6 +116,8 @@ pub fn overview(age: Duration) -> Overview {
         joins,
         details: Some(JoinDetails {
             resources: Default::default(),
+            statement: None,
+            stages: Vec::new(),
             summary,
             phase,
             obstacles: Vec::new(),

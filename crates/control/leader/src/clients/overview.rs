@@ -88,13 +88,17 @@ impl Reporter<'_> {
 
     fn details(&self, job: &Job, outcome: Option<&Outcome>) -> Option<JoinDetails> {
         let (history, outcome) = (self.history(job), self.visible(job, outcome));
+        let Work::Join(request) = &job.request.work else { return None };
+        let ended = job.ended_stages();
         let mut details = JoinDetails {
             summary: self.summary(job, outcome, history)?,
             phase: None,
             obstacles: Vec::new(),
             warnings: Vec::new(),
             job_history: history.map(JobHistory::compact),
-            resources: Default::default(),
+            resources: ended.resources,
+            statement: request.is_query().then(|| request.query.sql.clone()),
+            stages: ended.stages,
         };
         match (
             outcome,
@@ -103,13 +107,16 @@ impl Reporter<'_> {
             (Some(Outcome::Committed(summary)), _) => {
                 (details.warnings, details.resources) =
                     (summary.warnings.clone(), summary.resources.clone());
+                details.stages = summary.stages.clone();
+                // Stages that run side by side each record only their own.
+                details.job_history.iter_mut().for_each(|it| it.traffic = summary.traffic);
             }
             (Some(Outcome::Failed(failure)), _) => details.obstacles = vec![failure.to_string()],
             (Some(Outcome::Unknown(reason)), _) => details.obstacles = vec![reason.clone()],
             (None, Some((join, view))) => {
                 let progress = join.schedule.progress(view);
                 (details.phase, details.warnings) = (Some(progress.phase), progress.warnings);
-                details.resources = join.schedule.resource_use();
+                details.resources.add_stage(&join.schedule.resource_use());
                 if join.history.recorder.is_stalled() {
                     details.obstacles = join.schedule.obstacles(view);
                 }

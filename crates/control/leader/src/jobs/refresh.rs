@@ -266,17 +266,12 @@ fn inputs<'a>(request: &'a JobRequest, plan: &Plan, cluster: Observer<'a>) -> In
 }
 
 fn summary(job: &Job, refresh: Option<Refreshed>, cluster: Observer) -> Box<Summary> {
-    let mut summary = Box::new(Summary { refresh, ..Summary::default() });
+    let mut summary = Box::new(Summary { refresh, ..job.ended_stages() });
     let unchanged = summary.unchanged_version().and_then(|it| cluster.catalog().tables().table(it));
     summary.unchanged_table = unchanged.and_then(|it| Some(it.origin?.table));
-    for stage in &job.stages.finished {
-        summary.add_stage(&stage.summary);
-        if stage.purpose == Purpose::Join {
-            summary.resources = stage.summary.resources.clone();
-            summary.matches = stage.summary.matches.map(|counts| counts.filter(|_| is_full(job)));
-        }
+    if let Some(join) = job.stages.finished.iter().rfind(|it| it.purpose == Purpose::Join) {
+        summary.matches = join.summary.matches.map(|counts| counts.filter(|_| is_full(job)));
     }
-    job.earlier.iter().for_each(|earlier| earlier.add_to(&mut summary));
     let (history, now) = (cluster.catalog().history_store().get(job.id), cluster.timestamp());
     summary.note_time(history.map_or(0, |it| it.millis_at(now)), now, job.request.deadline);
     summary

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_history::{HistoryRecorder, JobHistory, Kind, LinkSnapshot, Snapshot, WorkerSnapshot};
-use lazyjoin_model::{Direction, JobId, WorkerId};
+use lazyjoin_model::{Direction, JobId, Traffic, WorkerId};
 use lazyjoin_protocol::client::{Phase, Progress};
 use lazyjoin_protocol::session::Heartbeat;
 use lazyjoin_refresh::Purpose;
@@ -18,6 +18,9 @@ use crate::progress::history::log_history;
 /// A join counts as computing for this long after one of its scans or tasks got further. It is
 /// longer than any gap between heartbeats.
 const RISE_FRESH_FOR: Duration = Duration::from_secs(3);
+/// A warning about progress stays in the summary if it was shown for so long, and for one part in so many of the job.
+const LASTING_MILLIS_MIN: u64 = 5000;
+const LASTING_DIVISOR: u64 = 5;
 
 pub(crate) struct History {
     job: JobId,
@@ -26,6 +29,19 @@ pub(crate) struct History {
     /// The name that the user gave the job.
     pub name: String,
     pub recorder: HistoryRecorder,
+    /// That of the job's stages that had ended when this one began.
+    earlier_traffic: Traffic,
+    /// The warning that progress shows now, and the one that it has shown for longest.
+    warning: Option<ShownWarning>,
+    longest_warning: Option<ShownWarning>,
+}
+
+/// The first of the warnings that progress showed without a break. They change as files are done.
+#[derive(Clone)]
+struct ShownWarning {
+    text: String,
+    since_millis: u64,
+    millis: u64,
 }
 
 impl History {
@@ -56,7 +72,10 @@ impl History {
             .stage
             .is_none_or(|of| matches!(of.purpose, Purpose::Join | Purpose::Earlier(_)));
         let shown_as = is_shown.then(|| running.owner());
-        History { job, shown_as, name: running.request.name.clone(), recorder }
+        let owner = catalog.jobs().running(running.owner());
+        let earlier_traffic = owner.map(|it| it.ended_stages().traffic).unwrap_or_default();
+        let (name, warning, longest_warning) = (running.request.name.clone(), None, None);
+        History { job, shown_as, name, recorder, earlier_traffic, warning, longest_warning }
     }
 
     /// Adds an incident that concerns one worker.
@@ -87,6 +106,7 @@ impl History {
                 self.with_merging(schedule, view, cluster.observer()),
                 cluster.catalog(),
             );
+            self.note_warning(progress.warnings.first(), self.millis(cluster.observer()));
             let snapshot = Snapshot {
                 fraction: progress.fraction.into(),
                 is_scanning: progress.phase == Phase::Scanning,
@@ -94,7 +114,7 @@ impl History {
                     || risen_at.is_some_and(|at| view.fleet.now() < at + RISE_FRESH_FOR),
                 time_left: progress.time_left,
                 hot_partitions: schedule.hot_partitions(view),
-                ..snapshot_of_cluster(schedule, metrics, cluster.observer())
+                ..snapshot_of_cluster(schedule, self.traffic(metrics), cluster.observer())
             };
             self.recorder.snapshot(now, &snapshot);
         }
@@ -107,10 +127,40 @@ impl History {
     pub fn finish(&mut self, schedule: &Schedule, metrics: &Metrics, cluster: &mut Proposer) {
         let Some(job) = self.shown_as else { return };
         let (now, fraction) = (cluster.timestamp(), self.recorder.job_history().fraction());
-        let snapshot =
-            Snapshot { fraction, ..snapshot_of_cluster(schedule, metrics, cluster.observer()) };
+        let snapshot = Snapshot {
+            fraction,
+            ..snapshot_of_cluster(schedule, self.traffic(metrics), cluster.observer())
+        };
         self.recorder.snapshot(now, &snapshot);
         log_history(job, self.name.clone(), self.recorder.job_history().compact(), cluster.log);
+    }
+
+    fn traffic(&self, metrics: &Metrics) -> Traffic {
+        let mut traffic = self.earlier_traffic;
+        traffic += metrics.traffic();
+        traffic
+    }
+
+    fn note_warning(&mut self, text: Option<&String>, now_millis: u64) {
+        let new = |text: &String| ShownWarning {
+            text: text.clone(),
+            since_millis: now_millis,
+            millis: 0,
+        };
+        self.warning = text.map(|text| self.warning.take().unwrap_or_else(|| new(text)));
+        if let Some(warning) = &mut self.warning {
+            warning.millis = now_millis.saturating_sub(warning.since_millis);
+            if self.longest_warning.as_ref().is_none_or(|it| it.millis < warning.millis) {
+                self.longest_warning = Some(warning.clone());
+            }
+        }
+    }
+
+    /// What held the join up for long, for those who were not watching its progress.
+    pub fn lasting_warning(&self, cluster: Observer) -> Option<String> {
+        let ShownWarning { text, millis, .. } = self.longest_warning.as_ref()?;
+        let millis_min = LASTING_MILLIS_MIN.max(self.millis(cluster) / LASTING_DIVISOR);
+        (*millis >= millis_min).then(|| format!("for {} s, progress said: {text}", millis / 1000))
     }
 
     /// The time since the join was submitted.
@@ -157,7 +207,7 @@ fn stages_of(job: JobId, catalog: &Catalog) -> Option<(u32, u32)> {
     Some(catalog.jobs().running(job)?.earlier.as_ref()?.progress())
 }
 
-fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: Observer) -> Snapshot {
+fn snapshot_of_cluster(schedule: &Schedule, traffic: Traffic, cluster: Observer) -> Snapshot {
     let (fleet, roster) = (cluster.fleet, cluster.catalog().roster());
     let link = |worker, direction: Direction| LinkSnapshot {
         bytes_per_second: fleet.measured_rate(worker, direction),
@@ -174,7 +224,7 @@ fn snapshot_of_cluster(schedule: &Schedule, metrics: &Metrics, cluster: Observer
     });
     Snapshot {
         moves: schedule.moves(),
-        traffic: metrics.traffic(),
+        traffic,
         typical_bytes_per_second: fleet.typical_rate(),
         workers: workers.collect(),
         addresses,

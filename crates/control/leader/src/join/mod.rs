@@ -377,6 +377,7 @@ impl Join {
         let mut summary = Box::new(self.metrics.summary(&self.schedule, view));
         let Job { request, earlier, .. } =
             cluster.catalog().jobs().running(self.job).expect("it is running");
+        summary.warnings.extend(self.history.lasting_warning(cluster));
         earlier.iter().for_each(|earlier| earlier.add_to(&mut summary));
         if let Work::Join(join) = &request.work
             && !join.spec.steps.has_one_table
