@@ -149,6 +149,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [An audit of the new commit rules, full disks and heavy joins](audit-of-the-commit-rules.md)
 - [400 machines against 20](four-hundred-machines.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Full links from the start to the end](full-links.md)
+- [A summary of every stage](summary-of-stages.md)
 - [The baseline](baseline.md)
 - [The testbed](testbed.md)
 - [One definition of each scenario, and slow disks without root](scenarios.md)

@@ -1,7 +1,7 @@
 # 400 machines against 20
 
 **Open.** Several causes are cured, but a calm night on 400 machines went only from 296 s to 290 s. The target is 258 s.
-[What is left](#what-is-left) says where the time goes.
+[What is left](#what-is-left) says where the time went. [A later table](where-the-time-goes.md) measures that, and [explains the false verdicts](full-links.md).
 
 ## The runs
 

@@ -70,12 +70,62 @@ fleet scenario first calm slow-both
 - **The scan costs 30 s.** Until 44 s the cores are full and the links 46% used. A worker may open only 128 MiB of tasks that wait for the scan, which is three of them, so there is too little to pull.
   The rows of popular keys need no other worker's scan, but only 2 of their tasks were joined in the first 20 s.
 - **The tail costs 19 s.** Half of the workers had their last copy at 248 s and the last at 259 s. That one's inbound link was full for its last 36 s, with six copies of 40 MB. Targets were chosen by their number of flows, and one that had just ended its pulls looked idle. The read-back took 4 s more.
-- **The limit itself holds 30 s that 20 workers do not need.** The shuffle is 0.63 of the input on 400, and 0.42 on 20. Fewer keys are popular enough to pay for sending their small rows to every worker, and smaller blocks compress worse. We did not measure how that divides.
+- **The limit itself holds 30 s that 20 workers do not need.** The shuffle is 0.63 of the input on 400, and 0.42 on 20. The list of popular keys is [twenty times shorter](full-links.md#what-stands-in-the-way) there.
 - **No design could go under 110 s here** with a result of this size, since its second copy alone is 351 GB. The calm night took 2.4 times that.
 - **The false verdicts have two causes.** From 35 s, 30 inbound links were rated at 1 to 40% while their workers sent at full rate. Those workers were pulling the few small rows of their popular keys, in pulls of 1 KB that were weighed as pulls of 128 KB.
   And at 5 s, 12 outbound links were rated low amid the first 400 handshakes. They lost their splits, so had nothing by which to show that they were sound, and kept their rating for 35 to 55 s.
 - "Computing" includes the kernel, the tunnels and stolen time. The engine had about half of a core during the scan, and the tunnels and the kernel a quarter.
 - The calm run on 20 had a tail of 15 s behind one worker, whose outbound link had been half idle earlier. With a slow link, the same 20 took 205.8 s.
+
+## Again, with two levels and fewer false verdicts
+
+This engine is 13c1a914, which [partitions in two levels](two-levels.md), with [the cures for full links](full-links.md). It lacks the cheaper receiver and the read-back that runs during the join.
+It ran on other machines, which had 14% of their time stolen where the first had 8%. So the two tables' times do not compare. On 20 of these machines the two nights took 199.7 s and 208.4 s.
+
+|  | calm | 20 links at a tenth |
+| --- | --- | --- |
+| Workers, and input | 400, 500.6 GB | 400, 500.6 GB |
+| Result | 11,109,561,434 rows, exact | 11,109,561,434 rows, exact |
+| **Time** | **261.5 s** | **284.4 s** |
+| **The limit**, and the time over it | **207.2 s, 1.26** | **218.0 s, 1.30** |
+| Limit of the links | 207.2 s for 663.2 GB | 218.0 s for 666.2 GB |
+| Limit of the cores | 85.0 s | 87.7 s |
+| Limit of the disks | 3.3 s | 3.8 s |
+| Sent again, over the input | 0.3% | 0.7% |
+| Splits scanned again | 1.3% | 4.8% |
+| Moves; sound links ever called slow | 327; 21 | 1,825; 21 |
+| Scan ended: 50%, 90%, last | 36.8, 49.3, 58.2 s | 40.4, 51.1, 74.7 s |
+| Shuffle ended: 50%, 90%, last | 234.6, 237.4, 253.0 s | 252.5, 257.8, 262.8 s |
+| Join ended: 50%, 90%, last | 234.9, 237.9, 253.3 s | 253.7, 258.3, 263.4 s |
+| Second copy ended: 50%, 90%, last | 250.6, 253.3, 256.4 s | 268.8, 270.3, 273.4 s |
+| Read-back ended: 50%, 90%, last | 262.0, 262.0, 262.0 s | 285.0, 285.0, 286.0 s |
+| Pulls, and their median size | 6,656,816, 20 KB | 6,760,121, 20 KB |
+| A pull: median, slowest 1% | 187 ms, 1,201 ms | 183 ms, 1,315 ms |
+| Its first byte: median, slowest 1% | 137 ms, 1,011 ms | 134 ms, 1,131 ms |
+| A copy: median, slowest 1% | 40,535 ms, 84,745 ms | 37,125 ms, 83,635 ms |
+| **Up to the 90%** of the copies (and of the scan) | 253 s (49 s) | 270 s (51 s) |
+| Computing | 37.4% (85%) | 36.5% (80%) |
+| Sending or receiving | 60.3% (13%) | 60.2% (16%) |
+| On disk | 0.0% (0%) | 0.1% (0%) |
+| Waiting for a sender whose cores are full | 0.2% (1%) | 0.3% (1%) |
+| Waiting for a sender whose link is full | 0.7% (0%) | 0.8% (1%) |
+| Waiting for a sender that has a fault | 0.0% (0%) | 0.0% (0%) |
+| Waiting for a sender with time to spare | 0.0% (0%) | 0.0% (0%) |
+| Waiting for others' scans, with too little to pull | 0.2% (1%) | 0.4% (2%) |
+| Waiting with too little to pull, after the scan | 0.0% (0%) | 0.7% (0%) |
+| Waiting for others to finish | 1.2% (0%) | 1.0% (0%) |
+| Use of the inbound links | 83.4% (47%) | 81.1% (46%) |
+| Use of the cores: the engine | 33.3% (51%) | 32.2% (49%) |
+| Use of the cores: all else | 29.8% (26%) | 28.9% (25%) |
+| Use of the cores: stolen | 13.6% (15%) | 13.2% (15%) |
+| Use of the disks | 0.9% (1%) | 1.0% (1%) |
+| Scan: why the last tenth were last | more work for its cores 28, a slower machine 12. The very last: more work for its cores (bytes 0.77, speed 1.01 of the median's) | more work for its cores 26, a slower machine 14. The very last: a slower machine (bytes 0.78, speed 0.57 of the median's) |
+| Shuffle: why the last tenth were last | more work for its link 35, more work for its cores 2, a slower machine 2, waiting for others 1. The very last: more work for its link (bytes 1.00, speed 0.88 of the median's) | more work for its link 25, a slower machine 13, more work for its cores 2. The very last: more work for its link (bytes 0.97, speed 0.97 of the median's) |
+| Join: why the last tenth were last | more work for its link 33, more work for its cores 3, a slower machine 3, waiting for others 1. The very last: more work for its link (bytes 1.00, speed 0.88 of the median's) | more work for its link 24, a slower machine 13, more work for its cores 2. The very last: more work for its link (bytes 0.97, speed 0.97 of the median's) |
+| Second copy: why the last tenth were last | waiting for others 39, more work for its link 1. The very last: waiting for others (bytes 1.00, speed 0.81 of the median's) | waiting for others 37, more work for its cores 1. The very last: waiting for others (bytes 1.00, speed 0.96 of the median's) |
+| Read-back: why the last tenth were last | waiting for others 40. The very last: waiting for others (bytes 0.98, speed 0.88 of the median's) | waiting for others 37, a fault 1, more work for its cores 1. The very last: waiting for others (bytes 0.99, speed 0.70 of the median's) |
+
+Less is sent again, and the rest is as it was. On the slow night the read-back took 11 s, and the summary named one slow disk.
 
 ## The questions for separate machines
 

@@ -2,8 +2,8 @@
 //!
 //! Copies are about half of all traffic, and each can go to any of its holder's [`Partners`]. So
 //! they are what evens out the links. They are placed late too: a worker sends only a few at a time,
-//! and each goes to the partner that then has the fewest transfers coming in. Every link so has
-//! about as many flows as any other, which is what keeps all of them full. Where the
+//! and each goes to the partner that then would be the first to have received all that is on its way
+//! to it. Every link so has about as much to come as any other, and all of them end together. Where the
 //! rule allows both copies in one rack, a scarce uplink is crossed only for want of a target inside it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -81,7 +81,8 @@ struct Target {
     /// The copies that are on their way to it, and what it has yet to receive of them.
     copies: u32,
     copy_bytes: f64,
-    is_fetching: bool,
+    /// What its tasks have yet to pull.
+    unfetched_bytes: f64,
     /// Every copy that it was ever given, which is what a fixed share counts.
     given_bytes: f64,
     advanced_at: Duration,
@@ -220,7 +221,7 @@ impl Copies {
                     && speed(to) >= speed(attempt.to)
                     && !fleet.may_be_cut(idle, to)
             });
-            let to = cheapest(others, |&to| self.targets[to].flows()).unwrap_or(attempt.to);
+            let to = cheapest(others, |&to| self.targets[to].inbound_bytes()).unwrap_or(attempt.to);
             self.take_attempt(id);
             out.extend(
                 (to != attempt.to).then_some(Step::Order(attempt.to, Order::AbandonCopy(id))),
@@ -370,10 +371,10 @@ impl Copies {
 
         let cost = |&to: &WorkerId| {
             let load = match shares.are_fixed() {
-                true => self.targets[to].given_bytes + want.stats.bytes as f64,
-                false => self.targets[to].flows() + 1.0,
+                true => self.targets[to].given_bytes,
+                false => self.targets[to].inbound_bytes(),
             };
-            load / speed_in(to)
+            (load + want.stats.bytes as f64) / speed_in(to)
         };
         let Some(to) = cheapest(candidates, cost) else { return };
         self.start(id, from, to, fleet.now(), out);
@@ -428,8 +429,8 @@ impl Copies {
         Some(attempt)
     }
 
-    pub(crate) fn set_fetching(&mut self, worker: WorkerId, is_fetching: bool) {
-        self.targets[worker].is_fetching = is_fetching;
+    pub(crate) fn set_unfetched_bytes(&mut self, worker: WorkerId, bytes: f64) {
+        self.targets[worker].unfetched_bytes = bytes;
     }
 
     pub(crate) fn backlog(&self, worker: WorkerId) -> f64 {
@@ -511,8 +512,8 @@ fn staying(roster: &Roster) -> impl Iterator<Item = (WorkerId, &Address, &Site)>
 }
 
 impl Target {
-    fn flows(&self) -> f64 {
-        f64::from(self.copies) + if self.is_fetching { FLOWS_PER_LINK } else { 0.0 }
+    fn inbound_bytes(&self) -> f64 {
+        self.copy_bytes.max(0.0) + self.unfetched_bytes
     }
 }
 

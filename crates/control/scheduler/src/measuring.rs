@@ -28,8 +28,12 @@ pub(crate) fn update_forecast(join: &mut JoinState, view: View) {
     join.forecast = forecast(join, view);
     join.ranges = measured_ranges(join, view);
     for worker in view.fleet.willing() {
-        let is_fetching = join.tasks.of(worker).any(|open| open.unfetched_bytes() > 0.0);
-        join.copies.set_fetching(worker, is_fetching);
+        // One whose scan lags gets no tasks, and must not draw the copies in their place.
+        let bytes = match join.senders.lags(worker) {
+            true => join.forecast.share_bytes,
+            false => join.tasks.of(worker).map(|open| open.unfetched_bytes()).sum(),
+        };
+        join.copies.set_unfetched_bytes(worker, bytes);
     }
     let behind = join.local_hot.behind(&join.forecast, |it| join.backlog(it));
     behind.into_iter().for_each(|it| join.local_hot.open_to_all(it));

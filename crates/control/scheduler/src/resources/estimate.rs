@@ -27,8 +27,10 @@ const DRIFT: f64 = 0.005;
 /// Rates are in the resource's own unit of work, for each second.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Estimate {
-    /// The best rate since it was last full.
+    /// The best rate since it was last full, and what it is credited with besides.
     pub rate: f64,
+    /// The same without any credit.
+    pub measured: f64,
     /// Whether that is known to be all that it can do, and is well short of typical.
     pub is_limited: bool,
     /// Each of these two is summed over the rounds since the last of another kind.
@@ -55,6 +57,7 @@ impl Estimate {
             Load::Spare => (0.0, self.spare_rounds.saturating_add(1)),
         };
         self.rate = if self.is_full() { carried } else { self.rate.max(carried) };
+        self.measured = if self.is_full() { carried } else { self.measured.max(carried) };
         if self.is_limited && load == Load::Spare {
             let credited = carried * RAISE.powi(self.spare_rounds.into()).min(2.0);
             self.rate = credited.max(self.rate + typical * DRIFT);

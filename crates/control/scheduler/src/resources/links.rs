@@ -7,7 +7,7 @@
 //!
 //! `journal/judging-links.md` and `journal/lag.md` have the runs behind each condition.
 
-use lazyjoin_model::{Direction, WorkerId};
+use lazyjoin_model::{Direction, LARGE_CLUSTER_WORKERS_MIN, WorkerId};
 
 use super::estimate::{Estimate, Load};
 use super::outdated::Outdated;
@@ -22,6 +22,9 @@ pub(super) const QUEUED_SECONDS_MIN: f64 = 0.003;
 const QUEUED_BYTES_MIN: f64 = 12e3;
 /// A link with no backlog is judged only by a queue that is this much longer than the noise.
 const LONG_QUEUE_SECONDS: f64 = 0.02;
+/// A worker whose processors are all taken, and that hundreds of peers call on, can hold a heartbeat up
+/// for so long. That made 21 sound links of 400 look slow in the first seconds (`journal/full-links.md`).
+const PROCESSOR_WAIT_SECONDS_MAX: f64 = 0.3;
 /// Evidence counts for this much without a queue, as behind a switch that drops what it cannot carry.
 /// With no such discount, a third of the links of 100 calm machines were rated slow.
 pub(super) const UNQUEUED_WEIGHT: f64 = 0.2;
@@ -54,6 +57,8 @@ struct End {
     estimate: Estimate,
     /// Unlike the estimate, this falls when something that all links share holds them all back.
     recent_rate: f64,
+    /// Whether messages waited in its queue in the last round.
+    is_queued: bool,
     /// Rates are taken over two rounds, since heartbeats do not arrive in step with rounds.
     current: Sample,
     previous: Sample,
@@ -136,12 +141,13 @@ impl Links {
     }
 
     /// Turns the samples of `round_seconds` into rates. `is_saturated` says whether a worker's own
-    /// disk or processors would explain its slow flows.
+    /// disk or processors would explain its slow flows, and `is_computing` whether its processors are all taken.
     pub fn close_round(
         &mut self,
         round_seconds: f64,
         workers: usize,
         is_saturated: impl Fn(WorkerId) -> bool,
+        is_computing: impl Fn(WorkerId) -> bool,
     ) {
         self.outbound.of.values_mut().for_each(|end| end.current.seconds = round_seconds);
         self.overloads.pass(round_seconds);
@@ -169,10 +175,18 @@ impl Links {
             for (worker, end) in ends.of.iter_mut().filter(|(_, end)| end.current.seconds > 0.0) {
                 let load = match are_thin {
                     true => overload::load(end.current, baseline),
+                    false if workers >= LARGE_CLUSTER_WORKERS_MIN && is_computing(worker) => {
+                        load_while_computing(end.current, baseline, is_saturated(worker))
+                    }
                     false => load(end.current, baseline, is_saturated(worker)),
                 };
                 let before = end.estimate;
+                end.is_queued = is_queued(end.current, baseline);
                 let carried = end.close_round(load, baseline);
+                if end.estimate.is_limited && !before.is_limited {
+                    let (sample, queue_noise) = (end.previous, baseline.delay_noise);
+                    tracing::debug!(%worker, ?direction, ?sample, queue_noise, typical, "a link is found slow");
+                }
                 self.outdated.observe(worker, carried, [before, end.estimate], typical);
                 if are_thin && end.estimate.is_full() {
                     self.overloads.add(worker);
@@ -221,6 +235,10 @@ impl Links {
         self.overloads.has(worker)
     }
 
+    pub fn is_inbound_queued(&self, worker: WorkerId) -> bool {
+        self.inbound.of[worker].is_queued
+    }
+
     /// Whether any transfer was waiting at an ordinary worker in the last round.
     pub fn are_in_use(&self) -> bool {
         self.inbound.usual_flow_rate > 0.0 || self.outbound.usual_flow_rate > 0.0
@@ -237,11 +255,15 @@ impl Links {
     }
 }
 
-/// What one round's `sample` shows of an end. If its delay is not known, it is taken to have a queue.
-fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
+/// An end whose delay is not known is taken to have a queue.
+fn is_queued(sample: Sample, baseline: Baseline) -> bool {
     let queue_seconds =
         (QUEUED_BYTES_MIN / sample.rate()).clamp(QUEUED_SECONDS_MIN, LONG_QUEUE_SECONDS);
-    let is_queued = sample.delay.is_none_or(|it| it > queue_seconds + 2.0 * baseline.delay_noise);
+    sample.delay.is_none_or(|it| it > queue_seconds + 2.0 * baseline.delay_noise)
+}
+
+/// What one round's `sample` shows of an end.
+fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
     let shortfall = 1.0 - sample.bytes / sample.expected_bytes;
     let is_short = sample.bytes < sample.expected_bytes * MARGIN
         && sample.flows() >= baseline.backlog_flows
@@ -259,7 +281,7 @@ fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
     if is_filled_by_few && !is_saturated {
         return Load::WaitedFor { evidence: 1.0 - sample.rate() / baseline.typical };
     }
-    match (is_short, is_queued) {
+    match (is_short, is_queued(sample, baseline)) {
         (true, true) => Load::WaitedFor { evidence: shortfall },
         (true, false) if has_line && !is_saturated => {
             Load::WaitedFor { evidence: shortfall * UNQUEUED_WEIGHT }
@@ -267,6 +289,14 @@ fn load(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
         (_, true) if sample.delay.is_some() => Load::Busy,
         _ => Load::Spare,
     }
+}
+
+/// The same, for a worker of a large cluster whose processors are all taken. They explain a short delay.
+/// They also explain a line of pulls at a link that does not crawl, as when a late scan owes rows to every open task.
+fn load_while_computing(sample: Sample, baseline: Baseline, is_saturated: bool) -> Load {
+    let delay = sample.delay.map(|it| if it < PROCESSOR_WAIT_SECONDS_MAX { 0.0 } else { it });
+    let crawls = sample.rate() < baseline.typical * CRAWLING;
+    load(Sample { delay, ..sample }, baseline, is_saturated || !crawls)
 }
 
 impl Ends {

@@ -158,7 +158,8 @@ impl Resources {
         self.uplinks.close_round(seconds);
         // Processors that are merely busy explain nothing, since scans and joins give way to serving.
         let is_saturated = |it| self.disks.busy(it) > MARGIN || self.processors.speed(it) < 1.0;
-        self.links.close_round(seconds, live.len(), is_saturated);
+        let is_computing = |it| self.processors.busy(it) > MARGIN;
+        self.links.close_round(seconds, live.len(), is_saturated, is_computing);
         self.note_bottleneck(seconds, live);
         for &worker in live {
             for resource in Resource::ALL {
@@ -233,7 +234,7 @@ impl Resources {
 
     /// In bytes a second, if the link has carried anything.
     pub fn measured_link_rate(&self, worker: WorkerId, direction: Direction) -> Option<u64> {
-        Some(self.links.estimate(worker, direction).rate as u64).filter(|&rate| rate > 0)
+        Some(self.links.estimate(worker, direction).measured as u64).filter(|&rate| rate > 0)
     }
 
     /// Whether the link has been seen to carry at least half of the typical rate, both ways.
@@ -247,9 +248,10 @@ impl Resources {
         self.links.is_overloaded(worker)
     }
 
-    /// Whether the inbound link crawls, and was given more than it could carry in the last round.
+    /// Whether the inbound link crawls, and had a queue of more than it could carry in the last round.
     pub fn is_inbound_flooded(&self, worker: WorkerId) -> bool {
         self.links.estimate(worker, Direction::Inbound).is_waited_for()
+            && self.links.is_inbound_queued(worker)
             && self.links.speed(worker, Direction::Inbound) < CRAWLING
     }
 

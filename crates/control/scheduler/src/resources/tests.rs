@@ -391,3 +391,55 @@ fn saturated_processors_are_named_from_the_first_round_after_an_idle_time() {
     let shuffle = shuffle.run(1, Odd { own: full, others: full, ..HEALTHY });
     assert_eq!(shuffle.resources.bottleneck(), Bottleneck::Processors);
 }
+
+#[test]
+fn a_crawling_inbound_link_is_flooded_only_if_it_has_a_queue() {
+    for (inbound, is_flooded) in [(0.0, false), (0.3, true)] {
+        let delay = Some(QueueDelay { inbound, ..NO_DELAY });
+        let shuffle = Shuffle::default().run(20, Odd { inbound_speed: 0.1, delay, ..HEALTHY });
+        assert!(is_about_a_tenth(&shuffle.slow_ends(), Inbound));
+        assert_eq!(shuffle.resources.is_inbound_flooded(ODD_ONE), is_flooded);
+    }
+}
+
+#[test]
+fn the_rate_that_is_reported_of_an_idle_slow_link_is_the_one_that_it_carried() {
+    let slow = Odd { inbound_speed: 0.1, ..HEALTHY };
+    let shuffle = Shuffle::default().run(8, slow).run(60, Odd { busy: 0.0, ..slow });
+    assert!(shuffle.resources.speed(ODD_ONE, Inbound) > 0.3);
+    let measured = shuffle.resources.measured_link_rate(ODD_ONE, Inbound).unwrap();
+    assert!((measured as f64 / BYTES_PER_SECOND - 0.1).abs() < 0.01, "{measured}");
+}
+
+/// The round in which one outbound link of 40 is first rated slow, if it is within 30. It changes after ten
+/// rounds, by which time the processors' use is known.
+fn round_of_verdict(speed: f64, delay: f64, processors_busy_percent: u64) -> Option<u32> {
+    let mut resources = Resources::default();
+    (1..=30).find(|&round| {
+        let (speed, delay) = if round > 10 { (speed, delay) } else { (1.0, 0.0) };
+        for to in all(40) {
+            let flow = |from| {
+                let is_odd = from == ODD_ONE && speed < 1.0;
+                let (speed, share) = if is_odd { (speed, 1.0) } else { (1.0, 0.25) };
+                let bytes = (speed * BYTES_PER_SECOND * ROUND.as_secs_f64() / 39.0) as u64;
+                Flow { from, bytes, waited_micros: ROUND.mul_f64(share).as_micros() as u32 }
+            };
+            let flows = Vec::from_iter(all(40).into_iter().filter(|&it| it != to).map(flow));
+            let delay =
+                QueueDelay { outbound: if to == ODD_ONE { delay } else { 0.0 }, ..NO_DELAY };
+            let processors = usage(1000, processors_busy_percent);
+            resources.observe(to, &Heartbeat { processors, ..heartbeat() }, &flows, Some(delay));
+        }
+        resources.advance(ROUND * round, ROUND, &all(40));
+        resources.speed(ODD_ONE, Outbound) < 1.0
+    })
+}
+
+#[test]
+fn busy_processors_excuse_a_short_delay_and_a_line_but_not_a_link_that_crawls() {
+    let at_once = round_of_verdict(0.1, 0.05, 30).unwrap();
+    assert_eq!(round_of_verdict(0.1, 0.5, 100), Some(at_once));
+    assert!(round_of_verdict(0.1, 0.05, 100).is_some_and(|round| round > at_once + 2));
+    assert!(round_of_verdict(0.5, 0.05, 30).is_some());
+    assert_eq!(round_of_verdict(0.5, 0.05, 100), None);
+}

@@ -43,6 +43,8 @@ use task_fetch::{Batch, Routes, TaskFetch};
 const STRAGGLER_AGE_MIN: Duration = Duration::from_millis(200);
 
 const OBSERVATION_INTERVAL: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(250);
+/// The last scans are those of this part of the splits.
+const LAST_SCANS_PART: f64 = 0.1;
 const RECENT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,7 +95,8 @@ pub struct Pulling {
     limits: Limits,
     me: WorkerId,
     jobs: BTreeMap<JobId, Job>,
-    /// Those that overtake, and then the oldest first. A task stays until it is released, since its blocks take room until then.
+    /// Those that overtake, and then the oldest first, but a job's local tasks before its others.
+    /// A task stays until it is released, since its blocks take room until then.
     tasks: Vec<TaskFetch>,
     slices: Vec<OpenSlice>,
     pulls: BTreeMap<PullId, PullInFlight>,
@@ -268,12 +271,16 @@ impl Pulling {
 
     fn begin_fetch(&mut self, task: Task, slice: Option<SegmentId>) {
         let job = &self.jobs[&task.id.job];
-        let mut fetch = TaskFetch::new(task, job.extent, job.how, self.me, &job.routes.racks);
+        let mut fetch = TaskFetch::new(task, job.extent, job.how, self.me, &job.routes);
         fetch.slice = slice;
         fetch.route_all(&job.routes, &self.health);
         let is_fetched = fetch.is_fetched();
         let overtakes = |fetch: &TaskFetch| self.jobs[&fetch.task.id.job].overtakes;
         let place = self.tasks.partition_point(|it| overtakes(it) || !overtakes(&fetch));
+        // A local task needs next to nothing of the inbound link, and gives the outbound one a segment to send.
+        let is_passed =
+            |it: &TaskFetch| fetch.is_local && !it.is_local && it.task.id.job == task.id.job;
+        let place = self.tasks.iter().position(is_passed).unwrap_or(place);
         self.tasks.insert(place, fetch);
         if is_fetched {
             self.note_fetched(task.id);
@@ -308,6 +315,13 @@ impl Pulling {
     /// How many other workers are the first source of some split.
     pub fn remote_senders(&self, job: JobId) -> usize {
         self.jobs.get(&job).map_or(0, |job| job.routes.senders_besides(self.me))
+    }
+
+    /// Whether the tasks of a large cluster all wait for a few scans.
+    pub fn awaits_last_scans(&self, job: JobId) -> bool {
+        let is_few = |part| part > 0.0 && part < LAST_SCANS_PART;
+        self.remote_senders(job) >= LARGE_CLUSTER_WORKERS_MIN
+            && is_few(self.jobs[&job].routes.sourceless_part())
     }
 
     /// Forgets a task whose blocks are gone, and abandons its pulls.

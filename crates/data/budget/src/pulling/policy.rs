@@ -280,6 +280,9 @@ fn are_many(senders: usize) -> bool {
 /// The pull's size as a fraction of a full one. The wait for a small pull is mostly a round trip, and a
 /// sender with few rows must not look slow because of that.
 fn weight(fetch: &TaskFetch, batch: &Batch, load: &Load) -> f32 {
+    if fetch.is_local {
+        return WEIGHT_MIN;
+    }
     let full = (fetch.task.bytes / (load.senders as u64 + 1)).clamp(1, TINY_PULL_BYTES);
     (fetch.expected_bytes(batch) as f32 / full as f32).clamp(WEIGHT_MIN, 1.0)
 }

@@ -109,6 +109,12 @@ impl Routes {
         self.first_source_counts.len() - usize::from(self.first_source_counts.contains_key(&me))
     }
 
+    /// The part of all splits that have no source.
+    pub fn sourceless_part(&self) -> f64 {
+        let all = (self.sources.left.len() + self.sources.right.len()).max(1) as f64;
+        1.0 - f64::from(self.first_source_counts.values().sum::<u32>()) / all
+    }
+
     pub fn senders(&self) -> impl Iterator<Item = WorkerId> {
         self.first_source_counts.keys().copied()
     }
@@ -129,6 +135,9 @@ pub struct TaskFetch {
     /// The slice that brings its other side. `task` is then without that side.
     pub slice: Option<SegmentId>,
     pub preference: Option<RackPreference>,
+    /// Whether it reads only some splits of one side, and mostly from this worker's own runs, as the task of
+    /// a local hot set does. Other workers then have only a few rows for it, however large their splits are.
+    pub is_local: bool,
     /// The splits whose whole rows are wanted. Of any other wanted split, only the keys are.
     read: Sides<Span>,
     /// Whether each split is wanted, but neither received nor in a pull.
@@ -157,9 +166,16 @@ impl TaskFetch {
         extent: Extent,
         how: JoinType,
         me: WorkerId,
-        racks: &Racks,
+        routes: &Routes,
     ) -> TaskFetch {
         let read = Sides::from_fn(|side| extent.splits_read(task.cover, side));
+        let is_local = |side: Side| {
+            let is_own = |&index: &u32| {
+                routes.listed(SplitId { side, index }).is_some_and(|it| it.first() == Some(&me))
+            };
+            read[side].len() < extent.splits[side]
+                && 2 * read[side].iter().filter(is_own).count() > read[side].len() as usize
+        };
         let waiting: Sides<Vec<bool>> = Sides::from_fn(|side| {
             let keyed = extent.splits_keyed(task.cover, side, how);
             (0..extent.splits[side]).map(|index| keyed.contains(index)).collect()
@@ -168,7 +184,8 @@ impl TaskFetch {
         TaskFetch {
             task,
             slice: None,
-            preference: RackPreference::of(&task, me, racks),
+            preference: RackPreference::of(&task, me, &routes.racks),
+            is_local: Side::BOTH.into_iter().any(is_local),
             read,
             wanted_count: wanted.left + wanted.right,
             waiting,

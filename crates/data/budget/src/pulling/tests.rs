@@ -632,3 +632,39 @@ fn a_job_that_overtakes_gets_a_task_and_the_next_pull_behind_any_backlog() {
     script.end(peer, WHOLE);
     assert_eq!(script.fetched, [9]);
 }
+
+#[test]
+fn a_local_task_passes_older_ones_and_its_pulls_say_little_about_links() {
+    let mut script = Script::new(0, JoinType::Inner, 21, 20);
+    (0..=20).for_each(|index| script.source(Side::Left, index, &[index]));
+    (0..20).for_each(|index| script.source(Side::Right, index, &[index + 1]));
+    script.task(1, 20 * MIB);
+    let mut own = script.extent.whole();
+    own.splits.left = Span::single(0);
+    script.task_over(2, 20 * MIB, own);
+    let next_pull = |script: &mut Script| {
+        let id = *script.in_flight.iter().find(|(_, it)| it.1 != 0).unwrap().0;
+        script.in_flight.remove(&id);
+        script.pulling.finish(id, WHOLE, script.now);
+        match script.pulling.poll(script.now) {
+            Some(Action::Start { task, weight, .. }) => (task.serial, weight),
+            action => panic!("{action:?}"),
+        }
+    };
+    assert_eq!(next_pull(&mut script), (2, 0.1));
+    script.pulling.release(SegmentId { job: JOB, serial: 2 });
+    script.pulling.actions.clear();
+    assert_eq!(next_pull(&mut script), (1, 1.0));
+}
+
+#[test]
+fn only_the_last_scans_of_a_large_cluster_are_awaited() {
+    for (workers, expected) in [(50, Vec::from_iter(90..100)), (8, vec![])] {
+        let mut script = Script::new(0, JoinType::Inner, 101, 0);
+        let awaited = (0..=100).filter(|&index| {
+            script.source(Side::Left, index, &[index % workers]);
+            script.pulling.awaits_last_scans(JOB)
+        });
+        assert_eq!(Vec::from_iter(awaited), expected);
+    }
+}

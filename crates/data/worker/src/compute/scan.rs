@@ -51,6 +51,8 @@ pub struct ScanWork {
     pub descriptor: Arc<JobDescriptor>,
     /// Whether a worker was lost while reading the split, so that a child process should try it first.
     pub is_suspect: bool,
+    /// Whether it goes before the worker's joins.
+    pub is_urgent: bool,
     /// The partitions whose rows are kept.
     pub pass: Span,
     pub counters: Counters,
@@ -142,7 +144,7 @@ impl ScanWork {
 
     fn yielding(&self, pool: &Pool) -> Yielding {
         let (pool, watch) = (pool.clone(), self.watch.clone());
-        let lane = if self.descriptor.overtakes { Lane::Urgent(0) } else { Lane::InOrder };
+        let lane = if self.is_urgent { Lane::Urgent(0) } else { Lane::InOrder };
         Yielding { pool, lane, wait_min: SCAN_WAIT_MIN, watch }
     }
 

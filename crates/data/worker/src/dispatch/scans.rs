@@ -55,6 +55,7 @@ impl Scans {
                     resolved: resolved.clone(),
                     descriptor: info.descriptor.clone(),
                     is_suspect,
+                    is_urgent: info.descriptor.overtakes || context.pulling.awaits_last_scans(job),
                     pass,
                     counters: info.counters.clone(),
                     delete_cache: info.delete_cache.clone(),
