@@ -217,7 +217,7 @@ mod tests {
     fn messages_change_only_with_the_protocol_version() {
         assert_eq!(
             (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
-            (17, 3968004843, 3723826499),
+            (18, 3968004843, 3723826499),
             "raise the version unless no release has spoken it, and then pin these anew"
         );
     }
