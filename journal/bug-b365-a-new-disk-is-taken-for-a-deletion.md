@@ -38,4 +38,10 @@ The flag now leaves out only a file of which the catalog knows no copy, and not 
 - A user who does delete most of one worker's files must attach once without `--replicate`. That copies everything again, and drops the files that have no owner. The folder's identity would remove this cost.
 - A new disk on which half of the files were restored is believed.
 - Straight after a recovery, the catalog does not know the copies of a worker that goes down before it has confirmed them, so `--allow-absent-workers` can leave their files out.
-- B369 is open. A file that has lost its owners stays, so its rows count twice if the user puts them back under another name: 12,000 for 11,000. Each attach warns of that. Equal checksums would not prove a move, since two partitions can have equal files.
+- Rows of an ownerless file that the user writes anew, with other bytes, are taken for new rows. Each attach that keeps such a file says so.
+
+## B369: a file that was put back under another name
+
+A file that has lost its owners stays, so its rows counted twice if the user put it back under another name: 12,000 for 11,000. At first each attach only warned of that.
+Equal checksums do not prove a move, so neither file can be dropped. Refusing all equal files would refuse a table whose daily partitions are the same snapshot.
+So an attach now fails if a file that is new has the bytes and the partition values of one that it keeps, and says how to state either meaning. This fix has had no second review.

@@ -139,6 +139,21 @@ fn files_outlive_a_disk_that_is_replaced_by_an_empty_one() {
     assert_joins(&shell);
 }
 
+#[test]
+fn a_kept_file_that_is_put_back_under_another_name_does_not_count_twice() {
+    let (cluster, shell) = replicated(4);
+    let owner = Node::Worker(0);
+    shell.ok(&format!("retire {}", cluster.address(owner)));
+    cluster.wait_for_exit(owner);
+    let folder = cluster.input_dir(1).join("scans");
+    fs::copy(shell.path("scans/0.parquet"), folder.join("restored.parquet")).unwrap();
+    shell.fails(ATTACH, 1, &["restored.parquet", "0.parquet", "count twice"]);
+
+    fs::rename(folder.join("restored.parquet"), folder.join("0.parquet")).unwrap();
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+    assert_joins(&shell);
+}
+
 /// Gives the first worker empty disks, and then one new file of 2,000 rows, before it starts.
 fn replace_owner_and_fill(cluster: &Cluster, shell: &Shell) {
     let (owner, folder) = (Node::Worker(0), cluster.input_dir(0).join("scans"));

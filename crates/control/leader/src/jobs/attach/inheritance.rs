@@ -6,7 +6,7 @@
 //! A new disk or machine at an owner's address gives the same listing as a deletion, once anything has been
 //! written to it. So an owner is believed only while it lists at least half of the files that it had.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use lazyjoin_catalog::{Replicas, Version};
 use lazyjoin_model::{Failure, JobId, Location, Redundancy, Roster, Table, TableFile, WorkerId};
@@ -87,6 +87,9 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
                 table
             }
         };
+        if let Some(earlier) = self.earlier {
+            refuse_twins(&table, &earlier.table)?;
+        }
         let mut replicas = Replicas::new(folder.into(), rule, &table)?;
         for file in &table.files {
             if let Some((_, owners)) = unlisted.remove(&file.location) {
@@ -133,6 +136,24 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         }
         Ok(kept)
     }
+}
+
+/// Fails if a new file has the rows of one that no worker lists. It may be that file, put back under another name.
+fn refuse_twins(table: &Table, earlier: &Table) -> Result<(), Failure> {
+    let kept = table.files.iter().filter(|it| it.holders.is_empty() && it.stats.rows > 0);
+    let kept: HashMap<_, _> = kept.map(|it| ((it.stats, &it.partition_values), it)).collect();
+    let known: HashSet<_> = earlier.files.iter().map(|it| (&it.location, it.stats)).collect();
+    for new in table.files.iter().filter(|it| !known.contains(&(&it.location, it.stats))) {
+        if let Some(old) = kept.get(&(new.stats, &new.partition_values)) {
+            let (new, old) = (&new.location, &old.location);
+            return Err(Failure::IncompleteInput(format!(
+                "`{new}` has the same bytes as `{old}`, which no worker lists and which is kept from its \
+                 managed copies, so their rows would count twice; if they are one file, give it its old \
+                 name, and if you want both, put it under both names"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Files that no worker lists, each with the owners that may still have it.
