@@ -90,6 +90,25 @@ The last lines below have the full size's memory and a share of 160 GB, as the s
 
 A row now costs about 60 ns more once there are bands, however many partitions those have. Handing on a row takes a read, four copies and four checksums, which would be about 30 ns at the speed of the caches.
 
+## Whole joins
+
+865b6a1b against c19fc0fc, alternately on 32 cores that ran nothing else, with disks in memory and every result checked. The command is `testbed scenario calm --runs 1 --data DIR`, with the same data each time.
+That build also has huge pages and the first step on [the receiver](receiver-cpu.md), with the frame writer that was later taken out. So these are not the gain of bands alone.
+The host withheld processors unevenly: 3,133, 150 and 126 CPU seconds in the old build's rounds, and 360, 172 and 0 in the new one's. The second pair is the fairest.
+
+| | c19fc0fc | 865b6a1b | Medians | Second pair | Bar |
+|---|---|---|--:|--:|--:|
+| `real-shape`, Zipf: seconds | 93.1, 81.7, 72.3 | 33.8, 34.5, 25.1 | 0.41 | 0.42 | 0.45 |
+| Its workers' CPU seconds | 1,076, 1,032, 956 | 643, 657, 545 | 0.62 | 0.64 | 0.45; 0.65 for this step |
+| `fast`, Zipf: seconds | 11.9, 9.5, 9.1 | 8.5, 8.3, 6.6 | 0.88 | 0.88 | 0.65 |
+| Its workers' CPU seconds | 227, 221, 214 | 199, 191, 164 | 0.87 | 0.87 | 0.65 |
+| `fast`, TPC-H: seconds | failed, 19.0, 18.3 | 17.8, 18.1, 14.2 | 0.96 | 0.95 | |
+| Its workers' CPU seconds | failed, 444, 430 | 422, 418, 358 | 0.96 | 0.94 | 0.75 |
+
+The old build's first TPC-H run failed, and its error was not kept. Results are 1.1% larger at the real shape, 0.1% at `fast` and 1.1% on TPC-H.
+The new build's quickest run at the real shape sent 14.7 GB, and all others 13.4 to 13.6. Uniform keys were not timed.
+The real shape still costs 1.7 times the CPU of `fast` for each byte of input, down from 2.3.
+
 ## What is left
 
 - **The scan is now four fifths of the sender's work** with light blocks. In the scale model a third of it is zstd, which decompresses each page about 2.5 times for want of memory. That is 145 ns a row which the full size does not pay.
