@@ -78,7 +78,23 @@ A new family of seeds, from 60,000,000, makes reading take time, and has disks t
 One report was wrong. In seed 60000153 a refresh had to copy its table to a slow disk and read it there, which took over 79 s and advanced throughout. The oracle knew only entries of a ledger as a refresh's activity.
 In this family alone, it now also counts the first reading of each file.
 
+## On a quiet machine
+
+These are three runs of b10bd554 on 32 cores that ran nothing else, with new data each time and every result checked. The command is `testbed scenario scaled-disks disks-turn-slow late-loss all-at-once --runs 1`.
+Each ratio is to the same run's calm night. c19fc0fc's medians are [the earlier ones](benchmarks-for-the-redesigns.md), and did not alternate with these. So they do not show that a calm night is no slower.
+
+| | Runs | Median | c19fc0fc | Bar |
+|---|---|--:|--:|--:|
+| Calm, seconds | 35.2, 35.2, 35.9 | 35.2 | | |
+| Its time after the last copy | 0.4%, 0.9%, 0.4% | 0.4% | 12.2% | 4% |
+| 5% of disks at a tenth | 1.11, 1.09, 1.00 | 1.09 | 1.23 | 1.2 |
+| A late loss | 1.09, 1.13, 1.07 | 1.09 | 1.08 | 1.25 |
+| All at once | 1.27, 1.27, 1.36 | 1.27 | 1.37 | 1.35 |
+
+In the same runs, nine joins of `testbed no-cluster` took 0.53 of DuckDB's time, and the worst 0.69.
+
 ## The projection
 
 `simulate scale all-at-once disks-turn-slow late-loss` now includes the reading: 64 TB on 400 workers with disks of 800 MB/s, one seed, from a build shortly before the last changes.
 It gave 2,560 s calm, 2,567 s with the late loss, and 2,726 s with 5% of the disks at a tenth. The night with all faults at once had not been computed after 25 minutes on a loaded machine, so its hour is not shown.
+It does end at smaller sizes, in about the time that their calm nights take to compute: 1.44 of calm for 600 GB on 40 workers, and 1.30 for 1 TB on 100.
