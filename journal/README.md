@@ -145,6 +145,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
+- [Projections and coordinators of release 0.1](projections-of-release-0-1.md)
 - [The audits](audits.md)
 - [An audit of the new commit rules, full disks and heavy joins](audit-of-the-commit-rules.md)
 - [400 machines against 20](four-hundred-machines.md)
