@@ -10,6 +10,7 @@ use futures::future::join_all;
 use lazyjoin_client::{Client, Error, temporary_table};
 use lazyjoin_model::{Failure, JobRequest, JoinRequest, Url};
 use lazyjoin_protocol::objects::Listed;
+use serde_json::json;
 
 use crate::outcome::{CliError, CliResult};
 
@@ -71,4 +72,11 @@ pub fn read(path: &str) -> CliResult<(Url, Listed)> {
     let json = crate::saved_text::read(path.as_ref());
     let list = json.and_then(|json| lazyjoin_storage::parse_file_list(json.as_bytes()));
     list.map_err(|why| CliError::bad_input(format!("cannot use the list `{path}`: {why}")))
+}
+
+pub fn empty() -> (Url, Listed) {
+    let column = json!({ "name": "n", "type": "long", "nullable": true, "metadata": { "delta.columnMapping.physicalName": "n" } });
+    let schema = json!({ "type": "struct", "fields": [column] });
+    let list = json!({ "location": "file:///no-table", "schema": schema, "files": [] });
+    lazyjoin_storage::parse_file_list(list.to_string().as_bytes()).expect("it is well formed")
 }

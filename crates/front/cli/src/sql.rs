@@ -31,6 +31,8 @@ pub enum Source {
     Folder(String),
     /// The path of a list of files.
     List(String),
+    /// A list of no files.
+    Empty,
 }
 
 /// Compiles one statement. Its temporary tables must stay until the job has been submitted.
@@ -145,6 +147,7 @@ impl<'a> Compilation<'a> {
                             lazyjoin_model::refuse_secrets(location).map_err(Error::from)?;
                             locate(location, false)
                         }
+                        TableName::Empty => Ok(Source::Empty),
                         TableName::Identifier(own) => {
                             match written.query.locations.get(&own.to_lowercase()) {
                                 Some(location) => locate(location, false),
@@ -267,9 +270,13 @@ impl<'a> Compilation<'a> {
         let (mut name, mut pruned_by) = (format!("sql-{:016x}", rand::random::<u64>()), None);
         match &source {
             Source::Table(own) => name = self.spelling_of(own).await?,
-            Source::List(path) => {
+            Source::List(_) | Source::Empty => {
+                let list = match &source {
+                    Source::List(path) => file_lists::read(path),
+                    _ => Ok(file_lists::empty()),
+                };
                 let (location, listed) =
-                    file_lists::read(path).map_err(|error| Failure::BadRequest(error.message))?;
+                    list.map_err(|error| Failure::BadRequest(error.message))?;
                 self.temporary_tables.push(name.clone());
                 self.client.attach_listed(&name, &location, listed, self.job).await?;
             }

@@ -55,6 +55,8 @@ pub enum TableName {
     Identifier(String),
     /// `FROM 'scans/'`, or `FROM read_parquet('scans/')`.
     Location(String),
+    /// Any table with no rows. Every stage reads a table, so a statement that names none gets this.
+    Empty,
 }
 
 #[derive(Clone, Debug)]
@@ -123,8 +125,10 @@ fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 
 impl Display for TableName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (TableName::Identifier(text) | TableName::Location(text)) = self;
-        f.write_str(text)
+        match self {
+            TableName::Identifier(text) | TableName::Location(text) => f.write_str(text),
+            TableName::Empty => f.write_str("no table"),
+        }
     }
 }
 

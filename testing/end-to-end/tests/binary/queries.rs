@@ -134,7 +134,6 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("FROM a -- the first\rWHERE k = 1", "lone CR"),
         ("SELECT (j > 3) < (k > 1) IN (SELECT k > 9 FROM b) FROM a", "not supported"),
         ("SELECT j BETWEEN k AND 2 = ANY (SELECT false) FROM a", "not supported"),
-        ("SELECT 1", "reads no table"),
         ("FROM nowhere", "--table nowhere=LOCATION"),
         ("SELECT x.nothing FROM a AS x", "`x.nothing`; use one of x.id"),
         ("SELECT k FROM a, b", "`a.k` or `b.k`"),

@@ -1,5 +1,9 @@
 -- One statement on each line, over the tables of query_tables.rs and `odd`.
 
+-- No table
+SELECT 1 AS n, 'a' AS t UNION ALL SELECT 2, NULL
+SELECT sum(n) AS total FROM range(100) AS r(n) JOIN (VALUES (3), (5)) AS v(n) USING (n)
+
 -- Names
 SELECT ID, A.K, k, K AS k_1, "J" FROM a
 SELECT * FROM b JOIN c ON b.j = c.j

@@ -124,6 +124,10 @@ impl Resolver<'_> {
             }
             with = &context.with;
         }
+        self.scan(name)
+    }
+
+    pub(super) fn scan(&mut self, name: TableName) -> Result<Relation> {
         self.count_relation()?;
         let table = self.setting.tables.get(&name).ok_or(SqlError::MissingTable(name.clone()))?;
         let types = lazyjoin_rows::column_types(&table.schema);

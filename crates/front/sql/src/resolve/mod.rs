@@ -27,7 +27,7 @@ use arrow_schema::DataType;
 use sqlparser::ast::{Cte, Query, SetExpr};
 
 use crate::template::{Kind, Template};
-use crate::{Result, Setting, SqlError, Table};
+use crate::{Result, Setting, SqlError, Table, TableName};
 use groups::Groups;
 pub use naming::Unique;
 use repeats::Repeats;
@@ -108,7 +108,7 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
     };
     let Relation { sql, columns, .. } = resolver.query(query, &Context::default())?;
     if resolver.resolved.scans.is_empty() {
-        return Err(SqlError::Unsupported("a statement that reads no table".into()));
+        resolver.scan(TableName::Empty)?;
     }
     let mut unique = Unique::default();
     let names = columns.iter().map(|(name, _)| unique.name(name)).collect();
