@@ -48,6 +48,9 @@
     <sourceDirectory>src</sourceDirectory>
     <resources>
       <resource>
+        <directory>resources</directory>
+      </resource>
+      <resource>
         <directory>${lazyjoin.binaries}</directory>
         <targetPath>io/lazyjoin/spark</targetPath>
         <includes>

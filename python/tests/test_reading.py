@@ -175,6 +175,18 @@ def test_two_versions_are_never_mixed(cluster: Cluster, client: Client) -> None:
     assert raised.value.kind == "withdrawn"
 
 
+def test_a_lease_keeps_a_replaced_version_until_its_table_is_dropped(client: Client) -> None:
+    client.join("scans", "parcels", on="id", into="out")
+    table = client.read("out", lease="1h")
+    rows = table.to_arrow().sort_by("scan")
+    client.join("scans", "parcels", on="id", how="anti", into="out", replace=True)
+    assert table.to_arrow().sort_by("scan") == rows
+    client.drop("out")
+    with pytest.raises(FailedError) as raised:
+        list(table)
+    assert raised.value.kind == "withdrawn"
+
+
 def test_memory_does_not_grow_with_a_row_group(cluster: Cluster) -> None:
     rows = pa.table({"noise": pc.random(32_000_000)})
     pq.write_table(rows, cluster.folder / "wide.parquet", row_group_size=rows.num_rows)

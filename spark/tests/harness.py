@@ -1,6 +1,7 @@
 """Starts Spark with the plugin, and compares its answers with the plugin on and off."""
 
 import os
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -56,6 +57,24 @@ def session(
     )
     with lazyjoin.spark.configure(builder).getOrCreate() as spark:
         yield spark
+
+
+@contextmanager
+def standing_cluster(folder: Path, *flags: str) -> Iterator[dict[str, str]]:
+    """Yields the settings that name it. Its `local.log` lists the nodes."""
+    command = [os.environ["LAZYJOIN_BINARY"], "local", f"--data={folder}/cluster", *flags]
+    with (
+        (folder / "local.log").open("w") as log,
+        subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True) as cluster,
+    ):
+        try:
+            exports = (it.split()[1].split("=") for it in cluster.stdout if it.startswith("export"))
+            yield {
+                f"spark.lazyjoin.{name.removeprefix('LAZYJOIN_').lower()}": value.strip("'")
+                for name, value in [next(exports), next(exports)]
+            }
+        finally:
+            cluster.terminate()
 
 
 @contextmanager

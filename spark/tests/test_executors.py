@@ -12,10 +12,21 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import lazyjoin
 import psutil
 import pytest
 
-from harness import Joins, compare, counting, executors, make_tables, plugin_off, session, wait_for
+from harness import (
+    Joins,
+    compare,
+    counting,
+    executors,
+    make_tables,
+    plugin_off,
+    session,
+    standing_cluster,
+    wait_for,
+)
 
 BINARY = os.environ["LAZYJOIN_BINARY"]
 ROWS = 200_000
@@ -196,32 +207,11 @@ def test_dynamic_allocation_adds_workers_to_a_running_join(folder):
 
 
 def test_a_join_on_a_standing_cluster_leaves_no_table(tmp_path):
-    command = [
-        BINARY,
-        "local",
-        "--workers=2",
-        f"--data={tmp_path}/cluster",
-        f"--shared={tmp_path}/warehouse",
-    ]
     (tmp_path / "warehouse").mkdir()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as cluster:
-        try:
-            exports = (
-                line.split()[1].split("=") for line in cluster.stdout if line.startswith("export")
-            )
-            variables = {name: value.strip("'") for name, value in [next(exports), next(exports)]}
-            settings = {
-                f"spark.lazyjoin.{name[9:].lower()}": value for name, value in variables.items()
-            }
-            with session(tmp_path, "local[2]", **settings) as spark:
-                make_tables(spark)
-                assert compare(
-                    spark, "SELECT * FROM scans JOIN parcels USING (parcel_id)"
-                ) == Joins(completed=1)
-                assert not nodes(tmp_path, "hosted")
-            tables = subprocess.check_output(
-                [BINARY, "tables", "--json"], env=os.environ | variables
-            )
-            assert json.loads(tables)["tables"] == []
-        finally:
-            cluster.terminate()
+    with standing_cluster(tmp_path, "--workers=2", f"--shared={tmp_path}/warehouse") as settings:
+        with session(tmp_path, "local[2]", **settings) as spark:
+            make_tables(spark)
+            query = "SELECT * FROM scans JOIN parcels USING (parcel_id)"
+            assert compare(spark, query) == Joins(completed=1)
+            assert not nodes(tmp_path, "hosted")
+        assert lazyjoin.Client(*settings.values()).tables() == []

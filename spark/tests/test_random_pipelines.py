@@ -168,7 +168,8 @@ def await_phase(spark: SparkSession, phase: str, run: Future, completed: int) ->
     def is_command_running() -> bool:
         driver = psutil.Process(spark._jvm.ProcessHandle.current().pid())
         with suppress(psutil.NoSuchProcess):
-            return any("arguments.json" in " ".join(it.cmdline()) for it in driver.children())
+            lines = (" ".join(it.cmdline()) for it in driver.children())
+            return any(it.endswith(("-join.json", "-sql.json")) for it in lines)
         return False
 
     def is_joined() -> bool:

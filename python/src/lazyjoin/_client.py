@@ -258,11 +258,13 @@ class Client:
         columns: Sequence[str] | None = None,
         where: str | None = None,
         limit: int | None = None,
+        lease: Duration | None = None,
         stall_timeout: Duration | None = None,
     ) -> Table:
         """The table as it is committed now. Other columns, and rows past `limit`, are not fetched.
 
         `where` is a SQL expression. Files and row groups in which no row matches it are skipped.
+        With a `lease`, a replaced version stays readable until nobody has read it for that long.
         Reading fails once no copy of some file has been reachable for `stall_timeout`.
         """
         names = [columns] if isinstance(columns, str) else columns
@@ -270,7 +272,7 @@ class Client:
             raise BadInputError(f"`limit` is {limit}; leave it out to read every row", "usage")
         if names is not None and len(names) == 0:
             raise BadInputError("`columns` is empty; name some, or leave it out", "usage")
-        flags = _flags({"stall_timeout": stall_timeout})
+        flags = _flags({"lease": lease, "stall_timeout": stall_timeout})
         flags += [f"--column={name}" for name in names or []]
         return Table(["cat", *self._cluster, *flags], table, limit, where)
 

@@ -35,7 +35,7 @@ class Table:
         rows = outcome["table_rows"] if limit is None else min(outcome["table_rows"], limit)
         self._rows: int | None = rows if where is None else None
         # A consumer may take the schema now and the rows much later, and the two must agree.
-        self._command = [*command, f"--if-version={self.version}"]
+        self._command = [*command, f"--if-version={outcome['exact_version']}"]
         if limit is not None:
             self._command.append(f"--rows={limit}")
 

@@ -33,4 +33,5 @@ object Binary {
   }
 }
 
-class LazyJoinException(message: String) extends RuntimeException(message)
+/** @param kind the command's `error_kind`, if the error is the command's */
+class LazyJoinException(message: String, val kind: String = "") extends RuntimeException(message)

@@ -3,6 +3,7 @@ package io.lazyjoin.spark.cluster
 import java.io.{BufferedReader, InputStream, InputStreamReader}
 import java.lang.ProcessBuilder.Redirect
 import java.nio.charset.StandardCharsets.UTF_8
+import java.nio.file.Files
 import java.util.concurrent.TimeUnit
 
 import scala.collection.mutable
@@ -11,6 +12,8 @@ import scala.util.Try
 
 import com.fasterxml.jackson.databind.JsonNode
 import io.lazyjoin.spark.Json
+import org.apache.spark.SparkEnv
+import org.apache.spark.sql.lazyjoin.SparkInternals
 
 /**
  * One run of the `lazyjoin` command, which is followed through its `--events`. It has succeeded only
@@ -23,7 +26,13 @@ final class Command(
     onProgress: JsonNode => Unit = _ => ())
     extends AutoCloseable {
 
-  private val process = Command.builder(arguments :+ "--events", environment + Command.EndsWithJvm)
+  // The JVM would garble any letter of an argument that the machine's locale lacks.
+  private val file = {
+    val folder = SparkInternals.localFolder(SparkEnv.get.conf)
+    val file = Files.createTempFile(folder, "", s"-${arguments.head}.json")
+    Files.write(file, Json.bytes("--events" +: arguments))
+  }
+  private val process = Command.builder(Seq(s"@$file"), environment + Command.EndsWithJvm)
     .redirectOutput(if (keepsOutput) Redirect.PIPE else Redirect.DISCARD)
     .start()
   @volatile private var outcome: Option[JsonNode] = None
@@ -46,7 +55,8 @@ final class Command(
     outcome match {
       case Some(event) if event.has("done") && status == 0 => event.get("done")
       case Some(event) if event.has("error") =>
-        throw new LazyJoinException(event.get("error").get("error").asText)
+        val error = event.get("error")
+        throw new LazyJoinException(error.get("error").asText, error.get("error_kind").asText)
       case _ => throw new LazyJoinException(s"lazyjoin died with status $status: $lastLines")
     }
   }
@@ -54,6 +64,7 @@ final class Command(
   override def close(): Unit = {
     process.destroy()
     if (!hasEndedWithin(Command.StopMillis)) process.destroyForcibly()
+    Files.deleteIfExists(file)
   }
 }
 

@@ -2,8 +2,10 @@ package io.lazyjoin.spark.cluster
 
 import java.io._
 
+import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import com.fasterxml.jackson.databind.JsonNode
 import io.lazyjoin.spark.tables.Credentials
 
 /**
@@ -59,3 +61,16 @@ final case class Found(table: String, segments: Seq[Segment]) extends Location
 case object Recomputing extends Location
 
 final case class Segment(version: String, index: Int, rows: Long, bytes: Long)
+
+object Segment {
+
+  /** One that the command has listed, and the addresses of its holders that are not down. */
+  def held(version: String, json: JsonNode): (Segment, Seq[String]) = {
+    val segment =
+      Segment(version, json.get("index").asInt, json.get("rows").asLong, json.get("bytes").asLong)
+    val holders = json.get("holders").asScala.toSeq.filter(_.get("state").asText != "down")
+    segment -> holders.map(_.get("address").asText)
+  }
+
+  def flag(segments: Seq[Segment]): String = s"--segments=${segments.map(_.index).mkString(",")}"
+}

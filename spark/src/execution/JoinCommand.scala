@@ -42,10 +42,8 @@ final class JoinCommand(
         options ++ lists ++ stallTimeout.map("--stall-timeout=" + _) ++ into ++
           layout.map(it => s"--layout=${file("layout.json", it)}") ++
           Seq(s"--job-id=$job", "--generated-job-id")
-      // The JVM would garble any letter of an argument that the machine's locale lacks.
-      val line = Seq(s"@${file("arguments.json", arguments)}")
       val environment = client.environment ++ credentials.environment
-      Using.resource(new Command(line, environment, false, onProgress)) { command =>
+      Using.resource(new Command(arguments, environment, false, onProgress)) { command =>
         while (!command.hasEndedWithin(CheckMillis)) check()
         command.result()
       }

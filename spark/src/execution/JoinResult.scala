@@ -79,10 +79,7 @@ private final class JoinResult(command: JoinCommand, lease: DriverHost#Lease) ex
     val listing = lease.cluster.client.run("segments", name)
     val exact = listing.get("exact_version").asText
     listing.get("segments").asScala.toSeq.map { json =>
-      val segment =
-        Segment(exact, json.get("index").asInt, json.get("rows").asLong, json.get("bytes").asLong)
-      val holders = json.get("holders").asScala.toSeq.filter(_.get("state").asText != "down")
-      val addresses = holders.map(_.get("address").asText)
+      val (segment, addresses) = Segment.held(exact, json)
       Listed(segment, listing.get("version").asText, originOf(segment.index), addresses)
     }
   }

@@ -3,7 +3,6 @@ package io.lazyjoin.spark.execution
 import java.lang.ref.Cleaner
 
 import scala.annotation.tailrec
-import scala.collection.mutable
 
 import io.lazyjoin.spark.cluster._
 import org.apache.spark.{Partition, SparkContext, TaskContext, TaskKilledException}
@@ -44,7 +43,10 @@ private final class SegmentRDD private (
           locate(hasFailed = false)
       }
     val (client, found) = (cluster.connect(), locate(hasFailed = false))
-    val reader = new SegmentReader(client, found, segments.map(_.rows).sum, shape, task)
+    val arguments = Seq(found.table, Segment.flag(found.segments)) ++
+      found.segments.headOption.map("--if-version=" + _.version) ++
+      client.localWorker.map("--prefer=" + _)
+    val reader = new SegmentReader(client, arguments, Some(segments.map(_.rows).sum), shape, task)
     task.addTaskCompletionListener[Unit](_ => reader.close())
     Iterator.unfold(reader) { _ =>
       try reader.nextOption().map(_ -> reader)
@@ -73,43 +75,18 @@ private object SegmentRDD {
     cleaner.register(joined, () => lease.release())
     val result = new JoinResult(joined.command, lease)
     DriverHost.current.results(lease.job) = result.locate
-    // This is the rule by which Spark sizes the tasks that read files.
-    val taskBytes = (joined.summary.get("bytes").asLong / context.defaultParallelism)
-      .max(conf.filesOpenCostInBytes).min(conf.filesMaxPartitionBytes)
-    val groups = byReader(result, lease).toSeq.flatMap { case (location, segments) =>
-      pack(segments, taskBytes).map(location -> _)
-    }
+    val taskBytes = Shares.taskBytes(joined.summary.get("bytes").asLong, context, conf)
+    val groups =
+      Shares.divide(result.first.map(it => it.segment -> it.holders), readerOf(lease), taskBytes)
     val partitions = groups.zipWithIndex.map { case ((location, segments), index) =>
       SegmentPartition(index, segments, location)
     }
     new SegmentRDD(context, joined, partitions.toArray, lease.cluster.ref, lease.job, shape)
   }
 
-  /** Gives each segment to the executor, among those that hold it, that has the least to read. */
-  private def byReader(
-      result: JoinResult,
-      lease: DriverHost#Lease): Map[Option[String], Seq[Segment]] = {
-    val executors = DriverHost.current.executors
-    def locationOf(worker: String) = for {
-      id <- lease.cluster.executorOf(worker)
-      executor <- executors.get(id)
-    } yield s"executor_${executor.executorHost}_$id"
-
-    val locations = mutable.Map.empty[String, Option[String]]
-    val loads = mutable.Map.empty[Option[String], Long].withDefaultValue(0)
-    val assigned = result.first.filter(_.segment.rows > 0).map { listed =>
-      import listed.{holders, segment}
-      val reader = holders.flatMap(it => locations.getOrElseUpdate(it, locationOf(it)))
-        .minByOption(it => loads(Some(it)))
-      loads(reader) += segment.bytes
-      reader -> segment
-    }
-    assigned.groupMap { case (reader, _) => reader } { case (_, segment) => segment }
-  }
-
-  /** Cuts one executor's segments into runs of about `taskBytes` each. */
-  private def pack(segments: Seq[Segment], taskBytes: Long): Seq[Seq[Segment]] = {
-    val starts = segments.zip(segments.scanLeft(0L)(_ + _.bytes)).toMap
-    segments.groupBy(starts(_) / taskBytes).values.toSeq
-  }
+  /** The executor in which a worker runs, as Spark names a task's place. */
+  private def readerOf(lease: DriverHost#Lease)(worker: String): Option[String] = for {
+    id <- lease.cluster.executorOf(worker)
+    executor <- DriverHost.current.executors.get(id)
+  } yield s"executor_${executor.executorHost}_$id"
 }

@@ -4,7 +4,7 @@ import java.io.{BufferedInputStream, IOException}
 
 import scala.jdk.CollectionConverters._
 
-import io.lazyjoin.spark.cluster.{Client, Command, Found, LazyJoinException}
+import io.lazyjoin.spark.cluster.{Client, Command, LazyJoinException}
 import org.apache.arrow.memory.RootAllocator
 import org.apache.arrow.vector.ValueVector
 import org.apache.arrow.vector.ipc.ArrowStreamReader
@@ -16,30 +16,29 @@ import org.apache.spark.sql.vectorized.{ArrowColumnVector, ColumnarBatch, Column
 /**
  * Reads some segments as the Arrow stream of `lazyjoin cat`, which turns to another copy if one is
  * lost. It yields all of their rows, or throws. A batch is valid until the next one is asked for.
+ *
+ * @param arguments those of `cat`
+ * @param rows how many to expect, unless a filter leaves that to the command
  */
-private final class SegmentReader(
+private[spark] final class SegmentReader(
     client: Client,
-    found: Found,
-    rows: Long,
+    arguments: Seq[String],
+    rows: Option[Long],
     shape: BatchShape,
     task: TaskContext)
     extends Iterator[ColumnarBatch]
     with AutoCloseable {
 
-  import found.{segments, table}
-
-  private val command = {
-    val arguments = Seq("cat", table, s"--segments=${segments.map(_.index).mkString(",")}") ++
-      segments.headOption.map("--if-version=" + _.version) ++
-      client.localWorker.map("--prefer=" + _)
-    new Command(arguments, client.environment, keepsOutput = true)
-  }
+  private val command = new Command("cat" +: arguments, client.environment, keepsOutput = true)
   private val allocator = new RootAllocator
   private val stream = new ArrowStreamReader(new BufferedInputStream(command.output), allocator) {
     override protected def readSchema(): Schema = shape.withText(super.readSchema())
   }
-  private var rowsLeft = rows
+  private var rowsRead = 0L
   private var isLoaded, hasEnded = false
+
+  /** It is known once the last batch has been read. */
+  var fetchedBytes = 0L
 
   override def hasNext: Boolean = {
     if (task.isInterrupted()) throw new TaskKilledException
@@ -55,7 +54,7 @@ private final class SegmentReader(
     if (!hasNext) throw new NoSuchElementException
     isLoaded = false
     val root = stream.getVectorSchemaRoot
-    rowsLeft -= root.getRowCount
+    rowsRead += root.getRowCount
     val vectors = shape.positions.map[ColumnVector](it => new LentVector(root.getVector(it)))
     new ColumnarBatch(vectors.toArray, root.getRowCount)
   }
@@ -70,8 +69,10 @@ private final class SegmentReader(
     }
 
   private def checkEnd(): Unit = {
-    command.result()
-    if (rowsLeft != 0) throw new LazyJoinException(s"reading $table was off by $rowsLeft rows")
+    val result = command.result()
+    val expected = rows.getOrElse(result.get("rows").asLong)
+    fetchedBytes = result.get("transferred_bytes").asLong
+    if (rowsRead != expected) throw new LazyJoinException(s"read $rowsRead of $expected rows")
   }
 
   override def close(): Unit = {

@@ -58,6 +58,6 @@ macro_rules! spark {
 
 spark! {
     spark_4_1 "4.1.4": executors random_pipelines joins delta iceberg random_queries suites
-        parquet_writes results fallback package;
+        parquet_writes results reads fallback package;
     spark_4_3 "4.3.0": joins parquet_writes results fallback;
 }

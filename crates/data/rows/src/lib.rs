@@ -68,7 +68,7 @@ mod xxh3;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-pub use arrow::{ArrowFile, ArrowTable, ArrowTableError};
+pub use arrow::{ArrowFile, ArrowTable, ArrowTableError, SparkTypes};
 pub use block::{Block, Content};
 pub use filter::KeyFilter;
 pub use folders::{

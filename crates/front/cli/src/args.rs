@@ -20,7 +20,7 @@ use crate::hosted::{self, HostedCommand};
 use crate::keys::KeysCommand;
 use crate::membership::{ReplaceArgs, RetireArgs};
 use crate::process::LogFormat;
-use crate::reading::{CatArgs, HeadArgs, ReadStallTimeout};
+use crate::reading::{CatArgs, HeadArgs, ReadArgs, ReadStallTimeout};
 use crate::recovery::RecoverArgs;
 use crate::scrub::ScrubArgs;
 use crate::units::{parse_duration, parse_memory, parse_rate, parse_size};
@@ -202,6 +202,9 @@ pub enum Command {
     /// Write a table to stdout as an Arrow IPC stream, which readers reject if it is incomplete
     #[command(after_help = "Example:\n  lazyjoin cat enriched > enriched.arrows")]
     Cat(CatArgs),
+    /// Give a table's types in Spark, and the files that may have wanted rows
+    #[command(hide = true)]
+    PlanRead(ReadArgs),
     /// Show the leader, the workers, running jobs, and tables short of copies
     #[command(after_help = "Example:\n  lazyjoin status --json")]
     Status,

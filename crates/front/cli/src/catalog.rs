@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use lazyjoin_client::{Client, exact_version};
-use lazyjoin_model::{PartitionValues, Redundancy, Site, WorkerState};
+use lazyjoin_model::{FileStats, PartitionValues, Redundancy, Site, TableFile, WorkerState};
 use lazyjoin_protocol::client::{Balance, CoordinatorStatus, Status, TableStatus, WorkerStatus};
 use serde_json::{Value, json};
 
@@ -127,15 +127,24 @@ pub async fn segments(client: &Client, name: &str) -> CliResult {
         let holders = || file.holders.iter().filter_map(|id| workers.get(id));
         let addresses = Vec::from_iter(holders().map(|it| it.address.to_string())).join(", ");
         lines.push([index.to_string(), addresses, rows.to_string(), size(bytes)]);
-        let holders = Value::from_iter(holders().map(|it| {
-            let Site { machine, rack, .. } = &it.site;
-            json!({ "address": it.address, "machine": machine, "rack": rack, "state": it.state })
-        }));
-        segments.push(json!({ "index": index, "rows": rows, "bytes": bytes, "decoded_bytes": file.stats.decoded_bytes, "holders": holders }));
+        segments.push(segment(index, file, holders().copied()));
     }
     let (version, exact, rows) = (listed.job.to_string(), exact_version(&listed), listed.rows());
     let json = json!({ "table": name, "version": version, "exact_version": exact, "rows": rows, "segments": segments });
     Ok(Report { text: table(["segment", "holders", "rows", "size"], 2, lines), json })
+}
+
+pub fn segment<'a>(
+    index: usize,
+    file: &TableFile,
+    holders: impl IntoIterator<Item = &'a WorkerStatus>,
+) -> Value {
+    let holders = Value::from_iter(holders.into_iter().map(|it| {
+        let Site { machine, rack, .. } = &it.site;
+        json!({ "address": it.address, "machine": machine, "rack": rack, "state": it.state })
+    }));
+    let FileStats { rows, bytes, decoded_bytes, .. } = file.stats;
+    json!({ "index": index, "rows": rows, "bytes": bytes, "decoded_bytes": decoded_bytes, "holders": holders })
 }
 
 pub async fn drop(client: &Client, name: &str) -> CliResult {

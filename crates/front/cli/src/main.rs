@@ -155,6 +155,8 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
         Command::Cat(args) => cluster.run_read(args.read.stall_timeout.given, async |client| {
             reading::cat(client, &args).await
         }),
+        Command::PlanRead(args) => cluster
+            .run_read(args.stall_timeout.given, async |client| reading::plan(client, &args).await),
         Command::Status => cluster.run_query(catalog::status),
         Command::Tables => cluster.run_query(catalog::tables),
         Command::Describe { table } => {

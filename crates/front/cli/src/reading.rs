@@ -16,9 +16,11 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use crate::arrow_stream::ArrowStream;
+use crate::catalog::segment;
 use crate::cluster::parse_address;
 use crate::console;
 use crate::outcome::{CliError, CliResult, Report};
+use crate::s3::parse_lease;
 use crate::units::{count, parse_duration};
 
 const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -39,6 +41,9 @@ pub struct CatArgs {
     /// Stop after this many rows
     #[arg(short = 'n', long, value_name = "N")]
     rows: Option<u64>,
+    /// Give each column the type that `plan-read` states for it
+    #[arg(long, hide = true)]
+    spark_types: bool,
     #[command(flatten)]
     pub read: ReadArgs,
 }
@@ -57,6 +62,10 @@ pub struct ReadArgs {
     /// --segments, take `exact_version` from `lazyjoin segments --json`
     #[arg(long, value_name = "VERSION")]
     if_version: Option<String>,
+    /// Keep this version readable if the table is replaced, during the read and for this long
+    /// after it. It takes a client's key
+    #[arg(long, value_name = "TIME", value_parser = parse_lease)]
+    lease: Option<Duration>,
     /// Read only these files, numbered as in `lazyjoin segments`, such as 0,5,7-9. Their rows
     /// always come in the same order [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = parse_range)]
@@ -93,6 +102,7 @@ impl ReadArgs {
             filter: self.filter.clone(),
             rows_max,
             version: self.if_version.clone(),
+            lease: self.lease,
             segments: self.segments.clone(),
             preferred_holder: self.prefer.clone(),
         };
@@ -199,12 +209,21 @@ pub async fn cat(client: &Client, args: &CatArgs) -> CliResult {
         ));
     }
     let reader = args.read.open(client, args.rows).await?;
-    let schema = reader.schema();
+    let types = args.spark_types.then(|| reader.spark_types()).transpose();
+    let types = types.map_err(CliError::bad_input)?;
+    let schema = types.as_ref().map_or(reader.schema(), |it| it.arrow.clone());
     let (sender, mut batches) = mpsc::channel(1);
-    let batches = std::iter::from_fn(move || batches.blocking_recv());
-    let writing = spawn_blocking(move || write_stream(&schema, batches));
+    let writing = spawn_blocking(move || {
+        let mut unfit = None;
+        let batches = std::iter::from_fn(|| match (batches.blocking_recv()?, &types) {
+            (batch, Some(types)) => types.cast(&batch).map_err(|it| unfit = Some(it)).ok(),
+            (batch, None) => Some(batch),
+        });
+        (write_stream(&schema, batches), unfit)
+    });
     let read = reader.read(sender).await;
-    let (written, rows) = (writing.await.expect("a panic aborts"), reader.rows());
+    let ((written, unfit), rows) = (writing.await.expect("a panic aborts"), reader.rows());
+    let read = unfit.map_or(read.map_err(CliError::from), |it| Err(CliError::bad_input(it)));
     // The stream gets its end marker only if it has every row.
     let written =
         written.and_then(|(stream, count)| Ok(stream.end(read.is_ok() && count == rows)?));
@@ -214,10 +233,23 @@ pub async fn cat(client: &Client, args: &CatArgs) -> CliResult {
         "table": args.read.table,
         "state": "read",
         "version": reader.version().to_string(),
+        "exact_version": reader.exact_version(),
         "rows": rows,
         "holders_asked": reader.holders_asked(),
         "transferred_bytes": reader.transferred_bytes(),
         "table_rows": reader.table_rows(),
+    });
+    Ok(Report { text: String::new(), json })
+}
+
+/// Tells Spark's driver what its tasks are to `cat`.
+pub async fn plan(client: &Client, args: &ReadArgs) -> CliResult {
+    let reader = args.open(client, None).await?;
+    let segments = reader.segments().map(|(index, file, holders)| segment(index, file, &holders));
+    let json = json!({
+        "exact_version": reader.exact_version(),
+        "schema": reader.spark_types().map_err(CliError::bad_input)?.json,
+        "segments": Value::from_iter(segments),
     });
     Ok(Report { text: String::new(), json })
 }

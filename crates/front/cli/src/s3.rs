@@ -42,7 +42,7 @@ pub struct CredentialsArgs {
     valid_for: Duration,
 }
 
-fn parse_lease(text: &str) -> Result<Duration, String> {
+pub fn parse_lease(text: &str) -> Result<Duration, String> {
     let length = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     (length <= LeaseRequest::LENGTH_MAX).then_some(length).ok_or("it can be at most 24h".into())
 }

@@ -70,15 +70,39 @@ impl Client {
         name: &str,
         stall_timeout: Duration,
     ) -> Result<(Table, Vec<WorkerStatus>), Error> {
-        if !Url::is_meant_by(name) {
-            let timeouts =
-                Timeouts { before_contact: SEARCH_TIME, total: stall_timeout.max(SEARCH_TIME) };
-            let (table, roster) = self.table_within(name, timeouts).await?;
-            if !table.is_in_object_storage() {
-                return Ok((table, roster));
-            }
+        let (table, roster, _) = self.version_to_read(name, None, stall_timeout).await?;
+        Ok((table, roster))
+    }
+
+    /// The same, under a `lease` if one is given. That comes back with the version's sequence.
+    pub(crate) async fn version_to_read(
+        &self,
+        name: &str,
+        mut lease: Option<LeaseRequest>,
+        stall_timeout: Duration,
+    ) -> Result<(Table, Vec<WorkerStatus>, Option<LeaseRequest>), Error> {
+        if Url::is_meant_by(name) {
+            return Err(Error::InObjects(name.to_owned()));
         }
-        Err(Error::InObjects(name.to_owned()))
+        let timeouts =
+            Timeouts { before_contact: SEARCH_TIME, total: stall_timeout.max(SEARCH_TIME) };
+        let (table, roster) = match &mut lease {
+            None => self.table_within(name, timeouts).await?,
+            Some(request) => match self.ask(Request::Lease(request.clone()), timeouts).await {
+                Err(Error::Failed(Failure::NoSuchTable(name))) if request.sequence.is_some() => {
+                    return Err(Error::Withdrawn(name));
+                }
+                response => {
+                    let (granted, files) = expect_response!(response?, Response::Leased(it, Some(files)) => (it, files))?;
+                    request.sequence = Some(granted.sequence);
+                    files
+                }
+            },
+        };
+        match table.is_in_object_storage() {
+            true => Err(Error::InObjects(name.to_owned())),
+            false => Ok((table, roster, lease)),
+        }
     }
 
     pub(crate) async fn look_up_version(

@@ -103,7 +103,7 @@ pub enum Request {
     /// As `Cancel`, but a job that has this name and other arguments is left alone.
     CancelOwn(Box<JobRequest>),
 
-    // Gateways
+    // Gateways, and long reads
     /// Looks up a version of a table, and keeps it readable for a while even if it is replaced.
     Lease(LeaseRequest),
 
@@ -115,8 +115,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// Whether it changes the cluster's nodes or keys, rebuilds its catalog, or keeps its disks
-    /// from being freed. Only a node's key may.
+    /// Whether it changes the cluster's nodes or keys, or rebuilds its catalog. Only a node's key may.
     pub fn is_for_operators(&self) -> bool {
         matches!(
             self,
@@ -125,15 +124,16 @@ impl Request {
                 | Request::Retire(..)
                 | Request::ReplaceCoordinator { .. }
                 | Request::Recover(_)
-                | Request::Lease(_)
                 | Request::RelayedFrom(_)
         )
     }
 
     /// Whether a reader's key may send it. A forecast for a result in object storage is excluded,
-    /// because it has a worker test its permission to write there.
+    /// because it has a worker test its permission to write there. So is a lease, which keeps disks from being freed.
     pub fn is_for_readers(&self) -> bool {
-        self.is_read_only() && self.dry_run().is_none_or(|it| it.destination().is_none())
+        self.is_read_only()
+            && !matches!(self, Request::Lease(_))
+            && self.dry_run().is_none_or(|it| it.destination().is_none())
     }
 
     /// The job that it plans, and does not start.

@@ -45,9 +45,13 @@ impl Authorization {
                     named.any(|(_, version)| version.file_at(&location).is_some_and(is_it))
                 } else {
                     // Several attaches may list the file, and one of them may be waiting for room.
-                    let named = catalog.tables().files_at(&location).filter(|it| is_it(it.1));
+                    let tables = catalog.tables();
+                    let leased = (tables.leases().keys())
+                        .filter_map(|&it| Some((it, tables.version(it)?.file_at(&location)?)));
+                    let readable =
+                        tables.files_at(&location).chain(leased).filter(|it| is_it(it.1));
                     let waits = |&it: &JobId| !cluster.log.is_clear_of_waiting_commits(it);
-                    if let Some(version) = named.map(|it| it.0).min_by_key(waits) {
+                    if let Some(version) = readable.map(|it| it.0).min_by_key(waits) {
                         self.allow_reads(version, &mut cluster.proposer());
                         return cluster.when_version_readable(version, order(true));
                     }
@@ -104,17 +108,18 @@ impl Authorization {
         }
     }
 
-    /// Revokes reads of the tables that were dropped or replaced. Only a command that needs
+    /// Revokes reads of the tables that were dropped, or replaced and not leased. Only a command that needs
     /// witnesses can do that, so there is nothing to check until there is a new one.
     pub fn follow_catalog(&mut self, log: &mut Log) {
         if std::mem::replace(&mut self.reviewed, log.to_witness()) == self.reviewed {
             return;
         }
         let catalog = log.catalog();
-        let named = BTreeSet::from_iter(catalog.tables().all_named().map(|(_, it)| it.table.job));
+        let named = catalog.tables().all_named().map(|(_, it)| it.table.job);
+        let readable = BTreeSet::from_iter(named.chain(catalog.tables().leases().keys().copied()));
         // A worker that has no session now may have one by the time that an approval is released.
         let workers = Vec::from_iter(catalog.roster().iter().map(|(worker, _)| worker));
-        for (version, _) in self.told.extract_if(.., |version, _| !named.contains(version)) {
+        for (version, _) in self.told.extract_if(.., |version, _| !readable.contains(version)) {
             for &worker in &workers {
                 log.when_safe(Action::Order(worker, Order::RevokeReads(version)));
             }

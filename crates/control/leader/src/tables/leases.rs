@@ -1,4 +1,4 @@
-//! Keeps a replaced version of a table for as long as a gateway's readers go on reading it.
+//! Keeps a replaced version of a table for as long as readers go on reading it.
 //!
 //! The catalog says which versions are leased, and only the leader knows when each was last asked for.
 //! So a renewal logs nothing, and a new leader begins every wait again. A lease on a version that still has

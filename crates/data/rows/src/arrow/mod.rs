@@ -7,6 +7,7 @@
 //! [`leaves`] then converts them to the table's types.
 
 mod leaves;
+mod spark;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use parquet::schema::types::SchemaDescriptor;
 use crate::input::Calendar;
 use crate::schema::{self, Evolution, Field, Leaf, Number, SchemaError, hint};
 use leaves::Repair;
+pub use spark::SparkTypes;
 
 /// A projection of a table, with the Arrow schema that every batch will have.
 #[derive(Clone)]
@@ -45,6 +47,10 @@ pub enum ArrowTableError {
     NoSuchColumn { column: String, existing: Vec<String> },
     #[error("column `{column}` {reason}, so leave it out with --column")]
     Unfit { column: String, reason: &'static str },
+    #[error(
+        "column `{column}` has a type that Spark cannot be given, so leave it out with the option `columns`"
+    )]
+    NotForSpark { column: String },
 }
 
 impl ArrowTable {

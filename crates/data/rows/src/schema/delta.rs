@@ -25,7 +25,11 @@ impl DeltaSchema {
     /// The schema of a result. It refuses any column that a common Delta reader would misread or
     /// fail on.
     pub fn of(schema: &Schema) -> Result<DeltaSchema, SchemaError> {
-        let (fields, mut types) = (decode(schema)?, BTreeSet::new());
+        DeltaSchema::of_fields(&decode(schema)?)
+    }
+
+    pub(crate) fn of_fields(fields: &[Field]) -> Result<DeltaSchema, SchemaError> {
+        let mut types = BTreeSet::new();
         if let Some(column) = duplicate_name(fields.iter().map(Field::name)) {
             return Err(SchemaError::DeltaDuplicateName { column: column.to_owned() });
         }
@@ -44,6 +48,14 @@ impl DeltaSchema {
             .map(column)
             .collect::<Result<Value, SchemaError>>()?;
         Ok(DeltaSchema { json: json!({ "type": "struct", "fields": columns }), types })
+    }
+}
+
+impl Field {
+    /// The metadata by which Spark pads its `CHAR`s, and compares them.
+    pub(crate) fn char_metadata(&self) -> Option<Value> {
+        let marker = self.metadata.spark.as_ref()?.char_marker()?;
+        Some(json!({ spark::CHAR_TYPE: marker }))
     }
 }
 

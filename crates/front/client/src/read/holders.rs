@@ -1,6 +1,7 @@
 //! Fetches verified chunks of a table's files, failing over between the workers that hold them.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use super::chunks::ChunkParts;
 use crate::catalog::TableLookup;
 use crate::silence::LastMove;
 use crate::transfer::{ROUND_PAUSE, TransferError, obstacle, stall_time, watch};
-use crate::{Client, Error};
+use crate::{Client, Error, Timeouts};
 
 /// The size of one chunk's checksum.
 const SUM_BYTES: u64 = 8;
@@ -28,6 +29,7 @@ const SUM_BYTES: u64 = 8;
 const SLOW_CHUNK_TIME: Duration = Duration::from_secs(1);
 const AVOIDANCE_TIME: Duration = Duration::from_secs(20);
 const IDLE_LINKS_MAX: usize = 8;
+const RENEWALS_PER_LEASE: u32 = 4;
 
 /// Who holds the files of one version of a table, and how each has served this reader.
 pub(super) struct Holders<'a> {
@@ -69,12 +71,13 @@ impl<'a> Holders<'a> {
         table: Table,
         roster: Vec<WorkerStatus>,
         preferred: Option<Address>,
+        lease: Option<LeaseRequest>,
     ) -> Holders<'a> {
         let holders = Holders {
             received_bytes: AtomicU64::new(0),
             client,
             table: name.to_owned(),
-            lease: None,
+            lease,
             version: table.job,
             stall_timeout,
             preferred,
@@ -84,8 +87,19 @@ impl<'a> Holders<'a> {
         holders
     }
 
-    pub fn under_lease(self, lease: LeaseRequest) -> Holders<'a> {
-        Holders { lease: Some(lease), ..self }
+    /// Renews the lease, if there is one. A lease that is lost shows when holders refuse the files.
+    pub async fn keep_lease(&self) -> Infallible {
+        let Some(lease) = &self.lease else { return std::future::pending().await };
+        loop {
+            sleep((lease.length / RENEWALS_PER_LEASE).max(ROUND_PAUSE)).await;
+            let renewal = LeaseRequest { wants_files: false, ..lease.clone() };
+            self.client.lease(renewal, Timeouts::DEFAULT).await.ok();
+        }
+    }
+
+    pub fn of(&self, file: &TableFile) -> Vec<WorkerStatus> {
+        let known = self.known.lock().expect("not poisoned");
+        file.holders.iter().filter_map(|id| known.roster.get(id).cloned()).collect()
     }
 
     fn learn(&self, table: Table, roster: Vec<WorkerStatus>) {

@@ -1,4 +1,4 @@
-//! Reads ranges of a table's files under a lease, for a gateway that passes them on. It needs a node's key.
+//! Reads ranges of a table's files under a lease, for a gateway that passes them on.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -39,9 +39,10 @@ impl Client {
     ) -> Result<LeasedFiles<'_>, Error> {
         let (table, roster) = self.leased_table(&request).await?;
         let preferred = Some(preferred_holder);
+        let (name, lease) = (request.table.clone(), Some(request));
         let holders =
-            Holders::new(self, &request.table, stall_timeout, table.clone(), roster, preferred);
-        Ok(LeasedFiles { table, holders: holders.under_lease(request) })
+            Holders::new(self, &name, stall_timeout, table.clone(), roster, preferred, lease);
+        Ok(LeasedFiles { table, holders })
     }
 
     pub(crate) async fn leased_table(

@@ -28,7 +28,10 @@ use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use futures::{TryStreamExt, stream};
 use lazyjoin_model::{Address, JobId, Schema, Table, TableFile};
-use lazyjoin_rows::{ArrowTable, Checksummer, RowFilter, partition_value_arrays};
+use lazyjoin_protocol::client::{LeaseRequest, WorkerStatus};
+use lazyjoin_rows::{
+    ArrowTable, ArrowTableError, Checksummer, RowFilter, SparkTypes, partition_value_arrays,
+};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -52,9 +55,11 @@ pub struct Excerpt {
     pub filter: Option<String>,
     /// Read at most this many rows, from the start of the table and in its order.
     pub rows_max: Option<u64>,
-    /// The version that the table must still have, as `lazyjoin tables --json` writes it, or its
-    /// [`exact_version`].
+    /// The version that the table must still have, as `lazyjoin tables --json` writes it, or as
+    /// [`TableReader::exact_version`] does.
     pub version: Option<String>,
+    /// Keeps the version readable if it is replaced, during the read and for so long after it.
+    pub lease: Option<Duration>,
     /// The files to read, by their positions in the table. They are read one after another, so that
     /// a task which is run again yields the same batches. Empty means all, several at a time.
     pub segments: Vec<RangeInclusive<usize>>,
@@ -75,8 +80,9 @@ pub struct TableReader<'a> {
     holders: Holders<'a>,
     table: ArrowTable,
     stored_schema: Schema,
-    /// Those that may have wanted rows.
-    files: Vec<TableFile>,
+    /// Those that may have wanted rows, with their positions in the table.
+    files: Vec<(usize, TableFile)>,
+    exact_version: String,
     filter: Option<Arc<RowFilter>>,
     rows_max: u64,
     rows_read: AtomicU64,
@@ -95,9 +101,16 @@ impl Client {
         excerpt: &Excerpt,
         stall_timeout: Duration,
     ) -> Result<TableReader<'a>, Error> {
-        let (table, roster) = self.table_to_read(name, stall_timeout).await?;
-        let is_current = |it: &String| *it == table.job.to_string() || *it == exact_version(&table);
-        if !excerpt.version.as_ref().is_none_or(is_current) {
+        let wanted = excerpt.version.as_deref().map(|it| it.split_once('@').unwrap_or((it, "")));
+        let lease = excerpt.lease.map(|length| LeaseRequest {
+            table: name.to_owned(),
+            sequence: wanted.and_then(|(_, sequence)| sequence.parse().ok()),
+            length,
+            wants_files: true,
+        });
+        let (table, roster, lease) = self.version_to_read(name, lease, stall_timeout).await?;
+        let exact = exact_version(&table);
+        if wanted.is_some_and(|(it, _)| it != table.job.to_string() && it != exact) {
             return Err(Error::Withdrawn(name.to_owned()));
         }
         let columns = decode::table(name, &table.schema, &excerpt.columns)?;
@@ -116,14 +129,18 @@ impl Client {
         let is_in_order = excerpt.rows_max.is_some() || !excerpt.segments.is_empty();
         let filter = excerpt.filter.as_ref().map(|text| RowFilter::bind(&table.schema, text));
         let filter = filter.transpose().map_err(Error::BadFilter)?;
-        let may_have_rows = |file: &&TableFile| {
+        let may_have_rows = |(_, file): &(usize, &TableFile)| {
             file.stats.rows > 0
                 && filter.as_ref().is_none_or(|it| it.may_match(&file.partition_values))
         };
         Ok(TableReader {
             table: columns,
             stored_schema: table.schema.clone(),
-            files: chosen.map(|(_, file)| file).filter(may_have_rows).cloned().collect(),
+            files: chosen.filter(may_have_rows).map(|(at, file)| (at, file.clone())).collect(),
+            exact_version: match lease.as_ref().and_then(|it| it.sequence) {
+                Some(sequence) => format!("{exact}@{sequence}"),
+                None => exact,
+            },
             is_selective: !excerpt.columns.is_empty() || filter.is_some(),
             filter: filter.map(Arc::new),
             rows_max: excerpt.rows_max.unwrap_or(u64::MAX),
@@ -138,6 +155,7 @@ impl Client {
                 table,
                 roster,
                 excerpt.preferred_holder.clone(),
+                lease,
             ),
         })
     }
@@ -156,6 +174,20 @@ impl TableReader<'_> {
 
     pub fn version(&self) -> JobId {
         self.holders.version
+    }
+
+    /// Its [`exact_version`]. Under a lease, it also has the number by which that is renewed.
+    pub fn exact_version(&self) -> &str {
+        &self.exact_version
+    }
+
+    /// The files that may have wanted rows: the position of each, and the workers that hold it.
+    pub fn segments(&self) -> impl Iterator<Item = (usize, &TableFile, Vec<WorkerStatus>)> {
+        self.files.iter().map(|(index, file)| (*index, file, self.holders.of(file)))
+    }
+
+    pub fn spark_types(&self) -> Result<SparkTypes, ArrowTableError> {
+        SparkTypes::of(&self.table)
     }
 
     pub fn table_rows(&self) -> u64 {
@@ -178,10 +210,13 @@ impl TableReader<'_> {
         let wants_more = |_: &_| !batches.is_closed() && self.rows() < self.rows_max;
         let files = stream::iter(self.files.iter().take_while(wants_more).map(Ok));
         let vectors = Vectors::new(&self.holders, &self.vector_files);
-        let reading = files.try_for_each_concurrent(self.files_at_once, |file| {
+        let reading = files.try_for_each_concurrent(self.files_at_once, |(_, file)| {
             self.read_file(file, &vectors, batches.clone())
         });
-        reading.await
+        tokio::select! {
+            outcome = reading => outcome,
+            never = self.holders.keep_lease() => match never {},
+        }
     }
 
     /// The decoder ends by itself if this future is dropped, since its next chunk never comes.

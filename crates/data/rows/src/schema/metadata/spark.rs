@@ -22,7 +22,7 @@ pub const VERSION_KEY: &str = "org.apache.spark.version";
 const PROLEPTIC_VERSION: &str = "3.1.0";
 
 const COLLATIONS: &str = "__COLLATIONS";
-const CHAR_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
+pub const CHAR_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 
 /// Stands for a type that Spark lacks. Spark cannot parse it, tries to infer the schema instead,
 /// and then reports the same error as for the input.
