@@ -341,7 +341,7 @@ def refreshes(history, judged):
         judged[f"nights that were {night.refresh or 'not committed'}"] += 1
         nights[night.errand] += [night] * (night.code not in (1, 2))
     for glance in history.events["glance"]:
-        judged["reads of refreshed tables against DuckDB"] += 1
+        judged[f"reads of refreshed tables against DuckDB{f' by {glance.tool}' if glance.tool else ''}"] += 1
         own = [night for night in nights[glance.errand] if night.began < glance.time]
         oldest = max([night.began for night in own if night.code == 0 and night.time <= glance.began] + [began for time, began in seen[glance.errand] if time <= glance.began], default=0)
         current = [night for night in own if night.began >= oldest]
@@ -350,7 +350,7 @@ def refreshes(history, judged):
         elif len(current) == 1 and glance.found:
             yield Violation("P178", "A refreshed table does not have the rows of a full join.", [*current, glance])
         else:
-            yield Violation("P179", "A reader of a refreshed table got no night's rows.", [*current, glance])
+            yield Violation("P190" if glance.tool else "P179", "A reader of a refreshed table got no night's rows.", [*current, glance])
 
 
 def priorities(history, judged):

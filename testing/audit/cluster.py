@@ -23,7 +23,7 @@ from peak_memory import PeakMemory
 
 from disk import SHIM, Disk
 
-PORT = 7400
+PORT, S3_PORT = 7400, 7443
 DISK = "1g"
 BOUND_BY_MODES = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]  # Else root could open any file.
 
@@ -195,6 +195,7 @@ class Cluster:
                 words = ["worker", "--threads", "2"]
                 words += ["--ephemeral", "--drain-time", "5s", "--machine", name] if name in self.ephemeral else ["--input", Path(name, "disk/input").absolute(), "--machine", self.settings["machines"][name]]
                 words += [] if name in self.ephemeral or self.settings["no_racks"] else ["--rack", self.settings["racks"][name]]
+                words += ["--s3-listen", f"{self.hosts[name]}:{S3_PORT}"] * (self.settings["served"] and name in self.workers)
                 words += ["--memory", f"{self.settings['memory_mib']}MiB", "--scratch", f"{self.options['scratch_mib']}MiB", "--scrub-interval", self.options["scrub_interval"], "--shared", Path("lake").resolve()]
             words += ["--listen", self.address(name), "--data", self.data(name).absolute(), *flags]
             shim = ["env", f"LD_PRELOAD={Path('shim.so').resolve()}", f"LAZYJOIN_LOG={self.options['log']}"]

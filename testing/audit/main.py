@@ -25,7 +25,7 @@ from data import LAKE_TABLES, STORE_TABLES
 from nemesis import NEED_MANY_WORKERS, NEED_RACKS, NEED_S3, ROUNDS, Nemesis, wait_until
 from store import Store
 
-for module_with_rounds in ["disk_rounds", "mechanisms", "mixtures", "placements", "races", "rollbacks", "shortages"]:
+for module_with_rounds in ["disk_rounds", "mechanisms", "mixtures", "placements", "races", "rollbacks", "served", "shortages"]:
     import_module(module_with_rounds)
 
 IDLE_BYTES_AT_MOST = 16 << 10
@@ -40,6 +40,7 @@ def draw_settings(args):
         "seed": seed,
         "s3": args.s3,
         "short": args.short,
+        "served": args.served,
         "coordinators": [f"c{number}" for number in range(3 if seed % 3 else 5)],
         "spare": "c9",
         "ephemeral": ["e0", "e1", "e2"],
@@ -50,7 +51,7 @@ def draw_settings(args):
         "keys": rng.choice([["parcel"], ["label"], ["parcel", "zone"]]),
         "scale": rng.choice([0.5] if args.short else [0.1, 0.5] if small else [0.5, 2, 5]),
         "worker_mbit": rng.choice([4] if args.crowd else [16] if args.short else [10, 40]),
-        "memory_mib": rng.choice([16, 32] if args.short else [16, 32, 128]),
+        "memory_mib": rng.choice([64, 128] if args.served else [16, 32] if args.short else [16, 32, 128]),
         "scratch_mib": rng.choice([32, 256]),
         "patience": 60 if args.short or args.crowd else 20,
         "settle_seconds": 120 if args.short or args.crowd else 60,
@@ -96,7 +97,7 @@ def look_at_store(operator):
 
 def deal(args, rng):
     """The rounds to play."""
-    unsuited = sum(args.skip, []) + NEED_MANY_WORKERS * args.small + NEED_RACKS * args.no_racks + NEED_S3 * (not args.s3)
+    unsuited = sum(args.skip, []) + NEED_MANY_WORKERS * args.small + NEED_RACKS * args.no_racks + NEED_S3 * (not args.s3) + ["served_tables"] * (not args.served)
     rounds = [name for name in sum(args.only, []) if name not in unsuited]
     deadline, counts = time.monotonic() + 60 * args.minutes, [max(ROUNDS[name][1], 1) for name in rounds]
     decks = (name for _ in itertools.count() for name in rng.sample(rounds, counts=counts, k=sum(counts)))
@@ -189,6 +190,7 @@ def main():
     cli.add_argument("--short", action="store_true", help="play each round once and in order, on five workers with a stall timeout of 60 s, and never wait that out")
     cli.add_argument("--no-racks", action="store_true", help="the workers name no racks, so copies go to two machines")
     cli.add_argument("--s3", action="store_true", help="the Delta and Iceberg results and half of the inputs lie in S3, which has faults and rounds of its own")
+    cli.add_argument("--served", action="store_true", help="the workers serve their tables over S3, for the round served_tables")
     cli.add_argument("--check", metavar="HISTORY", help="check this record, and run nothing")
     cli.add_argument("--all", action="store_true", help="show every violation, and not only the first of each kind")
     cli.add_argument("--self-test", action="store_true", help="show that each check can fail")

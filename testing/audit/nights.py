@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ from places import Place
 from store import FOR_DELTA
 
 NIGHTS = 6
+Reader = Callable[[Errand, Place], None]
 
 
 class Input:
@@ -121,17 +123,20 @@ def glance(it: Errand, place: Place) -> None:
     it.load.record.add("glance", errand=it.name, began=began, **seen)
 
 
-def nights(it: Errand) -> None:
+def nights(
+    it: Errand, into: str | None = None, readers: Sequence[Reader] = (), mode: str = "--refresh"
+) -> None:
+    """Each of the further `readers` keeps looking too."""
     scans = Input(it, "scan", "day", 8, it.rng.choice([3_000, 12_000]))
     parcels = Input(it, "parcel", "batch", 3, 1_500)
-    place, sides, over = Place(it), it.rng.sample([scans, parcels], 2), threading.Event()
+    place, sides, over = Place(it, into), it.rng.sample([scans, parcels], 2), threading.Event()
     how = it.rng.choice(["inner", "left", "right", "full", "full", "semi", "anti"])
 
     def refresh(changes: list[str], cancel: bool = False) -> Any:
         """Returns the kind of refresh, if it committed."""
         job = f"{it.name}-{next(it.load.numbers)}"
         words = ["join", *(side.tonight() for side in sides), "--on", "id", "--how", how]
-        words += [*place.words, "--refresh", "--job-id", job, *it.client.patience]
+        words += [*place.words, mode, "--job-id", job, *it.client.patience]
         rows = it.sql(f"FROM l {how} JOIN r USING (id)", l=sides[0].rows(), r=sides[1].rows())
         meaning = {"errand": it.name, "expected": ("P21", [0, 1, 2, 3]) if cancel else None}
         timer = threading.Timer(it.rng.uniform(0, 3), it.client.ask, [["cancel", job]], meaning)
@@ -143,12 +148,13 @@ def nights(it: Errand) -> None:
             if code != 3:
                 break
         timer.cancel()
-        facts = {"job": job, "into": place.kind, "changes": changes, "refresh": told.get("refresh")}
+        kind = told.get("refresh", "replaced" if code == 0 else None)
+        facts = {"job": job, "into": place.kind, "changes": changes, "refresh": kind}
         truth = digest(it.db.from_arrow(rows))
         it.load.record.add("night", errand=it.name, began=began, code=code, truth=truth, **facts)
         if code not in (0, 1):
             raise CutShort
-        return told.get("refresh")
+        return kind
 
     def meddle() -> None:
         """Another program writes a checkpoint of a Delta result, or appends to it."""
@@ -162,14 +168,14 @@ def nights(it: Errand) -> None:
         facts = {"code": 0, "truth": truth, "refresh": "another writer's"}
         it.load.record.add("night", errand=it.name, began=began, **facts)
 
-    def watch() -> None:
+    def watch(read: Reader) -> None:
         while not over.wait(0.7):
-            glance(it, place)
+            read(it, place)
 
     if not (last := refresh([])):
         raise CutShort
     with ThreadPoolExecutor() as pool:
-        reader = pool.submit(watch)
+        watches = [pool.submit(watch, read) for read in [glance, *readers]]
         try:
             for _ in range(NIGHTS):
                 glance(it, place)
@@ -179,14 +185,20 @@ def nights(it: Errand) -> None:
                 for what in changes:
                     change(it, scans, parcels, what)
                 before, last = last, refresh(changes, cancel=it.rng.random() < 0.2)
-                if before and last and changes in ([], ["a new day"], ["new parcels"]):
+                if (
+                    mode == "--refresh"
+                    and before
+                    and last
+                    and changes in ([], ["a new day"], ["new parcels"])
+                ):
                     kinds = ["unchanged", *["incremental"] * bool(changes)]
                     what = f"whether a night with {changes} is one of {kinds}, and not {last}"
                     it.claim("P180", what, last in kinds, True)
             glance(it, place)
         finally:
             over.set()
-    reader.result()
+    for watching in watches:
+        watching.result()
     if last and place.kind == "cluster":
         truth = it.sql(f"FROM l {how} JOIN r USING (id)")
         it.claim("P179", "the export of a refreshed table", it.export("P179", place.name), truth)
