@@ -48,6 +48,15 @@ pub struct RecoveryOptions {
     pub stall_timeout: Duration,
 }
 
+/// For whom and how long an inspection of the workers waits.
+#[derive(Clone, Copy)]
+struct Wait<'a> {
+    /// These workers are tried, but not waited for.
+    lost_disks: &'a BTreeSet<Address>,
+    until: Instant,
+    timeouts: Timeouts,
+}
+
 impl Client {
     /// Needs the nodes' own keys. `on_progress` is told what is being waited for.
     pub async fn recover(
@@ -71,15 +80,8 @@ impl Client {
         let mut inventory = Inventory::default();
         let until = Instant::now() + options.stall_timeout;
         let lost_disks = &options.choices.lost_disks;
-        self.inspect_workers(
-            &mut status,
-            &mut inventory,
-            lost_disks,
-            until,
-            timeouts,
-            &mut on_progress,
-        )
-        .await?;
+        let wait = Wait { lost_disks, until, timeouts };
+        self.inspect_workers(&mut status, &mut inventory, wait, &mut on_progress).await?;
         if !status.has_leader && !options.is_dry_run && inventory.lacks_only(lost_disks, &status) {
             // Form a quorum. Only then are the tables and workers in a coordinator's backup known,
             // and only then can the workers register.
@@ -94,15 +96,7 @@ impl Client {
                 status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
             }
         }
-        self.inspect_workers(
-            &mut status,
-            &mut inventory,
-            lost_disks,
-            until,
-            timeouts,
-            &mut on_progress,
-        )
-        .await?;
+        self.inspect_workers(&mut status, &mut inventory, wait, &mut on_progress).await?;
         // A version that stands may have been committed since the stores were listed.
         for &(_, job) in &status.tables {
             if !inventory.manifests.contains_key(&job) && !status.standing.contains(&job) {
@@ -148,15 +142,8 @@ impl Client {
             return Ok(false);
         }
         let (mut inventory, lost_disks) = Default::default();
-        self.inspect_workers(
-            status,
-            &mut inventory,
-            &lost_disks,
-            Instant::now(),
-            timeouts,
-            &mut drop,
-        )
-        .await?;
+        let wait = Wait { lost_disks: &lost_disks, until: Instant::now(), timeouts };
+        self.inspect_workers(status, &mut inventory, wait, &mut drop).await?;
         let dropped = &inventory.dropped(status) | &inventory.doubted(status);
         Ok(status.tables.iter().any(|(_, version)| dropped.contains(version)))
     }
@@ -171,14 +158,12 @@ impl Client {
     }
 
     /// Inspects workers until every known one has answered, or `until` passes. Each that answers
-    /// can name further workers. Those with `lost_disks` are tried, but not waited for.
+    /// can name further workers.
     async fn inspect_workers(
         &self,
         status: &mut RecoveryStatus,
         inventory: &mut Inventory,
-        lost_disks: &BTreeSet<Address>,
-        until: Instant,
-        timeouts: Timeouts,
+        Wait { lost_disks, until, timeouts }: Wait<'_>,
         on_progress: &mut impl FnMut(String),
     ) -> Result<(), Error> {
         loop {
