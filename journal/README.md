@@ -78,6 +78,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Copies across racks, partners, and trimming](copysets.md)
 - [Second copies of attached files](managed-copies.md)
 - [B365 to B369: a new disk was taken for a deletion](bug-b365-a-new-disk-is-taken-for-a-deletion.md)
+- [B373 to B376: a half-restored disk was believed](bug-b373-a-half-restored-disk.md)
 - [Moving files to new workers](rebalancing.md)
 - [Attaching an unchanged table again](attaching-again.md)
 - [Patience, sharing short scratch, and remembering cuts](patience.md)
@@ -448,6 +449,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B100: `recover` took away a confirmed table for a job that was cancelled](bug-b100-recover-believes-an-unconfirmed-record.md)
 - [B101: a command exited with 0 for another command's job](bug-b101-a-command-followed-another-job.md)
 - [B102: ephemeral workers chose which cluster was recovered](bug-b102-ephemeral-workers-choose-the-cluster.md)
+- [B316: a stray worker stopped a restart](bug-b316-a-stray-worker.md)
+- [K3's fourth case: an earlier cluster overruled a coordinator](bug-k3-an-overruled-coordinator.md)
 - [B103: foreign disks outvoted nodes that had never stopped](bug-b103-foreign-disks-outvote-running-nodes.md)
 - [B104: a leader whose address had moved kept the cluster down](bug-b104-a-displaced-leader-holds-its-follower.md)
 - [B105: a second name of a coordinator got a seat](bug-b105-one-coordinator-in-two-seats.md)

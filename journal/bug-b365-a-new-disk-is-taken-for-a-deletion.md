@@ -35,6 +35,8 @@ The flag now leaves out only a file of which the catalog knows no copy, and not 
 
 ## What is left
 
+The first three were [fixed later](bug-b373-a-half-restored-disk.md).
+
 - A user who does delete most of one worker's files must attach once without `--replicate`. That copies everything again, and drops the files that have no owner. The folder's identity would remove this cost.
 - A new disk on which half of the files were restored is believed.
 - Straight after a recovery, the catalog does not know the copies of a worker that goes down before it has confirmed them, so `--allow-absent-workers` can leave their files out.

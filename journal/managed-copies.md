@@ -45,5 +45,5 @@ Owners are kept apart from holders on purpose. The first design used the holders
 
 - A managed copy counts at the commit once it was checksummed as it arrived, and synced. Unlike a result, it is not read back. The scrub reads it later.
 - After a recovery, repair begins before the managed copies have been read, and makes some that are then trimmed.
-- An owner is known only by its address. That [lost files](bug-b365-a-new-disk-is-taken-for-a-deletion.md), and is now guarded against.
+- An owner is known only by its address. That [lost files](bug-b365-a-new-disk-is-taken-for-a-deletion.md), so it must now [show that it has the same disk](bug-b373-a-half-restored-disk.md).
 - A file that has lost all owners can leave the table only through an attach without `--replicate`.

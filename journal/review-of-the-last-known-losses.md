@@ -14,7 +14,7 @@ Among several logs, the rule took whichever cluster all workers named. That clus
 The cost is that stray disks on two coordinators of three, or on one while another is down or empty, stop a restart until they are moved aside. The search is `foreign_disks_on_every_worker_and_a_minority_of_the_coordinators_do_not_win`.
 
 **B316: a stray worker is silent until it matters.** Beside a worker of another cluster, one or two coordinators of three restarted as usual. A restart of all three waited, and every command named the worker and the remedies, both of which worked.
-But `status` shows nothing of that worker beforehand, and the wait breaks promise 3 as it was worded. It is now a condition of that promise, and a known issue. A warning in `status` was not built.
+But `status` shows nothing of that worker beforehand, and the wait breaks promise 3 as it was worded. It is now a condition of that promise, and a known issue. It was [fixed later](bug-b316-a-stray-worker.md).
 
 ## What held
 
@@ -35,7 +35,7 @@ That is weaker than the proof for workers that never started: a refusal would be
 **[B103 with no true node answering](bug-b103-foreign-disks-outvote-running-nodes.md#the-second-case-is-k3)** is K3, and its proof holds. But that was not all that was left of B103, which had said "no worker", and not "no node".
 One part of the gap was B315. In the other, most coordinators and every stable worker that answers have the earlier cluster's disks, and a coordinator with the true log answers too. On real processes the earlier tables were served, and the true log was set aside.
 With the names exchanged, that is one stray disk on a coordinator, which `one_coordinator_with_a_foreign_disk_does_not_stop_the_other_two` and the audit's `younger_clusters_disk` demand should stop nothing. So this is a trade, like K3's first exception, and no impossibility.
-The guarantees denied the case. They now list it as K3's fourth.
+The guarantees denied the case. They then listed it as K3's fourth, until it was [fixed](bug-k3-an-overruled-coordinator.md).
 
 ## The tests that changed
 

@@ -233,6 +233,7 @@ class Client:
         min_copies: int | None = None,
         min_workers: int | None = None,
         accept_input: Sequence[str] | None = None,
+        accept_deletions: Sequence[str] | None = None,
         allow_absent_workers: bool = False,
         **options: Unpack[JobOptions],
     ) -> Summary:
@@ -242,6 +243,7 @@ class Client:
             "min_copies": None if min_copies is None else str(min_copies),
             "min_workers": None if min_workers is None else str(min_workers),
             "accept_input": accept_input or None,
+            "accept_deletions": accept_deletions or None,
             "allow_absent_workers": allow_absent_workers,
             **options,
         }

@@ -69,6 +69,7 @@ impl Contents {
             input_digests: None,
             record: None,
             replicated_folder: None,
+            landmarks: Default::default(),
         }
     }
 }

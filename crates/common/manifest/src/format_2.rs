@@ -7,10 +7,12 @@
 //! Numbers that can pass 2^53 are hexadecimal strings, as in the names of the stored files, since
 //! many readers of JSON would round them.
 
+use std::collections::BTreeMap;
+
 use lazyjoin_model::{
     Address, Checksum, ClusterId, CommitOrder, DeleteFile, DeleteFiles, Deletes, DeletionVector,
-    FileStats, JobId, Location, Object, Origin, PartitionValues, Redundancy, Schema, SegmentId,
-    Sides, Site, Span, Table, TableFile, TableIdentity, Url, WorkerId,
+    FileStats, Inode, JobId, Landmark, Location, Object, Origin, PartitionValues, Redundancy,
+    Schema, SegmentId, Sides, Site, Span, Table, TableFile, TableIdentity, Url, WorkerId,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -60,6 +62,19 @@ pub struct Contents {
     record: serde_json::Value,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replicated_folder: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    landmarks: Vec<OwnersLandmark>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OwnersLandmark {
+    owner: u32,
+    folder: String,
+    path: String,
+    inode: String,
+    born_at: String,
+    changed_at: String,
+    oldest_born_at: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -147,6 +162,7 @@ impl From<&Manifest> for Contents {
             input_digests,
             record,
             replicated_folder,
+            landmarks,
         } = manifest;
         let Table { job, schema, files, delete_files, origin, hidden } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
@@ -174,6 +190,9 @@ impl From<&Manifest> for Contents {
             hidden: hidden.iter().map(File::from).collect(),
             record: serde_json::to_value(record).unwrap_or_default(),
             replicated_folder: replicated_folder.clone(),
+            landmarks: (landmarks.iter())
+                .flat_map(|(&owner, own)| own.iter().map(move |it| OwnersLandmark::new(owner, it)))
+                .collect(),
         }
     }
 }
@@ -261,6 +280,10 @@ impl TryFrom<Contents> for Manifest {
             }),
             None => None,
         };
+        let mut landmarks = BTreeMap::<_, Vec<_>>::new();
+        for landmark in contents.landmarks {
+            landmarks.entry(WorkerId(landmark.owner)).or_default().push(landmark.into_model()?);
+        }
         Ok(Manifest {
             name,
             cluster: contents.cluster.as_deref().map(number).transpose()?.map(ClusterId),
@@ -272,6 +295,26 @@ impl TryFrom<Contents> for Manifest {
             input_digests,
             record: decode_whole(contents.record).ok(),
             replicated_folder: contents.replicated_folder,
+            landmarks,
+        })
+    }
+}
+
+impl OwnersLandmark {
+    fn new(owner: WorkerId, landmark: &Landmark) -> OwnersLandmark {
+        let Landmark { folder, path, file, changed_at, oldest_born_at } = landmark.clone();
+        let [inode, born_at, changed_at, oldest_born_at] =
+            [file.number, file.born_at, changed_at, oldest_born_at].map(|it| format!("{it:x}"));
+        OwnersLandmark { owner: owner.0, folder, path, inode, born_at, changed_at, oldest_born_at }
+    }
+
+    fn into_model(self) -> Result<Landmark, ManifestError> {
+        Ok(Landmark {
+            file: Inode { number: number(&self.inode)?, born_at: number(&self.born_at)? },
+            changed_at: number(&self.changed_at)?,
+            oldest_born_at: number(&self.oldest_born_at)?,
+            folder: self.folder,
+            path: self.path,
         })
     }
 }

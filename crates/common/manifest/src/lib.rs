@@ -9,11 +9,12 @@ mod check;
 mod format_1;
 mod format_2;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Address, Checksum, ClusterId, CommitOrder, JobRequest, Location, Record, Redundancy, SegmentId,
-    Sides, Site, Table, TableFile, Timestamp,
+    Address, Checksum, ClusterId, CommitOrder, JobRequest, Landmark, Location, Record, Redundancy,
+    SegmentId, Sides, Site, Table, TableFile, Timestamp, WorkerId,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ pub struct Manifest {
     /// The folder of an attach that keeps managed copies. The holders in `table` are then only the files'
     /// owners, since managed copies are found by their names.
     pub replicated_folder: Option<String>,
+    /// Those of its owners, which are positions in `workers` too.
+    pub landmarks: BTreeMap<WorkerId, Vec<Landmark>>,
 }
 
 #[derive(Debug, thiserror::Error)]

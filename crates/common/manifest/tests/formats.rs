@@ -40,6 +40,7 @@ fn sample() -> Manifest {
         input_digests: None,
         record: None,
         replicated_folder: None,
+        landmarks: Default::default(),
     }
 }
 
@@ -170,6 +171,18 @@ fn a_replicated_table_keeps_its_folder() {
     let text = manifest.encode();
     assert!(text.contains(r#""replicated_folder":"scans""#), "{text}");
     assert_eq!(decode(text.as_bytes()).unwrap(), manifest);
+}
+
+#[test]
+fn every_field_of_a_landmark_has_golden_bytes() {
+    let encode = |landmark: &lazyjoin_model::Landmark| {
+        let landmarks = [(WorkerId(1), vec![landmark.clone()])].into();
+        let manifest = Manifest { landmarks, ..sample() };
+        let bytes = manifest.encode().into_bytes();
+        assert_eq!(decode(&bytes).unwrap(), manifest);
+        bytes
+    };
+    check_golden("tests/golden/landmarks.txt", encode, read_whole);
 }
 
 #[test]

@@ -28,7 +28,8 @@ const UNFINISHED_SUFFIXES: [&str; 4] = ["._COPYING_", ".copying", ".inprogress",
 /// How ORC, Avro, Arrow, Feather, SequenceFile and RCFile begin. ORC's is checked apart, since a word can begin so.
 const OTHER_MARKERS: [&[u8]; 5] = [b"Obj\x01", b"ARROW1", b"FEA1", b"SEQ\x06", b"RCF\x01"];
 const OTHER_EXTENSIONS: [&str; 5] = ["orc", "avro", "arrow", "arrows", "feather"];
-const ROWS_EXTENSIONS: &str = "csv dat jsonl ndjson psv tbl tsv xls xlsx";
+const ROWS_EXTENSIONS: &str =
+    "csv dat jsonl ndjson numbers ods psv ssv tab tbl tsv xls xlsb xlsm xlsx";
 /// Those of documents, pictures, programs, settings, checksums, flags, the state of Spark's streams, and Iceberg's statistics.
 const SIDE_EXTENSIONS: &str = "adoc bib cff doc docx htm html md odt pdf pptx rst rtf gif jpeg jpg png svg bat hql \
      ipynb jar java py pyc r scala sh sql avsc cfg conf config ddl dvc ini properties proto qmd qml thrift toml yaml \
@@ -301,6 +302,9 @@ mod tests {
             ("payment_success.csv", b"id\n1\n"),
             ("report.csv", b"id\n1\n"),
             ("report.xlsx", b"PK\x03\x04"),
+            ("report.ods", b"PK\x03\x04"),
+            ("report_2027.xlsm", b"PK\x03\x04"),
+            ("state.tab", b"1\ta\n"),
             ("report.json", &long_row.as_bytes()[..MARKER_BYTES as usize]),
             ("state.json", b"[{\"id\": 1}]"),
             ("info", b"{\"id\":1}{\"id\":2}"),

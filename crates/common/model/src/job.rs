@@ -210,6 +210,9 @@ pub struct AttachOptions {
     /// Files that lack a second copy get a managed one, and keep it.
     #[serde(default)]
     pub replicates: bool,
+    /// The replicated files that these workers no longer list were deleted, whatever their disks show.
+    #[serde(default)]
+    pub accepted_deletions: Vec<Address>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -115,7 +115,7 @@ pub use refresh::{
     Change, Classes, FileIdentity, Files, Group, Reason, Record, RefreshKind, Refreshed, ResultFile,
 };
 pub use region::Region;
-pub use replicas::{Replicated, managed_serial};
+pub use replicas::{Inode, Landmark, Replicated, managed_serial};
 pub use resource_use::{Bottleneck, ResourceUse, StoreRates, UplinkUse, WorkerUse};
 pub use roster::{
     DataLoss, LARGE_CLUSTER_WORKERS_MIN, Roster, TINY_PULL_BYTES, WorkerRecord, are_pulls_tiny,

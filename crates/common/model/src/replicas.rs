@@ -21,6 +21,37 @@ impl Location {
     }
 }
 
+/// Shows that a worker still has the file system on which an attach found its files, and no earlier
+/// image of it. It is the file that came there last: a new disk lacks it, a restore makes another
+/// inode of it, and an image that lacks any of the other files lacks this one too.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Landmark {
+    /// All of those files are below it. Both paths are relative to `--input`.
+    pub folder: String,
+    pub path: String,
+    pub file: Inode,
+    /// The file's time of change. Times are in nanoseconds, by the file system's clock.
+    pub changed_at: u64,
+    /// When the oldest of those files was made.
+    pub oldest_born_at: u64,
+}
+
+/// What a file keeps for life, and no copy of it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inode {
+    pub number: u64,
+    /// Its time of change, if the file system keeps no time of birth.
+    pub born_at: u64,
+}
+
+impl Landmark {
+    /// Whether the file at this path may have been on its file system.
+    pub fn covers(&self, path: &str) -> bool {
+        self.folder.is_empty()
+            || path.strip_prefix(&self.folder).is_some_and(|rest| rest.starts_with('/'))
+    }
+}
+
 /// How an attach came by its managed copies. Those that an earlier leader made for it count as kept.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replicated {

@@ -70,6 +70,7 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
                 marks,
                 skips_stamps,
                 replicates,
+                accepted_deletions,
             } = options;
             let workers = (min_copies, min_workers, accepted_inputs, allows_absent);
             let mut work = bytes(&(1u8, folder, workers, filter, is_listed_by_client, other_side));
@@ -81,6 +82,9 @@ fn arguments(request: &JobRequest) -> Vec<u8> {
             }
             if *replicates {
                 work.extend(bytes(&"replicates"));
+            }
+            if !accepted_deletions.is_empty() {
+                work.extend(bytes(&("accepted_deletions", accepted_deletions)));
             }
             work
         }

@@ -28,7 +28,8 @@ use std::collections::HashSet;
 use lazyjoin_history::HistoryStore;
 use lazyjoin_model::{
     Address, Fact, Failure, Inputs, JobId, JobRequest, Membership, Moves, OrphanObjects, Outcome,
-    Place, RecoveryState, Redundancy, Roster, SegmentId, Summary, TableFile, WitnessSets, WorkerId,
+    Place, RecoveryState, Redundancy, Roster, SegmentId, Summary, TableFile, WitnessSets,
+    WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,8 @@ pub struct Catalog {
     protocol_version: u16,
     #[serde(default)]
     unwitnessed_failures: UnwitnessedFailures,
+    #[serde(default)]
+    strays: Vec<(Address, WitnessedPosition)>,
 }
 
 impl Catalog {

@@ -5,16 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Failure, JobId, Redundancy, SegmentId, Table, TableFile, WorkerId};
+use lazyjoin_model::{Failure, JobId, Landmark, Redundancy, SegmentId, Table, TableFile, WorkerId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replicas {
-    /// What was attached. Only an attach of the same folder takes over files that no owner has.
+    /// What was attached.
     pub folder: String,
     pub rule: Redundancy,
     /// By their [serials](lazyjoin_model::managed_serial).
     files: BTreeMap<u64, Replica>,
+    /// By these an owner shows that a file which it no longer lists was deleted, and not lost with a disk.
+    #[serde(default)]
+    pub landmarks: BTreeMap<WorkerId, Vec<Landmark>>,
+    /// Whether a recovery has restored it, so that a worker may have managed copies that are not known here.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,7 +57,7 @@ impl Replicas {
                 )));
             }
         }
-        Ok(Replicas { folder, rule, files })
+        Ok(Replicas { folder, rule, files, landmarks: BTreeMap::new(), is_restored: false })
     }
 
     /// What is known of this file of its table.
@@ -92,6 +98,7 @@ impl Replicas {
     }
 
     pub(crate) fn remove_worker(&mut self, worker: WorkerId) {
+        self.landmarks.remove(&worker);
         for Replica { owners, stores, .. } in self.files.values_mut() {
             [owners, stores].into_iter().for_each(|workers| workers.retain(|&it| it != worker));
         }

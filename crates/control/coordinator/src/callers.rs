@@ -4,12 +4,14 @@
 //! roster, so an attach would leave its files out and report success. So an attach is not accepted
 //! while there is such a worker. A connection that closes does not show that its worker has gone,
 //! since a worker hangs up on a late reply and calls again.
+//!
+//! One that has another cluster's disk is never let in, and `status` names it.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use lazyjoin_model::{Address, Url, Work};
+use lazyjoin_model::{Address, ClusterId, Url, Work};
 use lazyjoin_protocol::client::{Refusal, Request};
 use lazyjoin_protocol::session::Hello;
 
@@ -62,7 +64,21 @@ impl Node {
         )))
     }
 
+    /// The callers that the log has as [strays](lazyjoin_catalog::Catalog::strays), with their clusters.
+    pub(crate) fn strays(&self) -> Vec<(Address, ClusterId)> {
+        let logged = self.quorum.read(|replica| replica.0.strays().to_vec());
+        let callers = self.callers.recent();
+        let calling = logged.into_iter().filter(|(worker, position)| {
+            callers.get(worker).is_some_and(|it| it.0.witnessed_position == Some(*position))
+        });
+        calling.map(|(worker, position)| (worker, position.cluster)).collect()
+    }
+
     fn is_newcomer(&self, hello: &Hello) -> bool {
+        let clusters = hello.witnessed_position.map(|it| it.cluster).zip(self.quorum.cluster());
+        if clusters.is_some_and(|(its, own)| its != own) {
+            return false;
+        }
         self.quorum.read(|replica| {
             let roster = replica.0.roster();
             roster.find(&hello.address).is_none() && !hello.is_retired_from(roster)

@@ -186,6 +186,8 @@ pub(crate) async fn ask_leader(node: &Node, request: Request, caller: Option<Key
                 build: builds.remove(it),
             })
             .collect();
+        status.strays = node.strays();
+        status.foreign_stores = node.quorum.foreign_stores();
     } else if let Ok(Response::Job(job)) = &mut reply {
         job.coordinators = node.quorum.membership().addresses().cloned().collect();
     }

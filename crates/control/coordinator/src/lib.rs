@@ -268,6 +268,10 @@ impl StateMachine for Replica {
         roster.stable().map(|worker| roster[worker].address.clone()).collect()
     }
 
+    fn strays(&self) -> BTreeMap<Address, WitnessedPosition> {
+        self.0.strays().iter().cloned().collect()
+    }
+
     fn places(&self) -> BTreeMap<Address, Place> {
         self.0.confirmed_places().map(|(address, place)| (address.clone(), place)).collect()
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use lazyjoin_catalog::Batch;
 use lazyjoin_leader::{Action, Input, Leader, Mode, Settings, Ticket};
-use lazyjoin_model::{ClusterId, KeyInfo, Membership, Role, WorkerId};
+use lazyjoin_model::{Address, ClusterId, KeyInfo, Membership, Role, WitnessedPosition, WorkerId};
 use lazyjoin_protocol::client::{Reply, Request};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Order, RetainedWork};
 use lazyjoin_quorum::rules::{Epoch, renumbered};
@@ -53,6 +53,8 @@ pub(crate) enum Call {
     StaleFounding {
         epoch: u64,
     },
+    /// A stable worker was refused, since it has this position in another cluster.
+    Stray(Address, WitnessedPosition),
     RetainedWork(SessionId, RetainedWork),
     Events(SessionId, Vec<Event>),
     SessionEnded(SessionId),
@@ -264,6 +266,7 @@ impl Driver {
                 drop(session.send(self.open_session(hello, may_have_rival)))
             }
             Call::StaleFounding { epoch } => self.leader.note_stale_founding(epoch),
+            Call::Stray(worker, position) => self.leader.note_stray(worker, position),
             Call::RetainedWork(id, retained) if is_current(id) => {
                 self.handle(Input::RetainedWork(id.worker, retained));
             }

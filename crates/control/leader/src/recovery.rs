@@ -62,9 +62,9 @@ pub fn take_step(
             }
             cluster.log.must_apply(RecoveryCommand::Withdraw(dropped));
         }
-        RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, cluster.log)?,
+        RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, maintenance, cluster)?,
         RecoveryStep::RestoreOneOfSeveral(manifest) => {
-            restore(&manifest, Past::CarriedOver, cluster.log)?
+            restore(&manifest, Past::CarriedOver, maintenance, cluster)?
         }
         RecoveryStep::Discard(job) => {
             tracing::info!(%job, "the operator has discarded files that belong to no table");
@@ -73,9 +73,7 @@ pub fn take_step(
         RecoveryStep::Finish { is_complete } => {
             tracing::info!(is_complete, "the catalog has been recovered");
             cluster.log.must_apply(RecoveryCommand::Recovered { is_complete });
-            for worker in cluster.outbox.sessions() {
-                maintenance.take_first_inventory(worker);
-            }
+            maintenance.search_stores(cluster.outbox);
             sessions.note_recovery(cluster.catalog());
         }
     }
@@ -120,7 +118,13 @@ fn failed_jobs(catalog: &Catalog) -> impl Iterator<Item = JobId> {
 
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
 /// are matched by address.
-fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
+fn restore(
+    manifest: &str,
+    past: Past,
+    maintenance: &mut Maintenance,
+    cluster: &mut Decider,
+) -> Result<(), Failure> {
+    let log = &mut *cluster.log;
     let manifest = Manifest::decode(manifest.as_bytes(), Timestamp::default());
     let Manifest {
         name,
@@ -132,6 +136,7 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
         input_digests,
         record,
         replicated_folder,
+        landmarks,
         ..
     } = manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
@@ -169,7 +174,14 @@ fn restore(manifest: &str, past: Past, log: &mut Log) -> Result<(), Failure> {
     let job = request.map(|it| Job::new(table.job, it, redundancy, input_digests));
     let job = job.map(|it| Box::new(Job { past, ..it }));
     // Its managed copies count once their workers have listed them.
-    let replicas = replicated_folder.map(|it| Replicas::new(it, redundancy, &table)).transpose()?;
+    let mut replicas =
+        replicated_folder.map(|it| Replicas::new(it, redundancy, &table)).transpose()?;
+    if let Some(replicas) = &mut replicas {
+        let present = |(owner, own)| Some((present_id(&owner)?, own));
+        replicas.landmarks = landmarks.into_iter().filter_map(present).collect();
+        replicas.is_restored = true;
+        maintenance.search_stores(cluster.outbox);
+    }
     let redundancy = is_stored.then_some(redundancy);
     let version =
         Box::new(Version { name, order, table, redundancy, record, recipe: None, replicas });

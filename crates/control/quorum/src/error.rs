@@ -151,9 +151,8 @@ pub(crate) fn explain(
                 Some(format!("{} has cluster {cluster}", members.address_of(it)?))
             });
             format!(
-                "the coordinators' --data belong to different clusters ({}), and no cluster has \
-                 most of them and all the workers; stop the nodes with the wrong ones, move those aside, and start them \
-                 again{}",
+                "the coordinators' --data belong to different clusters ({}), and nothing shows \
+                 which is meant; stop the nodes with the wrong ones, move those aside, and start them again{}",
                 Vec::from_iter(disks).join(", "),
                 remedy(None)
             )

@@ -86,6 +86,8 @@ pub(crate) struct Status {
     pub build: Build,
     /// The members to which it cannot connect, and has too few connections open.
     pub unreachable: Vec<MemberIndex>,
+    /// Some of the files in its folder that have other clusters' logs.
+    pub foreign_stores: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use lazyjoin_model::{Address, ClusterId, Membership, Place, Promise, WitnessSets};
+use lazyjoin_model::{
+    Address, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
+};
 use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +49,7 @@ pub(crate) struct PendingNode {
     /// The witnesses as of the end of the log on disk.
     pub witnesses: WitnessSets<Address>,
     pub roster: BTreeSet<Address>,
+    pub strays: BTreeMap<Address, WitnessedPosition>,
     pub places: BTreeMap<Address, Place>,
     pub voters: Option<BTreeSet<NodeId>>,
     pub loan: Option<Arc<Loan>>,
@@ -162,6 +165,7 @@ impl<M: StateMachine> LoadedStore<M> {
             open_work: self.machine.open_work(),
             witnesses: self.machine.witnesses(),
             roster: self.machine.roster(),
+            strays: self.machine.strays(),
             places: self.machine.places(),
             voters: self.stored.as_ref().and_then(Stored::voters),
             loan: self.stored.clone().map(Loan::new),
@@ -173,9 +177,9 @@ impl<M: StateMachine> LoadedStore<M> {
 
     /// Moves a store of another cluster aside, so that an epoch of `cluster` does not overwrite it.
     fn make_way_for(mut self, cluster: ClusterId) -> io::Result<Self> {
-        if self.origin().is_some_and(|own| own.cluster != cluster) {
+        if let Some(own) = self.origin().filter(|own| own.cluster != cluster) {
             tracing::error!("the quorum's store belongs to another cluster");
-            self.disk = self.disk.set_aside()?;
+            self.disk = self.disk.set_aside(own.cluster)?;
         }
         Ok(self)
     }

@@ -61,6 +61,11 @@ pub trait StateMachine:
         BTreeSet::new()
     }
 
+    /// The workers that a leader has refused, each with the position in another cluster that it had then.
+    fn strays(&self) -> BTreeMap<Address, WitnessedPosition> {
+        BTreeMap::new()
+    }
+
     /// Where each of the witnesses is confirmed to run. Only a process in that place is believed to
     /// know all that its address has witnessed.
     fn places(&self) -> BTreeMap<Address, Place> {
@@ -391,6 +396,11 @@ impl<M: StateMachine> Quorum<M> {
         self.supervisor.witness(worker, report, true);
     }
 
+    /// Takes the coordinators that the cluster of this stable worker's disk has had, as far as it knows.
+    pub fn hear_of_home(&self, worker: &Address, position: WitnessedPosition, home: &[Address]) {
+        self.supervisor.note_home(worker, position, home);
+    }
+
     /// Records the coordinators that were last named to a worker with this position.
     pub fn hear_of_coordinators(&self, position: WitnessedPosition, named: &[Address]) {
         self.supervisor.hearsay.hear(position, named);
@@ -446,6 +456,16 @@ impl<M: StateMachine> Quorum<M> {
         let members = self.supervisor.members();
         let statuses = self.supervisor.statuses_in(&members).into_iter();
         statuses.filter_map(|it| Some((members.address_of(&it)?.clone(), it.build))).collect()
+    }
+
+    /// The files in which the coordinators that answer have kept other clusters' logs.
+    pub fn foreign_stores(&self) -> Vec<(Address, String)> {
+        let members = self.supervisor.members();
+        let named = |status: Status| {
+            let address = members.address_of(&status).cloned();
+            status.foreign_stores.into_iter().filter_map(move |it| Some((address.clone()?, it)))
+        };
+        self.supervisor.statuses_in(&members).into_iter().flat_map(named).collect()
     }
 
     /// The membership that the leader should log next, or `None` once `new` votes in place of

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use lazyjoin_model::{
     Address, Build, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
@@ -54,6 +54,8 @@ const DISK_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const SEARCH_CALL_AGE_MAX: Duration = Duration::from_secs(2);
 /// A peer that cannot connect to this coordinator for this long is given connections by it.
 const REVERSE_AFTER: Duration = Duration::from_secs(1);
+const FOREIGN_STORES_GAP: Duration = Duration::from_secs(2);
+const FOREIGN_STORES_NAMED_MAX: usize = 8;
 const REVERSE_CONNECTIONS_MAX: usize = 12;
 /// Longer than a coordinator waits for a peer's answer before it asks again.
 const CLAIM_AGE_MAX: Duration = Duration::from_secs(5);
@@ -94,6 +96,7 @@ pub(crate) struct Supervisor<M: StateMachine> {
     /// The latest epoch that a node of this process was in, even if nothing of it reached the disk.
     entered: Mutex<Option<Epoch>>,
     folder: PathBuf,
+    foreign_stores: Mutex<Vec<String>>,
     build: Build,
     phase: Mutex<Phase<M>>,
     memory: Mutex<ProcessMemory>,
@@ -122,6 +125,8 @@ struct ProcessMemory {
     witnessed: BTreeMap<Address, WorkerReport>,
     /// The ephemeral ones among them, the last to call last.
     ephemeral: Vec<Address>,
+    /// The stable ones whose clusters have had none of these coordinators, with the positions that they had.
+    strangers: BTreeMap<Address, WitnessedPosition>,
     /// When each of those workers last called.
     called_at: BTreeMap<Address, Instant>,
     /// The workers that have answered this coordinator in their sessions, with the time of the question.
@@ -142,6 +147,7 @@ impl ProcessMemory {
             witnessed,
             called_at,
             ephemeral: Vec::new(),
+            strangers: BTreeMap::new(),
             followers,
             applied,
             listened: Duration::ZERO,
@@ -181,6 +187,7 @@ impl<M: StateMachine> Supervisor<M> {
             applied_earlier: Mutex::default(),
             entered: Mutex::default(),
             folder,
+            foreign_stores: Mutex::default(),
             build,
             phase: Mutex::new(Phase::Loading),
             memory: Mutex::new(ProcessMemory::blank()),
@@ -271,6 +278,12 @@ impl<M: StateMachine> Supervisor<M> {
                     open_work: pending.open_work.clone(),
                     witnesses: pending.witnesses.clone(),
                     roster: pending.roster.clone(),
+                    strays: pending
+                        .strays
+                        .clone()
+                        .into_iter()
+                        .chain(memory.strangers.clone())
+                        .collect(),
                     places: pending.places.clone(),
                     voters: pending.voters.clone(),
                     earlier_ids: memory.earlier_ids.clone(),
@@ -302,7 +315,8 @@ impl<M: StateMachine> Supervisor<M> {
         let is_unreachable =
             |&it: &MemberIndex| members.peer(it).is_some_and(Peer::needs_connections);
         let unreachable = (0..members.count()).filter(is_unreachable).collect();
-        let status = Status { node_id, state, build: self.build.clone(), unreachable };
+        let (build, foreign_stores) = (self.build.clone(), self.foreign_stores.lock().clone());
+        let status = Status { node_id, state, build, unreachable, foreign_stores };
         (Some(node_id.member()) == members.own).then_some(status)
     }
 
@@ -432,6 +446,19 @@ impl<M: StateMachine> Supervisor<M> {
         }
     }
 
+    pub fn note_home(&self, worker: &Address, position: WitnessedPosition, home: &[Address]) {
+        let members = self.members();
+        let is_ours = |it| {
+            [&members.membership, &self.membership.given]
+                .iter()
+                .any(|own| own.index_of(it).is_some())
+        };
+        let memory = &mut *self.memory.lock();
+        if !home.is_empty() && !home.iter().any(is_ours) && memory.witnessed.contains_key(worker) {
+            memory.strangers.insert(worker.clone(), position);
+        }
+    }
+
     pub fn note_follower(&self, worker: &Address, place: Place, age: Duration) {
         if let Some(asked_at) = clock::now().checked_sub(age) {
             let memory = &mut *self.memory.lock();
@@ -528,7 +555,8 @@ impl<M: StateMachine> Supervisor<M> {
             let peers = join_all(members.peers().map(attend));
             join(peers, self.poll_successor(&members.membership)).await;
         };
-        let polls = join(self.membership.restart_on_change(poll_all), self.update_peers());
+        let polls = self.membership.restart_on_change(poll_all);
+        let polls = join3(polls, self.update_peers(), self.watch_foreign_stores());
         tokio::join!(self.stop.run_until_cancelled(polls), self.run_nodes(store));
     }
 
@@ -537,6 +565,19 @@ impl<M: StateMachine> Supervisor<M> {
         loop {
             sleep(LISTEN_MIN).await;
             self.choose_peers().await;
+        }
+    }
+
+    /// They are reported until an operator moves them away.
+    async fn watch_foreign_stores(&self) {
+        loop {
+            let folder = self.folder.clone();
+            if let Ok(mut names) = off_runtime(move || Disk::foreign_stores(&folder)).await {
+                names.sort();
+                names.truncate(FOREIGN_STORES_NAMED_MAX);
+                *self.foreign_stores.lock() = names;
+            }
+            sleep(FOREIGN_STORES_GAP).await;
         }
     }
 

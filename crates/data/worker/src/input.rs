@@ -153,14 +153,22 @@ impl Input {
     /// Opens a regular file. Its real path is only for [`open_real_file`], since any other way to open
     /// it would follow a link that has been put there since.
     pub fn open(&self, relative: &str) -> Result<(File, PathBuf), Fault> {
-        let Located { roots, path, .. } = self.locate(relative)?;
-        let real = roots.resolve(&path).map_err(fault)?;
+        let real = self.real_path(relative)?;
         Ok((open_real_file(&real).map_err(read_fault)?, real))
     }
 
-    pub fn bytes(&self, relative: &str) -> Result<u64, Fault> {
+    pub fn real_path(&self, relative: &str) -> Result<PathBuf, Fault> {
         let Located { roots, path, .. } = self.locate(relative)?;
-        Ok(roots.metadata(&path).map_err(fault)?.len())
+        roots.resolve(&path).map_err(fault)
+    }
+
+    pub fn bytes(&self, relative: &str) -> Result<u64, Fault> {
+        Ok(self.metadata(relative)?.len())
+    }
+
+    pub fn metadata(&self, relative: &str) -> Result<Metadata, Fault> {
+        let Located { roots, path, .. } = self.locate(relative)?;
+        roots.metadata(&path).map_err(fault)
     }
 
     /// The relative paths of the Parquet files under `folder`, which may be a glob, in no order. An

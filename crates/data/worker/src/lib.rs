@@ -35,6 +35,7 @@ mod held;
 mod input;
 mod input_stamp;
 mod inspection;
+mod landmarks;
 mod members;
 mod metrics;
 mod mount;

@@ -15,9 +15,10 @@ use tokio_util::sync::CancellationToken;
 use crate::authorization::Authorizer;
 use crate::blank::Blankness;
 use crate::compute::ClassSets;
-use crate::coordinators::Coordinators;
+use crate::coordinators::{self, Coordinators};
 use crate::disk::Disk;
 use crate::input::{Input, InputThreads};
+use crate::landmarks::Landmarks;
 use crate::members::Members;
 use crate::metrics::Metrics;
 use crate::mount::Mount;
@@ -52,6 +53,7 @@ pub struct Node {
     pub descriptions: Arc<Descriptions>,
     pub input_threads: InputThreads,
     pub mount: Arc<Mount>,
+    pub landmarks: Landmarks,
     /// The executable in which to try suspect files. See [`crate::Config::program`].
     pub program: Option<PathBuf>,
     pub store: Arc<Store>,
@@ -73,6 +75,7 @@ pub struct Node {
     pub outflow: Outflow,
     pub metrics: Metrics,
     pub coordinators: Coordinators,
+    pub home: Coordinators,
     /// Cancelled when the worker is to hand over its work and stop.
     pub drain: CancellationToken,
     /// See [`Config`](crate::Config).
@@ -130,6 +133,7 @@ impl Node {
             cluster_has_joins: false.into(),
             s3_endpoint: OnceLock::new(),
             witness: Witness::load(disk.clone())?,
+            landmarks: Landmarks::default(),
             members: Members::new(disk.clone()),
             blankness: Blankness::default(),
             class_sets: ClassSets::default(),
@@ -141,7 +145,8 @@ impl Node {
             peers: Peers::default(),
             outflow: Outflow::default(),
             metrics: Metrics::default(),
-            coordinators: Coordinators::load(disk.clone())?,
+            coordinators: Coordinators::load(disk.clone(), coordinators::NAMED)?,
+            home: Coordinators::load(disk.clone(), coordinators::HOME)?,
             drain: CancellationToken::new(),
             objects: Objects::new(&budget, spools.memory.clone(), runtime),
             spools,

@@ -89,7 +89,7 @@ impl Parts {
 
 /// Paths, compressed to little more than what is random in them. A folder is listed to its end before
 /// any file is read, since that can take hours, and the list should be of one moment.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PackedPaths {
     blocks: Vec<PackedText>,
     open: String,

@@ -5,9 +5,11 @@ use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{Address, FileStats, InputState, JobId, Location, Marks, Schema, WorkerId};
+use lazyjoin_model::{
+    Address, FileStats, InputState, JobId, Landmark, Location, Marks, Schema, WorkerId,
+};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question, Sighting};
 use lazyjoin_rows::{
     CHUNK_BYTES, ChunkSums, Description, cancellable, checksum_range, describe_summed,
     describe_with, merge_schema_into,
@@ -48,8 +50,9 @@ pub async fn answer(
 ) -> Answer {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let answer = match question {
-        Question::Describe { job, folder, marks } => {
-            match describe(&node, job, folder, marks, is_suspect, &watch, &mut parts).await {
+        Question::Describe { job, folder, marks, landmarks } => {
+            let wanted = Wanted { folder, marks, landmarks };
+            match describe(&node, job, wanted, is_suspect, &watch, &mut parts).await {
                 Ok(described) => Ok(Answer::Described(described)),
                 Err((file, fault)) => Ok(Answer::Failed { file: Some(file), fault }),
             }
@@ -177,11 +180,18 @@ async fn verify(
     checks.buffered(node.budget.workspaces).collect().await
 }
 
+/// What a [`Question::Describe`] is about.
+#[derive(Clone)]
+struct Wanted {
+    folder: String,
+    marks: Marks,
+    landmarks: Option<Vec<Landmark>>,
+}
+
 /// Returns the paths to describe, and an answer that lacks only their descriptions.
 fn find_files(
     node: &Node,
-    folder: &str,
-    marks: Marks,
+    Wanted { folder, marks, landmarks }: Wanted,
     go_on: &dyn Fn() -> bool,
 ) -> Result<(PackedPaths, Described), (String, Fault)> {
     let (id, input) = (node.mount.id(), node.mount.refresh());
@@ -189,12 +199,17 @@ fn find_files(
         return Ok((PackedPaths::default(), Described { input, ..Described::default() }));
     }
     let (paths, is_empty_folder) =
-        (node.input.list(folder, marks, go_on)?, node.input.is_empty_at(folder)?);
+        (node.input.list(&folder, marks, go_on)?, node.input.is_empty_at(&folder)?);
+    let sighting = landmarks.map_or_else(Sighting::default, |earlier| {
+        let files = paths.clone().unpack().take_while(|_| go_on());
+        let landmarks = node.landmarks.choose(&node.input, &folder, files).unwrap_or_default();
+        Sighting { recognized: node.landmarks.recognize(&node.input, earlier), landmarks }
+    });
     if node.mount.id() != id {
         let input = InputState::Unreadable("it was mounted or unmounted meanwhile".into());
         return Ok((PackedPaths::default(), Described { input, ..Described::default() }));
     }
-    Ok((paths, Described { input, is_empty_folder, ..Described::default() }))
+    Ok((paths, Described { input, is_empty_folder, sighting, ..Described::default() }))
 }
 
 /// Only this worker can describe its files, so a passing lack of descriptors would fail the attach.
@@ -215,16 +230,15 @@ async fn outlasting_shortage<F: Future>(
 async fn describe(
     node: &Arc<Node>,
     job: JobId,
-    folder: String,
-    marks: Marks,
+    wanted: Wanted,
     is_suspect: bool,
     watch: &InputWatch,
     parts: &mut Parts,
 ) -> Result<Described, (String, Fault)> {
+    let marks = wanted.marks;
     let finding = || {
-        search(node, watch, &folder, move |node, folder, go_on| {
-            find_files(node, folder, marks, go_on)
-        })
+        let own = wanted.clone();
+        search(node, watch, &wanted.folder, move |node, _, go_on| find_files(node, own, go_on))
     };
     let finding = outlasting_shortage(finding, |found| match found {
         Ok((_, Described { input: InputState::Unreadable(error), .. }))

@@ -428,6 +428,11 @@ pub struct AttachArgs {
     /// forgets what it was before
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     pub accept_input: Vec<Address>,
+    /// State that you have deleted the files that these workers no longer have, so that their managed
+    /// copies go too
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
+    #[arg(requires = "replicate")]
+    pub accept_deletions: Vec<Address>,
     /// Go ahead without the workers that are down or cannot see their --input, even if some file
     /// may lie only with them
     #[arg(long)]

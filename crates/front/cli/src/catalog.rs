@@ -56,7 +56,20 @@ pub async fn status(client: &Client) -> CliResult {
     }
     let now = SystemTime::now().into();
     let expiries = status.expiring_keys.iter().map(|key| key.expiry_warning(now));
-    let warnings = Vec::from_iter(status.unconfirmed.iter().cloned().chain(expiries));
+    let strays = status.strays.iter().map(|(worker, cluster)| {
+        format!(
+            "{worker} has the --data of cluster {cluster}, so it is refused and left untouched; correct \
+             its --coordinators, or restart it with an empty --data"
+        )
+    });
+    let foreign = status.foreign_stores.iter().map(|(coordinator, file)| {
+        format!(
+            "{coordinator} came with another cluster's log, and has kept it as {file} in its --data; if \
+             that cluster is the right one, stop all nodes and rename it to quorum.redb, and if not, remove it"
+        )
+    });
+    let disks = strays.chain(foreign);
+    let warnings = Vec::from_iter(status.unconfirmed.iter().cloned().chain(disks).chain(expiries));
     text.extend(warnings.iter().map(|warning| format!("\nwarning: {warning}")));
 
     let json = json!({

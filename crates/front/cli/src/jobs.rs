@@ -100,6 +100,7 @@ pub fn attach(args: AttachArgs, cluster: &Cluster) -> CliResult {
         min_copies: args.min_copies,
         min_workers: args.min_workers.unwrap_or(0),
         accepted_inputs: args.accept_input,
+        accepted_deletions: args.accept_deletions,
         allows_absent: args.allow_absent_workers,
         marks: args.input.marks(),
         replicates: args.replicate,

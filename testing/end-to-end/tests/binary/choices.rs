@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 
-use crate::harness::{Shell, cluster, cluster_from, contents, spec, wait_until};
+use crate::harness::{
+    Shell, cluster, cluster_from, contents, entries, parquet_files, spec, wait_until,
+};
 #[cfg(target_os = "linux")]
 use crate::recovering::refusing_manifests;
 use crate::recovering::{lose_coordinators, start, version};
@@ -40,7 +42,7 @@ fn mount(cluster: &Cluster, node: Node) {
     fs::rename(disk_aside(cluster, node), cluster.data_dir(node)).unwrap();
 }
 
-fn assert_has_rows_of(shell: &Shell, table: &str, folder: &str) {
+pub fn assert_has_rows_of(shell: &Shell, table: &str, folder: &str) {
     shell.ok(&format!("export {table} exported"));
     assert!(contents(&shell.path("exported")) == contents(&shell.path(folder)));
     fs::remove_dir_all(shell.path("exported")).unwrap();
@@ -215,6 +217,105 @@ fn another_clusters_disks_on_every_coordinator_stop_a_restart_while_a_worker_obj
     start(&cluster, [own]);
     cluster.wait_until_up().unwrap();
     assert_has_rows_of(&shell, "t", "scans");
+}
+
+/// Every node but these goes back to the disk of an earlier cluster, which had `scans` as its table `t`.
+/// The present one has `parcels`. All are stopped, and the present disks are aside.
+fn with_earlier_disks_except(kept: &[Node]) -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(2);
+    shell.ok("load t scans");
+    cluster.nodes().for_each(|node| unmount(&cluster, node));
+    start(&cluster, cluster.nodes());
+    shell.ok("init --stall-timeout 10m");
+    cluster.wait_until_up().unwrap();
+    shell.ok("load t parcels");
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.nodes().filter(|it| !kept.contains(it)).for_each(|node| swap_disks(&cluster, node));
+    (cluster, shell)
+}
+
+fn swap_disks(cluster: &Cluster, node: Node) {
+    let (data, aside) = (cluster.data_dir(node), disk_aside(cluster, node));
+    let between = data.with_extension("between");
+    for (from, to) in [(&data, &between), (&aside, &data), (&between, &aside)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+fn warnings(shell: &Shell) -> String {
+    shell.spawn("status --json").wait().json().unwrap()["warnings"].to_string()
+}
+
+#[test]
+fn one_coordinator_is_not_overruled_by_an_earlier_clusters_disks_on_every_other_node() {
+    let own = Node::Coordinator(2);
+    let (cluster, shell) = with_earlier_disks_except(&[own]);
+    start(&cluster, cluster.coordinators());
+    wait_until(|| cluster.log(Node::Coordinator(0)).contains("belong to different clusters"));
+    start(&cluster, cluster.workers());
+    shell.fails("tables", 1, &["belong to different clusters"]);
+
+    // While it is away nothing speaks for its cluster. It then joins the other, and keeps its log.
+    cluster.kill(own);
+    wait_until(|| warnings(&shell) == "[]");
+    start(&cluster, [own]);
+    wait_until(|| warnings(&shell).contains("came with another cluster's log"));
+    let is_kept = |it: &PathBuf| it.to_string_lossy().contains("quorum.redb.of-cluster-");
+    let kept = entries(&cluster.data_dir(own)).into_iter().find(is_kept).unwrap();
+    assert!(warnings(&shell).contains(kept.file_name().unwrap().to_str().unwrap()));
+
+    // Nothing else of that cluster's coordinators is left, and the operator follows the warning.
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    fs::rename(&kept, kept.with_file_name("quorum.redb")).unwrap();
+    cluster.coordinators().filter(|&it| it != own).for_each(|it| cluster.wipe(it).unwrap());
+    cluster.workers().for_each(|node| swap_disks(&cluster, node));
+    start(&cluster, cluster.nodes());
+    cluster.wait_until_up().unwrap();
+    assert_has_rows_of(&shell, "t", "parcels");
+}
+
+#[test]
+fn a_stray_worker_that_the_cluster_has_refused_is_named_and_stops_no_restart() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    let (stray, own) = (Node::Worker(2), Vec::from_iter(cluster.nodes()));
+    start(&cluster, [stray]);
+    wait_until(|| cluster.data_dir(stray).join("workers.lazyjoin").exists());
+    shell.ok("load t scans");
+    cluster.kill(stray);
+    let files = parquet_files(&cluster.data_dir(stray));
+    let own = Vec::from_iter(own.into_iter().filter(|&it| it != stray));
+    own.iter().for_each(|&node| cluster.wipe(node).unwrap());
+    start(&cluster, own.iter().copied());
+    shell.ok("init --stall-timeout 10m");
+    shell.ok("load t parcels");
+
+    start(&cluster, [stray]);
+    let warning = format!("{} has the --data of cluster", cluster.address(stray));
+    wait_until(|| warnings(&shell).contains(&warning));
+    own.iter().for_each(|&node| cluster.kill(node));
+    start(&cluster, own.iter().copied());
+    wait_until(|| warnings(&shell).contains(&warning));
+    assert_has_rows_of(&shell, "t", "parcels");
+    assert_eq!(parquet_files(&cluster.data_dir(stray)), files);
+}
+
+#[test]
+fn a_disk_that_comes_from_other_coordinators_during_an_outage_stops_no_restart() {
+    let ((other, its_shell), (cluster, shell)) = (cluster(2), cluster(3));
+    its_shell.ok("load t scans");
+    shell.ok("load t parcels");
+    let stray = Node::Worker(0);
+    unmount(&other, stray);
+    let files = contents(&disk_aside(&other, stray).join("store"));
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.wipe(stray).unwrap();
+    fs::rename(disk_aside(&other, stray), cluster.data_dir(stray)).unwrap();
+    start(&cluster, cluster.nodes());
+    let warning = format!("{} has the --data of cluster", cluster.address(stray));
+    wait_until(|| warnings(&shell).contains(&warning));
+    assert_has_rows_of(&shell, "t", "parcels");
+    shell.ok("load u scans");
+    assert!(contents(&cluster.data_dir(stray).join("store")) == files);
 }
 
 /// The other cluster never had the third worker, so none of its disks lists it.

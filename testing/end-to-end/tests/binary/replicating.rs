@@ -1,13 +1,15 @@
 //! `attach --replicate` gives each file a second copy, keeps it, and makes it only once.
 
 use std::fs;
-use std::path::PathBuf;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 
 use lazyjoin_testbed::{Cluster, Node};
 use serde_json::{Value, json};
 
 use crate::attach_inputs::place_scans;
-use crate::harness::{JOIN, Shell, cluster, entries, parquet_files, wait_until};
+use crate::choices::{accepting, assert_has_rows_of};
+use crate::harness::{JOIN, Shell, cluster, contents, entries, parquet_files, wait_until};
 use crate::recovering::lose_coordinators;
 
 const ATTACH: &str = "attach scans scans --replicate --replace";
@@ -207,24 +209,168 @@ fn files_outlive_an_empty_disk_that_was_accepted_for_another_table() {
     assert_joins(&shell);
 }
 
-#[test]
-fn a_file_whose_managed_copies_are_all_on_absent_workers_is_not_left_out() {
-    let (cluster, shell) = cluster(7);
-    place_scans(&cluster, &shell, "scans", [&[0], &[0], &[0]]);
-    shell.ok(ATTACH);
+/// Retires the only owner, and returns the two workers that then have some file's managed copies.
+fn holders_of_an_orphan(cluster: &Cluster, shell: &Shell) -> Vec<Node> {
     shell.ok(&format!("retire {}", cluster.address(Node::Worker(0))));
     cluster.wait_for_exit(Node::Worker(0));
-    wait_until_whole_with(12, &cluster, &shell);
-    let copies = managed_copies(&cluster, &shell);
+    wait_until_whole_with(12, cluster, shell);
+    let copies = managed_copies(cluster, shell);
     let twins = Vec::from_iter(copies.iter().filter(|it| it.file_name() == copies[0].file_name()));
     let holds = |it: &Node| twins.iter().any(|path| path.starts_with(cluster.data_dir(*it)));
-    let holders = Vec::from_iter(cluster.workers().filter(holds));
+    cluster.workers().filter(holds).collect()
+}
 
+#[test]
+fn a_file_whose_managed_copies_are_all_on_absent_workers_is_not_left_out() {
+    let (cluster, shell, _) = with_one_owner(7);
+    let holders = holders_of_an_orphan(&cluster, &shell);
     holders.iter().for_each(|&it| cluster.kill(it));
     wait_until(|| shell.json("status")["workers"].to_string().matches(r#""down""#).count() == 2);
     let attach = format!("{ATTACH} --allow-absent-workers --stall-timeout 10s");
     shell.fails(&attach, 1, &["lacks two managed copies"]);
     holders.iter().for_each(|&it| cluster.start_node(it).unwrap());
+    assert_eq!(shell.json("export scans whole")["rows"], 12_000);
+}
+
+/// The first worker has all six files, of 2,000 rows each, in a folder that this returns.
+fn with_one_owner(workers: usize) -> (Cluster, Shell, PathBuf) {
+    let (cluster, shell) = cluster(workers);
+    place_scans(&cluster, &shell, "scans", [&[0], &[0], &[0]]);
+    shell.ok(ATTACH);
+    let folder = cluster.input_dir(0).join("scans");
+    (cluster, shell, folder)
+}
+
+fn restart_owner(cluster: &Cluster, meanwhile: impl FnOnce()) {
+    cluster.kill(Node::Worker(0));
+    meanwhile();
+    cluster.start_node(Node::Worker(0)).unwrap();
+    cluster.wait_until_up().unwrap();
+}
+
+fn file(folder: &Path, number: usize) -> PathBuf {
+    folder.join(format!("{number}.parquet"))
+}
+
+fn delete(folder: &Path, files: Range<usize>) {
+    files.for_each(|it| fs::remove_file(file(folder, it)).unwrap());
+}
+
+fn restore(shell: &Shell, folder: &Path, files: Range<usize>) {
+    fs::create_dir_all(folder).unwrap();
+    for number in files {
+        fs::copy(file(&shell.path("scans"), number), file(folder, number)).unwrap();
+    }
+}
+
+#[test]
+fn files_outlive_a_disk_that_is_restored_in_part() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    let accept = format!("--accept-input {}", cluster.address(Node::Worker(0)));
+    // First in the folder itself, under the worker that has listed it.
+    delete(&folder, 0..6);
+    restore(&shell, &folder, 1..6);
+    shell.fails(ATTACH, 1, &["only 5 of the 6 files", &accept]);
+
+    restart_owner(&cluster, || {
+        fs::remove_dir_all(cluster.input_dir(0)).unwrap();
+        restore(&shell, &folder, 2..6);
+    });
+    shell.fails(ATTACH, 1, &["only 4 of the 6 files", &accept]);
+    assert_eq!(shell.json(&format!("{ATTACH} {accept}"))["rows"], 12_000);
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+    assert_has_rows_of(&shell, "scans", "scans");
+}
+
+#[test]
+fn a_backup_does_not_replace_a_file_that_was_written_again_after_it() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
+    shell.ok(ATTACH);
+    let latest = contents(&folder);
+    restart_owner(&cluster, || {
+        fs::remove_dir_all(&folder).unwrap();
+        restore(&shell, &folder, 0..6);
+    });
+    let accept = format!("{ATTACH} --accept-input {}", cluster.address(Node::Worker(0)));
+    for attach in [ATTACH, &accept] {
+        shell.fails(attach, 1, &["`scans/0.parquet` has changed", "move it away"]);
+    }
+    delete(&folder, 0..1);
+    shell.ok(&accept);
+    shell.ok("export scans kept");
+    assert!(contents(&shell.path("kept")) == latest);
+}
+
+#[test]
+fn a_folder_that_is_written_anew_with_fewer_files_needs_no_flag() {
+    let (_cluster, shell, folder) = with_one_owner(3);
+    fs::remove_dir_all(&folder).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
+    assert_eq!(shell.json(ATTACH)["rows"], 2_000);
+}
+
+#[test]
+fn files_with_no_owner_stay_when_their_folder_is_named_in_another_way() {
+    let (cluster, shell) = replicated(4);
+    shell.ok(&format!("retire {}", cluster.address(Node::Worker(0))));
+    cluster.wait_for_exit(Node::Worker(0));
+    let rows =
+        |folder| shell.json(&format!("attach scans {folder} --replicate --replace"))["rows"].take();
+    for folder in ["scans/**/*.parquet", ".", "scans"] {
+        assert_eq!(rows(folder), 12_000, "{folder}");
+    }
+    assert_eq!(rows("scans/[0-2].parquet"), 6_000);
+}
+
+/// An image has the very inodes of the older files. So has the disk of a user who deleted the latest.
+#[test]
+fn a_disk_that_returns_without_its_latest_file_may_be_an_old_image() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    restart_owner(&cluster, || delete(&folder, 5..6));
+    let accept = format!("--accept-deletions {}", cluster.address(Node::Worker(0)));
+    shell.fails(ATTACH, 1, &["only 5 of the 6 files", &accept]);
+    assert_eq!(shell.json(&format!("{ATTACH} {accept}"))["rows"], 10_000);
+}
+
+#[test]
+fn old_files_expire_with_no_flag_whatever_their_share_and_whatever_has_restarted() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    restart_owner(&cluster, || delete(&folder, 0..1));
+    assert_eq!(shell.json(ATTACH)["rows"], 10_000);
+
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    delete(&folder, 1..4);
+    assert_eq!(shell.json(ATTACH)["rows"], 4_000);
+
+    // The worker looks for its landmark before it misses the other file.
+    let owner = format!("\"{}\"", cluster.address(Node::Worker(0)));
+    let holds = || shell.json("segments scans")["segments"].to_string().matches(&owner).count();
+    assert_eq!(holds(), 2);
+    restart_owner(&cluster, || delete(&folder, 4..5));
+    wait_until(|| holds() == 1);
+    delete(&folder, 5..6);
+    restore(&shell, &cluster.input_dir(1).join("scans"), 0..1);
+    assert_eq!(shell.json(ATTACH)["rows"], 2_000);
+}
+
+/// The recovered catalog has heard of those copies from nobody.
+#[test]
+fn a_file_whose_managed_copies_are_on_workers_that_a_recovery_missed_is_not_left_out() {
+    let (cluster, shell, _) = with_one_owner(7);
+    let holders = holders_of_an_orphan(&cluster, &shell);
+    holders.iter().for_each(|&it| cluster.kill(it));
+    lose_coordinators(&cluster);
+    let absent = accepting(&cluster, &[&holders[..], &[Node::Worker(0)]].concat());
+    shell.spawn(&format!("recover{absent}")).wait();
+    let absent = || shell.json("status")["workers"].to_string().matches(r#""down""#).count();
+    wait_until(|| absent() == 3);
+    let attach = format!("{ATTACH} --allow-absent-workers --stall-timeout 10s");
+    shell.fails(&attach, 1, &["lacks two managed copies"]);
+    holders.iter().for_each(|&it| cluster.start_node(it).unwrap());
+    wait_until(|| shell.json("status")["short"] == json!([]));
     assert_eq!(shell.json("export scans whole")["rows"], 12_000);
 }
 

@@ -218,6 +218,7 @@ impl Process {
         let hello = Hello {
             build: Default::default(),
             input_path: None,
+            home: Vec::new(),
             coordinators: Vec::new(),
             address: address(spec.number),
             site: spec.site.clone(),
@@ -339,7 +340,7 @@ impl Process {
             Order::DrainComplete => self.is_drain_complete = true,
             Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
             Order::RollCall(_) => unreachable!("the quorum calls the roll, and not the leader"),
-            Order::InputHistory(_) => {}
+            Order::InputHistory(_) | Order::Landmarks(_) => {}
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}
             Order::Peers(peers) | Order::Members(peers) | Order::EphemeralPeers(peers) => {

@@ -124,7 +124,8 @@ fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
     };
     let input = InputState::Folder { path: "/input".into(), is_mount_point: true, contents };
     let (schemas, files) = (vec![data::schema()], Vec::new());
-    let mut described = Described { schemas, files, input, is_empty_folder };
+    let mut described =
+        Described { schemas, files, input, is_empty_folder, ..Described::default() };
     for (path, file) in hardware.disk.inputs.iter().filter(|(path, _)| path.starts_with(folder)) {
         if file.is_damaged {
             return Err(Fault::Unreadable("a page fails its checksum".into()));

@@ -13,6 +13,10 @@ pub struct Status {
     pub leader: Address,
     pub coordinators: Vec<CoordinatorStatus>,
     pub workers: Vec<WorkerStatus>,
+    /// The workers that call, and are refused since their disks are of these other clusters.
+    pub strays: Vec<(Address, ClusterId)>,
+    /// The files in which these coordinators have kept the logs of other clusters that their disks came with.
+    pub foreign_stores: Vec<(Address, String)>,
     /// The jobs that have not ended.
     pub jobs: Vec<JobStatus>,
     /// The tables that are short of copies.

@@ -30,7 +30,7 @@ pub use heartbeat::{
     Arrival, Computation, DOWN_AFTER, FAILURES_REPORTED_FOR, Flow, Heartbeat, HeartbeatTimes, Usage,
 };
 pub use hello::{Capacity, Hello, HelloReply};
-pub use inputs::{Described, DescribedFile};
+pub use inputs::{Described, DescribedFile, Recognition, Sighting};
 pub use jobs::{
     JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork, SieveDescriptor, StageDescriptor,
 };

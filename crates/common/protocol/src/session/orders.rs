@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, FileStats, InputHistory, JobId, KeyId, Location, SegmentId, WorkerId,
+    Address, FileStats, InputHistory, JobId, KeyId, Landmark, Location, SegmentId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,8 @@ pub enum Order {
     EarlierRecords(super::RecordsPage),
     /// What the catalog knows of the worker's input, if the worker's disk has forgotten some of that.
     InputHistory(InputHistory),
+    /// Has the worker look for these, so that it can still recognize them once the user has deleted their files.
+    Landmarks(Vec<Landmark>),
 
     /// Asks whether the worker still follows this leader. It answers with [`Event::Present`](super::Event::Present).
     RollCall(u64),

@@ -1,8 +1,8 @@
 //! What a leader asks a worker, and the answers, grouped by subject.
 
 use lazyjoin_model::{
-    Address, Estimate, Fact, FileStats, JobId, KeySample, Marks, SegmentId, WitnessedPosition,
-    WorkerId,
+    Address, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks, SegmentId,
+    WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,13 @@ pub enum Question {
     // Input
     /// Lists the Parquet files under a folder of `--input`, and reads each to its end, unless it is
     /// unchanged since an earlier attach. What is learnt is kept until `job` is deleted.
-    Describe { job: JobId, folder: String, marks: Marks },
+    Describe {
+        job: JobId,
+        folder: String,
+        marks: Marks,
+        /// Present if the attach replicates, with the worker's landmarks in the version that it replaces.
+        landmarks: Option<Vec<Landmark>>,
+    },
     /// Lists the same files with their sizes, and reads none.
     List { folder: String, marks: Marks },
     /// Reads these files under `--input` against their checksums.

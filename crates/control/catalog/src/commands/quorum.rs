@@ -1,11 +1,14 @@
 //! Terms, epochs and coordinators, and the workers that witness the log.
 
-use lazyjoin_model::{JobId, Membership, WitnessSets, WorkerId};
+use lazyjoin_model::{Address, JobId, Membership, WitnessSets, WitnessedPosition, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
 use crate::Catalog;
 use crate::unconfirmed::Unconfirmed;
+
+/// More than a cluster has workers.
+const STRAYS_MAX: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QuorumCommand {
@@ -36,6 +39,8 @@ pub enum QuorumCommand {
     Repeat { job: JobId, seconds: u64 },
     /// As [`QuorumCommand::Witnessed`], but too few of those workers had room to record the failures.
     WitnessedWithoutFailures(u64),
+    /// This worker was refused, since its disk has this position in another cluster. See [`Catalog::strays`].
+    NoteStray(Address, WitnessedPosition),
 }
 
 impl Subject for QuorumCommand {
@@ -46,7 +51,7 @@ impl Subject for QuorumCommand {
             // The leader has the beginning of a change witnessed, but no reply depends on that.
             Self::SetWitnesses(_) | Self::DoubtWitness(_) => Witnessing::NotNeeded,
             // If it is lost, the next leader logs it again.
-            Self::BeginProtocol(_) => Witnessing::NotNeeded,
+            Self::BeginProtocol(_) | Self::NoteStray(..) => Witnessing::NotNeeded,
             Self::HandOver
             | Self::StandStill { .. }
             | Self::Repeat { .. }
@@ -93,7 +98,18 @@ impl Catalog {
                 self.confirm_decisions(sequence);
             }
             WitnessedWithoutFailures(sequence) => self.confirm_decisions(sequence),
+            NoteStray(worker, position) => {
+                self.strays.retain(|it| it.0 != worker);
+                self.strays.insert(0, (worker, position));
+                self.strays.truncate(STRAYS_MAX);
+            }
         }
+    }
+
+    /// The workers that were refused for having another cluster's disks, latest first. This cluster has
+    /// run since each had that position, so it is no sign that the coordinators' disks are the wrong ones.
+    pub fn strays(&self) -> &[(Address, WitnessedPosition)] {
+        &self.strays
     }
 
     fn confirm_decisions(&mut self, sequence: u64) {

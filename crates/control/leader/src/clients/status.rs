@@ -35,6 +35,8 @@ pub fn status(
         cluster: cluster.settings.cluster,
         leader: cluster.settings.address.clone(),
         coordinators: Vec::new(),
+        strays: Vec::new(),
+        foreign_stores: Vec::new(),
         workers: worker_statuses(builds, cluster),
         jobs: running.map(|job| job_status(job, None, jobs, cluster)).collect(),
         short,

@@ -114,5 +114,6 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         input_digests: made_by.and_then(|job| job.input_digests),
         record: version.record.clone(),
         replicated_folder: version.replicas.as_ref().map(|it| it.folder.clone()),
+        landmarks: version.replicas.iter().flat_map(|it| it.landmarks.clone()).collect(),
     }
 }

@@ -3,7 +3,7 @@
 //! Nothing is sent to a worker that has no session. Questions end with their session, so an answer
 //! always comes from the process that was asked.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lazyjoin_model::{Incarnation, JobId, SegmentId, Side, WorkerId};
 use lazyjoin_protocol::parts::AnswerPart;
@@ -28,6 +28,9 @@ pub(crate) struct Outbox {
     /// The workers that a job has told to abandon a copy of this committed version's files. It may land all
     /// the same, so maintenance sweeps there.
     pub abandoned_copies: Vec<(JobId, WorkerId)>,
+    /// The workers whose stores maintenance has searched since a recovery last restored a table. The catalog
+    /// knows every copy that they had.
+    pub searched_stores: BTreeSet<WorkerId>,
     pub read_back: ReadBack,
 }
 

@@ -195,8 +195,10 @@ impl Runner {
             adoption.copied(worker, segment, result, cluster);
         } else if let Some(securing) = self.securing() {
             securing.copied(worker, segment, result.clone(), cluster);
-        } else if let Runner::Attach(attach) = self {
-            attach.copied(worker, segment, result.clone(), cluster);
+        } else if let Runner::Attach(attach) = self
+            && attach.job == segment.job
+        {
+            attach.copied(worker, segment.serial, result.clone(), cluster);
         } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
             join.copied(worker, segment, result.clone(), &mut contention.progress, cluster);
         }
@@ -212,8 +214,10 @@ impl Runner {
     ) {
         if let Some(securing) = self.securing() {
             securing.lost(worker, segment);
-        } else if let Runner::Attach(attach) = self {
-            attach.lost(worker, segment);
+        } else if let Runner::Attach(attach) = self
+            && attach.job == segment.job
+        {
+            attach.lost(worker, segment.serial);
         } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
             join.lost(worker, segment, &mut contention.progress, cluster);
         }

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, WorkerCommand};
-use lazyjoin_model::{Failure, KeyInfo, Role, SegmentId, WorkerId, WorkerState};
+use lazyjoin_model::{
+    Address, Failure, KeyInfo, Role, SegmentId, WitnessedPosition, WorkerId, WorkerState,
+};
 use lazyjoin_protocol::client::{Refusal, Request, Response};
 use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, RetainedWork};
 
@@ -189,6 +191,14 @@ impl Leader {
     pub fn begin_in_protocol(&mut self, version: u16) {
         if self.cluster.catalog().protocol_version() != version {
             self.cluster.log.must_apply(QuorumCommand::BeginProtocol(version));
+        }
+    }
+
+    /// Call this on refusing a stable worker that has this position in another cluster.
+    pub fn note_stray(&mut self, worker: Address, position: WitnessedPosition) {
+        if !self.cluster.catalog().strays().contains(&(worker.clone(), position)) {
+            tracing::warn!(%worker, cluster = %position.cluster, "a worker has another cluster's --data");
+            self.cluster.log.must_apply(QuorumCommand::NoteStray(worker, position));
         }
     }
 

@@ -14,7 +14,7 @@ use lazyjoin_catalog::{Replicas, TableCommand, Version};
 use lazyjoin_model::{
     Checksum, FileStats, InputState, JobId, Location, Marks, SegmentId, TableFile, WorkerId,
 };
-use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_protocol::{Fault, is_io_error};
 
 use crate::cluster::log::Log;
@@ -163,7 +163,15 @@ impl InputSearch {
                 }
             }
         }
-        due.into_iter().for_each(|(worker, _, search)| self.go_on(worker, search, cluster));
+        for (worker, _, search) in due {
+            let replicated = cluster.catalog().tables().versions().flat_map(|it| &it.replicas);
+            let landmarks = replicated.filter_map(|it| it.landmarks.get(&worker)).flatten();
+            let landmarks = Vec::from_iter(landmarks.cloned());
+            if !landmarks.is_empty() {
+                cluster.outbox.order(worker, Order::Landmarks(landmarks));
+            }
+            self.go_on(worker, search, cluster);
+        }
     }
 
     pub fn answered(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Decider) {

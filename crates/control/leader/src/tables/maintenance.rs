@@ -108,6 +108,12 @@ impl Maintenance {
         self.take_inventory(worker);
     }
 
+    /// Has every worker list its store afresh, since a recovery has restored a table whose copies it may have.
+    pub fn search_stores(&mut self, outbox: &mut Outbox) {
+        outbox.searched_stores.clear();
+        outbox.sessions().into_iter().for_each(|worker| self.take_first_inventory(worker));
+    }
+
     /// Has every worker in session list its store and verify its files. Returns how many workers
     /// those are.
     pub fn scrub(&mut self, outbox: &mut Outbox) -> u64 {
@@ -222,6 +228,7 @@ impl Maintenance {
         if self.input_search.take_loss() {
             self.repairs.invalidate();
         }
+        self.note_searched_stores(cluster.outbox);
         if now < self.repairs_reviewed_at + REPAIR_REVIEW_GAP {
             return;
         }
@@ -241,6 +248,17 @@ impl Maintenance {
         self.carry_out(steps, cluster);
         self.lost_early
             .retain(|&(_, segment)| self.repairs.copies.wanted().any(|it| it == segment));
+    }
+
+    fn note_searched_stores(&self, outbox: &mut Outbox) {
+        let is_sweep = |topic: &Topic| matches!(topic, Topic::Sweep(_));
+        let searched = self.listed.difference(&outbox.searched_stores).copied().filter(|&worker| {
+            !self.has_found_copies(worker)
+                && !outbox.is_asking(worker, is_sweep)
+                && self.sweeps.keys().all(|it| it.1 != worker)
+        });
+        let searched = Vec::from_iter(searched);
+        outbox.searched_stores.extend(searched);
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) {

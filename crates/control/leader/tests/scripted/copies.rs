@@ -376,6 +376,7 @@ fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
         input_digests: None,
         record: None,
         replicated_folder: None,
+        landmarks: Default::default(),
     };
     let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
     script.feed([step(RecoveryStep::Restore(manifest.encode())), Input::Tick]);

@@ -55,6 +55,9 @@ pub struct LogReport {
     pub witnesses: WitnessSets<Address>,
     /// Its stable workers. One that is down stops being a witness within seconds, but stays among these.
     pub roster: BTreeSet<Address>,
+    /// The workers whose disks, at these positions, are known to be stray ones. A leader of this log has refused
+    /// them, or their cluster has had none of these coordinators.
+    pub strays: BTreeMap<Address, WitnessedPosition>,
     /// The place that this log has confirmed for each witness, unless it has moved since.
     pub places: BTreeMap<Address, Place>,
     /// Whether this process has caught up with a leader, and its disk has not failed since.
@@ -325,7 +328,8 @@ impl Evidence {
     /// A log counts only among the coordinators that it names, or a wrong `--peers` would give the
     /// cluster a second quorum. They may change their addresses if every one of them brings its disk.
     ///
-    /// Among the logs of several clusters, neither the workers nor a majority of the disks decide alone.
+    /// Among the logs of several clusters, neither the workers nor a majority of the disks overrule one that
+    /// may have commits. Both may be an earlier cluster's.
     fn cluster(&self) -> Result<Option<ClusterId>, BootstrapObstacle> {
         let disks = |cluster| self.logs().filter(|(_, log)| log.cluster == cluster).count();
         let is_at_home = |&(at, log): &(usize, &LogHistory)| {
@@ -338,9 +342,7 @@ impl Evidence {
             let running = Vec::from_iter(clusters.iter().filter(|&&it| self.has_taken_over(it)));
             let is_backed = |cluster| {
                 clusters.contains(&cluster)
-                    && (disks(cluster) >= majority(self.members)
-                        || self.has_run_on(cluster)
-                        || !self.has_rival_with_witnesses(cluster))
+                    && (self.has_run_on(cluster) || !self.has_rival_with_witnesses(cluster))
             };
             return match (&named[..], &running[..]) {
                 ([only], _) if is_backed(*only) && !self.has_silent_arbiter() => Ok(Some(*only)),
@@ -378,12 +380,16 @@ impl Evidence {
         })
     }
 
-    /// A stable worker that names another cluster than this one, unless this one has run on.
+    /// A stable worker whose cluster may have had these coordinators since this one last ran.
     fn dissenter(&self, cluster: ClusterId) -> Option<&Address> {
         let has_run_on = self.has_run_on(cluster);
         let is_stable = |worker| !self.reports.iter().any(|it| it.ephemeral.contains(worker));
         let others = self.witnessed_positions().filter(|it| !has_run_on && it.1.cluster != cluster);
-        others.map(|(worker, _)| worker).find(|&it| is_stable(it))
+        let is_stray = |(worker, position): &(&Address, WitnessedPosition)| {
+            let mut ours = self.logs().filter(|(_, log)| log.cluster == cluster);
+            ours.any(|(at, _)| self.reports[at].strays.get(worker) == Some(position))
+        };
+        others.filter(|it| !is_stray(it)).map(|(worker, _)| worker).find(|&it| is_stable(it))
     }
 
     fn clusters_of_workers(&self) -> BTreeSet<ClusterId> {
@@ -582,7 +588,7 @@ mod tests {
     #[test]
     fn a_cluster_that_was_formed_by_mistake_does_not_oust_the_one_whose_disks_return() {
         assert_eq!(chosen_cluster(&[1, 2, 2].map(Some), 1), None);
-        assert_eq!(chosen_cluster(&[2, 2, 2].map(Some), 1), Some(2));
+        assert_eq!(chosen_cluster(&[2, 2, 2].map(Some), 1), None);
         assert_eq!(chosen_cluster(&[Some(1), Some(2), None], 1), None);
         assert_eq!(chosen_cluster(&[1, 1, 2].map(Some), 2), None);
     }

@@ -16,6 +16,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use lazyjoin_model::ClusterId;
 use openraft::EntryPayload;
 use openraft::LogIdOptionExt;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
@@ -29,6 +30,8 @@ use crate::rules::{Epoch, LogHistory};
 
 const FILE_NAME: &str = "quorum.redb";
 const SET_ASIDE_NAME: &str = "quorum.redb.set-aside";
+/// The cluster's id and a random number follow, so that no such file ever replaces another.
+const FOREIGN_PREFIX: &str = "quorum.redb.of-cluster-";
 const PROBE_NAME: &str = "quorum.redb.probe";
 const CACHE_BYTES: usize = 16 << 20;
 /// redb rounds a value, with its key, up to a power of two.
@@ -97,19 +100,27 @@ impl Disk {
             Ok(opened) => Ok(opened),
             Err(error) if is_damage(&error, folder) => {
                 tracing::error!(%error, "the quorum's store is damaged");
-                Ok((Self::replace_with_empty(folder)?, None))
+                Ok((Self::replace_with_empty(folder, SET_ASIDE_NAME)?, None))
             }
             Err(error) => Err(into_io(error)),
         }
     }
 
-    pub fn set_aside(self) -> io::Result<Self> {
+    /// Keeps the store, which is of this other cluster, under a name of its own.
+    pub fn set_aside(self, cluster: ClusterId) -> io::Result<Self> {
         drop(self.database);
-        Self::replace_with_empty(&self.folder)
+        let name = format!("{FOREIGN_PREFIX}{cluster}-{:08x}", rand::random::<u32>());
+        Self::replace_with_empty(&self.folder, &name)
     }
 
-    fn replace_with_empty(folder: &Path) -> io::Result<Self> {
-        let aside = folder.join(SET_ASIDE_NAME);
+    /// The names of the stores that were [set aside](Self::set_aside) in this folder.
+    pub fn foreign_stores(folder: &Path) -> io::Result<Vec<String>> {
+        let names = fs::read_dir(folder)?.flatten().flat_map(|it| it.file_name().into_string());
+        Ok(names.filter(|it| it.starts_with(FOREIGN_PREFIX)).collect())
+    }
+
+    fn replace_with_empty(folder: &Path, name: &str) -> io::Result<Self> {
+        let aside = folder.join(name);
         fs::rename(folder.join(FILE_NAME), &aside)?;
         tracing::warn!("kept the old store as {}, and started an empty one", aside.display());
         Self::open_as_it_is(folder).map_err(into_io)

@@ -130,6 +130,20 @@ fn a_minority_overrules_a_coordinator(workers: usize) -> Option<String> {
     )
 }
 
+/// Finds an outage in which the earlier cluster wins beside a log of the running one that has a witness, whoever
+/// else has disks of the earlier one.
+fn any_disks_overrule_a_coordinator(workers: usize) -> Option<String> {
+    search(
+        workers,
+        |_| true,
+        |outage @ Outage { coordinators, workers }| {
+            coordinators.iter().any(|it| it.cluster() == Some(RUNNING))
+                && workers.iter().any(|it| it.role == Role::Witness)
+                && outage.winner(None) == Some(EARLIER)
+        },
+    )
+}
+
 fn search(
     workers: usize,
     is_possible: impl Fn(&Worker) -> bool,
@@ -247,4 +261,9 @@ fn foreign_disks_never_win_against_a_worker_that_answers() {
 #[test]
 fn foreign_disks_on_every_worker_and_a_minority_of_the_coordinators_do_not_win() {
     (1..=5).for_each(|workers| assert_eq!(a_minority_overrules_a_coordinator(workers), None));
+}
+
+#[test]
+fn foreign_disks_never_win_against_a_coordinator_that_answers() {
+    (1..=3).for_each(|workers| assert_eq!(any_disks_overrule_a_coordinator(workers), None));
 }

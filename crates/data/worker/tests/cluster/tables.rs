@@ -46,6 +46,7 @@ impl Job {
                     job: JobId(1),
                     folder: side.to_string(),
                     marks: Default::default(),
+                    landmarks: None,
                 })
                 .await;
             let Answer::Described(mut described) = answer else { panic!("{answer:?}") };

@@ -348,6 +348,7 @@ pub(super) mod tests {
             input_digests: None,
             record: None,
             replicated_folder: None,
+            landmarks: Default::default(),
         }
     }
 

@@ -3,14 +3,20 @@
 //! A listing shows that the user has deleted a file only if it comes from a worker that had the file. If all
 //! of those are down, have retired or have lost their disks, the file stays in the table.
 //!
-//! A new disk or machine at an owner's address gives the same listing as a deletion, once anything has been
-//! written to it. So an owner is believed only while it lists at least half of the files that it had.
+//! A new, restored or older disk at an owner's address gives the same listing as a deletion. So an owner is
+//! believed only if [`Owners`] finds that it has the same one.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
 
 use lazyjoin_catalog::{Replicas, Version};
-use lazyjoin_model::{Failure, JobId, Location, Redundancy, Roster, Table, TableFile, WorkerId};
+use lazyjoin_model::{
+    Address, Failure, JobId, Landmark, Location, Redundancy, Roster, Table, TableFile, WorkerId,
+};
+use lazyjoin_protocol::session::Sighting;
+use lazyjoin_rows::{Glob, GlobMatch};
 
+use super::owners::{Owners, Share};
 use crate::schemas::Schemas;
 
 /// A table that is yet to get its managed copies. Its holders are the workers that have listed each file.
@@ -36,6 +42,9 @@ impl Draft {
 /// What a worker's answer shows about a file that it once had, and has not listed.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Absence {
+    /// It was deleted, or lost with a disk.
+    Gone,
+    /// The user has stated that it was deleted.
     Deleted,
     /// The worker could not look.
     Unknown,
@@ -46,6 +55,8 @@ pub(super) enum Absence {
 pub(super) struct Inheritance<'a, A> {
     pub earlier: Option<&'a Version>,
     pub roster: &'a Roster,
+    /// Of the workers that could look.
+    pub sightings: &'a BTreeMap<WorkerId, Sighting>,
     pub absence_at: A,
     /// Whether an unlisted file that has no managed copy is left out. One that has any never is, even if
     /// their workers are down, since the commit would delete them.
@@ -96,10 +107,21 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
                 replicas.of_mut(file).owners = owners;
             }
         }
+        replicas.landmarks = self.landmarks();
         Ok(Draft { table, replicas, earlier: self.earlier.map(|it| it.table.job) })
     }
 
-    /// The files to keep. Fails if only a worker that may have another disk shows that one was deleted.
+    /// A worker that could not look keeps the ones that it had.
+    fn landmarks(&self) -> BTreeMap<WorkerId, Vec<Landmark>> {
+        let earlier = self.earlier.iter().flat_map(|it| &it.replicas);
+        let mut landmarks = BTreeMap::from_iter(earlier.flat_map(|it| it.landmarks.clone()));
+        landmarks.extend(self.sightings.iter().map(|(&worker, it)| (worker, it.landmarks.clone())));
+        landmarks.retain(|_, own| !own.is_empty());
+        landmarks
+    }
+
+    /// The files to keep. Fails if only a worker that may have another disk shows that one was deleted
+    /// or written again.
     fn unlisted(
         &self,
         folder: &str,
@@ -109,32 +131,68 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         let Some(Version { table, replicas: Some(replicas), .. }) = self.earlier else {
             return Ok(kept);
         };
-        if !names(&replicas.folder).eq(names(folder)) {
-            return Ok(kept);
-        }
-        let shares = shares(table, replicas, listed);
-        for file in table.files.iter().filter(|it| as_listed(it, listed).is_none()) {
-            let replica = replicas.of(file);
-            let owners = |absence| {
+        let (owners, is_selected) =
+            (Owners::new(table, replicas, listed, self.sightings), selection(folder));
+        for file in &table.files {
+            let Location::Input(path) = &file.location else { continue };
+            let (replica, now) = (replicas.of(file), listed.get(path));
+            let with = |absence| {
                 replica.owners.iter().copied().filter(move |&it| (self.absence_at)(it) == absence)
             };
-            if owners(Absence::Deleted).any(|it| shares[&it].is_mostly_there())
-                || (self.gives_up_lost_files && replica.stores.is_empty())
+            if now.is_some_and(|it| it.stats.checksum == file.stats.checksum)
+                || !is_selected(path)
+                || with(Absence::Deleted).next().is_some()
             {
                 continue;
             }
-            if let Some(owner) = owners(Absence::Deleted).next() {
-                let (address, Share { had, has }) = (&self.roster[owner].address, shares[&owner]);
-                return Err(Failure::IncompleteInput(format!(
-                    "{address} lists only {has} of the {had} files that it had, so it may have another \
-                     disk, and the managed copies of `{}` may be the last; pass --accept-input {address} \
-                     to keep such files, or attach once without --replicate if you have deleted them",
-                    file.location
-                )));
+            if let Some(now) = now {
+                let writers = with(Absence::Gone).chain(with(Absence::Replaced));
+                let writers = Vec::from_iter(writers.filter(|it| now.holders.contains(it)));
+                if !writers.is_empty() && !writers.iter().any(|&it| owners.has_rewritten(it, path))
+                {
+                    return Err(doubt_of_rewrite(&self.roster[writers[0]].address, path));
+                }
+            } else if !(with(Absence::Gone).any(|it| owners.has_deleted(it, path))
+                || self.gives_up_lost_files && replica.stores.is_empty())
+            {
+                if let Some(owner) = with(Absence::Gone).next() {
+                    return Err(doubt_of_deletion(
+                        &self.roster[owner].address,
+                        owners.share(owner),
+                        path,
+                    ));
+                }
+                kept.insert(&file.location, (file, with(Absence::Unknown).collect()));
             }
-            kept.insert(&file.location, (file, owners(Absence::Unknown).collect()));
         }
         Ok(kept)
+    }
+}
+
+fn doubt_of_deletion(owner: &Address, Share { had, has }: Share, path: &str) -> Failure {
+    Failure::IncompleteInput(format!(
+        "{owner} lists only {has} of the {had} files that it had, and may have a new or restored disk, \
+         so the managed copies of `{path}` may be the last; pass --accept-input {owner} to keep such \
+         files, or --accept-deletions {owner} if you have deleted them"
+    ))
+}
+
+fn doubt_of_rewrite(owner: &Address, path: &str) -> Failure {
+    Failure::IncompleteInput(format!(
+        "`{path}` has changed on {owner}, which may have a restored disk, so it may be older than its \
+         managed copies; to keep those, move it away and pass --accept-input {owner}, and to replace \
+         them pass --accept-deletions {owner}"
+    ))
+}
+
+/// Whether an attach of this folder or glob would take a file at a path.
+fn selection(folder: &str) -> impl Fn(&str) -> bool {
+    let names = folder.split('/').filter(|name| !["", "."].contains(name));
+    let folder = Vec::from_iter(names).join("/");
+    let glob = Glob::split(&folder).and_then(|_| Glob::parse(&folder).ok());
+    move |path| {
+        Path::new(path).starts_with(&folder)
+            || glob.as_ref().is_some_and(|it| it.test(path) == GlobMatch::Whole)
     }
 }
 
@@ -158,44 +216,3 @@ fn refuse_twins(table: &Table, earlier: &Table) -> Result<(), Failure> {
 
 /// Files that no worker lists, each with the owners that may still have it.
 type Unlisted<'a> = BTreeMap<&'a Location, (&'a TableFile, Vec<WorkerId>)>;
-
-/// How many files of the earlier version a worker owned, and how many of those paths it still lists.
-#[derive(Clone, Copy, Default)]
-struct Share {
-    had: usize,
-    has: usize,
-}
-
-impl Share {
-    fn is_mostly_there(self) -> bool {
-        2 * self.has >= self.had
-    }
-}
-
-fn shares(
-    table: &Table,
-    replicas: &Replicas,
-    listed: &BTreeMap<String, TableFile>,
-) -> BTreeMap<WorkerId, Share> {
-    let mut shares = BTreeMap::<_, Share>::new();
-    for file in &table.files {
-        let now = as_listed(file, listed);
-        for owner in &replicas.of(file).owners {
-            let share = shares.entry(*owner).or_default();
-            share.had += 1;
-            share.has += usize::from(now.is_some_and(|it| it.holders.contains(owner)));
-        }
-    }
-    shares
-}
-
-fn as_listed<'a>(
-    file: &TableFile,
-    listed: &'a BTreeMap<String, TableFile>,
-) -> Option<&'a TableFile> {
-    if let Location::Input(path) = &file.location { listed.get(path) } else { None }
-}
-
-fn names(folder: &str) -> impl Iterator<Item = &str> {
-    folder.split('/').filter(|name| !["", "."].contains(name))
-}

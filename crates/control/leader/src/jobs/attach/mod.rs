@@ -8,17 +8,18 @@
 
 mod evidence;
 mod inheritance;
+mod owners;
 mod replicating;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{JobCommand, WorkerCommand};
+use lazyjoin_catalog::{Catalog, JobCommand, Version, WorkerCommand};
 use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Location,
     SegmentId, Summary, TableFile, WorkerId, WorkerState,
 };
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Heartbeat, Question};
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Heartbeat, Question, Sighting};
 use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
 
@@ -34,7 +35,7 @@ use crate::schemas::{Schemas, evolution_warning};
 use crate::tables::confirmers::Confirmers;
 
 pub(crate) struct Attach {
-    job: JobId,
+    pub job: JobId,
     folder: String,
     options: AttachOptions,
     pub timer: StallTimer,
@@ -54,7 +55,7 @@ pub(crate) struct Attach {
     evidence: Evidence,
     schemas: Schemas,
     /// The workers whose answers show that a file which they did not list is not there.
-    sighted: BTreeSet<WorkerId>,
+    sighted: BTreeMap<WorkerId, Sighting>,
     replicating: Option<Replicating>,
     /// What `replicating` works on. It lasts until the answers change.
     draft: Option<Draft>,
@@ -78,7 +79,7 @@ impl Attach {
             files,
             evidence,
             schemas,
-            sighted: BTreeSet::new(),
+            sighted: BTreeMap::new(),
             replicating,
             draft: None,
         }
@@ -107,10 +108,13 @@ impl Attach {
         self.ready_at = None;
         for &worker in &awaited {
             if !cluster.outbox.is_asking_about(worker, self.job) {
+                let replicas = self.earlier(cluster.catalog()).and_then(|it| it.replicas.as_ref());
+                let landmarks = replicas.and_then(|it| it.landmarks.get(&worker)).cloned();
                 let question = Question::Describe {
                     job: self.job,
                     folder: self.folder.clone(),
                     marks: self.options.marks,
+                    landmarks: self.options.replicates.then(|| landmarks.unwrap_or_default()),
                 };
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
             }
@@ -292,22 +296,35 @@ impl Attach {
 
     fn new_draft(&mut self, cluster: Observer) -> Result<Draft, Failure> {
         let job = cluster.catalog().jobs().running(self.job).expect("the attach is running");
-        let absence_at = |worker| match self.sighted.contains(&worker) {
-            true if self.options.accepted_inputs.contains(&cluster.address(worker)) => {
-                Absence::Replaced
-            }
-            true => Absence::Deleted,
+        let is_named = |among: &[Address], worker| among.contains(&cluster.address(worker));
+        let absence_at = |worker| match self.sighted.contains_key(&worker) {
             false => Absence::Unknown,
+            true if is_named(&self.options.accepted_deletions, worker) => Absence::Deleted,
+            true if is_named(&self.options.accepted_inputs, worker) => Absence::Replaced,
+            true => Absence::Gone,
         };
-        // After a recovery, the catalog knows of a managed copy only once that has been listed and read.
-        let is_search = |it: &Topic| matches!(it, Topic::Inventory(_) | Topic::Found(_));
-        let gives_up_lost_files = self.options.allows_absent
-            && !self.answered.iter().any(|&it| cluster.outbox.is_asking(it, is_search));
-        let earlier =
-            cluster.catalog().tables().named(&job.request.into).filter(|it| it.replicas.is_some());
-        let roster = cluster.catalog().roster();
-        let inheritance = Inheritance { earlier, roster, absence_at, gives_up_lost_files };
+        let (earlier, roster) = (self.earlier(cluster.catalog()), cluster.catalog().roster());
+        let gives_up_lost_files = self.options.allows_absent && self.knows_all_copies(cluster);
+        let sightings = &self.sighted;
+        let inheritance =
+            Inheritance { earlier, roster, sightings, absence_at, gives_up_lost_files };
         inheritance.draft(self.job, &self.folder, job.redundancy, &self.files, &mut self.schemas)
+    }
+
+    /// The version that this attach replaces, if that has managed copies.
+    fn earlier<'a>(&self, catalog: &'a Catalog) -> Option<&'a Version> {
+        let job = catalog.jobs().running(self.job)?;
+        catalog.tables().named(&job.request.into).filter(|it| it.replicas.is_some())
+    }
+
+    /// After a recovery, the catalog knows of a managed copy only once its worker has listed and read it.
+    fn knows_all_copies(&self, cluster: Observer) -> bool {
+        let (catalog, outbox) = (cluster.catalog(), cluster.outbox);
+        let replicas = self.earlier(catalog).and_then(|it| it.replicas.as_ref());
+        let is_search = |it: &Topic| matches!(it, Topic::Inventory(_) | Topic::Found(_));
+        !self.answered.iter().any(|&it| outbox.is_asking(it, is_search))
+            && (replicas.is_none_or(|it| !it.is_restored)
+                || catalog.roster().stable().all(|it| outbox.searched_stores.contains(&it)))
     }
 
     /// Whether it has segments under its job's own name.
@@ -328,31 +345,30 @@ impl Attach {
         }
     }
 
+    /// A managed copy goes by its serial, here and below.
     pub fn copied(
         &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
+        to: WorkerId,
+        serial: u64,
         result: Result<(), Fault>,
         cluster: &mut Director,
     ) {
+        let (Some(replicating), draft) = (&mut self.replicating, self.draft.as_ref()) else {
+            return;
+        };
         // The user has changed the file since it was listed, so its owners list their files again.
         if matches!(result, Err(Fault::Missing | Fault::Changed))
-            && let Some(draft) = self.draft.as_ref().filter(|_| segment.job == self.job)
-            && let Some(changed) = draft.replicas.get(segment.serial, &draft.table)
+            && let Some(changed) = draft.and_then(|it| it.replicas.get(serial, &it.table))
         {
             changed.file.holders.iter().for_each(|&owner| self.confirmers.withdraw(owner));
         }
-        if let Some(replicating) = self.replicating.as_mut().filter(|_| segment.job == self.job)
-            && replicating.copied(worker, segment, result, self.draft.as_ref(), cluster)
-        {
+        if replicating.copied(to, SegmentId { job: self.job, serial }, result, draft, cluster) {
             self.review(cluster);
         }
     }
 
-    pub fn lost(&mut self, worker: WorkerId, segment: SegmentId) {
-        if let Some(replicating) = self.replicating.as_mut().filter(|_| segment.job == self.job) {
-            replicating.lost(worker, segment.serial);
-        }
+    pub fn lost(&mut self, worker: WorkerId, serial: u64) {
+        self.replicating.iter_mut().for_each(|it| it.lost(worker, serial));
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
@@ -363,12 +379,14 @@ impl Attach {
     fn note_input(&mut self, worker: WorkerId, described: &Described, cluster: &mut Proposer) {
         let (address, state) = (cluster.address(worker), &described.input);
         if self.options.accepted_inputs.contains(&address) {
-            self.sighted.insert(worker);
+            self.sighted.insert(worker, described.sighting.clone());
             return set_history(worker, InputHistory::accepted(state), cluster.log);
         }
         note_input_state(worker, state, cluster.log);
         let history = cluster.catalog().inputs().history(worker);
-        self.sighted.extend(history.fault(state).is_none().then_some(worker));
+        if history.fault(state).is_none() {
+            self.sighted.insert(worker, described.sighting.clone());
+        }
         match history.fault(state) {
             Some(fault) => self.evidence.gaps.push(Gap::Input(address, fault)),
             None if history.is_unproven(state) => {
