@@ -112,8 +112,8 @@ pub use resolved::{
 };
 pub use run::{Bands, Run, combine_runs};
 pub use scan::{
-    DeleteError, DeleteSearch, DeleteSet, Keep, RowFilter, ScanError, Scanned, Split,
-    check_values_fit, prefetch, rewrite_file, sample, scan, size_estimate,
+    ChosenDeletes, DeleteError, DeleteSearch, DeleteSet, Keep, RowFilter, ScanError, Scanned,
+    Split, check_values_fit, prefetch, rewrite_file, sample, scan, size_estimate,
 };
 pub use schema::{
     DeclaredColumn, DeltaColumns, DeltaSchema, InPlace, LayoutError, SchemaError, StoredAs,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{ICEBERG_PREFIX, Object, StoreKind, Url, is_named_parquet};
 use lazyjoin_protocol::Fault;
-use object_store::path::Path;
+use object_store::path::{Path, PathPart};
 use object_store::{
     Attribute, Error, GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     UpdateVersion,
@@ -26,6 +26,7 @@ use crate::stores::{self, Environment};
 use crate::turns::Turns;
 
 const BUCKETS_MAX: usize = 16;
+const TABLE_BUCKET_SUFFIX: &str = "--table-s3";
 
 /// A bounded cache of connections, by the URL of their bucket. It is empty until a store is used.
 pub struct Buckets {
@@ -109,6 +110,17 @@ impl Bucket {
         Ok(stores::connect(&self.root, &self.environment)?.store)
     }
 
+    /// Whether it holds one table of Amazon's S3 Tables. Nothing there can be listed or deleted, and the service
+    /// itself removes the files that its table does not name.
+    pub(crate) fn is_managed(&self) -> bool {
+        self.root.store() == StoreKind::S3 && self.root.bucket().ends_with(TABLE_BUCKET_SUFFIX)
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub(crate) async fn meta(&self, url: &Url) -> Result<Option<ObjectMeta>> {
+        Ok(if_present(self.store.head(&path(url)?).await)?.inspect(|_| step()))
+    }
+
     /// Streams a range of an object of `size` bytes. Fails with [`Fault::Changed`] if its ETag or
     /// size is no longer what was listed. That can be the stream's last item, so use the bytes only
     /// once it has ended.
@@ -153,7 +165,7 @@ impl Bucket {
     }
 
     pub(crate) async fn exists(&self, url: &Url) -> Result<bool> {
-        Ok(if_present(self.store.head(&path(url)?).await)?.inspect(|_| step()).is_some())
+        Ok(self.meta(url).await?.is_some())
     }
 
     pub(crate) async fn put(&self, url: &Url, bytes: Vec<u8>) -> Result<()> {
@@ -216,9 +228,22 @@ impl Bucket {
         &self,
         folder: &Url,
     ) -> Result<impl Stream<Item = Result<Entry>> + use<>> {
-        let prefix = path(folder)?;
+        self.entries_after(folder, None)
+    }
+
+    /// The same for the objects whose names sort after `name`. An object store then sends no others.
+    pub(crate) fn entries_after(
+        &self,
+        folder: &Url,
+        name: Option<String>,
+    ) -> Result<impl Stream<Item = Result<Entry>> + use<>> {
+        let prefix = plain_path(folder)?;
         let skipped = if prefix.is_root() { 0 } else { prefix.as_ref().len() + 1 };
-        let found = self.store.list(Some(&prefix)).inspect_ok(|_| step());
+        let found = match name {
+            Some(name) => self.store.list_with_offset(Some(&prefix), &prefix.clone().join(name)),
+            None => self.store.list(Some(&prefix)),
+        };
+        let found = found.inspect_ok(|_| step());
         // Below a file of HDFS there is nothing. Later in a listing, the same error would cut it short.
         let is_hdfs = self.root.store() == StoreKind::Hdfs;
         let found = found.enumerate().take_while(move |(position, it)| {
@@ -240,7 +265,7 @@ impl Bucket {
         &self,
         folder: &Url,
     ) -> Result<impl Stream<Item = Result<ListResult>> + use<>> {
-        Ok(self.levels.list(path(folder)?).inspect_ok(|_| step()).map_err(fault))
+        Ok(self.levels.list(plain_path(folder)?).inspect_ok(|_| step()).map_err(fault))
     }
 
     /// Whether an object is one of the empty ones that tools make as a flag, or to stand for a folder.
@@ -276,6 +301,9 @@ impl Bucket {
     }
 
     pub(crate) async fn delete(&self, paths: Vec<Path>) -> Result<()> {
+        if self.is_managed() {
+            return Ok(());
+        }
         let mut deletions = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(deletion) = deletions.next().await {
             match deletion {
@@ -318,6 +346,17 @@ pub(crate) fn read_fault(error: Error) -> Fault {
     }
 }
 
+/// A table's metadata may name a file with `//` in its key. That is a key of its own in an object store.
 pub(crate) fn path(url: &Url) -> Result<Path> {
+    if !url.key().contains("//") {
+        return plain_path(url);
+    }
+    let names = url.key().split('/').filter(|it| !it.is_empty() || !url.store().is_file_system());
+    names.map(PathPart::parse).try_fold(Path::default(), |path, name| {
+        Ok(path.join(name.map_err(|error| Fault::StorageRefused(error.to_string()))?))
+    })
+}
+
+fn plain_path(url: &Url) -> Result<Path> {
     Path::parse(url.key()).map_err(|error| Fault::StorageRefused(error.to_string()))
 }

@@ -23,6 +23,7 @@ use crate::formats::check_names;
 use crate::found::{Found, WAITING_FILES_MAX};
 use crate::markers::MarkedFolders;
 use crate::steps::{StepCounter, step};
+use crate::stores::empty_names::EMPTY_NAME;
 use crate::stores::shared_folders::{OUTSIDE, object_meta};
 use crate::{Bucket, Result, blocking_at};
 
@@ -141,6 +142,10 @@ impl Bucket {
             unvisited.push((folder.clone(), Some(pages)));
             for inner in level.common_prefixes {
                 let name = inner.filename().unwrap_or_default();
+                if name == EMPTY_NAME {
+                    // This fails unless such keys are only markers.
+                    self.entries(&folder)?.try_for_each(async |_| Ok(())).await?;
+                }
                 let inner = folder.join(name);
                 found.marked.note(&inner);
                 if TableFormat::METADATA_NAMES.contains(&name) {

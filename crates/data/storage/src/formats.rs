@@ -41,6 +41,9 @@ impl Bucket {
         folder: &Url,
         own: &Url,
     ) -> Result<Option<String>> {
+        if self.is_managed() && folder.root() == own.root() {
+            return Ok(None);
+        }
         let refusal = |(format, table): FoundTable| {
             Fault::from(Failure::IntoTable { into: folder.to_string(), table, format })
         };

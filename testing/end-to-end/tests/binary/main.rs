@@ -120,6 +120,7 @@ mod s3_types;
 mod samples;
 mod scrubbing;
 mod selective_joins;
+mod services;
 mod shared_folders;
 mod signed_urls;
 mod spark_types;

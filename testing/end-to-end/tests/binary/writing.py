@@ -310,6 +310,14 @@ def writer_features():
         copy(pa.table({"id": [1, 2, 3]}), "tracked", "--append")
         assert actions("tracked", "commitInfo")[0]["inCommitTimestamp"] == 5 * 10**12 + step + 1
         assert [add["baseRowId"] for add in actions("tracked", "add")] == [3 * step]
+        assert actions("tracked", "commitInfo")[0]["tags"] == {"delta.rowTracking.preserved": "true"}
+    copy(pa.table({"id": [1]}), "tracked", "--replace", "--format=delta")
+    assert actions("tracked", "commitInfo")[0]["tags"] == {"delta.rowTracking.preserved": "false"}
+
+    write_deltalake("stored", rows, partition_by="kg")
+    DeltaTable("stored").alter.set_table_properties({"delta.writePartitionColumnsToParquet": "true"}, raise_if_not_exists=False)
+    copy(rows, "stored", "--append")
+    assert pq.read_schema(f"stored/{actions('stored', 'add')[0]['path']}").names == ["id", "kg"]
 
     write_deltalake("fed", rows, configuration={"delta.enableChangeDataFeed": "true"})
     copy(pa.table({"id": [5], "kg": [6]}), "fed", "--format=delta", "--replace")

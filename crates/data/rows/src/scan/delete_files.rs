@@ -4,8 +4,11 @@
 //! its memory first, it is applied and emptied, and reading goes on. So equality deletes of any size
 //! cost time, which is one pass over the split's key columns for each filling, and never more
 //! memory. The bitmap does not depend on how they were divided.
+//!
+//! A set of keys remembers which file had each, so it also serves a split to which only some of its files apply.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -42,8 +45,8 @@ pub struct DeleteSearch<'a> {
     /// The columns that are read from each delete file.
     columns: Vec<Shipped>,
     set: DeleteSet,
-    /// Whether `set` has everything that was added since [`DeleteSearch::apply_added`].
-    is_whole: bool,
+    /// The numbers of the files that `set` has whole. They count from the last [`DeleteSearch::apply_added`].
+    whole: Range<usize>,
     deleted: RoaringTreemap,
 }
 
@@ -54,7 +57,23 @@ enum Contents {
     /// By the URL of the data file.
     Positions { by_file: HashMap<Url, RoaringTreemap>, bytes: usize },
     /// The distinct rows of the key's columns, and a hash table of their numbers.
-    Keys { rows: Batch, numbering: Numbering },
+    Keys { rows: Batch, numbering: Numbering, mentions: Mentions },
+}
+
+/// Which files have each key, as a list that begins at the last one that was read.
+#[derive(Default)]
+struct Mentions {
+    /// For each key, its last place in `chain`.
+    last: Vec<u32>,
+    /// A file's number, and the place of the key's mention before that. A first mention has its own place.
+    chain: Vec<(u32, u32)>,
+}
+
+/// Some of the files of a set.
+pub struct ChosenDeletes {
+    pub set: Arc<DeleteSet>,
+    /// Whether each file applies, by its number. It may end after the last one that does.
+    pub applies: Vec<bool>,
 }
 
 /// Says which of the two files cannot be read.
@@ -79,47 +98,49 @@ impl<'a> DeleteSearch<'a> {
             None => Contents::Positions { by_file: HashMap::new(), bytes: 0 },
             Some(_) => {
                 let kinds = columns.iter().flat_map(|it| &it.leaves).map(Leaf::kind);
-                let rows = Batch::new(&Vec::from_iter(kinds));
-                Contents::Keys { rows, numbering: Numbering::with_capacity(0) }
+                Contents::no_keys(Batch::new(&Vec::from_iter(kinds)))
             }
         });
         let memory_bytes = context.memory_bytes.min(MEMORY_BYTES_MAX);
         let (split, context) =
             (Split { deletes: &[], ..split }, ExecContext { memory_bytes, ..context });
         let deleted = RoaringTreemap::new();
-        Ok(DeleteSearch { url, split, context, columns, set, is_whole: true, deleted })
+        Ok(DeleteSearch { url, split, context, columns, set, whole: 0..0, deleted })
     }
 
-    /// Reads a delete file. Call [`DeleteSearch::apply_added`] after the last one.
-    pub fn add(&mut self, file: &Rc<dyn Remote>) -> Result<(), DeleteError> {
+    /// Reads a delete file. Call [`DeleteSearch::apply_added`] after the last one. A set that fills up is applied,
+    /// and then given to `keep`, with the numbers of the files that it has whole.
+    pub fn add(
+        &mut self,
+        file: &Rc<dyn Remote>,
+        keep: impl Fn(DeleteSet, Range<usize>),
+    ) -> Result<(), DeleteError> {
+        let number = self.whole.end;
         let _oversized = OversizedScope::open(&SCANS_AND_JOINS, self.context.memory_bytes);
         let mut reader = self.open(file).map_err(DeleteError::DeleteFile)?;
         while let Some((batch, rows)) = reader.next().map_err(DeleteError::DeleteFile)? {
             if self.context.is_cancelled() {
                 return Err(DeleteError::DataFile(FileError::Cancelled));
             }
-            self.set.insert(batch, rows).map_err(DeleteError::DeleteFile)?;
+            self.set.insert(number as u32, batch, rows).map_err(DeleteError::DeleteFile)?;
             if self.set.memory_bytes() > self.context.memory_bytes / SET_DIVISOR {
                 let full = self.set.take();
-                self.mark(&full).map_err(DeleteError::DataFile)?;
-                self.is_whole = false;
+                self.mark(&[(&full, None)]).map_err(DeleteError::DataFile)?;
+                keep(full, std::mem::replace(&mut self.whole, number + 1..number + 1));
             }
         }
+        self.whole.end = number + 1;
         Ok(())
     }
 
-    /// Applies the files that were added since the last call. Returns their contents, if those
-    /// fitted in memory all at once.
-    pub fn apply_added(&mut self) -> Result<Option<DeleteSet>> {
-        let set = self.set.take();
-        self.apply(&set)?;
-        Ok(std::mem::replace(&mut self.is_whole, true).then_some(set))
-    }
-
-    /// Applies what a search with the same key has read earlier.
-    pub fn apply(&mut self, set: &DeleteSet) -> Result<()> {
+    /// Applies the files that were added since the last call, and in the same pass what searches with the same
+    /// key have read `earlier`. Returns the last set, and the numbers of the files that it has whole.
+    pub fn apply_added(&mut self, earlier: &[ChosenDeletes]) -> Result<(DeleteSet, Range<usize>)> {
         let _oversized = OversizedScope::open(&SCANS_AND_JOINS, self.context.memory_bytes);
-        self.mark(set)
+        let set = self.set.take();
+        let earlier = earlier.iter().map(|it| (&*it.set, Some(&it.applies[..])));
+        self.mark(&Vec::from_iter(earlier.chain([(&set, None)])))?;
+        Ok((set, std::mem::take(&mut self.whole)))
     }
 
     pub fn into_bitmap(self) -> Deletes {
@@ -138,15 +159,23 @@ impl<'a> DeleteSearch<'a> {
         Reader::new(input, &self.columns, groups, self.split.page_spiller, page_bytes, batch_bytes)
     }
 
-    fn mark(&mut self, set: &DeleteSet) -> Result<()> {
-        let (keys, numbering) = match &set.0 {
-            Contents::Positions { by_file, .. } => {
-                by_file.get(self.url).into_iter().for_each(|positions| self.deleted |= positions);
-                return Ok(());
+    /// Each set comes with the files of it that apply, or `None` if all do. A set of positions has only one.
+    fn mark(&mut self, sets: &[(&DeleteSet, Option<&[bool]>)]) -> Result<()> {
+        let mut of_keys = Vec::new();
+        for &(set, applies) in sets {
+            match &set.0 {
+                Contents::Positions { by_file, .. } => {
+                    by_file.get(self.url).into_iter().for_each(|it| self.deleted |= it)
+                }
+                Contents::Keys { numbering, .. } if numbering.len() == 0 => {}
+                Contents::Keys { rows, numbering, mentions } => {
+                    of_keys.push((rows, numbering, mentions, applies))
+                }
             }
-            Contents::Keys { numbering, .. } if numbering.len() == 0 => return Ok(()),
-            Contents::Keys { rows, numbering } => (rows, numbering),
-        };
+        }
+        if of_keys.is_empty() {
+            return Ok(());
+        }
         let ((page_bytes, batch_bytes), cancelled) = (self.reader_bytes(), self.context.cancelled);
         let mut reader =
             SplitReader::open(None, self.split, &self.columns, page_bytes, batch_bytes, cancelled)?;
@@ -156,7 +185,10 @@ impl<'a> DeleteSearch<'a> {
                 return Err(FileError::Cancelled);
             }
             for (row, hash) in row_hashes(&batch.columns, 0..rows).into_iter().enumerate() {
-                if numbering.find(hash, |key| are_equal(keys, key, batch, row)).is_some() {
+                if of_keys.iter().any(|(keys, numbering, mentions, applies)| {
+                    let found = numbering.find(hash, |key| are_equal(keys, key, batch, row));
+                    found.is_some_and(|key| applies.is_none_or(|it| mentions.any(key, it)))
+                }) {
                     self.deleted.insert(position + row as u64);
                 }
             }
@@ -172,11 +204,45 @@ impl<'a> DeleteSearch<'a> {
     }
 }
 
+impl Contents {
+    fn no_keys(rows: Batch) -> Contents {
+        let (numbering, mentions) = (Numbering::with_capacity(0), Mentions::default());
+        Contents::Keys { rows, numbering, mentions }
+    }
+}
+
+impl Mentions {
+    /// Keys are numbered in the order of their first mentions, and files are added one after another.
+    fn add(&mut self, key: u32, file: u32) {
+        let place = self.chain.len() as u32;
+        match self.last.get_mut(key as usize) {
+            Some(&mut last) if self.chain[last as usize].0 == file => {}
+            Some(last) => self.chain.push((file, std::mem::replace(last, place))),
+            None => {
+                self.last.push(place);
+                self.chain.push((file, place));
+            }
+        }
+    }
+
+    fn any(&self, key: u32, applies: &[bool]) -> bool {
+        let before = |&place: &u32| Some(self.chain[place as usize].1).filter(|&it| it != place);
+        std::iter::successors(Some(self.last[key as usize]), before)
+            .any(|place| applies.get(self.chain[place as usize].0 as usize) == Some(&true))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.last.capacity() * size_of::<u32>() + self.chain.capacity() * size_of::<(u32, u32)>()
+    }
+}
+
 impl DeleteSet {
     pub fn memory_bytes(&self) -> usize {
         match &self.0 {
             Contents::Positions { bytes, .. } => *bytes,
-            Contents::Keys { rows, numbering } => rows.memory_bytes() + numbering.memory_bytes(),
+            Contents::Keys { rows, numbering, mentions } => {
+                rows.memory_bytes() + numbering.memory_bytes() + mentions.memory_bytes()
+            }
         }
     }
 
@@ -186,18 +252,19 @@ impl DeleteSet {
             Contents::Positions { .. } => Contents::Positions { by_file: HashMap::new(), bytes: 0 },
             Contents::Keys { rows, .. } => {
                 let columns = rows.columns.iter().map(|it| Column::new(it.values.kind)).collect();
-                Contents::Keys { rows: Batch { columns }, numbering: Numbering::with_capacity(0) }
+                Contents::no_keys(Batch { columns })
             }
         };
         DeleteSet(std::mem::replace(&mut self.0, empty))
     }
 
-    fn insert(&mut self, batch: &Batch, count: usize) -> Result<()> {
+    fn insert(&mut self, file: u32, batch: &Batch, count: usize) -> Result<()> {
         match &mut self.0 {
-            Contents::Keys { rows, numbering } => {
+            Contents::Keys { rows, numbering, mentions } => {
                 for (row, hash) in row_hashes(&batch.columns, 0..count).into_iter().enumerate() {
-                    let (_, is_new) =
+                    let (key, is_new) =
                         numbering.number(hash, |key| are_equal(rows, key, batch, row));
+                    mentions.add(key, file);
                     if is_new {
                         let pairs = rows.columns.iter_mut().zip(&batch.columns);
                         pairs.for_each(|(kept, read)| kept.push_from(read, row));

@@ -29,7 +29,7 @@ use crate::resolved::ResolvedStage;
 use crate::run::{Bands, Run, RunBuilder};
 use crate::{Content, ExecContext, PageSpiller, ResolvedJoin};
 use combiner::Combiner;
-pub use delete_files::{DeleteError, DeleteSearch, DeleteSet};
+pub use delete_files::{ChosenDeletes, DeleteError, DeleteSearch, DeleteSet};
 pub use matching::RowFilter;
 pub use rewrite::{check_values_fit, rewrite_file};
 use route::Router;

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{DataFile, Intent, JobId, WriteMode};
+use lazyjoin_model::{DataFile, Intent, JobId, TableIdentity, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::ResolvedLayout;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -34,6 +34,8 @@ pub(super) const MATCHES_LABEL: &str = "matches/";
 pub(super) const LAST_REFRESH: &str = "lazyjoin-refresh";
 /// The same for the [`id_hash`] of the table as that refresh left it. Earlier releases wrote none.
 pub(super) const REFRESHED_TABLE: &str = "lazyjoin-refreshed-table";
+/// The same for the number of versions, from the first, whose every [`OldJob`] is recorded. No job reads those again.
+pub(super) const SURVEYED: &str = "lazyjoin-surveyed";
 /// The end of the year 9999. A table may ask for `txn` actions to be dropped once they are old, and a
 /// receipt must stay, since its absence is taken for proof that the job has not committed.
 const NEVER_OLD_MILLIS: i64 = 253_402_300_799_000;
@@ -46,6 +48,13 @@ const ESCAPED: &AsciiSet =
 pub(super) struct OldJob {
     pub version: u64,
     pub name: String,
+}
+
+/// What a commit is to record of those.
+pub(super) struct OldJobs {
+    pub jobs: Vec<OldJob>,
+    /// With them, this incarnation of the table has recorded all in so many of its versions.
+    pub surveyed: Option<(TableIdentity, u64)>,
 }
 
 /// What precedes a job's [`Receipt`] in the `appId` of a `txn` action. Unlike the commit itself, that
@@ -63,7 +72,7 @@ pub(super) fn build(
     intent: &Intent,
     earlier: Option<&Log>,
     edit: &Edit,
-    old_jobs: &[OldJob],
+    OldJobs { jobs: old_jobs, surveyed }: &OldJobs,
     matches: Matches,
 ) -> Result<Vec<u8>> {
     let existing = earlier.map(Log::definition).transpose()?;
@@ -83,6 +92,11 @@ pub(super) fn build(
     if let Some(previous) = earlier.map(Log::in_commit_timestamp).transpose()?.flatten() {
         info["inCommitTimestamp"] = (previous + 1).max(time as i64).into();
     }
+    if protocol.has("rowTracking") {
+        // Any other commit may have copied rows, which then have new ids.
+        let is_preserved = matches!(write.mode, WriteMode::Create | WriteMode::Append);
+        info["tags"] = json!({ "delta.rowTracking.preserved": is_preserved.to_string() });
+    }
     append(json!({ "commitInfo": info }));
     if existing.as_ref().is_none_or(|it| it.protocol != *protocol) {
         append(json!({ "protocol": protocol }));
@@ -96,6 +110,9 @@ pub(super) fn build(
     let prefix = receipt_prefix(&write.job_name);
     let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{matches}")];
     let old_ids = old_jobs.iter().map(|it| (format!("{OLD_JOB_PREFIX}{}", it.name), it.version));
+    let incarnation = earlier.map(|it| it.incarnation(&write.table));
+    let surveyed = surveyed.filter(|(table, _)| Some(*table) == incarnation);
+    let old_ids = old_ids.chain(surveyed.map(|(_, versions)| (SURVEYED.to_owned(), versions)));
     let last_refresh = match write.refreshes {
         Some(_) => Some(write.job.0),
         None => replaced_refresh(write, earlier)?.map(|_| 0),

@@ -228,6 +228,7 @@ impl Definition {
             schema: declare_target(&schema.to_string(), self.has_column_mapping)?,
             partition_by: self.partition_keys()?.into_iter().map(field).collect::<Result<_>>()?,
             stores_partition_columns: self.protocol.has("materializePartitionColumns")
+                || is_enabled(&self.metadata, "delta.writePartitionColumnsToParquet")
                 || is_enabled(&self.metadata, ICEBERG_COMPATIBLE),
             spreads_files: is_enabled(&self.metadata, "delta.randomizeFilePrefixes"),
             rules: Box::default(),

@@ -15,7 +15,8 @@ use lazyjoin_protocol::Fault;
 use serde_json::Value;
 
 use super::commit::{
-    ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, REFRESHED_TABLE, id_hash, receipt_prefix,
+    ENGINE, LAST_REFRESH, MATCHES_LABEL, OLD_JOB_PREFIX, REFRESHED_TABLE, SURVEYED, id_hash,
+    receipt_prefix,
 };
 use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
@@ -174,6 +175,13 @@ impl Log {
         let mut versions = Vec::from_iter(versions);
         versions.sort_unstable();
         Ok(versions)
+    }
+
+    /// So many versions, from the first, have no job of release 0.1 but those that are recorded. A clone may
+    /// have inherited a count that is not its own.
+    pub fn surveyed_versions(&self) -> Result<u64> {
+        let count = self.transaction_number(SURVEYED)?;
+        Ok(count.filter(|&it| it <= self.snapshot.version()).unwrap_or(0))
     }
 
     /// The names of the jobs of release 0.1 that later commits have recorded.

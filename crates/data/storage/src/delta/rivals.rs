@@ -5,12 +5,12 @@
 use std::collections::HashSet;
 use std::pin::pin;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{DELTA_LOG_FOLDER, StoreKind, Url};
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::Value;
 
-use super::authors::{Author, author_or_rival};
+use super::authors::{Author, author, author_or_rival};
 use super::commit::OldJob;
 use super::version_of;
 use crate::bucket::{Entry, path};
@@ -20,7 +20,9 @@ use crate::{Bucket, Result};
 
 /// A writer that has made none of so many versions is taken to have gone.
 pub(super) const RECENT_VERSIONS: u64 = 1000;
-const FIRST_LINES_AT_ONCE: usize = 16;
+const FIRST_LINES_AT_ONCE: usize = 32;
+/// The folder in which Spark stages a commit through DynamoDB.
+const STAGED: &str = ".tmp";
 
 /// The writers that can commit to S3 with no condition: the field of `commitInfo` that names each, what
 /// precedes its version there, and the first version that uses a condition by default.
@@ -53,18 +55,31 @@ impl Survey {
         [first, recent]: [u64; 2],
         recorded: &[u64],
     ) -> Result<Survey> {
-        let recorded = &HashSet::from_iter(recorded.iter().copied());
         let look = |Entry { relative, meta }| async move {
             let version = version_of(&relative).filter(|it| relative == format!("{it:020}.json"));
-            let author = match version.filter(|it| *it >= first || recorded.contains(it)) {
+            let author = match version {
                 Some(it) => Some((it, author_or_rival(bucket, table, it, meta.size).await?)),
                 None => None,
             };
             Ok((relative, author))
         };
-        let entries = bucket.entries(&table.join(DELTA_LOG_FOLDER))?;
-        let mut entries = pin!(entries.map_ok(look).try_buffer_unordered(FIRST_LINES_AT_ONCE));
-        let mut survey = Survey { in_doubt: recorded.clone(), ..Survey::default() };
+        let look_back = |version| async move {
+            Ok((String::new(), Some((version, author(bucket, table, version).await?))))
+        };
+        let earlier = Vec::from_iter(recorded.iter().copied().filter(|&it| it < first));
+        let earlier = stream::iter(earlier).map(look_back).buffer_unordered(FIRST_LINES_AT_ONCE);
+        // This name sorts before every version.
+        let staged = match first > 0 && can_be_overwritten(table) {
+            true => Some(bucket.entries(&table.join(DELTA_LOG_FOLDER).join(STAGED))?.take(1)),
+            false => None,
+        };
+        let staged = stream::iter(staged).flatten();
+        let staged = staged.map_ok(|it| (format!("{STAGED}/{}", it.relative), None));
+        let entries = bucket.log_entries(table, first)?;
+        let entries = entries.map_ok(look).try_buffer_unordered(FIRST_LINES_AT_ONCE);
+        let mut entries = pin!(stream::select(entries, stream::select(earlier, staged)));
+        let in_doubt = recorded.iter().copied().collect();
+        let mut survey = Survey { in_doubt, ..Survey::default() };
         while let Some((name, author)) = entries.try_next().await? {
             let sign = match author {
                 Some((version, Author::Lazyjoin { name_in_0_1, .. })) => {
@@ -140,7 +155,8 @@ pub(super) fn rival_in(info: &Value) -> Option<String> {
 /// Whether a file in a log's folder is one that Spark or delta-rs stages for a commit through DynamoDB,
 /// or a lock of Trino's.
 fn is_of_a_lock(name: &str) -> bool {
-    [".tmp/", "_commit_", "_sb_lock/"].iter().any(|it| name.starts_with(it))
+    name.starts_with("_commit_")
+        || name.split_once('/').is_some_and(|(it, _)| [STAGED, "_sb_lock"].contains(&it))
 }
 
 /// Tries what a rival would, on an object of the job's own. Its name is as long as an entry's and ends

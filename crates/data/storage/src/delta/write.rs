@@ -21,7 +21,7 @@ use lazyjoin_protocol::objects::{
 use serde::{Deserialize, Serialize};
 
 use super::authors::{Author, author};
-use super::commit::{self, OldJob};
+use super::commit::{self, OldJob, OldJobs};
 use super::definition::Target;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
 use super::identity::{Seen, identity};
@@ -78,8 +78,12 @@ impl Base {
 }
 
 /// A job's `Output` has its [`Base`], and then the jobs of release 0.1 that its commit is to record.
-fn decode(output: &Output) -> Result<(Base, Vec<OldJob>)> {
-    postcard::from_bytes(&output.base).map_err(log::unreadable)
+fn decode(write: &TableWrite, output: &Output) -> Result<(Base, OldJobs)> {
+    let (base, jobs): (Base, Vec<_>) =
+        postcard::from_bytes(&output.base).map_err(log::unreadable)?;
+    let is_whole = !write.is_name_generated && jobs.len() < OLD_JOBS_MAX;
+    let surveyed = base.table.filter(|_| is_whole).map(|table| (table, base.first));
+    Ok((base, OldJobs { jobs, surveyed }))
 }
 
 pub(crate) async fn prepare(
@@ -143,7 +147,7 @@ pub(crate) async fn intend(
     if let Some(commit) = earlier_run(&opened).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
-    let (Base { table, first, is_input }, old_jobs) = decode(output)?;
+    let (Base { table, first, is_input }, old_jobs) = decode(write, output)?;
     let removes_rows = write.mode != WriteMode::Append;
     if latest.is_some() && write.mode == WriteMode::Create {
         return Err(conflict(write, 0, "neither --append nor --replace was given"));
@@ -272,7 +276,7 @@ pub(crate) async fn publish(
         let build = move |write: &_, log: Option<&Log>| {
             // The table may have been made again since the intent, and have as many versions.
             check_intended_table(&intent, log)?;
-            let (base, old_jobs) = decode(&output)?;
+            let (base, old_jobs) = decode(write, &output)?;
             check_same_table(write, log, &output, base.table)?;
             let commit = commit::build(write, &intent, log, &edit, &old_jobs, matches)?;
             Ok((log.is_some_and(|it| it.is_next_due(commit.len() as u64)), commit))
@@ -500,11 +504,11 @@ async fn earlier_run(opened: &Opened<'_>) -> Result<Option<Commit>> {
 async fn look_back(opened: &Opened<'_>, latest: u64) -> Result<(Vec<OldJob>, Vec<String>)> {
     let Opened { bucket, write, .. } = *opened;
     let recent = (latest + 1).saturating_sub(RECENT_VERSIONS);
-    let first = match write.is_name_generated {
-        false => 0,
-        true if can_be_overwritten(&write.table) => recent,
-        true => latest + 1,
-    };
+    let mut first = if can_be_overwritten(&write.table) { recent } else { latest + 1 };
+    if !write.is_name_generated {
+        let surveyed = opened.read(|_, log| log.expect("it has a version").surveyed_versions());
+        first = first.min(surveyed.await?);
+    }
     let (mut survey, losses) = survey(opened, [first, recent], latest).await?;
     let old_jobs = std::mem::take(&mut survey.old_jobs);
     let old_jobs = match write.is_name_generated {

@@ -77,15 +77,8 @@ impl RestCatalog {
         table: Option<&str>,
         body: Option<&Value>,
     ) -> Result<Response> {
-        let prefix = self.property("prefix").map(|it| format!("/{}", it.trim_matches('/')));
-        let levels = Vec::from_iter(namespace.iter().map(|it| escaped(it)));
-        let url = format!(
-            "{}{}/namespaces/{}/tables{}",
-            self.root(),
-            prefix.unwrap_or_default(),
-            levels.join(self.property("namespace-separator").unwrap_or("%1F")),
-            table.map(|it| format!("/{}", escaped(it))).unwrap_or_default()
-        );
+        let table = table.map(|it| format!("/{}", escaped(it))).unwrap_or_default();
+        let url = format!("{}/tables{table}", self.namespace_url(namespace));
         let response = self.ask(&url, body).await?;
         // A gateway that has no route says so too, but without the protocol's type of error.
         let is_catalogs = || {
@@ -99,6 +92,22 @@ impl RestCatalog {
             ))),
             false => Ok(response),
         }
+    }
+
+    /// The folder for a namespace's tables, if the catalog tells of one.
+    pub async fn namespace_location(&self, namespace: &[String]) -> Result<Option<String>> {
+        let response = self.ask(&self.namespace_url(namespace), None).await?;
+        match self.parsed::<Value>(response) {
+            Err(Fault::StorageRefused(_)) => Ok(None),
+            loaded => Ok(loaded?["properties"]["location"].as_str().map(String::from)),
+        }
+    }
+
+    fn namespace_url(&self, namespace: &[String]) -> String {
+        let prefix = self.property("prefix").map(|it| format!("/{}", it.trim_matches('/')));
+        let levels = Vec::from_iter(namespace.iter().map(|it| escaped(it)));
+        let levels = levels.join(self.property("namespace-separator").unwrap_or("%1F"));
+        format!("{}{}/namespaces/{levels}", self.root(), prefix.unwrap_or_default())
     }
 
     /// The fault for an answer that is not a success.

@@ -66,6 +66,11 @@ impl JobFolder {
         self.staged(&format!("flags/{name}"))
     }
 
+    /// No cluster deletes a file in a [managed](crate::Bucket::is_managed) bucket.
+    fn needs_flags(&self) -> bool {
+        !has_no_copy() && !self.bucket.is_managed()
+    }
+
     /// Every try at one intent has the same claim.
     fn claim_url(&self, intent: &Intent) -> Url {
         self.flag_url(&format!("{CLAIM}{:016x}", xxh3_64(&encode(intent))))
@@ -73,7 +78,7 @@ impl JobFolder {
 
     pub(super) async fn flags(&self) -> Result<Flags> {
         let (folder, mut flags) = (path(&self.staged("flags"))?, Flags::default());
-        if has_no_copy() {
+        if !self.needs_flags() {
             return Ok(flags);
         }
         let mut found = self.bucket.store.list(Some(&folder));
@@ -89,7 +94,7 @@ impl JobFolder {
 
     /// Once this has succeeded, a file of the job that is seen to exist stays until the intent is decided.
     pub(super) async fn claim(&self, intent: &Intent) -> Result<()> {
-        if has_no_copy() {
+        if !self.needs_flags() {
             return Ok(());
         }
         let claim = self.claim_url(intent);
@@ -108,7 +113,7 @@ impl JobFolder {
 
     /// For an intent whose write can never land.
     pub(super) async fn withdraw_claim(&self, intent: &Intent) -> Result<()> {
-        if has_no_copy() {
+        if !self.needs_flags() {
             return Ok(());
         }
         match self.delete(&[self.claim_url(intent)]).await {

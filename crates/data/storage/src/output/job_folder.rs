@@ -35,7 +35,7 @@ use lazyjoin_model::{
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Checksummer, PieceFormat};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectStoreExt, PutMode};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStoreExt, PutMode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -251,12 +251,7 @@ impl JobFolder {
     }
 
     async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
-        // The commit waits for each listing.
-        let elsewhere = files.iter().filter(|it| !it.path.starts_with(&self.own_path(None)));
-        let (hidden, spread): (Vec<_>, Vec<_>) =
-            elsewhere.partition(|it| it.path.starts_with(HIDDEN_FOLDER));
-        let stored =
-            self.list(!spread.is_empty(), !hidden.is_empty()).await?.into_iter().map(|it| it.meta);
+        let stored = self.find(&files).await?.into_iter();
         let stored: HashMap<_, _> = stored.map(|it| (it.location, (it.size, it.e_tag))).collect();
         let mut in_doubt = Vec::new();
         for file in &mut files {
@@ -271,6 +266,22 @@ impl JobFolder {
             }
         }
         self.read_back(in_doubt).await.map(|()| files)
+    }
+
+    /// Those of `files` that the store has, perhaps among others.
+    async fn find(&self, files: &[DataFile]) -> Result<Vec<ObjectMeta>> {
+        if self.bucket.is_managed() {
+            let urls = stream::iter(Vec::from_iter(files.iter().map(|it| self.data_url(&it.path))));
+            let found = urls.map(|url| async move { self.bucket.meta(&url).await });
+            let found = found.buffer_unordered(LISTS_AT_ONCE).try_collect::<Vec<_>>().await?;
+            return Ok(found.into_iter().flatten().collect());
+        }
+        // The commit waits for each listing.
+        let elsewhere = files.iter().filter(|it| !it.path.starts_with(&self.own_path(None)));
+        let (hidden, spread): (Vec<_>, Vec<_>) =
+            elsewhere.partition(|it| it.path.starts_with(HIDDEN_FOLDER));
+        let stored = self.list(!spread.is_empty(), !hidden.is_empty()).await?;
+        Ok(stored.into_iter().map(|it| it.meta).collect())
     }
 
     /// A file is synced with its own folder. That folder may have been made by a write which failed, or
@@ -362,6 +373,9 @@ impl Bucket {
         find_commit: impl Future<Output = Result<Option<Commit>>>,
     ) -> Result<()> {
         let &OrphanObjects { job, folder: ref parent, published, files_digest, .. } = orphans;
+        if self.is_managed() {
+            return Ok(());
+        }
         let folder = JobFolder::new(self.clone(), parent, job);
         // The listing has all that is left of the files of these notices.
         let flags = folder.flags().await?;
@@ -419,7 +433,8 @@ impl Bucket {
                 lists.clear();
             } else {
                 self.delete(flags.notices).await?;
-                let log = self.entries(&parent.join(DELTA_LOG_FOLDER))?;
+                // The versions sort before that name.
+                let log = self.entries_after(&parent.join(DELTA_LOG_FOLDER), Some("_".into()))?;
                 let log: Vec<_> = log.try_collect().await?;
                 let probes = format!("_{job}-");
                 unwanted.extend(log.into_iter().filter(|it| it.relative.starts_with(&probes)));

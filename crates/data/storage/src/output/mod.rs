@@ -98,6 +98,14 @@ impl Buckets {
             .map_err(unfit)?;
         let folder = JobFolder::new(self.of(&output.folder)?, &output.folder, write.job);
         let response = if write.refreshes.is_some() {
+            if folder.bucket.is_managed() {
+                return Err(Failure::BadJoin(format!(
+                    "cannot refresh `{}`: S3 Tables would delete the files in which a refresh keeps its \
+                     record; use --replace in place of --refresh",
+                    write.table
+                ))
+                .into());
+            }
             let base = self.base(write, &output, standing).await?;
             StorageResponse::PreparedRefresh(output.into(), base.into())
         } else {
@@ -220,7 +228,10 @@ impl Bucket {
     /// would let two writers commit the same version.
     pub(crate) async fn probe(&self, prefix: &Url) -> Result<()> {
         let object = temporary(prefix)?;
-        self.create(&object, b"1".to_vec()).await?;
+        // S3 answers 409 to a write that meets another, and may then store neither.
+        if !self.create(&object, b"1".to_vec()).await? && !self.exists(&object).await? {
+            return Err(Fault::StorageUnavailable("it reports a conflict between writes".into()));
+        }
         let is_overwritten = self.create(&object, b"2".to_vec()).await?;
         // A writer need not be allowed to delete.
         self.delete(vec![path(&object)?]).await.ok();

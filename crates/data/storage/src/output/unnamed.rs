@@ -45,6 +45,9 @@ impl Buckets {
             write.folder = folder;
         }
         let folder = JobFolder::new(self.of(&write.folder)?, &write.folder, write.job);
+        if folder.bucket.is_managed() {
+            return Ok(());
+        }
         let flags = folder.flags().await?;
         let stored = folder.entries().await?;
         let (lists, others): (Vec<_>, Vec<_>) =

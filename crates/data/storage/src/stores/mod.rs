@@ -15,6 +15,7 @@
 mod absence;
 mod aws_profile;
 mod azure;
+pub(crate) mod empty_names;
 mod gcs;
 mod hdfs;
 pub(crate) mod levels;

@@ -14,6 +14,7 @@ use object_store::{ClientOptions, Result};
 use quick_xml::events::Event;
 
 use super::absence::as_outage;
+use super::empty_names;
 use super::persistence::Persistent;
 use super::renames::Recorder;
 use super::sending::Sending;
@@ -106,6 +107,10 @@ impl HttpService for Checked {
         match dialect.check(&page, parameter(dialect.sent_token).as_deref()) {
             Ok(()) => {
                 step();
+                let page = empty_names::mend(&String::from_utf8_lossy(&page)).map_err(|key| {
+                    let why = format!("the key `{key}` has two slashes in a row; rename it");
+                    HttpError::new(HttpErrorKind::Decode, refusal(why))
+                })?;
                 Ok(HttpResponse::from_parts(head, page.into()))
             }
             Err(Flaw::NotAPage) => Err(HttpError::new(

@@ -320,7 +320,7 @@ pub fn read_for_planner<T: Send + 'static>(
     watch: &InputWatch,
     read: impl Fn(&ResolvedJoin, Split, ExecContext) -> Result<T, FileError> + Send + 'static,
 ) -> impl Future<Output = Result<T, Fault>> {
-    let shared = node.clone();
+    let (shared, cache) = (node.clone(), node.objects.sampled_deletes.share());
     for_question(node, Lane::Urgent(0), watch).run(move |cancelled| {
         let resolved = lazyjoin_rows::in_turn_if_oversized(|| {
             resolve(&wanted.schemas, &wanted.spec, None, None)
@@ -329,7 +329,7 @@ pub fn read_for_planner<T: Send + 'static>(
         let context = ExecContext { memory_bytes, cancelled, steps: &steps };
         let scan_file = ScanFile::of(&shared, &wanted.scan, cancelled, &steps)?;
         let page_spiller = page_spiller(&shared, Counters::default());
-        let (split, cache) = (scan_file.split(&wanted.scan, &page_spiller), DeleteCache::default());
+        let split = scan_file.split(&wanted.scan, &page_spiller);
         wanted.scan.deletes =
             resolve_deletes(&shared, &wanted.scan, split, &cache, cancelled, &steps)?;
         let scan = &wanted.scan;

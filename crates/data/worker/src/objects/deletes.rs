@@ -17,6 +17,7 @@ use lazyjoin_protocol::session::Scan;
 use lazyjoin_rows::{DeleteError, DeleteSearch, DiskFile, ExecContext, Split};
 use lazyjoin_storage::decode_deletion_vector;
 
+use super::delete_cache::Cover;
 use super::{DeleteCache, Download, bucket};
 use crate::compute::{Steps, file_fault};
 use crate::disk::read_fault;
@@ -103,17 +104,15 @@ fn resolve_files(
     // Applying equality deletes takes a pass over the split, so they are all applied together.
     // Position deletes cost nothing to apply, and are likelier to be reused one by one.
     for together in files.chunks(if key.is_some() { usize::MAX } else { 1 }) {
-        if let Some(set) = cache.get(key, together) {
-            search.apply(&set).map_err(file_fault)?;
-            continue;
-        }
-        for file @ DeleteFile { object, bytes } in together {
+        let Cover { sets, unread, memory } = cache.cover(key, together);
+        let keep = |set, whole| cache.insert(key, &unread, whole, set, &node.buffers);
+        for file @ DeleteFile { object, bytes } in unread.iter().copied() {
             let remote = Download::of(node, object, *bytes, cancelled, steps);
-            search.add(&remote).map_err(|error| delete_fault(error, file))?;
+            search.add(&remote, keep).map_err(|error| delete_fault(error, file))?;
         }
-        if let Some(set) = search.apply_added().map_err(file_fault)? {
-            cache.insert(key, together, set, &node.buffers);
-        }
+        let (set, whole) = search.apply_added(&sets).map_err(file_fault)?;
+        drop((sets, memory));
+        keep(set, whole);
     }
     Ok(search.into_bitmap())
 }

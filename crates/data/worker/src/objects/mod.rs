@@ -19,6 +19,7 @@ use lazyjoin_storage::{Bucket, Buckets, UploadMemory};
 use tokio::runtime::Handle;
 
 pub use self::delete_cache::DeleteCache;
+use self::delete_cache::SampledDeletes;
 pub use self::deletes::{prefetch_vector, read_object, resolve_deletes};
 pub use self::download::Download;
 use self::kept::{Kept, Shelves};
@@ -50,6 +51,7 @@ pub struct Objects {
     /// Rises whenever any upload gets further.
     upload_steps: Steps,
     pub kept: Kept,
+    pub sampled_deletes: SampledDeletes,
     pub downloads: Requests,
     pub uploads: Requests,
     /// Whole segments on their way, and the waits of transfers for `--bandwidth`.
@@ -84,6 +86,7 @@ impl Objects {
             upload_memory,
             upload_steps,
             kept: Shelves::new((budget.sums_bytes / KEPT_STRETCH_BYTES) as usize).into(),
+            sampled_deletes: SampledDeletes::default(),
             downloads,
             uploads,
             segments,

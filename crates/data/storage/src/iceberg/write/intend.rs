@@ -15,6 +15,7 @@ use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
+use super::creation::is_placeholder;
 use super::deletes::describe_deletes;
 use super::lineage::{last_refresh, marked_refresh};
 use super::manifests::{ManifestsWriter, describe};
@@ -115,7 +116,7 @@ pub(crate) async fn intend(
                 "it changed rows that this job would remove",
             ));
         }
-        if write.refreshes.is_some() {
+        if write.refreshes.is_some() && !is_placeholder(&metadata.table) {
             check_refreshable(write, last_refresh(buckets, metadata).await?)
                 .map_err(|why| conflict(write, &metadata.table, why))?;
         }
@@ -221,6 +222,9 @@ fn check_definition(
             .partition_spec_by_id(base.spec.spec_id())
             .is_some_and(|it| !it.is_compatible_with(&base.spec));
     let reason = match &base.existing {
+        _ if write.mode == WriteMode::Create && !is_placeholder(now) => {
+            "neither --append nor --replace was given"
+        }
         Some(_) if now.uuid().to_string() != base.uuid => "it is another table of the same name",
         Some(then) if then.schema_id != now.current_schema_id() => "it changed the table's columns",
         Some(then) if then.spec_id != now.default_partition_spec_id() => {
@@ -228,7 +232,6 @@ fn check_definition(
         }
         Some(_) if is_id_taken => "it added a schema or a partition spec",
         Some(_) => return Ok(()),
-        None if write.mode == WriteMode::Create => "neither --append nor --replace was given",
         // Two jobs that both found no table can both write, if they would have created the same one.
         None if **now.current_schema() == base.schema
             && **now.default_partition_spec() == base.spec =>

@@ -11,6 +11,7 @@
 //! instead, and the leader asks for a new one.
 
 mod conflicts;
+mod creation;
 mod definition;
 mod deletes;
 mod hint;

@@ -4,19 +4,19 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use http::StatusCode;
 use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, MetadataLog, PartitionSpec, Schema, SnapshotRef, TableMetadata,
-    TableProperties,
 };
 use lazyjoin_model::{
     Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
     Url, WriteMode,
 };
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
+use super::creation::{create, is_placeholder};
 use super::hint::STAGED_HINT;
 use super::lineage::{begins_a_history, last_refresh};
 use super::own_inputs::own_inputs;
@@ -26,9 +26,7 @@ use super::{
 };
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
-use crate::iceberg::table::{
-    Table, VERSION_HINT, is_metadata_file, latest_file, parse_loaded, version_hint,
-};
+use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, latest_file, version_hint};
 use crate::iceberg::{file_bytes_max, parse, url};
 use crate::output::{Found, Standing, read_version};
 use crate::stores::is_being_written;
@@ -42,10 +40,17 @@ pub(crate) async fn prepare(
 ) -> Result<Found<(Output, Option<Standing>)>> {
     let table = destination(write).await?;
     let (mut warnings, mut spreads_files, mut standing) = (Vec::new(), false, None);
-    let metadata = match write.is_dry_run {
+    let mut metadata = match write.is_dry_run {
         true => table.load(buckets).await?,
         false => rivals::load_final(buckets, &table).await?,
     };
+    let mut staged = None;
+    if metadata.is_none() {
+        staged = new_table(buckets, write, &table).await?;
+        if staged.is_none() {
+            metadata = table.load(buckets).await?;
+        }
+    }
     let (base, data_path) = match metadata {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
@@ -83,11 +88,13 @@ pub(crate) async fn prepare(
                     None => None,
                 },
                 takes_deletes: metadata.table.format_version() > FormatVersion::V1,
-            });
+            })
+            .filter(|_| !is_placeholder(&metadata.table));
             (base, property("write.data.path").cloned())
         }
         None => {
-            let base = new_table(buckets, write, &table).await?;
+            let not_yet = || Fault::StorageUnavailable("the new table is not visible yet".into());
+            let base = staged.ok_or_else(not_yet)?;
             let data_path = base.properties.get("write.data.path").cloned();
             (base, data_path)
         }
@@ -242,7 +249,7 @@ fn existing_table(write: &TableWrite, metadata: &Metadata, own_inputs: Vec<u64>)
         Schema::clone(table.current_schema()),
         PartitionSpec::clone(table.default_partition_spec()),
     );
-    match write.mode {
+    match if is_placeholder(table) { WriteMode::ReplaceSchema } else { write.mode } {
         WriteMode::Create => return Err(Failure::TableExists(write.table.to_string()).into()),
         WriteMode::ReplaceSchema => {
             schema = definition::schema(&write.result, Some(table)).map_err(refused)?;
@@ -330,14 +337,15 @@ fn defaults(write: &TableWrite, schema: &Schema) -> Result<Vec<(String, Vec<u8>)
     Ok(constants)
 }
 
-async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Base> {
+/// `None` if the table exists now.
+async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Option<Base>> {
     let schema = definition::schema(&write.result, None).map_err(|why| refused(write, why))?;
     let spec =
         definition::spec(&write.partition_by, &schema, None).map_err(|why| refused(write, why))?;
     let Table::InCatalog { catalog, namespace, name } = table else {
         check_vacant(buckets, write, &write.table).await?;
         let (uuid, location) = (Uuid::new_v4().to_string(), write.table.to_string());
-        return Ok(Base {
+        return Ok(Some(Base {
             uuid,
             location,
             schema,
@@ -345,36 +353,9 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
             existing: None,
             takes_vectors: false,
             properties: BTreeMap::new(),
-        });
+        }));
     };
-    // Staging creates no table. It asks where it would be, and which ids its fields and spec would have.
-    let version = schema.calc_min_compatible_format().max(FormatVersion::V2) as u8;
-    let body = json!({
-        "name": name,
-        "schema": schema,
-        "partition-spec": spec,
-        "properties": { "format-version": version.to_string() },
-        "stage-create": true,
-    });
-    let response = catalog.request(namespace, None, Some(&body)).await?;
-    let staged = match response.status {
-        StatusCode::OK => parse(move || parse_loaded(&response.body)).await?.table,
-        StatusCode::NOT_FOUND => {
-            return Err(refused(write, "its namespace does not exist; create it first"));
-        }
-        _ => return Err(catalog.refusal(&response)),
-    };
-    let is_stored =
-        |(name, _): &(String, _)| !TableProperties::RESERVED_PROPERTIES.contains(&&**name);
-    Ok(Base {
-        uuid: staged.uuid().to_string(),
-        location: staged.location().into(),
-        schema: Schema::clone(staged.current_schema()),
-        spec: PartitionSpec::clone(staged.default_partition_spec()),
-        existing: None,
-        takes_vectors: false,
-        properties: BTreeMap::from_iter(staged.properties().clone().into_iter().filter(is_stored)),
-    })
+    create(write, (catalog, namespace, name), &schema, &spec).await
 }
 
 /// Only what another job of lazyjoin has left may be there. Anything else may be a table that some

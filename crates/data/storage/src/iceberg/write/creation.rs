@@ -1,0 +1,93 @@
+//! Asks a catalog for a new table.
+//!
+//! A *staged* table does not exist until the job's commit, so a job that fails leaves nothing. Glue and S3 Tables
+//! cannot stage. There the job first creates a *placeholder*, which has its columns and no snapshot, and then commits
+//! to that as to any table. A placeholder outlasts a failed job, and the next one takes it for a free name.
+
+use std::collections::BTreeMap;
+
+use http::StatusCode;
+use iceberg::spec::{FormatVersion, PartitionSpec, Schema, TableMetadata, TableProperties};
+use lazyjoin_protocol::objects::TableWrite;
+use serde_json::json;
+
+use super::{Base, refused};
+use crate::Result;
+use crate::iceberg::parse;
+use crate::iceberg::rest::{Response, RestCatalog};
+use crate::iceberg::table::parse_loaded;
+
+/// The property that marks a placeholder.
+const CREATED_BY: &str = "lazyjoin.created-by";
+
+/// Whether a job has created this table, and nothing was ever committed to it.
+pub(super) fn is_placeholder(table: &TableMetadata) -> bool {
+    table.properties().contains_key(CREATED_BY)
+        && table.snapshots().len() == 0
+        && table.last_sequence_number() == 0
+}
+
+/// Returns what the staged table would be, or `None` if a table of that name exists now.
+pub(super) async fn create(
+    write: &TableWrite,
+    (catalog, namespace, name): (&RestCatalog, &[String], &str),
+    schema: &Schema,
+    spec: &PartitionSpec,
+) -> Result<Option<Base>> {
+    let version = schema.calc_min_compatible_format().max(FormatVersion::V2) as u8;
+    let mut body = json!({
+        "name": name,
+        "schema": schema,
+        "partition-spec": spec,
+        "properties": { "format-version": version.to_string() },
+        "stage-create": true,
+    });
+    let mut response = catalog.request(namespace, None, Some(&body)).await?;
+    if response.status == StatusCode::OK {
+        let staged = parse(move || parse_loaded(&response.body)).await?.table;
+        return Ok(Some(base_of(&staged)));
+    }
+    let complains_of = |response: &Response, word: &str| {
+        matches!(response.status.as_u16(), 400 | 406 | 501)
+            && String::from_utf8_lossy(&response.body).to_lowercase().contains(word)
+    };
+    // Glue chooses no location, and may complain of that before it looks at anything else.
+    let cannot_stage =
+        ["stage", "staging", "location"].iter().any(|it| complains_of(&response, it));
+    if cannot_stage && write.is_dry_run {
+        let why = "its catalog cannot say what a new table would be without creating it, which a dry \
+                   run may not; run the join itself";
+        return Err(refused(write, why));
+    } else if cannot_stage {
+        body["stage-create"] = false.into();
+        body["properties"][CREATED_BY] = write.job_name.as_str().into();
+        response = catalog.request(namespace, None, Some(&body)).await?;
+        if complains_of(&response, "location")
+            && let Some(folder) = catalog.namespace_location(namespace).await?
+        {
+            body["location"] = format!("{}/{name}", folder.trim_end_matches('/')).into();
+            response = catalog.request(namespace, None, Some(&body)).await?;
+        }
+    }
+    match response.status {
+        StatusCode::OK | StatusCode::CONFLICT => Ok(None),
+        StatusCode::NOT_FOUND => {
+            Err(refused(write, "its namespace does not exist; create it first"))
+        }
+        _ => Err(catalog.refusal(&response)),
+    }
+}
+
+fn base_of(staged: &TableMetadata) -> Base {
+    let is_stored =
+        |(name, _): &(String, _)| !TableProperties::RESERVED_PROPERTIES.contains(&&**name);
+    Base {
+        uuid: staged.uuid().to_string(),
+        location: staged.location().into(),
+        schema: Schema::clone(staged.current_schema()),
+        spec: PartitionSpec::clone(staged.default_partition_spec()),
+        existing: None,
+        takes_vectors: false,
+        properties: BTreeMap::from_iter(staged.properties().clone().into_iter().filter(is_stored)),
+    }
+}
