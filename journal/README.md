@@ -670,5 +670,6 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Equality deletes: sets that remember their files](equality-deletes.md)
 - [A long Delta log](long-delta-logs.md)
 - [Glue, S3 Tables, and keys with two slashes](amazons-catalogs.md)
+- [The wheel holds the binary once](the-wheel.md)
 
 [An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. [A fourth](runs/scripts-from-b207.tar.xz) has those from B207. Each takes a binary, and `--control`.

@@ -4,7 +4,8 @@
 
       cargo build -r && mvn -f spark package
 
-  `pip install ./python` does the same. The jar has no dependencies of its own: Spark, Delta and
+  `pip install ./python` builds it without the binary, which `lazyjoin.spark.jar()` adds.
+  The jar has no dependencies of its own: Spark, Delta and
   Iceberg are the user's, and the last two may be absent.
 -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">

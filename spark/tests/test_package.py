@@ -29,6 +29,16 @@ print(json.dumps(dict(spark.sparkContext.getConf().getAll()) | {"ids": ids, "joi
 spark.stop()
 """
 
+# It packs the binary if it is given one, as the real build does.
+FAKE_MAVEN = """#!{python}
+import os, sys, zipfile
+given = dict(it.split("=") for it in sys.argv if "=" in it)
+with zipfile.ZipFile(given["-Dlazyjoin.target"] + "/lazyjoin-spark.jar", "w") as jar:
+    jar.writestr("Plugin.class", "code ")
+    if os.path.exists(binary := given["-Dlazyjoin.binaries"] + "/lazyjoin"):
+        jar.write(binary, "io/lazyjoin/spark/lazyjoin")
+"""
+
 
 @pytest.mark.parametrize("way", ["defaults file", "submit arguments", "spark-submit"])
 def test_configure_keeps_the_users_own_jars_and_extensions(tmp_path, way):
@@ -51,22 +61,39 @@ def test_configure_keeps_the_users_own_jars_and_extensions(tmp_path, way):
     assert "org.example.Absent" in found["spark.sql.extensions"]
 
 
-def test_without_java_the_package_builds_and_says_what_is_missing(tmp_path, monkeypatch):
-    monkeypatch.syspath_prepend(PACKAGE / "backend")
-    import build_with_jar
-
-    wheel = tmp_path / "lazyjoin.whl"
-    with zipfile.ZipFile(wheel, "w") as archive:
-        archive.writestr("lazyjoin.data/scripts/lazyjoin", "")
-        archive.writestr("lazyjoin.dist-info/RECORD", "")
-    monkeypatch.setenv("PATH", str(tmp_path))
-    build_with_jar.add_jar(wheel)
-
-    shutil.copytree(PACKAGE / "src", tmp_path / "site")
+def install(tmp_path, path):
+    """Builds the wheel around a stand-in for the command. Returns a function that runs code with it."""
+    (tmp_path / "built").write_bytes(b"\x7fELF the command")
+    tools = os.environ | {"PATH": path, "LAZYJOIN_BINARY": str(tmp_path / "built")}
+    build = [sys.executable, "-m", "hatchling", "build", "--target=wheel", "--directory", tmp_path]
+    subprocess.run(build, cwd=PACKAGE, env=tools, check=True)
+    [wheel] = tmp_path.glob("*.whl")
     shutil.unpack_archive(wheel, tmp_path / "site", "zip")
+    [command] = tmp_path.glob("site/*.data/scripts/lazyjoin")
+
+    def run(code, home=tmp_path):
+        env = {"PYTHONPATH": tmp_path / "site", "LAZYJOIN_BINARY": command, "HOME": home}
+        return subprocess.run([sys.executable, "-c", code], env=env, capture_output=True, text=True)
+
+    return run, command
+
+
+def test_without_java_the_package_builds_and_says_what_is_missing(tmp_path):
+    run, _ = install(tmp_path, str(tmp_path))
     code = "import lazyjoin, pyspark.sql as it; lazyjoin.spark.configure(it.SparkSession.builder)"
-    environment = {"PYTHONPATH": str(tmp_path / "site")}
-    ended = subprocess.run(
-        [sys.executable, "-c", code], env=environment, capture_output=True, text=True
-    )
-    assert "because this machine had no `java` and no `mvn`" in ended.stderr
+    assert "because this machine had no `java` and no `mvn`" in run(code).stderr
+
+
+def test_the_wheel_holds_the_command_once_and_its_jar_gets_the_installed_one(tmp_path):
+    maven = tmp_path / "mvn"
+    maven.write_text(FAKE_MAVEN.format(python=sys.executable))
+    maven.chmod(0o755)
+    (tmp_path / "java").symlink_to(maven)
+    run, command = install(tmp_path, str(tmp_path))
+    assert zipfile.ZipFile(tmp_path / "site/lazyjoin/plugin.zip").namelist() == ["Plugin.class"]
+    code = "import lazyjoin.spark as it, zipfile; jar = zipfile.ZipFile(it.jar()); "
+    code += "print(jar.read('Plugin.class') + jar.read('io/lazyjoin/spark/lazyjoin'), end='')"
+    assert run(code).stdout == str(b"code \x7fELF the command")
+    command.write_bytes(b"an upgrade")
+    assert [run(code, home).stdout for home in (tmp_path, maven)] == [str(b"code an upgrade")] * 2
+    assert len(list(tmp_path.glob(".cache/lazyjoin/*/*"))) == 1

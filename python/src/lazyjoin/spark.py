@@ -5,13 +5,21 @@ spark = lazyjoin.spark.configure(SparkSession.builder).getOrCreate()
 ```
 """
 
+import atexit
+import functools
+import hashlib
 import os
 import re
 import shlex
+import shutil
+import tempfile
 import warnings
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
+from zipfile import ZIP_DEFLATED, BadZipFile, ZipFile
 
+from lazyjoin._command import binary
 from lazyjoin._errors import BadInputError
 
 __all__ = ["configure", "jar"]
@@ -47,18 +55,50 @@ def configure(builder: Builder) -> Builder:
 
 
 def jar() -> Path:
-    """The plugin's jar, for `spark-submit --jars` or a cluster's `jars/` folder."""
-    here = Path(__file__).parent
-    path = Path(os.environ.get("LAZYJOIN_SPARK_JAR") or here / "lazyjoin-spark.jar")
+    """The plugin's jar, for `spark-submit --jars` or a cluster's `jars/` folder.
+
+    It holds this package's command, and is put together in `~/.cache/lazyjoin` at the first call.
+    """
+    given, here = os.environ.get("LAZYJOIN_SPARK_JAR"), Path(__file__).resolve().parent
+    path = Path(given or here / "plugin.zip")
     if path.is_file():
-        return path.resolve()
-    note = here / "lazyjoin-spark.missing"
+        return path.resolve() if given else _with_binary(path, Path(binary()))
+    note = here / "plugin.missing"
     reason = note.read_text() if note.is_file() else f"{path} does not exist"
     raise BadInputError(
         f"this package was installed without the Spark plugin, because {reason}\n"
         "Install Java 17 or later and Maven, and then install the package again.",
         "usage",
     )
+
+
+def _with_binary(plugin: Path, command: Path) -> Path:
+    """Each installation has one such jar, whose comment says what it was made from."""
+    stamp = str([(it.stat().st_size, it.stat().st_ctime_ns) for it in (plugin, command)]).encode()
+    whole = _folder_for(plugin) / "lazyjoin-spark.jar"
+    with suppress(OSError, BadZipFile), ZipFile(whole) as archive:
+        if archive.comment == stamp:
+            return whole
+    with tempfile.TemporaryDirectory(dir=whole.parent) as folder:
+        draft = Path(shutil.copy(plugin, folder))
+        with ZipFile(draft, "a", ZIP_DEFLATED, compresslevel=1, strict_timestamps=False) as archive:
+            archive.write(command, "io/lazyjoin/spark/lazyjoin")
+            archive.comment = stamp
+        return draft.replace(whole)
+
+
+@functools.cache
+def _folder_for(plugin: Path) -> Path:
+    """A container's user may have no home to write in. Its folder then ends with this process."""
+    with suppress(OSError, RuntimeError):
+        cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute()
+        folder = cache / "lazyjoin" / hashlib.sha256(bytes(plugin)).hexdigest()[:16]
+        folder.mkdir(parents=True, exist_ok=True)
+        if os.access(folder, os.W_OK):
+            return folder
+    folder = Path(tempfile.mkdtemp())
+    atexit.register(shutil.rmtree, folder, ignore_errors=True)
+    return folder
 
 
 def _add_plugin(builder: Any) -> None:
