@@ -51,6 +51,8 @@ pub enum DataRequest {
     SieveKeys { job: JobId, split: u32, is_holder: bool },
     /// Only for the nodes' keys. Answered by one optional [`S3Endpoint`], and no end.
     S3Endpoint,
+    /// Only for the nodes' keys. Answered by the bytes that the worker offers under this number, if any, and an end.
+    Posted(u64),
 }
 
 /// Where a worker serves the tables over S3.

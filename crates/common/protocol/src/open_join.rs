@@ -9,6 +9,8 @@ const SCHEMA_EXPANSION: u64 = 100;
 pub const SPLIT_BYTES: u64 = 36;
 /// For each split that the worker has scanned: its report, and where its run is.
 pub const SCANNED_SPLIT_BYTES: u64 = 80;
+/// For each popular key, in the table of each running scan.
+pub const POPULAR_KEY_BYTES_PER_SCAN: u64 = 24;
 
 /// For the columns of the two tables, and of the result's layout if it has one.
 pub fn columns_bytes<'a>(schemas: impl IntoIterator<Item = &'a Schema>) -> u64 {

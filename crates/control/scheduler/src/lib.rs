@@ -92,7 +92,7 @@ mod uplinks;
 pub use copies::{Copies, RETIRING_FLOWS_PER_LINK};
 pub use fleet::Fleet;
 pub use interface::{Step, View};
-pub use plan::{Draft, Survey};
+pub use plan::{Draft, Sampled, Survey};
 pub use report::some_of;
 pub use schedule::Schedule;
 pub use shares::Shares;

@@ -25,6 +25,7 @@ use crate::mount::Mount;
 use crate::objects::Objects;
 use crate::outflow::Outflow;
 use crate::pool::Pool;
+use crate::postings::Postings;
 use crate::quota::Quota;
 use crate::runs::Runs;
 use crate::sieve::Sieves;
@@ -67,6 +68,7 @@ pub struct Node {
     pub sums: SumsCache,
     pub class_sets: ClassSets,
     pub sieves: Sieves,
+    pub postings: Postings,
     pub runs: Arc<Runs>,
     pub spools: Arc<Spools>,
     pub connections: Connections,
@@ -138,6 +140,7 @@ impl Node {
             blankness: Blankness::default(),
             class_sets: ClassSets::default(),
             sieves: Sieves::default(),
+            postings: Postings::default(),
             sums: SumsCache::new(budget.sums_bytes),
             runs,
             held_pages: Quota::new(lazyjoin_rows::row_bytes_max() as u64),

@@ -26,7 +26,7 @@ use crate::pool::Lane;
 use crate::reader::{CheckedReader, cancellation};
 use crate::store::{Draft, ManifestDrafts, Records};
 use crate::waits::InputWatch;
-use crate::{objects, store};
+use crate::{census, objects, store};
 
 /// How many files have their sizes looked up in one call on an input thread.
 const SIZES_AT_ONCE: usize = 256;
@@ -60,9 +60,11 @@ pub async fn answer(
         Question::List { folder, marks } => list(&node, folder, marks, &watch, &mut parts).await,
         Question::Ping => Ok(Answer::Pong),
         Question::Probe(peers) => Ok(probe(&node, peers).await),
-        Question::Sample(wanted) => {
-            sample(&node, *wanted, is_suspect, &watch).await.map(Answer::Sampled)
+        Question::Sample(mut wanted) => match wanted.census.take() {
+            Some(it) => census::take_part(&node, *wanted, it, is_suspect, &watch).await,
+            None => sample(&node, *wanted, is_suspect, &watch).await,
         }
+        .map(Answer::Sampled),
         Question::SizeEstimate(wanted) => {
             size_estimate(&node, *wanted, is_suspect, &watch).await.map(Answer::SizeEstimated)
         }

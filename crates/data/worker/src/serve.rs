@@ -147,6 +147,9 @@ impl DataConnection {
             DataRequest::SieveKeys { job, split, is_holder } => {
                 self.send_when_ready(sieve::serve(self.node.clone(), job, split, is_holder)).await
             }
+            DataRequest::Posted(number) => {
+                self.send_when_ready(std::future::ready(Ok(self.node.postings.get(number)))).await
+            }
             DataRequest::Write { segment, stats } => {
                 let file = IncomingFile::new(self.node.clone(), segment, stats);
                 return self.receive(Some(file)).await;
@@ -174,7 +177,10 @@ impl DataConnection {
             (Role::Node, DataRequest::Inspect(_) | DataRequest::S3Endpoint) => return Ok(()),
             (Role::Node, _) => return self.node.authorizer.await_lease().await,
             (_, DataRequest::Pull(_) | DataRequest::ReadRange { .. } | DataRequest::Inspect(_))
-            | (_, DataRequest::SieveKeys { .. } | DataRequest::S3Endpoint)
+            | (
+                _,
+                DataRequest::SieveKeys { .. } | DataRequest::S3Endpoint | DataRequest::Posted(_),
+            )
             | (Role::Reader, DataRequest::Write { .. }) => return Err(Fault::Forbidden),
             (Role::Client, DataRequest::Write { segment, .. }) => Access::Upload(segment.job),
             (

@@ -13,10 +13,9 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use lazyjoin_model::{JobId, Location, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::data::{DataRequest, Piece};
+use lazyjoin_protocol::data::DataRequest;
 use lazyjoin_protocol::session::{JobDescriptor, Sample, SieveDescriptor};
 use lazyjoin_rows::{KeyTest, SieveBuilder, sieve_keys};
-use lazyjoin_wire::Meter;
 use rand::seq::SliceRandom;
 use tokio::sync::OnceCell;
 
@@ -184,15 +183,7 @@ impl JobSieve {
         let (job, is_holder) = (self.job.job, source == KeysOrigin::Holder(peer));
         let (peer, request) =
             (node.peers.get(peer), DataRequest::SieveKeys { job, split, is_holder });
-        let mut exchange = node.connections.ask(&peer, Meter::default(), &request).await?;
-        let mut keys = Vec::new();
-        while let Some(piece) = exchange.next().await? {
-            let Piece::Bytes(bytes) = piece else {
-                return Err(TransferError::Broken("a block came in place of keys".into()));
-            };
-            keys.extend_from_slice(&bytes);
-        }
-        Ok(keys.into())
+        node.connections.bytes(&peer, &request).await
     }
 
     async fn read(&self, node: &Arc<Node>, split: u32) -> Result<Bytes, Fault> {
@@ -203,7 +194,8 @@ impl JobSieve {
         let (spec, schemas) = (self.job.spec.clone(), self.job.schemas.clone());
         let (plan, scan) =
             (self.descriptor().plan, self.descriptor().splits[split as usize].0.clone());
-        let wanted = Sample { spec, schemas, seed: 0, scan, keys_max: 0, narrow: None };
+        let wanted =
+            Sample { spec, schemas, seed: 0, scan, keys_max: 0, narrow: None, census: None };
         let watch = InputWatch::default();
         let keys =
             read_for_planner(node, wanted, false, &watch, move |resolved, split, context| {

@@ -1,9 +1,12 @@
 //! All the stand-ins of a cluster, and the links between them. Time is an argument.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use lazyjoin_model::{Address, Incarnation, Partitioning, WorkerId};
-use lazyjoin_protocol::session::{Answer, Event, Hello, JobOrder, Order, Question, RetainedWork};
+use lazyjoin_model::{Address, Fingerprint, Incarnation, Partitioning, WorkerId};
+use lazyjoin_protocol::session::{
+    Answer, Event, Hello, JobEvent, JobOrder, Order, PopularPart, Question, RetainedWork,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -26,6 +29,8 @@ pub struct Crew {
     random: StdRng,
     popularity: Popularity,
     job: Option<Job>,
+    /// What has come of the open job's popular keys, which the [`READER`] asks for on behalf of all.
+    popular: Vec<Fingerprint>,
     object_storage: ObjectStorage,
     /// By [`WorkerId`].
     pub stand_ins: Vec<StandIn>,
@@ -59,6 +64,7 @@ impl Crew {
             random,
             popularity: Popularity::new(&setting),
             job: None,
+            popular: Vec::new(),
             object_storage,
             speeds: vec![Speeds::HEALTHY; setting.workers],
             is_gone: vec![false; setting.workers],
@@ -86,7 +92,26 @@ impl Crew {
                 if job.as_ref().is_none_or(|job| job.descriptor.job != descriptor.job) =>
             {
                 *job = Some(Job::new(descriptor.clone(), &self.setting, &self.popularity));
-                self.planned = None;
+                (self.planned, self.popular) = (None, Vec::new());
+            }
+            Order::Job(_, JobOrder::Popular(bytes)) => {
+                let Some(job) = job else { return };
+                let is_next =
+                    |it: &PopularPart| it.keys.start as usize == self.popular.len() && it.is(bytes);
+                if job.descriptor.popular_parts.iter().any(is_next) {
+                    self.popular.extend(PopularPart::unpack(bytes));
+                }
+                if job
+                    .descriptor
+                    .popular_parts
+                    .last()
+                    .is_some_and(|it| it.keys.end as usize == self.popular.len())
+                {
+                    let descriptor = Arc::make_mut(&mut job.descriptor);
+                    descriptor.partitioning.popular = std::mem::take(&mut self.popular).into();
+                    descriptor.popular_parts.clear();
+                    job.weights = self.popularity.weigh(&descriptor.partitioning);
+                }
             }
             Order::Job(_, JobOrder::Task(task)) if self.planned.is_none() => {
                 let partitioning = job.as_ref().map(|job| &job.descriptor.partitioning);
@@ -101,8 +126,14 @@ impl Crew {
             }
             Order::Ask(number, Question::Sample(wanted)) => {
                 let rows = wanted.scan.stats.rows / u64::from(wanted.scan.part.count);
-                let rows = rows.min(SAMPLE_ROWS_MAX).min(self.setting.budget().scan_bytes() / 32);
-                let keys = self.popularity.sample(rows, wanted.keys_max as usize, &mut self.random);
+                let rows_max =
+                    wanted.census.as_ref().map_or(SAMPLE_ROWS_MAX, |it| it.rows_max.into());
+                let rows = rows.min(rows_max).min(self.setting.budget().scan_bytes() / 32);
+                let (keys_max, random) = (wanted.keys_max as usize, &mut self.random);
+                let keys = match &wanted.census {
+                    Some(census) => self.popularity.census(census, rows, keys_max, random),
+                    None => self.popularity.sample(rows, keys_max, random),
+                };
                 return stand_in.events.push(Event::Answer(*number, Answer::Sampled(keys)));
             }
             Order::Ask(number, Question::StorageRequest(request)) => {
@@ -110,6 +141,10 @@ impl Crew {
                 return stand_in.events.push(Event::Answer(*number, answer));
             }
             _ => {}
+        }
+        if let (Order::Open(open), READER) = (&order, worker.0 as usize) {
+            let wanted = open.popular_parts.iter().map(|&part| JobEvent::WantsPopular(part));
+            stand_in.events.extend(wanted.map(|event| Event::Job(open.job, event)));
         }
         stand_in.obey(order, job.as_ref());
     }

@@ -4,9 +4,10 @@
 //! stays at local hot partitions is its own doing.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 
 use lazyjoin_model::{Fingerprint, KeySample, Partitioning, Side, Sides, Span};
+use lazyjoin_protocol::session::Census;
 use rand::Rng;
 use rand::rngs::StdRng;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -15,7 +16,9 @@ use super::setting::{BIG, Keys, ROW_BYTES, Setting};
 
 const ZIPF_EXPONENT: f64 = 0.9;
 /// Rarer keys are taken to be spread evenly.
-const RANKS_MAX: f64 = 400_000.0;
+const RANKS_MAX: f64 = 2_500_000.0;
+/// A key that a sample has less often than this is hardly ever repeated in two.
+const REPEATED_MEAN_MIN: f64 = 0.01;
 /// As in a real scan.
 const HEAVY_MAX: usize = 64;
 
@@ -43,7 +46,8 @@ impl Popularity {
     }
 
     pub fn sample(&self, rows: u64, keys_max: usize, random: &mut StdRng) -> KeySample {
-        let counts = self.parts.iter().map(|part| poisson(part * rows as f64, random));
+        let parts = self.parts.iter().take_while(|&&part| part * rows as f64 > REPEATED_MEAN_MIN);
+        let counts = parts.map(|part| poisson(part * rows as f64, random));
         let counts = (0..).map(Fingerprint::of).zip(counts);
         let mut repeated = Vec::from_iter(counts.filter(|&(_, count)| count > 1));
         repeated.sort_by_key(|&(_, count)| Reverse(count));
@@ -51,9 +55,32 @@ impl Popularity {
         KeySample { rows, null_rows: rows / 100, repeated, narrow: Default::default() }
     }
 
+    /// One member's answer, if each has sampled so many `rows`.
+    pub fn census(
+        &self,
+        census: &Census,
+        rows: u64,
+        keys_max: usize,
+        random: &mut StdRng,
+    ) -> KeySample {
+        let members = census.members.len();
+        let rows = rows * members as u64;
+        let range = (0..).zip(&self.parts).skip(census.position as usize).step_by(members);
+        // For keys like these, the corrected count is about one less than that seen.
+        let count = |(rank, part): (u64, &f64)| {
+            (Fingerprint::of(rank), poisson(part * rows as f64, random).saturating_sub(1))
+        };
+        let rows_min = (census.part_min * rows as f64).max(1.0);
+        let mut repeated =
+            Vec::from_iter(range.map(count).filter(|it| f64::from(it.1) >= rows_min));
+        repeated.sort_by_key(|&(_, count)| Reverse(count));
+        repeated.truncate(keys_max);
+        KeySample { rows, repeated, ..KeySample::default() }
+    }
+
     pub fn weigh(&self, partitioning: &Partitioning) -> Weights {
         let (shuffled, local_hot) = (partitioning.shuffled(), partitioning.local_hot());
-        let popular = BTreeSet::from_iter(partitioning.popular.iter());
+        let popular = HashSet::<_>::from_iter(partitioning.popular.iter());
         let rest = if shuffled.is_empty() { local_hot } else { shuffled };
         let mut parts = Sides::from_fn(|_| vec![0.0; partitioning.partitions as usize]);
         for (rank, &part) in (0_u64..).zip(&self.parts) {
@@ -61,7 +88,8 @@ impl Popularity {
             let hash = xxh3_64_with_seed(&rank.to_le_bytes(), partitioning.seed);
             let partition = kind.start as usize + (hash % u64::from(kind.len())) as usize;
             parts[BIG][partition] += part;
-            parts[BIG.other()][partition] += 1.0 / self.keys;
+            // With the other keys that have its fingerprint.
+            parts[BIG.other()][partition] += 1.0 / self.keys + 1.0 / f64::from(u32::MAX);
         }
         for side in Side::BOTH {
             let even = (1.0 - parts[side].iter().sum::<f64>()).max(0.0) / f64::from(rest.len());

@@ -121,6 +121,7 @@ impl Job {
                 assert!(self.tasks.insert(task.id, open).is_none(), "a task was given twice");
                 pulling.task(task);
             }
+            JobOrder::Popular(_) => unreachable!("no sample here has enough keys"),
             JobOrder::Release(_) => {
                 unreachable!("the process releases tasks, since they have transfers")
             }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lazyjoin_model::{
     Extent, Groups, JobId, JoinSpec, Output, Partitioning, Racks, Schema, SegmentId, Side, Sides,
     Sieve, Span, SplitId, StagePlan, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Scan, Scanned, SourceList, Task, Written};
+use super::{PopularPart, Scan, Scanned, SourceList, Task, Written};
 use crate::Fault;
 
 /// What a worker needs to know about a join.
@@ -18,6 +19,8 @@ pub struct JobDescriptor {
     pub spec: JoinSpec,
     pub schemas: Sides<Schema>,
     pub partitioning: Partitioning,
+    /// If there are any, `partitioning` lacks its popular keys, and must not be used to route a row.
+    pub popular_parts: Vec<PopularPart>,
     pub extent: Extent,
     /// Some worker has to scan at least so many splits, however they are shared out.
     pub scans_min: u32,
@@ -68,6 +71,8 @@ pub enum JobOrder {
     Task(Task),
     /// Stops a task if it is under way, and forgets it. Its segment, if any, stays in the store.
     Release(SegmentId),
+    /// Answers [`JobEvent::WantsPopular`].
+    Popular(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,6 +93,7 @@ pub enum JobEvent {
     /// The segment is synced.
     Written(SegmentId, Written),
     TaskFailed(SegmentId, Fault),
+    WantsPopular(PopularPart),
 }
 
 /// The work that a worker still has from earlier sessions.

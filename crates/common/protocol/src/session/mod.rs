@@ -19,6 +19,7 @@ mod inputs;
 mod jobs;
 mod orders;
 mod peers;
+mod popular;
 mod questions;
 mod records;
 mod scans;
@@ -36,9 +37,10 @@ pub use jobs::{
 };
 pub use orders::Order;
 pub use peers::PeerList;
+pub use popular::PopularPart;
 pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
-pub use scans::{NarrowKeys, Sample, Scan, Scanned};
+pub use scans::{Census, NarrowKeys, Sample, Scan, Scanned};
 pub use stored::{ALLOWED_FILES_MAX, Access, Link, Need, StoredCopy};
 pub use tasks::{SIFTED_KEYS_MAX, Slice, Task, Twin, Written};
 

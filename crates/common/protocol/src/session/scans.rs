@@ -1,8 +1,10 @@
 //! Reading splits into runs, and sampling them for a plan.
 
+use std::time::Duration;
+
 use lazyjoin_model::{
     Deletes, FileStats, JoinSpec, Location, Part, PartitionValues, Schema, Sides, Span, Split,
-    SplitId, SplitTotals, Table, TableFile,
+    SplitId, SplitTotals, Table, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +79,33 @@ pub struct Sample {
     pub scan: Scan,
     pub keys_max: u32,
     pub narrow: Option<NarrowKeys>,
+    pub census: Option<Census>,
+}
+
+/// Many workers pool their samples, to find keys that are too rare for one sample to repeat. Each counts one
+/// range of the keys, and answers with those that are popular, and with the `rows` of all samples that it had.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Census {
+    pub members: Vec<WorkerId>,
+    /// That of the member who is asked, and of its range.
+    pub position: u32,
+    /// For each member's sample.
+    pub rows_max: u32,
+    /// The part of the table's rows that makes a key popular.
+    pub part_min: f64,
+    /// No member waits longer for the others.
+    pub time: Duration,
+}
+
+impl Census {
+    pub fn range_of(key: u32, ranges: usize) -> usize {
+        ((u64::from(key) * ranges as u64) >> 32) as usize
+    }
+
+    /// How much longer to wait for the last members, if so many have been heard in the time that it `took`.
+    pub fn grace(heard: usize, members: usize, took: Duration) -> Option<Duration> {
+        (4 * heard >= 3 * members).then_some(took / 2)
+    }
 }
 
 /// Asks a sample of about `rows_max` rows for the keys whose hash is at most `hash_max`.

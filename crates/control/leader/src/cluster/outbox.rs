@@ -134,6 +134,7 @@ pub(crate) enum PlanQuestion {
     SizeEstimate(Side),
     Survey(Side),
     Sample,
+    Census,
     KeyCounts,
 }
 

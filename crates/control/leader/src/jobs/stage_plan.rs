@@ -112,7 +112,7 @@ pub(super) fn plan_stage(
     }
     let mut plan = match (stage.purpose, course.full) {
         (Purpose::Join, Some(_)) => draft.plan_like(full),
-        _ => draft.plan(full.result.clone(), seed, &[]),
+        _ => draft.plan(full.result.clone(), seed, &Default::default()),
     };
     for side in Side::BOTH {
         for split in &mut plan.splits[side] {

@@ -27,8 +27,8 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
-    Answer, Heartbeat, JobDescriptor, JobEvent, Order, RetainedJob, Scan, SieveDescriptor,
-    StageDescriptor,
+    Answer, Heartbeat, JobDescriptor, JobEvent, JobOrder, Order, PopularPart, RetainedJob, Scan,
+    SieveDescriptor, StageDescriptor,
 };
 use lazyjoin_scheduler::{Schedule, Step, View};
 use rand::Rng;
@@ -88,6 +88,17 @@ impl Join {
             wanted: set_files(plan.wanted),
             plan,
         });
+        let mut partitioning = join.plan.partitioning.clone();
+        let popular = partitioning.popular.len();
+        let mut workers = Vec::from_iter(view.fleet.live());
+        // A new leader may have few workers in session yet.
+        if 2 * workers.len() < view.roster.iter().count() {
+            workers = view.roster.iter().map(|(worker, _)| worker).collect();
+        }
+        let popular_parts = PopularPart::cut(&partitioning.popular, &workers);
+        if !popular_parts.is_empty() {
+            partitioning.popular = Arc::default();
+        }
         let descriptor = Arc::new(JobDescriptor {
             job,
             spec: JoinSpec { how, ..cluster.catalog().spec_of(running) },
@@ -95,7 +106,8 @@ impl Join {
             sieve: join.plan.sieve.map(|sieve| describe_sieve(sieve, &join.plan, view)),
             lookups: describe_lookups(job, cluster.catalog()),
             schemas: view.tables.map(|table| table.schema.clone()),
-            partitioning: join.plan.partitioning.clone(),
+            partitioning,
+            popular_parts,
             extent: join.plan.extent(),
             scans_min: scans_min(view.tables, join.plan.extent(), view.roster),
             output: join.writing.as_ref().map(|writing| writing.output.clone()),
@@ -105,8 +117,7 @@ impl Join {
             groups: join.plan.groups.clone(),
         });
         let segments = view.ledger.segments().len();
-        let (local_hot, popular) =
-            (descriptor.partitioning.local_hot(), descriptor.partitioning.popular.len());
+        let local_hot = descriptor.partitioning.local_hot();
         let (name, has_sieve) = (&running.request.name, descriptor.sieve.is_some());
         tracing::info!(%job, name, extent = ?descriptor.extent, ?local_hot, popular, has_sieve, %policy, segments, "a join starts");
         let history = History::new(running, cluster.observer());
@@ -150,8 +161,8 @@ impl Join {
         if retained.take_if(is_stale).is_some() {
             cluster.outbox.order(worker, Order::Close(self.job));
         }
-        // A worker that has the join open is not sent the descriptor again. Its popular keys can
-        // take a megabyte, which a new leader's link has no time for.
+        // A worker that has the join open is not sent the descriptor again, since a new leader's link
+        // has no time for that.
         if retained.is_none() {
             // Their files may have other holders by now.
             let lookups = describe_lookups(self.job, cluster.catalog());
@@ -210,6 +221,13 @@ impl Join {
         cluster: &mut Director,
     ) {
         tracing::trace!(%worker, ?event);
+        if let JobEvent::WantsPopular(part) = event {
+            let plan = cluster.catalog().jobs().join(self.job).map(|it| &it.plan);
+            if let Some(bytes) = plan.and_then(|it| part.bytes(&it.partitioning.popular)) {
+                cluster.outbox.order(worker, Order::Job(self.job, JobOrder::Popular(bytes)));
+            }
+            return;
+        }
         self.stalls.hear_event(worker, &event, &self.schedule, progress, cluster.observer());
         self.metrics.note_event(&event, self.history.millis(cluster.observer()));
         self.drive(progress, cluster, |schedule, view, out| {

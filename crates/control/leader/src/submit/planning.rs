@@ -2,7 +2,7 @@
 //!
 //! First, *size estimates* find how much a predicate or a selection leaves of each side, and so
 //! which side is the big one. Then *samples* find that side's popular keys, and a *survey* whether
-//! few of its rows match, which may take one more round. All only improve the plan, so none is waited for long, and whatever is wrong with the request or a file is
+//! few of its rows match, which may take one more round. A last *census* may find more popular keys. All only improve the plan, so none is waited for long, and whatever is wrong with the request or a file is
 //! reported later.
 
 use std::collections::BTreeMap;
@@ -15,9 +15,9 @@ use lazyjoin_model::{
     PartitionField, Plan, Side, Sides, Table, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, NarrowKeys, Question, Sample, Scan};
+use lazyjoin_protocol::session::{Answer, Census, NarrowKeys, Question, Sample, Scan};
 use lazyjoin_rows::SMALL_FILE_BYTES;
-use lazyjoin_scheduler::{Draft, Survey};
+use lazyjoin_scheduler::{Draft, Sampled, Survey};
 
 use super::analysis::{Analysis, Analyzed, Resolution};
 use super::key_counts::{self, COUNTED_ROWS, COUNTED_SPLITS_MAX};
@@ -47,8 +47,10 @@ pub(crate) struct Planning {
     wants_samples: bool,
     analysis: Option<AnalysisState>,
     size_estimates: Sides<Vec<Estimate>>,
-    samples: Vec<KeySample>,
+    sampled: Sampled,
     surveying: Surveying,
+    /// Present once all other rounds are over.
+    census: Option<CensusRound>,
     /// Present if only the counts of the left table's keys are wanted.
     counted: Option<Vec<KeySample>>,
     /// How a predicate failed on some row that was estimated.
@@ -89,6 +91,14 @@ struct Surveying {
     is_all_asked: bool,
 }
 
+/// It has no members if it is not worth its time.
+struct CensusRound {
+    members: usize,
+    heard: usize,
+    began: Duration,
+    until: Duration,
+}
+
 /// A plan, and what it was made from.
 pub(crate) struct Planned<'a> {
     pub plan: Plan,
@@ -98,7 +108,7 @@ pub(crate) struct Planned<'a> {
 
 impl Planning {
     pub fn new(ticket: Ticket, seed: u64, request: &JobRequest, catalog: &Catalog) -> Planning {
-        let (size_estimates, samples, bad_row, round) = Default::default();
+        let (size_estimates, sampled, bad_row, round) = Default::default();
         Planning {
             ticket,
             parent: None,
@@ -111,7 +121,8 @@ impl Planning {
                 || matches!(&request.work, Work::Join(join) if !join.is_refreshable_in_part()),
             analysis: None,
             size_estimates,
-            samples,
+            sampled,
+            census: None,
             surveying: Surveying::default(),
             counted: None,
             bad_row,
@@ -149,6 +160,18 @@ impl Planning {
         if !join.query.earlier.is_empty() {
             return true;
         }
+        if self.census.is_none() && self.advance_rounds(join, cluster) {
+            self.census = Some(self.ask_for_census(join, cluster));
+        }
+        let (now, Some(census)) = (cluster.fleet.now(), &mut self.census) else { return false };
+        if let Some(grace) = Census::grace(census.heard, census.members, now - census.began) {
+            census.until = census.until.min(now + grace);
+        }
+        census.heard >= census.members || now >= census.until
+    }
+
+    /// Returns whether the rounds before the census are over.
+    fn advance_rounds(&mut self, join: &JoinRequest, cluster: &mut Asker) -> bool {
         loop {
             let now = cluster.fleet.now();
             let (is_sampling, answers_wanted) = match self.round {
@@ -207,6 +230,13 @@ impl Planning {
             }
             return;
         }
+        if let (PlanQuestion::Census, Some(census)) = (asked, &mut self.census) {
+            census.heard += 1;
+            if let Answer::Sampled(range) = answer {
+                self.sampled.census.push(range);
+            }
+            return;
+        }
         let is_sample = asked == PlanQuestion::Sample;
         let Some(round) = self.round.as_mut().filter(|it| it.is_sampling == is_sample) else {
             return;
@@ -221,7 +251,7 @@ impl Planning {
             ) => {
                 self.bad_row = Some((side, reason));
             }
-            (PlanQuestion::Sample, Answer::Sampled(sample)) => self.samples.push(sample),
+            (PlanQuestion::Sample, Answer::Sampled(sample)) => self.sampled.samples.push(sample),
             (PlanQuestion::KeyCounts, Answer::Sampled(sample)) => {
                 self.counted.get_or_insert_default().push(sample)
             }
@@ -245,11 +275,8 @@ impl Planning {
         join: &JoinRequest,
         cluster: Observer<'a>,
     ) -> Result<Planned<'a>, Failure> {
-        let (mut draft, resolved) = self.draft(join, cluster)?;
-        if self.surveying.is_all_asked {
-            draft.note_survey(&self.surveying.found, self.seed);
-        }
-        let plan = draft.plan(resolved.result.clone(), self.seed, &self.samples);
+        let (draft, resolved) = self.surveyed_draft(join, cluster)?;
+        let plan = draft.plan(resolved.result.clone(), self.seed, &self.sampled);
         Ok(Planned { plan, resolved, draft })
     }
 
@@ -306,6 +333,27 @@ impl Planning {
         (count * SAMPLES_PERCENT_MIN).div_ceil(100)
     }
 
+    fn ask_for_census(&self, join: &JoinRequest, cluster: &mut Asker) -> CensusRound {
+        let (began, samples) = (cluster.fleet.now(), &self.sampled.samples);
+        let mut round = CensusRound { members: 0, heard: 0, began, until: began };
+        let drafted = (!samples.is_empty()).then(|| self.surveyed_draft(join, cluster.observer()));
+        let Some(Ok((draft, _))) = drafted else { return round };
+        let Some((scans, mut census, keys_max)) = draft.census_wanted(samples) else {
+            return round;
+        };
+        let questions = self.questions(&draft, census.members.iter().copied().zip(scans));
+        census.members.truncate(questions.len());
+        // The members need some time to count what they have gathered.
+        (round.members, round.until) = (questions.len(), began + census.time * 4 / 3);
+        for (position, (worker, sample)) in (0..).zip(questions) {
+            let (census, keys_max) = (Some(Census { position, ..census.clone() }), keys_max as u32);
+            let topic = Topic::Submission(self.ticket, Inquiry::Plan(PlanQuestion::Census));
+            let question = Question::Sample(Sample { census, keys_max, ..sample }.into());
+            cluster.outbox.ask(worker, question, topic);
+        }
+        round
+    }
+
     fn ask_for_survey(&mut self, join: &JoinRequest, cluster: &mut Asker) {
         let Ok((draft, _)) = self.draft(join, cluster.observer()) else { return };
         // The left rows of a semi join are always counted, which takes their predicate's verdict on all.
@@ -338,13 +386,36 @@ impl Planning {
         scans: impl IntoIterator<Item = (WorkerId, Scan)>,
     ) -> Vec<(WorkerId, Sample)> {
         let Ok(Resolution { spec, .. }) = self.resolution() else { return Vec::new() };
-        let (seed, keys_max) = (self.seed, draft.popular_max() as u32);
+        let (seed, keys_max) = (self.seed, draft.sample_keys_max() as u32);
         let question = |(worker, scan)| {
             let schemas = draft.tables.map(|table| table.schema.clone());
-            (worker, Sample { spec: spec.clone(), schemas, seed, scan, keys_max, narrow: None })
+            (
+                worker,
+                Sample {
+                    spec: spec.clone(),
+                    schemas,
+                    seed,
+                    scan,
+                    keys_max,
+                    narrow: None,
+                    census: None,
+                },
+            )
         };
         let schema_bytes = draft.tables.left.schema.0.len() + draft.tables.right.schema.0.len();
         scans.into_iter().take(ROUND_SCHEMA_BYTES_MAX / schema_bytes.max(1)).map(question).collect()
+    }
+
+    fn surveyed_draft<'a>(
+        &'a self,
+        join: &JoinRequest,
+        cluster: Observer<'a>,
+    ) -> Result<(Draft<'a>, &'a Resolution), Failure> {
+        let (mut draft, resolved) = self.draft(join, cluster)?;
+        if self.surveying.is_all_asked {
+            draft.note_survey(&self.surveying.found, self.seed);
+        }
+        Ok((draft, resolved))
     }
 
     fn draft<'a>(

@@ -1,28 +1,30 @@
 //! How finely a join is cut, into splits, partitions and tasks, and which keys are joined where they lie.
 
 mod groups;
+mod popular;
 mod sieve;
 mod size_estimate;
 mod stage;
 mod steps;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use lazyjoin_model::{
-    Estimate, Fingerprint, Groups, JoinType, KIB, KeySample, LARGE_CLUSTER_WORKERS_MIN,
-    LocalHotPartitions, Location, MIB, Part, Partitioning, Plan, Policy, RackId, Racks, Schema,
-    Side, Sides, Sieve, Span, Split, SplitId, StagePlan, Table, TableFile, WorkerId,
+    Estimate, Fingerprint, Groups, JoinType, KIB, LARGE_CLUSTER_WORKERS_MIN, LocalHotPartitions,
+    Location, MIB, Part, Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Sieve,
+    Span, Split, SplitId, StagePlan, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
 use self::groups::Cut;
 pub(crate) use self::groups::TASK_PART_MIN;
+pub use self::popular::Sampled;
 pub use self::sieve::Survey;
 use self::steps::StepNeeds;
 use crate::by_worker::ByWorker;
 use crate::costs::{
-    LONE_TASK_BYTES_MIN, LONE_TASKS_PER_THREAD_MAX, PULL_OVERHEAD_BYTES, RUN_BYTES_PER_INPUT_BYTE,
-    cheapest, is_worth_cutting, split_bytes,
+    LONE_TASK_BYTES_MIN, LONE_TASKS_PER_THREAD_MAX, RUN_BYTES_PER_INPUT_BYTE, cheapest,
+    is_worth_cutting, split_bytes,
 };
 use crate::fleet::Fleet;
 use crate::senders::FewWorkers;
@@ -61,11 +63,6 @@ const JOIN_MEMORY_BYTES_DEFAULT: u64 = 16 * MIB;
 const LOCAL_HOT_GAIN_MIN: u64 = 3;
 /// With less for each worker, looking for popular keys would take longer than it could save.
 const LOCAL_HOT_SHARE_BYTES_MIN: u64 = 4 * MIB;
-const LOCAL_HOT_ROWS_PART_MIN: f64 = 0.1;
-const SAMPLES_MAX: usize = 32;
-/// The leader sends the popular keys to every worker. All of that must be a small part of a share.
-const POPULAR_SHARE_DIVISOR: u64 = 64;
-const POPULAR_MAX: u64 = 1 << 18;
 
 /// A join that is about to be planned. The leader narrows it, has its keys sampled, and then calls [`Draft::plan`].
 pub struct Draft<'a> {
@@ -113,39 +110,13 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// The splits whose keys should be sampled first, each by a different worker.
-    pub fn samples_wanted(&self) -> Vec<(WorkerId, Scan)> {
-        if (!self.allows_local_hot_sets() || self.is_small_side_tiny()) && !self.may_spread() {
-            return Vec::new();
-        }
-        let (side, mut splits) = (self.big_side(), self.splits(self.big_side()));
-        let owners = self.share_out(side, &mut splits);
-        let sample = |(turn, &(owner, own)): (usize, &(WorkerId, Span))| {
-            // Each looks at another stretch of the table, since a key may be popular in only one.
-            let index = own.start + (own.len() as usize * turn / owners.len()) as u32;
-            (owner, self.scan(side, index, &splits))
-        };
-        owners
-            .iter()
-            .enumerate()
-            .step_by(owners.len().div_ceil(SAMPLES_MAX).max(1))
-            .map(sample)
-            .collect()
-    }
-
     fn scan(&self, side: Side, index: u32, splits: &[Split]) -> Scan {
         Scan::of(SplitId { side, index }, splits[index as usize], self.tables[side])
     }
 
-    /// The most keys that can be popular, and so the most that a sample need name.
-    pub fn popular_max(&self) -> usize {
-        let bytes = self.share_bytes() / POPULAR_SHARE_DIVISOR / self.workers();
-        (bytes / size_of::<Fingerprint>() as u64).min(POPULAR_MAX) as usize
-    }
-
-    pub fn plan(&self, result: Schema, seed: u64, samples: &[KeySample]) -> Plan {
-        let mut plan = self.plan_with(result, seed, || self.popular_keys(samples));
-        plan.partitioning.spread = self.spread_keys(samples, plan.partitioning.partitions);
+    pub fn plan(&self, result: Schema, seed: u64, sampled: &Sampled) -> Plan {
+        let mut plan = self.plan_with(result, seed, || self.popular_keys(sampled));
+        plan.partitioning.spread = self.spread_keys(&sampled.samples, plan.partitioning.partitions);
         plan
     }
 
@@ -342,38 +313,6 @@ impl<'a> Draft<'a> {
 
     fn racks_holding(&self, side: Side, split: Split) -> Vec<RackId> {
         self.racks.of_all(&self.tables[side].files[split.file as usize].holders)
-    }
-
-    /// The keys whose rows are better joined where they lie, and the part of the big table that they have.
-    fn popular_keys(&self, samples: &[KeySample]) -> (Vec<Fingerprint>, f64) {
-        let (big, small) =
-            (self.estimates[self.big_side()], self.estimates[self.big_side().other()]);
-        let mut seen: BTreeMap<Fingerprint, (u64, usize)> = BTreeMap::new();
-        for &(key, count) in samples.iter().flat_map(|sample| &sample.repeated) {
-            let (rows, samples) = seen.entry(key).or_default();
-            (*rows, *samples) = (*rows + u64::from(count), *samples + 1);
-        }
-        let sampled_rows = samples.iter().map(|sample| sample.rows).sum::<u64>().max(1) as f64;
-        let repeat_bytes = small.bytes() as f64 / small.rows.max(1) as f64 * self.workers() as f64;
-        let rows_min = LOCAL_HOT_GAIN_MIN as f64 * repeat_bytes * sampled_rows / big.bytes() as f64;
-
-        // A key that only one sample repeats is clustered there, and may be rare over all.
-        let mut keys = Vec::from_iter(seen);
-        keys.retain(|&(_, (rows, samples))| samples > 1 && rows as f64 >= rows_min);
-        keys.sort_by_key(|&(_, (rows, _))| std::cmp::Reverse(rows));
-        keys.truncate(self.popular_max());
-
-        let keeps_nulls = u64::from(self.how.keeps_unmatched(self.big_side()));
-        let null_rows: u64 = samples.iter().map(|sample| sample.null_rows * keeps_nulls).sum();
-        let rows = null_rows + keys.iter().map(|(_, (rows, _))| rows).sum::<u64>();
-        // A local hot set is one more task, with a pull from every sender.
-        let overhead_part =
-            2.0 * PULL_OVERHEAD_BYTES * self.workers() as f64 / self.share_bytes() as f64;
-        match rows as f64 / sampled_rows {
-            part if part < LOCAL_HOT_ROWS_PART_MIN.max(overhead_part) => (Vec::new(), 0.0),
-            // Some partitions must be left for the keys that no sample has seen.
-            part => (keys.into_iter().map(|(key, _)| key).collect(), part.min(0.9)),
-        }
     }
 
     fn allows_local_hot_sets(&self) -> bool {

@@ -6,7 +6,8 @@
 use lazyjoin_model::{Estimate, Side, WorkerId};
 use lazyjoin_protocol::session::Scan;
 
-use super::{Draft, SAMPLES_MAX};
+use super::Draft;
+use super::popular::SAMPLES_MAX;
 
 impl Draft<'_> {
     /// Leaves out the files in which no row can pass the side's predicate. `ruled_out` says so

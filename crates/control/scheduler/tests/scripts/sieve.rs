@@ -52,7 +52,7 @@ fn a_sieve_is_planned_only_if_few_rows_match_and_the_others_are_dropped() {
         survey.note(Side::Left, sample(1000, 1000));
         survey.note(Side::Right, sample(small_rows_seen, matches));
         draft.note_survey(&survey, 0);
-        draft.plan(Schema::default(), 0, &[]).sieve.is_some()
+        draft.plan(Schema::default(), 0, &Default::default()).sieve.is_some()
     };
     assert!(is_sieved(JoinType::Inner, 16_000, 200) && is_sieved(JoinType::Right, 16_000, 0));
     assert!(!is_sieved(JoinType::Inner, 16_000, 400) && !is_sieved(JoinType::Inner, 8000, 200));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use lazyjoin_model::Span;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::open_join::{SPLIT_BYTES, columns_bytes};
@@ -12,6 +13,7 @@ use tokio::task::Id;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::context::Context;
+use super::popular::PopularParts;
 use super::scans::Scans;
 use super::spawner::JobDone;
 use super::split_limit::{self, splits};
@@ -27,6 +29,7 @@ pub struct Job {
     pub info: JobInfo,
     pub scans: Scans,
     pub tasks: Tasks,
+    popular: Option<PopularParts>,
 }
 
 /// What a job's scans and tasks share.
@@ -85,17 +88,18 @@ impl JobInfo {
 }
 
 impl Job {
-    pub fn new(info: JobInfo, context: &Context) -> Job {
+    pub fn new(info: JobInfo, context: &mut Context) -> Job {
         let scans = Scans::new(
             info.descriptor.job,
             Span::new(0, info.descriptor.extent.partitions),
             context,
         );
-        Job { info, scans, tasks: Tasks::default() }
+        let popular = PopularParts::gather(&info.descriptor, context);
+        Job { info, scans, tasks: Tasks::default(), popular }
     }
 
     pub fn handle_order(&mut self, order: JobOrder, is_suspect: bool, context: &mut Context) {
-        let Job { info, scans, tasks } = self;
+        let Job { info, scans, tasks, .. } = self;
         match order {
             JobOrder::Pass(pass) if pass == scans.pass => {}
             JobOrder::Pass(pass) => {
@@ -110,16 +114,33 @@ impl Job {
             }
             JobOrder::Task(task) => tasks.open(task, info, context),
             JobOrder::Release(task) => tasks.release(task, context),
+            JobOrder::Popular(bytes) => {
+                self.add_popular(bytes, context);
+                self.popular.iter().for_each(|parts| parts.ask_leader(context));
+            }
         }
     }
 
     pub fn handle_outcome(&mut self, spawned: Id, done: JobDone, context: &mut Context) {
-        let Job { info, scans, tasks } = self;
+        let Job { info, scans, tasks, .. } = self;
         match done {
             JobDone::Scan(split, outcome) => scans.finish(spawned, split, outcome, info, context),
             JobDone::Pull(pull, outcome) => tasks.finish_pull(pull, outcome, info, context),
             JobDone::Filter(task, bytes) => tasks.finish_filter(task, bytes, info, context),
             JobDone::Join(task, outcome) => tasks.finish_join(spawned, task, outcome, context),
+            JobDone::Popular(bytes) => self.add_popular(bytes, context),
+            JobDone::PopularOverdue => {
+                self.popular.iter_mut().for_each(|it| it.note_overdue(context))
+            }
+        }
+    }
+
+    fn add_popular(&mut self, bytes: Bytes, context: &mut Context) {
+        if let Some(list) = self.popular.as_mut().and_then(|parts| parts.add(bytes, context)) {
+            tracing::debug!(job = %self.info.descriptor.job, keys = list.len(), "popular keys gathered");
+            let descriptor = Arc::make_mut(&mut self.info.descriptor);
+            (descriptor.partitioning.popular, descriptor.popular_parts) = (list, Vec::new());
+            self.scans.start_held(&self.info, context);
         }
     }
 

@@ -19,6 +19,7 @@ mod fetching;
 mod filter;
 mod job;
 mod outbox;
+mod popular;
 mod scans;
 mod spawner;
 mod split_limit;
@@ -322,7 +323,7 @@ impl Dispatcher {
         let (job, worker) = (info.descriptor.job, self.context.me.map(display));
         tracing::info!(%job, worker, "a join is opened");
         self.open_pulling(&info.descriptor);
-        self.jobs.insert(job, Job::new(info, &self.context));
+        self.jobs.insert(job, Job::new(info, &mut self.context));
     }
 
     fn close_job(&mut self, job: JobId) {

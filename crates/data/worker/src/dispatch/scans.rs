@@ -19,6 +19,8 @@ use crate::waits::InputWatch;
 pub struct Scans {
     /// The partitions whose rows are kept.
     pub pass: Span,
+    /// Those that wait for the popular keys, in order, and whether each is a suspect.
+    held: Vec<(Scan, bool)>,
     running: BTreeMap<SplitId, RunningScan>,
     finished: Served,
 }
@@ -33,6 +35,7 @@ impl Scans {
     pub fn new(job: JobId, pass: Span, context: &Context) -> Scans {
         Scans {
             pass,
+            held: Vec::new(),
             running: BTreeMap::new(),
             finished: Served::new(context.node.runs.clone(), job),
         }
@@ -47,6 +50,7 @@ impl Scans {
                 context.report(job, JobEvent::ScanFailed { split, pass, fault: fault.clone() })
             }
             (_, Some(report)) => context.report(job, JobEvent::Scanned(report)),
+            _ if !info.descriptor.popular_parts.is_empty() => self.held.push((scan, is_suspect)),
             (Ok(resolved), None) => {
                 let (steps, watch) = (Steps::default(), InputWatch::default());
                 let work = ScanWork {
@@ -66,6 +70,12 @@ impl Scans {
                 let spawned = context.spawner.spawn(work.queue(&context.node), label);
                 self.running.insert(split, RunningScan { spawned, steps, watch });
             }
+        }
+    }
+
+    pub fn start_held(&mut self, info: &JobInfo, context: &mut Context) {
+        for (scan, is_suspect) in std::mem::take(&mut self.held) {
+            self.start(scan, is_suspect, info, context);
         }
     }
 
@@ -99,6 +109,7 @@ impl Scans {
     }
 
     pub fn forget(&mut self, split: SplitId) {
+        self.held.retain(|(scan, _)| scan.split != split);
         self.running.remove(&split);
         self.finished.remove(split);
     }
@@ -110,6 +121,7 @@ impl Scans {
 
     /// The next leader is told only of finished scans, and hands out the others afresh.
     pub fn cancel_running(&mut self) {
+        self.held.clear();
         self.running.clear();
     }
 

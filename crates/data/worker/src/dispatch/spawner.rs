@@ -27,6 +27,9 @@ pub enum JobDone {
     Pull(PullId, Result<Delivery, TransferError>),
     Filter(SegmentId, Option<Bytes>),
     Join(SegmentId, Result<Written, Fault>),
+    /// A part of the list of popular keys, from its holder.
+    Popular(Bytes),
+    PopularOverdue,
 }
 
 #[derive(Default)]

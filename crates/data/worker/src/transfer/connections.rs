@@ -131,6 +131,23 @@ impl Connections {
         })
     }
 
+    /// For a request whose whole answer is a few bytes.
+    pub async fn bytes(
+        &self,
+        peer: &Peer,
+        request: &DataRequest,
+    ) -> Result<bytes::Bytes, TransferError> {
+        let (mut exchange, mut all) =
+            (self.ask(peer, Meter::default(), request).await?, Vec::new());
+        while let Some(piece) = exchange.next().await? {
+            let Piece::Bytes(bytes) = piece else {
+                return Err(TransferError::Broken("a block came in place of bytes".into()));
+            };
+            all.extend_from_slice(&bytes);
+        }
+        Ok(all.into())
+    }
+
     /// Whether a new connection can be made to this data port.
     pub async fn reaches(&self, address: &Address) -> bool {
         self.security.connect_within(address, Purpose::Data, PROBE_TIMEOUT).await.is_ok()

@@ -81,6 +81,7 @@ impl Job {
                 spec,
                 schemas,
                 partitioning: Partitioning::plain(1, extent.partitions),
+                popular_parts: Vec::new(),
                 extent,
                 big_side: Side::Left,
                 stage: None,
