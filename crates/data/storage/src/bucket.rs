@@ -13,12 +13,13 @@ use lazyjoin_protocol::Fault;
 use object_store::path::{Path, PathPart};
 use object_store::{
     Attribute, Error, GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    UpdateVersion,
+    PutPayload, UpdateVersion,
 };
 use tokio::runtime::Handle;
 
 use crate::Result;
 use crate::fault::{fault, is_below_a_file, is_denial};
+use crate::spool::{NewScratch, Spool};
 use crate::steps::{hold_fetched, step};
 use crate::stores::levels::Levels;
 use crate::stores::renames::Renames;
@@ -59,8 +60,13 @@ impl Buckets {
     /// `file://` URLs are allowed only under the `shared` folders. Call it on the runtime that is to
     /// make the requests.
     pub fn new(shared: &[PathBuf]) -> Buckets {
+        Buckets::with_scratch(shared, None)
+    }
+
+    /// Long lists of files are kept on `scratch`.
+    pub fn with_scratch(shared: &[PathBuf], scratch: Option<NewScratch>) -> Buckets {
         let environment =
-            Environment { shared: shared.into(), runtime: Handle::try_current().ok() };
+            Environment { shared: shared.into(), runtime: Handle::try_current().ok(), scratch };
         Buckets {
             known: Mutex::default(),
             turns: Turns::default(),
@@ -104,6 +110,10 @@ impl Buckets {
 }
 
 impl Bucket {
+    pub(crate) fn spool(&self) -> Spool {
+        Spool::new(self.environment.scratch.clone())
+    }
+
     /// A client with connections of its own, for a library that makes requests on another runtime.
     /// It blocks.
     pub(crate) fn connect_again(&self) -> Result<Arc<dyn ObjectStore>> {
@@ -175,7 +185,7 @@ impl Bucket {
     /// Writes an object only if it is absent, and returns false if it exists already. A retry of a
     /// write that succeeded also finds that it exists, so false does not prove that someone else
     /// wrote it.
-    pub(crate) async fn create(&self, url: &Url, bytes: Vec<u8>) -> Result<bool> {
+    pub(crate) async fn create(&self, url: &Url, bytes: impl Into<PutPayload>) -> Result<bool> {
         is_created(self.store.put_opts(&path(url)?, bytes.into(), PutMode::Create.into()).await)
     }
 

@@ -23,6 +23,7 @@ mod metadata_budget;
 mod next_version;
 mod output;
 mod schema_size;
+mod spool;
 mod stamps;
 mod steps;
 mod stores;
@@ -38,7 +39,7 @@ pub use delta::{
 pub use file_list::parse_file_list;
 pub use found::Found;
 pub use output::{
-    IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece,
+    DataFiles, IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece,
     declare_that_jobs_have_no_copy, parse_layout,
 };
 pub use steps::counting_steps;

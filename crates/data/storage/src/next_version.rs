@@ -25,14 +25,14 @@ impl Bucket {
     pub(crate) async fn create_version(
         &self,
         url: &Url,
-        bytes: Vec<u8>,
+        bytes: PutPayload,
         check_table: impl Future<Output = Result<()>>,
     ) -> Result<bool> {
         let is_file = matches!(url.store(), StoreKind::Hdfs | StoreKind::SharedFolder);
         if !is_file && !self.can_rename_beside(url).await? {
             return self.create(url, bytes).await;
         }
-        let (staged, bytes) = (hidden_beside(url)?, PutPayload::from(bytes));
+        let staged = hidden_beside(url)?;
         // A bucket's policy may deny every write to a log that has no condition.
         let mode = if is_file { PutMode::Overwrite } else { PutMode::Create };
         is_created(self.store.put_opts(&path(&staged)?, bytes.clone(), mode.into()).await)?;

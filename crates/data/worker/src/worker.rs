@@ -92,7 +92,13 @@ impl Worker {
         node.descriptions = crate::store::Descriptions::new(&config.build).into();
         node.blankness.tenure = config.tenure;
         crate::folder_pool::serve_shared_folders();
-        node.objects.buckets = lazyjoin_storage::Buckets::new(&config.shared);
+        let disk = node.disk.clone();
+        let scratch = move || {
+            let (file, path) = disk.create("list")?;
+            std::fs::remove_file(path).map(|()| file)
+        };
+        node.objects.buckets =
+            lazyjoin_storage::Buckets::with_scratch(&config.shared, Some(Arc::new(scratch)));
 
         let listen = Address(config.listen);
         let listener = Listener::bind(&listen, security.clone()).await?;

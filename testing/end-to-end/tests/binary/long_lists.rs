@@ -172,7 +172,10 @@ for name, columns in [('l', texts), ('r', {})]:
 ",
     );
     shell.ok(&format!("join {url}/l {url}/r --on k --into {url}/out --partition-by k"));
-    lazyjoin_testbed::known_issue("W26", "took", || assert_within_memory(&cluster));
+    assert_within_memory(&cluster);
+    let iceberg = format!("--into {url}/ice --format iceberg --partition-by k");
+    shell.ok(&format!("join {url}/l {url}/r --on k {iceberg}"));
+    assert_within_memory(&cluster);
 }
 
 /// File `n` claims `n` rows. The commits that follow remove files of the checkpoint and of each

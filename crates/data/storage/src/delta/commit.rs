@@ -21,7 +21,7 @@ use super::statistics::{
 };
 use super::vectors::descriptor;
 use crate::Result;
-use crate::output::{Edit, Matches, Receipt, Run, unfit};
+use crate::output::{DataFiles, Edit, Matches, Receipt, Run, unfit};
 
 pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
@@ -74,7 +74,8 @@ pub(super) fn build(
     edit: &Edit,
     OldJobs { jobs: old_jobs, surveyed }: &OldJobs,
     matches: Matches,
-) -> Result<Vec<u8>> {
+    mut write_line: impl FnMut(&[u8]) -> Result<()>,
+) -> Result<()> {
     let existing = earlier.map(Log::definition).transpose()?;
     let Target { mut definition, layout, .. } =
         Target::of(write, existing.as_ref(), intent.time_millis)?;
@@ -84,8 +85,7 @@ pub(super) fn build(
         raise_mark(&mut definition.metadata["schemaString"], identity, &leaves, &edit.added)?;
     }
     let (Definition { protocol, metadata, .. }, time) = (&definition, intent.time_millis);
-    let mut text = Vec::new();
-    let mut append = |action: Value| text.extend(format!("{action}\n").bytes());
+    let mut append = |action: Value| write_line(format!("{action}\n").as_bytes());
 
     let commit = edit.totals(intent.version);
     let mut info = commit_info(write, &definition, &edit.added, time);
@@ -97,12 +97,12 @@ pub(super) fn build(
         let is_preserved = matches!(write.mode, WriteMode::Create | WriteMode::Append);
         info["tags"] = json!({ "delta.rowTracking.preserved": is_preserved.to_string() });
     }
-    append(json!({ "commitInfo": info }));
+    append(json!({ "commitInfo": info }))?;
     if existing.as_ref().is_none_or(|it| it.protocol != *protocol) {
-        append(json!({ "protocol": protocol }));
+        append(json!({ "protocol": protocol }))?;
     }
     if existing.as_ref().is_none_or(|it| it.metadata != *metadata) {
-        append(json!({ "metaData": metadata }));
+        append(json!({ "metaData": metadata }))?;
     }
     let identities = earlier.map(|it| it.identities(&write.table)).unwrap_or_default();
     let fingerprint = Run::of(write, &identities).fingerprint();
@@ -124,7 +124,7 @@ pub(super) fn build(
         let version = version as i64;
         append(
             json!({ "txn": { "appId": id, "version": version, "lastUpdated": NEVER_OLD_MILLIS } }),
-        );
+        )?;
     }
 
     let replaced = Replaced::by(write.mode, &definition, &layout, edit)?;
@@ -133,11 +133,13 @@ pub(super) fn build(
             let url = resolve(&write.table, file["path"].as_str().unwrap_or_default());
             match url.ok().and_then(|it| edit.kept.get(&it)) {
                 Some(Some(vector)) => {
-                    append(json!({ "remove": removal(&file, time) }));
-                    append(json!({ "add": with_vector(&file, descriptor(vector, &write.table))? }));
+                    append(json!({ "remove": removal(&file, time) }))?;
+                    append(
+                        json!({ "add": with_vector(&file, descriptor(vector, &write.table))? }),
+                    )?;
                 }
                 None if replaced.has(&file["fileConstantValues"]["partitionValues"])? => {
-                    append(json!({ "remove": removal(&file, time) }))
+                    append(json!({ "remove": removal(&file, time) }))?
                 }
                 _ => {}
             }
@@ -150,7 +152,8 @@ pub(super) fn build(
     let mut last_row_id = earlier.filter(|_| tracks_rows).map(Log::last_row_id).transpose()?;
     let indexed = indexed_columns(metadata);
     let clustering = earlier.map(Log::clustering_columns).transpose()?.unwrap_or_default();
-    for file in &edit.added {
+    for file in edit.added.iter() {
+        let file = &file?;
         let keys = layout.partition_by.iter().map(|field| &field.name);
         let mut add =
             addition(file, keys, statistics_json(file, &leaves, indexed, &clustering), time);
@@ -159,14 +162,14 @@ pub(super) fn build(
                 ((*last + 1).into(), intent.version.into());
             *last += file.rows as i64;
         }
-        append(json!({ "add": add }));
+        append(json!({ "add": add }))?;
     }
     if let Some(last) = last_row_id {
         let configuration = json!({ "rowIdHighWaterMark": last }).to_string();
         let domain = json!({ "domain": "delta.rowTracking", "configuration": configuration, "removed": false });
-        append(json!({ "domainMetadata": domain }));
+        append(json!({ "domainMetadata": domain }))?;
     }
-    Ok(text)
+    Ok(())
 }
 
 /// The `add` action for a new file. `keys` name its partition values.
@@ -191,12 +194,8 @@ pub(super) fn replaced_refresh(write: &TableWrite, log: Option<&Log>) -> Result<
     log.filter(|_| write.mode.replaces_all()).map_or(Ok(None), Log::marked_refresh)
 }
 
-fn commit_info(
-    write: &TableWrite,
-    definition: &Definition,
-    added: &[DataFile],
-    time: u64,
-) -> Value {
+fn commit_info(write: &TableWrite, definition: &Definition, added: &DataFiles, time: u64) -> Value {
+    let [files, rows, bytes] = added.totals().map(|it| it.to_string());
     let mut parameters = json!({
         "mode": match write.mode {
             WriteMode::Create => "ErrorIfExists",
@@ -213,9 +212,9 @@ fn commit_info(
         "operation": "WRITE",
         "operationParameters": parameters,
         "operationMetrics": {
-            "numFiles": added.len().to_string(),
-            "numOutputRows": added.iter().map(|it| it.rows).sum::<u64>().to_string(),
-            "numOutputBytes": added.iter().map(|it| it.bytes).sum::<u64>().to_string(),
+            "numFiles": files,
+            "numOutputRows": rows,
+            "numOutputBytes": bytes,
         },
         // The bare name marks a commit of release 0.1. See `Author::parse`.
         "engineInfo": format!("{ENGINE}/{}", env!("CARGO_PKG_VERSION")),

@@ -52,8 +52,10 @@ impl Replaced {
             return Ok(if mode.replaces_all() { Replaced::Everything } else { Replaced::Nothing });
         }
         let zone = zone::stated(definition.metadata["configuration"][ZONE_PROPERTY].as_str())?;
+        let written = edit.added.iter().map(|file| Ok(file?.partition));
+        let written = written.collect::<Result<BTreeSet<_>>>()?;
         let column = |(at, (key, field)): (usize, (_, Value))| {
-            let instants = edit.added.iter().filter_map(|it| match it.partition[at] {
+            let instants = written.iter().filter_map(|it| match it[at] {
                 Some(Scalar::Timestamp { micros, .. }) => Some(micros),
                 _ => None,
             });
@@ -65,8 +67,7 @@ impl Replaced {
             keys: PartitionKeys::new(layout).map_err(unfit)?,
             zone,
         };
-        let written = edit.added.iter();
-        let written = written.map(|it| partitioning.read(|at| partition_text(&it.partition[at])));
+        let written = written.iter().map(|it| partitioning.read(|at| partition_text(&it[at])));
         let written = written.filter_map(Result::transpose).collect::<Result<_>>()?;
         Ok(Replaced::Partitions(partitioning, written))
     }

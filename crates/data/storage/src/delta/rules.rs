@@ -1,6 +1,6 @@
 //! Reads a Delta table's constraints, defaults, and generated and identity columns into the engine's [`Rules`].
 
-use lazyjoin_model::{DataFile, Failure, Identity, Layout, Named, Rules, Scalar};
+use lazyjoin_model::{Failure, Identity, Layout, Named, Rules, Scalar};
 use lazyjoin_predicate::excerpt;
 use lazyjoin_rows::StoredLeaf;
 use serde_json::Value;
@@ -10,6 +10,7 @@ use super::spark_sql::{Translator, quoted};
 use super::unsupported;
 use super::zone::{self, ZONE_PROPERTY};
 use crate::Result;
+use crate::output::DataFiles;
 
 pub(super) const CONSTRAINT_PREFIX: &str = "delta.constraints.";
 const HIGH_WATER_MARK: &str = "delta.identity.highWaterMark";
@@ -130,20 +131,22 @@ pub(super) fn raise_mark(
     schema_string: &mut Value,
     Identity { column, step, .. }: &Identity,
     leaves: &[StoredLeaf],
-    files: &[DataFile],
+    files: &DataFiles,
 ) -> Result<()> {
-    let (leaf, mut ends) = (leaves.iter().position(|it| it.column == *column), Vec::new());
-    for file in files.iter().filter(|it| it.rows > 0) {
+    let (leaf, mut last) = (leaves.iter().position(|it| it.column == *column), None);
+    for file in files.iter().filter(|it| !it.as_ref().is_ok_and(|it| it.rows == 0)) {
+        let file = file?;
         match leaf.and_then(|it| file.columns.get(it)?.bounds.as_ref()) {
             Some(&(Scalar::Integer(least), Scalar::Integer(greatest))) => {
-                ends.extend([least, greatest])
+                let ends = last.into_iter().chain([least, greatest]);
+                last = if *step > 0 { ends.max() } else { ends.min() };
             }
             _ => {
                 return Err(unsupported(&format!("the identity column `{column}` as a partition")));
             }
         }
     }
-    let Some(&last) = (if *step > 0 { ends.iter().max() } else { ends.iter().min() }) else {
+    let Some(last) = last else {
         return Ok(());
     };
     let mut schema: Value =

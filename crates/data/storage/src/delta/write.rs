@@ -9,7 +9,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use futures::TryFutureExt;
+use futures::{TryFutureExt, TryStreamExt};
 use lazyjoin_model::{
     Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, JobId, Origin,
     Output, Scalar, TableIdentity, Url, WriteMode,
@@ -18,6 +18,7 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{
     ForgottenWrite, Publication, StandIn, StorageResponse, TableWrite,
 };
+use object_store::PutPayload;
 use serde::{Deserialize, Serialize};
 
 use super::authors::{Author, author};
@@ -176,7 +177,7 @@ pub(crate) async fn intend(
         if !own_edit.kept.is_empty() && !target.definition.takes_vectors() {
             return Err(conflict(write, first, "it turned deletion vectors off"));
         }
-        commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches)?;
+        commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches, |_| Ok(()))?;
         let replaced = Replaced::by(write.mode, &target.definition, &target.layout, &own_edit)?;
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
@@ -205,8 +206,11 @@ pub(crate) async fn intend(
         check_refreshable(write, maker).map_err(|why| conflict(write, latest, why))?;
     }
     let empty = Some(Scalar::Text(String::new()));
-    for (at, (_, field)) in partition_keys.iter().enumerate() {
-        if edit.added.iter().any(|file| file.partition[at] == empty) {
+    let mut files = edit.added.stream();
+    while let Some(file) = files.try_next().await? {
+        if let Some(((_, field), _)) =
+            partition_keys.iter().zip(file.partition).find(|it| it.1 == empty)
+        {
             let name = field["name"].as_str().unwrap_or_default();
             return Err(Failure::BadJoin(format!(
                 "partition column `{name}` has empty strings, which Delta would read as null; change \
@@ -272,14 +276,15 @@ pub(crate) async fn publish(
     } else if free == version {
         let check_table = look_at_foundation(bucket, write, intent).map_ok(drop);
         let (edit, intent, output) = (edit.await?, intent.clone(), output.clone());
-        let matches = Matches(*matches);
+        let (matches, mut text) = (Matches(*matches), bucket.spool());
         let build = move |write: &_, log: Option<&Log>| {
             // The table may have been made again since the intent, and have as many versions.
             check_intended_table(&intent, log)?;
             let (base, old_jobs) = decode(write, &output)?;
             check_same_table(write, log, &output, base.table)?;
-            let commit = commit::build(write, &intent, log, &edit, &old_jobs, matches)?;
-            Ok((log.is_some_and(|it| it.is_next_due(commit.len() as u64)), commit))
+            commit::build(write, &intent, log, &edit, &old_jobs, matches, |line| text.push(line))?;
+            let commit = PutPayload::from_iter(text.into_body()?);
+            Ok((log.is_some_and(|it| it.is_next_due(commit.content_length() as u64)), commit))
         };
         let opened = Opened::at(bucket, write, version.checked_sub(1));
         let (would_be_due, commit) = opened.read(build).await?;

@@ -4,7 +4,7 @@
 //! Each stage has its folder inside its parent's. So the parent's claim covers them all, and its clean-up
 //! deletes whatever that one list does not name.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
@@ -16,6 +16,7 @@ use object_store::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::DataFiles;
 use super::job_folder::{JobFolder, LISTS, READS_AT_ONCE, STAGING, encode};
 use super::refresh::{HiddenFiles, StoredRecord};
 use super::vectors::{StoredDeletes, lists_of_deletes};
@@ -31,7 +32,7 @@ pub(crate) type Kept = HashMap<Url, Option<DeletionVector>>;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Edit {
     #[serde(skip)]
-    pub added: Vec<DataFile>,
+    pub added: DataFiles,
     pub kept: Kept,
     /// The files, rows and bytes that the job reports.
     totals: [u64; 3],
@@ -40,10 +41,9 @@ pub(crate) struct Edit {
 }
 
 impl Edit {
-    pub(super) fn adding(added: Vec<DataFile>) -> Edit {
-        let sum = |of: fn(&DataFile) -> u64| added.iter().map(of).sum();
-        let totals = [sum(|_| 1), sum(|it| it.rows), sum(|it| it.bytes)];
-        Edit { data_files: added.len(), added, kept: HashMap::new(), totals }
+    pub(super) fn adding(added: DataFiles) -> Edit {
+        let totals = added.totals();
+        Edit { data_files: totals[0] as usize, added, kept: HashMap::new(), totals }
     }
 
     pub fn totals(&self, version: u64) -> Commit {
@@ -62,53 +62,66 @@ impl JobFolder {
         FileLists { run, .. }: FileLists,
     ) -> Result<()> {
         let (stored, mut record) = (self.list(false, true).await?, record.clone());
-        let of_stages = self.read_all::<DataFile>(&stored, |it| it.contains(&format!("/{LISTS}")));
+        let own = record.result_files().filter_map(|it| it.file.url()).filter(|it| self.is_own(it));
+        let of_stages = self.files_of_stages(&stored, own.cloned().collect());
         let prefix = format!("{STAGING}{}", lists_of_deletes(run));
         let deletes = self.read_all::<StoredDeletes>(&stored, |it| it.starts_with(&prefix));
-        let (of_stages, deletes) = futures::future::try_join(of_stages, deletes).await?;
-        let (mut files, kept) = self.sort(&mut record, of_stages, &deletes)?;
+        let (mut files, deletes) = futures::future::try_join(of_stages, deletes).await?;
+        let kept = self.kept(&mut record, &deletes)?;
         let totals = [totals.files, totals.rows, totals.bytes];
-        let edit = Edit { added: Vec::new(), kept, totals, data_files: files.len() };
+        let edit = Edit {
+            added: DataFiles::default(),
+            kept,
+            totals,
+            data_files: files.totals()[0] as usize,
+        };
 
-        files.extend(deletes.into_iter().map(|it| it.file));
+        for deletes in deletes {
+            files.push(&deletes.file).await?;
+        }
         let etags = HashMap::<_, _>::from_iter(stored.iter().map(|it| (&it.meta.location, it)));
         for TableFile { location, stats, .. } in index {
             let Some(url) = location.url().filter(|it| self.is_own(it)) else { continue };
             let etag = etags.get(&path(url)?).and_then(|it| it.meta.e_tag.clone());
-            files.push(self.plain_file(url, stats.bytes, stats.checksum, etag));
+            files.push(&self.plain_file(url, stats.bytes, stats.checksum, etag)).await?;
         }
         let mut record =
             StoredRecord { record, layout: output.layout.clone(), index: index.clone() };
         record.stamp_new_files(self).await?;
         let (name, bytes) = blocking(move || Ok(record.encode())).await?;
-        files.push(self.create_file(&self.hidden_url().join(&name), bytes).await?);
+        files.push(&self.create_file(&self.hidden_url().join(&name), bytes).await?).await?;
         self.create_once(&self.edit_url(run), encode(&edit)).await?;
-        self.write_list(run, 0, &files).await
+        self.write_list(run, 0, files).await
     }
 
-    /// Returns the record's new data files and those that it keeps. Each new vector in it is pointed at its
-    /// delete file.
-    fn sort(
+    /// Finds each of the `wanted` files in the stages' lists.
+    async fn files_of_stages(
         &self,
-        record: &mut Record,
-        of_stages: Vec<DataFile>,
-        deletes: &[StoredDeletes],
-    ) -> Result<(Vec<DataFile>, Kept)> {
-        let mut written = HashMap::<_, _>::from_iter(of_stages.into_iter().map(|file| {
+        stored: &[Entry],
+        mut wanted: BTreeSet<Url>,
+    ) -> Result<DataFiles> {
+        let lists = self.urls_of(stored, |it| it.contains(&format!("/{LISTS}")));
+        let (mut listed, mut files) = (self.listed(lists), self.new_list());
+        while let Some(file) = listed.try_next().await? {
             let path = format!("{}/{}", self.own_path(None), file.path);
-            (self.data_url(&path), DataFile { path, ..file })
-        }));
+            if wanted.remove(&self.data_url(&path)) {
+                files.push(&DataFile { path, ..file }).await?;
+            }
+        }
+        wanted.pop_first().map_or(Ok(files), |lost| Err(Failure::ObjectLost(lost).into()))
+    }
+
+    /// Returns the earlier files that the record keeps. Each new vector in it is pointed at its delete file.
+    fn kept(&self, record: &mut Record, deletes: &[StoredDeletes]) -> Result<Kept> {
         let places = deletes.iter().flat_map(|StoredDeletes { file, offsets }| {
             offsets.iter().map(move |(data_file, offset)| (data_file, (file, *offset)))
         });
-        let (places, mut added, mut kept) =
-            (HashMap::<_, _>::from_iter(places), Vec::new(), HashMap::new());
+        let (places, mut kept) = (HashMap::<_, _>::from_iter(places), HashMap::new());
         for ResultFile { file, vector, .. } in record.result_files_mut() {
             let url = file.url().expect("the table is in a store");
             let lost = || Failure::ObjectLost(url.clone());
             if self.is_own(url) {
                 assert_eq!(*vector, None, "only earlier files are struck");
-                added.push(written.remove(url).ok_or_else(lost)?);
                 continue;
             }
             let mut new =
@@ -120,14 +133,17 @@ impl JobFolder {
             }
             kept.insert(url.clone(), new.cloned());
         }
-        Ok((added, kept))
+        Ok(kept)
     }
 
     /// The edit of a refresh whose list has these files.
-    pub(super) async fn read_edit(&self, run: u64, mut files: Vec<DataFile>) -> Result<Edit> {
+    pub(super) async fn read_edit(&self, run: u64, files: DataFiles) -> Result<Edit> {
         let edit: Edit = self.read_object(self.edit_url(run)).await?;
-        files.truncate(edit.data_files);
-        Ok(Edit { added: files, ..edit })
+        let (mut files, mut added) = (files.stream().take(edit.data_files), self.new_list());
+        while let Some(file) = files.try_next().await? {
+            added.push(&file).await?;
+        }
+        Ok(Edit { added, ..edit })
     }
 
     /// Leaves word of the hidden files that the clean-up is to delete if this job replaces the refresh `earlier`.
@@ -157,11 +173,15 @@ impl JobFolder {
         stored: &[Entry],
         is_wanted: impl Fn(&str) -> bool,
     ) -> Result<Vec<T>> {
+        let urls = stream::iter(self.urls_of(stored, is_wanted));
+        urls.map(|url| self.read_object::<Vec<T>>(url)).buffered(READS_AT_ONCE).try_concat().await
+    }
+
+    fn urls_of(&self, stored: &[Entry], is_wanted: impl Fn(&str) -> bool) -> Vec<Url> {
         let wanted = stored.iter().filter(|it| is_wanted(&it.relative));
         let mut urls = Vec::from_iter(wanted.map(|it| self.url.join(&it.relative)));
         urls.sort_unstable();
-        let lists = stream::iter(urls).map(|url| self.read_object::<Vec<T>>(url));
-        lists.buffered(READS_AT_ONCE).try_concat().await
+        urls
     }
 
     fn edit_url(&self, run: u64) -> Url {

@@ -5,16 +5,17 @@
 use std::collections::HashMap;
 
 use futures::TryStreamExt;
-use lazyjoin_model::{DataFile, FILE_LIST_NAME, Layout, Output, PartitionField, Scalar};
+use lazyjoin_model::{FILE_LIST_NAME, Layout, Output, PartitionField, Scalar};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::{ResolvedLayout, plain_layout, scalar_text};
 use object_store::{Error, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 
+use super::data_files::digest_with;
 use super::{Edit, JobFolder, unfit};
 use crate::bucket::path;
 use crate::fault::fault;
-use crate::{Result, delta};
+use crate::{Result, blocking, delta};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -102,9 +103,9 @@ pub(super) async fn publish(
         Err(error) => return Err(fault(error)),
         Ok(_) => return folder.bucket.sync_folder(&folder.url).await,
     }
-    let (leaves, mut text) =
-        (ResolvedLayout::new(&output.layout).map_err(unfit)?.leaves(), Vec::new());
-    for file in edit.await?.added {
+    let leaves = ResolvedLayout::new(&output.layout).map_err(unfit)?.leaves();
+    let (mut files, mut text) = (edit.await?.added.stream(), folder.bucket.spool());
+    while let Some(file) = files.try_next().await? {
         let text_of = |value: &Option<Scalar>| value.as_ref().and_then(scalar_text);
         let column = |(leaf, stats): (&lazyjoin_rows::StoredLeaf, &lazyjoin_model::ColumnStats)| {
             let bounds =
@@ -127,18 +128,22 @@ pub(super) async fn publish(
             bytes: file.bytes,
             checksum: format!("{:016x}", file.checksum.0),
         };
-        serde_json::to_writer(&mut text, &line).expect("it is plain data");
-        text.push(b'\n');
+        let line = serde_json::to_string(&line).expect("it is plain data") + "\n";
+        text.push_async(line.into()).await?;
     }
+    let text = blocking(move || text.into_body()).await?;
     // Every worker that gets here writes the same bytes.
-    store.put(&list, text.into()).await.map(drop).map_err(fault)
+    store.put(&list, text.into_iter().collect()).await.map(drop).map_err(fault)
 }
 
-/// Whether the job has published a list, and that is not of these files.
-pub(super) async fn has_other_file_list(folder: &JobFolder, files: &[DataFile]) -> Result<bool> {
-    let mut files = files.iter();
-    let fits = all_listed(folder, |it| files.next().is_some_and(|own| own.path == it.path)).await?;
-    Ok(fits.is_some_and(|fits| !fits || files.next().is_some()))
+/// Whether the job has published a list, and that is not of the files with this digest.
+pub(super) async fn has_other_file_list(folder: &JobFolder, digest: u64) -> Result<bool> {
+    let mut listed = 0;
+    let add = |line: Line| {
+        listed = digest_with(listed, &line.path);
+        true
+    };
+    Ok(all_listed(folder, add).await?.is_some_and(|is_whole| !is_whole || listed != digest))
 }
 
 /// Whether the store has the job's list, and each of its files at the listed size.

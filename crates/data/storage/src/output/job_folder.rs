@@ -21,11 +21,14 @@
 //! Staged objects have no extension, because a bucket for Iceberg tables may refuse those that it does
 //! not know.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
+use std::future::ready;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
     Checksum, ColumnStats, Commit, DELTA_LOG_FOLDER, DataFile, FILE_LIST_NAME, Failure, FileLists,
@@ -35,16 +38,17 @@ use lazyjoin_model::{
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{Checksummer, PieceFormat};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStoreExt, PutMode};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStoreExt, PutMode, PutPayload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::data_files::{DataFiles, decode, digest_with};
 use super::files::has_other_file_list;
 use super::refresh::RECORD_PREFIX;
 use crate::bucket::{Entry, path};
 use crate::fault::fault;
-use crate::steps::step;
+use crate::steps::{hold_fetched, step};
 use crate::{Bucket, Result};
 
 pub(super) const STAGING: &str = "_staging/";
@@ -53,8 +57,9 @@ pub(super) const LISTS: &str = "_staging/lists/";
 pub(super) const OBJECT_BYTES_MAX: usize = 512 << 20;
 /// Indexes and lists are small, so reading them is a matter of round trips.
 pub(super) const READS_AT_ONCE: usize = 16;
-/// All of a job's lists are held in memory in any case.
+/// So many lists are read at once if they are short. A long one is read as a stream when its turn comes.
 const LISTS_AT_ONCE: usize = 64;
+const SHORT_LIST_BYTES: u64 = 128 << 10;
 /// Each holds one piece of a file in memory.
 const READ_BACKS_AT_ONCE: usize = 4;
 const SHARDS: u64 = 16;
@@ -66,6 +71,8 @@ pub struct JobFolder {
     /// The output's folder, to which the paths of files are relative.
     pub(super) parent: Url,
 }
+
+type ListStream<'a> = BoxStream<'a, Result<DataFile>>;
 
 /// One piece of a task.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,12 +134,22 @@ impl JobFolder {
     }
 
     pub(super) async fn list(&self, with_shards: bool, with_hidden: bool) -> Result<Vec<Entry>> {
-        let mut stored: Vec<Entry> = self.bucket.entries(&self.url)?.try_collect().await?;
+        self.list_as(with_shards, with_hidden, |entry| entry).await
+    }
+
+    async fn list_as<T>(
+        &self,
+        with_shards: bool,
+        with_hidden: bool,
+        keep: fn(Entry) -> T,
+    ) -> Result<Vec<T>> {
+        let list = |url| async move {
+            self.bucket.entries(&url)?.map_ok(keep).try_collect::<Vec<_>>().await
+        };
+        let mut stored = list(self.url.clone()).await?;
         let shards = (0..SHARDS).filter(|_| with_shards);
         let shards = shards.map(|shard| self.parent.join(&self.own_path(Some(shard))));
-        let others = shards
-            .chain(with_hidden.then(|| self.hidden_url()))
-            .map(|url| async move { self.bucket.entries(&url)?.try_collect::<Vec<_>>().await });
+        let others = shards.chain(with_hidden.then(|| self.hidden_url())).map(list);
         stored.extend(try_join_all(others).await?.into_iter().flatten());
         Ok(stored)
     }
@@ -179,12 +196,17 @@ impl JobFolder {
 
     /// Ends a task of the compaction, unless another worker has ended it first. The files of the
     /// loser are then orphans.
-    pub async fn write_list(&self, run: u64, number: u32, files: &[DataFile]) -> Result<()> {
-        self.create_once(&self.list_url(run, number), encode(&files)).await
+    pub async fn write_list(&self, run: u64, number: u32, files: DataFiles) -> Result<()> {
+        let body = PutPayload::from_iter(files.into_body().await?);
+        self.create_once(&self.list_url(run, number), body).await
+    }
+
+    pub fn new_list(&self) -> DataFiles {
+        DataFiles::new(&self.bucket)
     }
 
     /// Afterwards the list exists, with these bytes or with those of a quicker worker.
-    pub(super) async fn create_once(&self, list: &Url, bytes: Vec<u8>) -> Result<()> {
+    pub(super) async fn create_once(&self, list: &Url, bytes: impl Into<PutPayload>) -> Result<()> {
         // A store may also refuse a write that meets another, which may yet fail.
         match self.bucket.create(list, bytes).await? || self.bucket.exists(list).await? {
             true => Ok(()),
@@ -231,7 +253,7 @@ impl JobFolder {
     }
 
     /// The files that the lists name. It fails unless the store has every one of them, unchanged.
-    pub(super) async fn stored_files(&self, lists: FileLists) -> Result<Vec<DataFile>> {
+    pub(super) async fn stored_files(&self, lists: FileLists) -> Result<DataFiles> {
         self.check_stored(self.read_lists(lists).await?).await
     }
 
@@ -240,57 +262,72 @@ impl JobFolder {
         &self,
         lists: FileLists,
         intent: &Intent,
-    ) -> Result<Vec<DataFile>> {
+    ) -> Result<DataFiles> {
         let files = self.read_lists(lists).await?;
         // The lists may have been deleted and written again.
-        if digest(&files) != intent.files_digest {
+        if files.digest() != intent.files_digest {
             return Err(Failure::ObjectLost(self.staged("lists")).into());
         }
         self.claim(intent).await?;
         self.check_stored(files).await
     }
 
-    async fn check_stored(&self, mut files: Vec<DataFile>) -> Result<Vec<DataFile>> {
-        let stored = self.find(&files).await?.into_iter();
-        let stored: HashMap<_, _> = stored.map(|it| (it.location, (it.size, it.e_tag))).collect();
-        let mut in_doubt = Vec::new();
-        for file in &mut files {
+    async fn check_stored(&self, files: DataFiles) -> Result<DataFiles> {
+        let mut stored = self.find(&files).await?;
+        stored.sort_unstable();
+        let check = |mut file: DataFile| {
             let url = self.data_url(&file.path);
-            let (bytes, etag) = stored.get(&path(&url)?).ok_or(Failure::ObjectLost(url))?;
-            let etags = etag.as_ref().zip(file.etag.as_ref());
-            // A store may quote an ETag in one kind of answer and not in another.
-            let is_same = etags.is_some_and(|(a, b)| a.trim_matches('"') == b.trim_matches('"'));
+            let listed = path(&url).map(|it| version(&it, file.bytes, file.etag.as_ref()));
+            let is_same = listed.map(|it| it.is_some() && stored.binary_search(&it).is_ok());
             // Another ETag alone proves nothing, since a repeated upload may have landed late.
-            if !is_same || *bytes != file.bytes {
-                in_doubt.push(file);
-            }
-        }
-        self.read_back(in_doubt).await.map(|()| files)
+            async move { if is_same? { Ok(()) } else { self.read_one_back(&mut file).await } }
+        };
+        files
+            .stream()
+            .map_ok(check)
+            .try_buffer_unordered(READ_BACKS_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
+        Ok(files)
     }
 
-    /// Those of `files` that the store has, perhaps among others.
-    async fn find(&self, files: &[DataFile]) -> Result<Vec<ObjectMeta>> {
+    /// The [`version`]s of those of `files` that the store has, perhaps among others.
+    async fn find(&self, files: &DataFiles) -> Result<Vec<Option<NonZeroU64>>> {
+        fn version_of(meta: ObjectMeta) -> Option<NonZeroU64> {
+            version(&meta.location, meta.size, meta.e_tag.as_ref())
+        }
         if self.bucket.is_managed() {
-            let urls = stream::iter(Vec::from_iter(files.iter().map(|it| self.data_url(&it.path))));
-            let found = urls.map(|url| async move { self.bucket.meta(&url).await });
-            let found = found.buffer_unordered(LISTS_AT_ONCE).try_collect::<Vec<_>>().await?;
-            return Ok(found.into_iter().flatten().collect());
+            let find = |file: DataFile| async move {
+                Ok(self.bucket.meta(&self.data_url(&file.path)).await?.and_then(version_of))
+            };
+            return files
+                .stream()
+                .map_ok(find)
+                .try_buffer_unordered(LISTS_AT_ONCE)
+                .try_collect()
+                .await;
         }
         // The commit waits for each listing.
-        let elsewhere = files.iter().filter(|it| !it.path.starts_with(&self.own_path(None)));
-        let (hidden, spread): (Vec<_>, Vec<_>) =
-            elsewhere.partition(|it| it.path.starts_with(HIDDEN_FOLDER));
-        let stored = self.list(!spread.is_empty(), !hidden.is_empty()).await?;
-        Ok(stored.into_iter().map(|it| it.meta).collect())
+        let (own, mut is_spread, mut has_hidden) = (self.own_path(None), false, false);
+        let note_place = |DataFile { path, .. }| {
+            has_hidden |= path.starts_with(HIDDEN_FOLDER);
+            is_spread |= !path.starts_with(HIDDEN_FOLDER) && !path.starts_with(&own);
+            ready(Ok(()))
+        };
+        files.stream().try_for_each(note_place).await?;
+        self.list_as(is_spread, has_hidden, |entry| version_of(entry.meta)).await
     }
 
     /// A file is synced with its own folder. That folder may have been made by a write which failed, or
     /// whose worker died, before it had synced the one above.
-    pub(super) async fn sync_folders_of(&self, files: &[DataFile]) -> Result<()> {
-        let above = files.iter().map(|it| it.path.rsplitn(3, '/').nth(2));
-        for folder in HashSet::<_>::from_iter(above) {
+    pub(super) async fn sync_folders_of(&self, files: &DataFiles) -> Result<()> {
+        let (mut files, mut synced) = (files.stream(), HashSet::new());
+        while let Some(file) = files.try_next().await? {
+            let folder = file.path.rsplitn(3, '/').nth(2);
             let url = folder.map_or_else(|| self.parent.clone(), |it| self.parent.join(it));
-            self.bucket.sync_folder(&url).await?;
+            if synced.insert(xxh3_128(url.as_str().as_bytes())) {
+                self.bucket.sync_folder(&url).await?;
+            }
         }
         Ok(())
     }
@@ -327,19 +364,58 @@ impl JobFolder {
                 FileStats { rows, bytes, ..FileStats::default() },
             )
         };
-        self.each_list(lists)
-            .map_ok(|files| Vec::from_iter(files.into_iter().map(describe)))
-            .try_collect()
-            .await
+        let gather = |files: ListStream<'static>| files.map_ok(describe).try_collect();
+        self.open_lists(self.list_urls(lists)).and_then(gather).try_collect().await
     }
 
-    async fn read_lists(&self, lists: FileLists) -> Result<Vec<DataFile>> {
-        self.each_list(lists).try_concat().await
+    async fn read_lists(&self, lists: FileLists) -> Result<DataFiles> {
+        let (mut listed, mut files) = (self.listed(self.list_urls(lists)), self.new_list());
+        while let Some(file) = listed.try_next().await? {
+            files.push(&file).await?;
+        }
+        Ok(files)
     }
 
-    fn each_list(&self, lists: FileLists) -> impl Stream<Item = Result<Vec<DataFile>>> {
-        let read = move |number| self.read_object(self.list_url(lists.run, number));
-        stream::iter(0..lists.count).map(read).buffered(LISTS_AT_ONCE)
+    /// The files of these lists, in order.
+    pub(super) fn listed(&self, lists: Vec<Url>) -> ListStream<'_> {
+        self.open_lists(lists).try_flatten().boxed()
+    }
+
+    fn open_lists(&self, lists: Vec<Url>) -> BoxStream<'_, Result<ListStream<'static>>> {
+        let read_short = move |url: Url| async move {
+            let found = self.get_list(&url).await?;
+            let bytes = found.meta.size;
+            hold_fetched(bytes.min(SHORT_LIST_BYTES))?;
+            match bytes <= SHORT_LIST_BYTES {
+                true => Ok((url, Some(found.bytes().await.inspect(|_| step()).map_err(fault)?))),
+                false => Ok((url, None)),
+            }
+        };
+        let open = move |(url, short): (Url, Option<Bytes>)| async move {
+            let pieces = match short {
+                Some(bytes) => stream::iter([Ok(bytes)]).boxed(),
+                None => self
+                    .get_list(&url)
+                    .await?
+                    .into_stream()
+                    .inspect_ok(|_| step())
+                    .map_err(fault)
+                    .boxed(),
+            };
+            Ok(decode(pieces, Failure::ObjectLost(url).into()).boxed())
+        };
+        stream::iter(lists).map(read_short).buffered(LISTS_AT_ONCE).and_then(open).boxed()
+    }
+
+    async fn get_list(&self, url: &Url) -> Result<object_store::GetResult> {
+        match self.bucket.store.get(&path(url)?).await {
+            Err(Error::NotFound { .. }) => Err(Failure::ObjectLost(url.clone()).into()),
+            found => found.map_err(fault),
+        }
+    }
+
+    fn list_urls(&self, lists: FileLists) -> Vec<Url> {
+        (0..lists.count).map(|number| self.list_url(lists.run, number)).collect()
     }
 
     pub(super) fn staged(&self, name: &str) -> Url {
@@ -400,7 +476,7 @@ impl Bucket {
                 && let Some(kept) = folder.published_files(own, digest).await?
             {
                 files.retain(|Entry { relative, meta }| {
-                    is_publishable(relative) && !kept.contains(&meta.location)
+                    is_publishable(relative) && !kept.contains(&hash_of(&meta.location))
                 });
                 unwanted.append(&mut files);
             }
@@ -447,21 +523,24 @@ impl Bucket {
 }
 
 impl JobFolder {
-    /// The files of a job that has committed, unless it may have committed others than these lists name.
-    async fn published_files(&self, lists: FileLists, sum: u64) -> Result<Option<HashSet<Path>>> {
+    /// The hashes of the files of a job that has committed, unless it may have committed others than these lists name.
+    async fn published_files(&self, lists: FileLists, sum: u64) -> Result<Option<HashSet<u64>>> {
         // The lists go last, so if one is missing, no unpublished data file is left to find. A
         // worker that lost a race may write its own list in the gap, which names other files.
-        let files = match self.read_lists(lists).await {
-            Err(Fault::FailsJob(_)) => return Ok(None),
-            files => files?,
-        };
+        let (mut listed, mut digest, mut files) =
+            (self.listed(self.list_urls(lists)), 0, HashSet::new());
+        while let Some(file) = listed.next().await {
+            let file = match file {
+                Err(Fault::FailsJob(_)) => return Ok(None),
+                file => file?,
+            };
+            digest = digest_with(digest, &file.path);
+            files.insert(hash_of(&path(&self.data_url(&file.path))?));
+        }
         // A job with a layout takes any list of files for its own, and another cluster's may be there.
-        let is_published = digest(&files) == sum
-            && !has_other_file_list(self, &files).await?
-            && !self.has_mark().await?;
-        is_published
-            .then(|| files.iter().map(|it| path(&self.data_url(&it.path))).collect())
-            .transpose()
+        let is_published =
+            digest == sum && !has_other_file_list(self, sum).await? && !self.has_mark().await?;
+        Ok(is_published.then_some(files))
     }
 
     /// The lists of several merges stay. If one cluster's went first, the other would take its own for
@@ -495,9 +574,13 @@ fn lists_of_run(run: u64) -> String {
     format!("{LISTS}{run:016x}-")
 }
 
-/// See [`lazyjoin_model::Intent::files_digest`].
-pub(super) fn digest(files: &[DataFile]) -> u64 {
-    files.iter().fold(0, |digest, file| xxh3_64_with_seed(file.path.as_bytes(), digest))
+fn hash_of(location: &Path) -> u64 {
+    xxh3_64(location.as_ref().as_bytes())
+}
+
+/// Stands for one version of an object, if it has an ETag. A store may quote that in one kind of answer and not in another.
+fn version(location: &Path, bytes: u64, etag: Option<&String>) -> Option<NonZeroU64> {
+    NonZeroU64::new(xxh3_64(&encode(&(location.as_ref(), bytes, etag?.trim_matches('"')))))
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -519,6 +602,16 @@ mod tests {
 
     use super::*;
     use crate::Buckets;
+
+    fn digest(files: &[DataFile]) -> u64 {
+        files.iter().fold(0, |digest, file| digest_with(digest, &file.path))
+    }
+
+    async fn write_list(folder: &JobFolder, run: u64, [file]: &[DataFile; 1]) {
+        let mut files = folder.new_list();
+        files.push(file).await.unwrap();
+        folder.write_list(run, 0, files).await.unwrap();
+    }
 
     fn data_file(folder: &JobFolder, serial: u64) -> [DataFile; 1] {
         let (path, partition, columns) = (folder.data_path("", serial, 0, false), vec![], vec![]);
@@ -552,7 +645,7 @@ mod tests {
             is_committed: true,
         };
         for list in [&winner, &loser] {
-            folder.write_list(0, 0, list).await.unwrap();
+            write_list(&folder, 0, list).await;
             bucket.delete_orphans(&orphans, async { Ok(None) }).await.unwrap();
             assert!(exists(&winner) && !exists(&loser));
         }
@@ -568,7 +661,7 @@ mod tests {
         let [own, other] = [1, 2].map(|run| data_file(&folder, run));
         for (run, list @ [file]) in [(1, &own), (2, &other)] {
             bucket.create(&folder.data_url(&file.path), vec![0]).await.unwrap();
-            folder.write_list(run, 0, list).await.unwrap();
+            write_list(&folder, run, list).await;
         }
         if file_list {
             bucket.create(&folder.url.join(FILE_LIST_NAME), vec![0]).await.unwrap();
@@ -637,7 +730,7 @@ mod tests {
         }
 
         async fn list(&self, run: u64) {
-            self.folder.write_list(run, 0, &self.files(run)).await.unwrap();
+            write_list(&self.folder, run, &self.files(run)).await;
         }
 
         async fn commit(&self, run: u64) {

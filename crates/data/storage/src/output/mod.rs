@@ -9,6 +9,7 @@
 //!   or that a rival's is, only on the word of something that it has parsed. All else is an error.
 
 mod blocks;
+mod data_files;
 mod edit;
 mod files;
 mod fingerprint;
@@ -28,13 +29,12 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::join_all;
-use lazyjoin_model::{
-    Commit, DELTA_LOG_FOLDER, DataFile, Failure, Intent, JobId, Output, OutputFormat, Url,
-};
+use lazyjoin_model::{Commit, DELTA_LOG_FOLDER, Failure, Intent, JobId, Output, OutputFormat, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Publication, Refreshable, StorageResponse, TableWrite};
 use lazyjoin_rows::{LayoutError, ResolvedLayout};
 
+pub use self::data_files::DataFiles;
 pub(crate) use self::edit::{Edit, Kept};
 pub use self::files::{ListedFile, parse_layout};
 pub(crate) use self::fingerprint::Run;
@@ -142,7 +142,7 @@ impl Buckets {
         }
         let files = folder.stored_files(*lists).await?;
         folder.sync_folders_of(&files).await?;
-        let files_digest = job_folder::digest(&files);
+        let files_digest = files.digest();
         let edit = Arc::new(edit_of(publication, &folder, files).await?);
         let mut notes = Notes::default();
         let found = match write.format {
@@ -286,11 +286,7 @@ pub(crate) fn intent_for(version: u64) -> Intent {
 }
 
 /// `files` are those that the job's lists name.
-async fn edit_of(
-    publication: &Publication,
-    folder: &JobFolder,
-    files: Vec<DataFile>,
-) -> Result<Edit> {
+async fn edit_of(publication: &Publication, folder: &JobFolder, files: DataFiles) -> Result<Edit> {
     match publication.write.refreshes {
         Some(_) => folder.read_edit(publication.lists.run, files).await,
         None => Ok(Edit::adding(files)),

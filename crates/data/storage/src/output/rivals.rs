@@ -35,7 +35,7 @@ impl CommitRecords {
 
     pub async fn add(&self, version: u64, job_name: &str, slot: Option<String>) -> Result<()> {
         let text = slot.map_or(job_name.into(), |it| format!("{job_name}\n{it}"));
-        match self.bucket.create(&self.url(version), text.into()).await {
+        match self.bucket.create(&self.url(version), text).await {
             // The commit stands, and a store that refuses the record would keep it from being reported.
             Err(Fault::StorageRefused(reason)) => {
                 tracing::warn!(version, reason, "a commit was made, but not recorded");

@@ -62,6 +62,7 @@ pub(crate) struct Environment {
     pub shared: Vec<PathBuf>,
     /// The client for HDFS runs tasks, and would otherwise start a thread for each core.
     pub runtime: Option<Handle>,
+    pub scratch: Option<crate::spool::NewScratch>,
 }
 
 /// Among the options of an upload in parts, the size of the whole object.
@@ -117,7 +118,7 @@ fn check_descriptors() -> Result<()> {
     errors.find(|it| is_lack_of_descriptors(it)).map(Fault::StorageUnavailable).map_or(Ok(()), Err)
 }
 
-fn configure(url: &Url, Environment { shared, runtime }: &Environment) -> Result<Client> {
+fn configure(url: &Url, Environment { shared, runtime, .. }: &Environment) -> Result<Client> {
     let variables = variables();
     Ok(match url.store() {
         StoreKind::S3 => s3::connect(url.bucket(), variables)?,

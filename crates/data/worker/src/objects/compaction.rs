@@ -18,7 +18,7 @@ use lazyjoin_protocol::objects::CompactionTask;
 use lazyjoin_rows::{
     CHUNK_BYTES, Checksummer, ExecContext, MergeSource, Merged, ResolvedLayout, merge_files,
 };
-use lazyjoin_storage::{JobFolder, PlannedFile, SourcePiece};
+use lazyjoin_storage::{DataFiles, JobFolder, PlannedFile, SourcePiece};
 
 use super::upload::{Stretch, upload};
 use super::{bucket, pay};
@@ -32,6 +32,8 @@ use crate::waits::InputWatch;
 
 const DOWNLOADS_MIN: u64 = 4;
 const DOWNLOADS_MAX: u64 = 16;
+/// So many new files are read back together, if the store has given no ETags.
+const FILES_AT_ONCE: usize = 16;
 
 /// The pieces that are to become one file.
 type Merge = (PartitionTuple, Vec<SourcePiece>);
@@ -64,26 +66,29 @@ async fn run(
     folder: &JobFolder,
     watch: &InputWatch,
 ) -> Result<(), Fault> {
-    let (mut files, mut merges) = (Vec::new(), VecDeque::new());
+    let (mut kept, mut merges) = (Vec::new(), VecDeque::new());
     for planned in folder.plan(task).await? {
         match planned {
-            PlannedFile::Kept(file) => files.push(file),
+            PlannedFile::Kept(file) => kept.push(file),
             PlannedFile::Merged { partition, sources } => merges.push_back((partition, sources)),
         }
     }
-    let unread = Vec::from_iter(files.iter_mut().filter(|file| file.etag.is_none()));
+    let unread = Vec::from_iter(kept.iter_mut().filter(|file| file.etag.is_none()));
     // If only the list is left to write, that takes no longer than to ask for it.
     let has_work = !merges.is_empty() || !unread.is_empty();
     if has_work && folder.has_list(task.compaction.run, task.number).await? {
         return Ok(());
     }
     folder.read_back(unread).await?;
-    let mut round_bytes = u64::MAX;
+    let (mut files, mut round_bytes) = (folder.new_list(), u64::MAX);
+    for file in kept {
+        files.push(&file).await?;
+    }
     while !merges.is_empty() {
         let round = take_round(&mut merges, round_bytes);
         let pieces = || round.iter().flat_map(|(_, sources)| sources);
         match rewrite(node, task, folder, &round, watch).await {
-            Ok(written) => files.extend(written),
+            Ok(written) => files.append(&written).await?,
             // What is left to rewrite cannot be published as it is, so it must fit whatever room there is.
             Err(Fault::DiskFull) if !task.compaction.merges() && pieces().count() > 1 => {
                 round_bytes = pieces().map(|it| it.bytes).sum::<u64>() / 2;
@@ -101,7 +106,7 @@ async fn run(
     }
     // The pieces stay until the job has ended. A cluster that was restored from a backup of this one
     // may merge otherwise, and commit them as they are.
-    folder.write_list(task.compaction.run, task.number, &files).await
+    folder.write_list(task.compaction.run, task.number, files).await
 }
 
 /// Takes the first merges that come to at most `bytes_max`. If the very first is larger, it takes a part
@@ -126,7 +131,7 @@ async fn rewrite(
     folder: &JobFolder,
     merges: &[Merge],
     watch: &InputWatch,
-) -> Result<Vec<DataFile>, Fault> {
+) -> Result<DataFiles, Fault> {
     let layout = ResolvedLayout::with_encodings(&task.output.layout, task.encodings);
     let layout = &layout.map_err(|error| Failure::BadJoin(error.to_string()))?;
     let downloaded = &Arc::new(download(node, folder, merges).await?);
@@ -150,12 +155,22 @@ async fn rewrite(
         Ok::<_, Fault>(DataFile { path, rows, bytes, checksum, etag, partition, columns })
     };
     let written = stream::iter(merges.to_vec()).enumerate().map(write);
-    let mut files: Vec<_> = written.buffered(node.budget.workspaces + 1).try_collect().await?;
-    match folder.read_back(files.iter_mut().filter(|file| file.etag.is_none()).collect()).await {
-        // The file's pieces are still there, so the job has lost nothing.
-        Err(Fault::FailsJob(failure)) => Err(Fault::StorageUnavailable(failure.to_string())),
-        outcome => outcome.map(|()| files),
+    let mut written = pin!(written.buffered(node.budget.workspaces + 1).try_chunks(FILES_AT_ONCE));
+    let mut list = folder.new_list();
+    while let Some(mut files) = written.try_next().await.map_err(|it| it.1)? {
+        match folder.read_back(files.iter_mut().filter(|file| file.etag.is_none()).collect()).await
+        {
+            // The file's pieces are still there, so the job has lost nothing.
+            Err(Fault::FailsJob(failure)) => {
+                return Err(Fault::StorageUnavailable(failure.to_string()));
+            }
+            outcome => outcome?,
+        }
+        for file in files {
+            list.push(&file).await?;
+        }
     }
+    Ok(list)
 }
 
 async fn download(

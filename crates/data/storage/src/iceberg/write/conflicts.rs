@@ -50,7 +50,7 @@ pub(super) enum Overlap {
 
 impl<'a> Replaced<'a> {
     pub fn partitions_of(
-        files: &[DataFile],
+        partitions: &HashSet<Struct>,
         spec: &'a PartitionSpec,
         schema: &Schema,
     ) -> Replaced<'a> {
@@ -68,11 +68,11 @@ impl<'a> Replaced<'a> {
             .filter(|it| it.transform != Transform::Void)
             .filter_map(source)
             .collect();
-        match files {
-            [] => Replaced::Nothing,
+        match partitions.len() {
+            0 => Replaced::Nothing,
             _ if spec.is_unpartitioned() => Replaced::Everything,
             _ => {
-                let values = files.iter().flat_map(|it| spellings(it.partition(), spec));
+                let values = partitions.iter().flat_map(|it| spellings(it, spec));
                 let values = HashSet::from_iter(values);
                 let rounded_values = values.iter().map(rounded).collect();
                 Replaced::Partitions { spec, values, rounded_values, sources }

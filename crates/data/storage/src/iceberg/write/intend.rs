@@ -18,7 +18,7 @@ use super::conflicts::{Overlap, Replaced};
 use super::creation::is_placeholder;
 use super::deletes::describe_deletes;
 use super::lineage::{last_refresh, marked_refresh};
-use super::manifests::{ManifestsWriter, describe};
+use super::manifests::{ManifestsWriter, describe, files_per_manifest};
 use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
 use super::{
@@ -77,12 +77,23 @@ pub(crate) async fn intend(
         commit: edit.totals(snapshot_id(write.job) as u64),
     };
     let matches = Matches(*matches);
-    let files = describe(&edit.added, &output.folder, &base)?;
+    let per_manifest = files_per_manifest(&base);
+    // A partition that does not fit its type is refused before anything is written.
+    let (mut added, mut partitions) =
+        (edit.added.stream().try_chunks(per_manifest), HashSet::new());
+    while let Some(mut files) = added.try_next().await.map_err(|it| it.1)? {
+        files.iter_mut().for_each(|it| it.columns.clear());
+        let described = describe(&files, &output.folder, &base)?;
+        let replacing = described.iter().filter(|_| write.mode == WriteMode::ReplacePartitions);
+        partitions.extend(replacing.map(|it| it.partition().clone()));
+    }
     let replaced = match write.mode {
         _ if !edit.kept.is_empty() => Replaced::AllBut(&edit.kept),
         WriteMode::Create | WriteMode::Append => Replaced::Nothing,
         WriteMode::Replace | WriteMode::ReplaceSchema => Replaced::Everything,
-        WriteMode::ReplacePartitions => Replaced::partitions_of(&files, &base.spec, &base.schema),
+        WriteMode::ReplacePartitions => {
+            Replaced::partitions_of(&partitions, &base.spec, &base.schema)
+        }
     };
     let version = current
         .map_or(base.schema.calc_min_compatible_format().max(FormatVersion::V2), |it| {
@@ -137,7 +148,11 @@ pub(crate) async fn intend(
         }
         writer.add(&deletes, ManifestContentType::Deletes, &base).await?;
     }
-    writer.add(&files, ManifestContentType::Data, &base).await?;
+    let mut added = edit.added.stream().try_chunks(per_manifest);
+    while let Some(files) = added.try_next().await.map_err(|it| it.1)? {
+        let files = describe(&{ files }, &output.folder, &base)?;
+        writer.add(&files, ManifestContentType::Data, &base).await?;
+    }
 
     let parent = current.and_then(|it| it.current_snapshot_id());
     let sequence_number = current.map_or(1, |it| it.next_sequence_number());

@@ -22,6 +22,8 @@ use crate::{Buckets, Result};
 
 /// About as many as make Iceberg's usual manifest of 8 MB.
 const FILES_PER_MANIFEST: usize = 5000;
+/// What the crate takes for one leaf of one file, until the manifest is written.
+const LEAF_BYTES: usize = 1500;
 /// The crate writes to a file in memory, whose bytes are then stored as any other object is.
 const IN_MEMORY: &str = "memory:///file";
 
@@ -221,14 +223,19 @@ async fn written(memory: &FileIO) -> Result<Vec<u8>> {
     Ok(memory.new_input(IN_MEMORY).map_err(unreadable)?.read().await.map_err(unreadable)?.into())
 }
 
+/// A manifest is built in memory, so it has fewer files if they are wide.
+pub(super) fn files_per_manifest(base: &Base) -> usize {
+    let bytes = LEAF_BYTES * leaves_of(base).len().max(1);
+    (lazyjoin_rows::list_bytes_max() / bytes).clamp(1, FILES_PER_MANIFEST)
+}
+
 /// Describes the job's files as a manifest does.
 pub(super) fn describe(
     files: &[lazyjoin_model::DataFile],
     folder: &Url,
     base: &Base,
 ) -> Result<Vec<DataFile>> {
-    let mut leaves = Vec::new();
-    base.schema.as_struct().fields().iter().for_each(|it| collect_leaves(it, false, &mut leaves));
+    let leaves = leaves_of(base);
     let partition_type = base.spec.partition_type(&base.schema).map_err(unreadable)?;
     let describe = |file: &lazyjoin_model::DataFile| {
         // A refresh may have added a hidden one. A merged file has none if a row group of it had no statistics.
@@ -304,6 +311,12 @@ struct Leaf {
     id: i32,
     kind: PrimitiveType,
     is_repeated: bool,
+}
+
+fn leaves_of(base: &Base) -> Vec<Leaf> {
+    let mut leaves = Vec::new();
+    base.schema.as_struct().fields().iter().for_each(|it| collect_leaves(it, false, &mut leaves));
+    leaves
 }
 
 fn collect_leaves(field: &iceberg::spec::NestedField, is_repeated: bool, leaves: &mut Vec<Leaf>) {

@@ -311,7 +311,7 @@ impl Proposal {
                 _ => Err(Fault::StorageUnavailable("the table changed during the commit".into())),
             }
         };
-        buckets.of(folder)?.create_version(&url, bytes, check_table).await.map(drop)
+        buckets.of(folder)?.create_version(&url, bytes.into(), check_table).await.map(drop)
     }
 }
 
