@@ -131,8 +131,8 @@ struct Sender {
     queue: VecDeque<usize>,
     stealable: Vec<usize>,
     scans: u32,
-    /// Spares a new job a pass over all splits for every worker.
-    has_begun: bool,
+    /// Every split whose state may name it as a scanner, or as barred.
+    touched: BTreeSet<usize>,
     /// Whether readers have been drawn since its session began.
     was_drawn: bool,
     scanned_bytes: f64,
@@ -296,7 +296,7 @@ impl Senders {
             let state = &mut self.splits[at];
             state.scans.push((worker, view.fleet.now()));
             self.workers[worker].scans += 1;
-            self.workers[worker].has_begun = true;
+            self.workers[worker].touched.insert(at);
             let mut scan = Scan::of(state.id, state.split, view.tables[state.id.side]);
             scan.keys_only = self.scope.has_keys_only(state.id);
             scan.location = replicated.unwrap_or(scan.location);
@@ -349,7 +349,7 @@ impl Senders {
                 self.downloaded_bytes += state.download_bytes;
             }
             state.scanned_by.push(worker);
-            self.workers[worker].has_begun = true;
+            self.workers[worker].touched.insert(at);
             self.workers[worker].scanned_bytes +=
                 split_bytes(view.tables[state.id.side], state.split) as f64;
         }
@@ -379,18 +379,16 @@ impl Senders {
     pub fn bar(&mut self, worker: WorkerId, id: SplitId, view: View) -> bool {
         let at = self.position(id);
         self.splits[at].barred.push(worker);
+        self.workers[worker].touched.insert(at);
         self.splits[at].holders(view).next().is_some()
     }
 
     /// Forgets all that the worker had, since it is about to say what it has.
     pub fn forget(&mut self, worker: WorkerId) {
         self.workers[worker].was_drawn = false;
-        if !self.workers[worker].has_begun {
-            return;
-        }
         self.workers[worker].has_key_test = false;
         (self.workers[worker].scanned_bytes, self.workers[worker].is_disk_full) = (0.0, false);
-        for at in 0..self.splits.len() {
+        for at in std::mem::take(&mut self.workers[worker].touched) {
             self.unscan(worker, at);
             self.splits[at].barred.retain(|&holder| holder != worker);
         }
