@@ -153,6 +153,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [400 machines against 20](four-hundred-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Full links from the start to the end](full-links.md)
+- [Popular keys on hundreds of workers](popular-keys.md)
 - [A summary of every stage](summary-of-stages.md)
 - [The baseline](baseline.md)
 - [The testbed](testbed.md)

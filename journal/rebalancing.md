@@ -46,3 +46,16 @@ Only a refusal by its own disk now costs a minute, and `status` says `waiting` f
 
 - It evens out bytes, and not the share of each disk that is used. A small disk only stops taking files once it lacks room for scratch.
 - A table that some join is always reading never moves, since nothing is trimmed of it.
+
+## Workers that hold no input
+
+Going from 12 to 24 workers, of which 6 held the input, gained nothing. **The limit is the holders' outbound links.** This is one run of 72 MB on links of 8 Mbit/s, on a busy machine.
+
+| Workers | Seconds | Popular keys | Shuffled MB | The holders' share of the tasks | Their links need, s |
+|--:|--:|--:|--:|--:|--:|
+| 6 | 19.6 | 2,521 | 28 | 100% | 15.2 |
+| 12 | 12.4 | 1,969 | 30 | 43% | 9.5 |
+| 24 | 14.0 | 0 | 53 | 21% | 11.0 |
+
+The last column is the shuffle and the copies of the holders' own segments, over their six links. Every row leaves a holder once, in the shuffle or in a copy, so no placement goes under about 9 s.
+The shuffle doubles on 24 because a share is then under the 4 MiB from which popular keys are looked for. With them, the same rows would leave as copies. So nothing was changed.

@@ -142,6 +142,7 @@ mod tests {
     }
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "the last digits do not matter")]
     fn it_finds_keys_that_no_one_sample_repeats() {
         // Rank r has a part of 1 / (r ln 10^7), so the first 4,000 pay. A sample has the last one 0.16 times.
         let part_min = 1.0 / (4000.0 * 1e7_f64.ln());
