@@ -160,13 +160,7 @@ fn the_commands_that_the_report_prints_can_give_a_name_to_no_version() {
 
 #[test]
 fn another_clusters_disks_on_most_machines_stop_a_restart_until_they_are_moved_aside() {
-    let (cluster, shell) = cluster(3);
-    shell.ok("load t scans");
-    cluster.nodes().for_each(|node| unmount(&cluster, node));
-    start(&cluster, cluster.nodes());
-    shell.ok("init --stall-timeout 10m");
-    cluster.wait_until_up().unwrap();
-    shell.ok("load t parcels");
+    let (cluster, shell) = in_place_of_an_earlier_cluster(3);
 
     let swapped = [Node::Coordinator(0), Node::Coordinator(1), Node::Worker(0), Node::Worker(1)];
     let own = |node| cluster.data_dir(node).with_extension("own");
@@ -219,18 +213,15 @@ fn another_clusters_disks_on_every_coordinator_stop_a_restart_while_a_worker_obj
     assert_has_rows_of(&shell, "t", "scans");
 }
 
-/// Every node but these goes back to the disk of an earlier cluster, which had `scans` as its table `t`.
-/// The present one has `parcels`. All are stopped, and the present disks are aside.
-fn with_earlier_disks_except(kept: &[Node]) -> (Cluster, Shell) {
-    let (cluster, shell) = cluster(2);
+/// The earlier one's disks are aside. It had `scans` as its table `t`, and the present one has `parcels`.
+fn in_place_of_an_earlier_cluster(workers: usize) -> (Cluster, Shell) {
+    let (cluster, shell) = cluster(workers);
     shell.ok("load t scans");
     cluster.nodes().for_each(|node| unmount(&cluster, node));
     start(&cluster, cluster.nodes());
     shell.ok("init --stall-timeout 10m");
     cluster.wait_until_up().unwrap();
     shell.ok("load t parcels");
-    cluster.nodes().for_each(|node| cluster.kill(node));
-    cluster.nodes().filter(|it| !kept.contains(it)).for_each(|node| swap_disks(&cluster, node));
     (cluster, shell)
 }
 
@@ -249,7 +240,9 @@ fn warnings(shell: &Shell) -> String {
 #[test]
 fn one_coordinator_is_not_overruled_by_an_earlier_clusters_disks_on_every_other_node() {
     let own = Node::Coordinator(2);
-    let (cluster, shell) = with_earlier_disks_except(&[own]);
+    let (cluster, shell) = in_place_of_an_earlier_cluster(2);
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.nodes().filter(|&it| it != own).for_each(|node| swap_disks(&cluster, node));
     start(&cluster, cluster.coordinators());
     wait_until(|| cluster.log(Node::Coordinator(0)).contains("belong to different clusters"));
     start(&cluster, cluster.workers());

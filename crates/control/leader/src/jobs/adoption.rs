@@ -19,11 +19,10 @@ use lazyjoin_catalog::{Job, JobCommand, Tables};
 use lazyjoin_model::{
     JobId, Location, Record, Schema, SegmentId, Summary, Table, TableFile, WorkerId,
 };
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use rand::Rng;
 
-use super::recopying::Recopying;
+use super::recopying::{EndedCopy, Recopying};
 use super::refresh::{has_given_up, may_start_over, start_over};
 use super::securing::{Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
@@ -148,15 +147,9 @@ impl Adoption {
         self.earlier_copies.wind_down(|it| adopted.contains(&it), cluster);
     }
 
-    pub fn copied(
-        &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
-        result: &Result<(), Fault>,
-        cluster: &mut Director,
-    ) {
-        self.earlier_copies.ended(worker, segment, result, cluster);
-        self.securing.copied(worker, segment, result.clone(), cluster);
+    pub fn copied(&mut self, copy: &EndedCopy, cluster: &mut Director) {
+        self.earlier_copies.ended(copy, cluster);
+        self.securing.copied(copy, cluster);
     }
 
     /// Commits if every file has enough confirmed copies, and otherwise asks for the missing links.

@@ -210,11 +210,12 @@ impl Jobs {
         result: Result<(), Fault>,
         cluster: &mut Director,
     ) {
+        let copy = &recopying::EndedCopy { worker, segment, result };
         for runner in self.runners.values_mut() {
-            runner.copied(worker, segment, &result, &mut self.contention, cluster);
+            runner.copied(copy, &mut self.contention, cluster);
         }
         for keeping in self.keepings.values_mut() {
-            keeping.recopying.ended(worker, segment, &result, cluster);
+            keeping.recopying.ended(copy, cluster);
         }
     }
 

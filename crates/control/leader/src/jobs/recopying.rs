@@ -14,6 +14,13 @@ use crate::progress::watermark::{ATTEMPTS_MAX, Rise, Watermark};
 /// Heartbeats catch each attempt at another point, so one must stay beyond the others for this long.
 const BEYOND_MIN: Duration = Duration::from_secs(5);
 
+/// What a worker has reported of a copy that it was told to make.
+pub(crate) struct EndedCopy {
+    pub worker: WorkerId,
+    pub segment: SegmentId,
+    pub result: Result<(), Fault>,
+}
+
 #[derive(Default)]
 pub(super) struct Recopying {
     pub copies: Copies,
@@ -48,15 +55,8 @@ impl Recopying {
     }
 
     /// A worker has ended a copy, of any job. If that was one of these, its source can send the next.
-    pub fn ended(
-        &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
-        result: &Result<(), Fault>,
-        cluster: &mut Director,
-    ) {
-        if self.copies.is_wanted(segment) && self.finished(worker, segment, result.clone(), cluster)
-        {
+    pub fn ended(&mut self, copy: &EndedCopy, cluster: &mut Director) {
+        if self.copies.is_wanted(copy.segment) && self.finished(copy, cluster) {
             self.review(Vec::new(), cluster);
         }
     }
@@ -73,13 +73,8 @@ impl Recopying {
     }
 
     /// Returns whether the worker has made the copy.
-    pub fn finished(
-        &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
-        result: Result<(), Fault>,
-        cluster: &mut Director,
-    ) -> bool {
+    pub fn finished(&mut self, copy: &EndedCopy, cluster: &mut Director) -> bool {
+        let (worker, segment, result) = (copy.worker, copy.segment, copy.result.clone());
         let (mut steps, is_copied) = (Vec::new(), result.is_ok());
         match result {
             Ok(()) => _ = self.refusing.remove(&worker),

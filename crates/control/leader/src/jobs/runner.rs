@@ -4,12 +4,12 @@
 //! when a worker is heard, gains or loses a copy, or leaves.
 
 use lazyjoin_model::{SegmentId, WorkerId};
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 
 use super::adoption::Adoption;
 use super::attach::Attach;
 use super::load::Load;
+use super::recopying::EndedCopy;
 use super::securing::Securing;
 use super::sharing::Sharing;
 use super::unchanged::Unchanged;
@@ -185,22 +185,26 @@ impl Runner {
     /// The segment may be any job's.
     pub(super) fn copied(
         &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
-        result: &Result<(), Fault>,
+        copy: &EndedCopy,
         contention: &mut Contention,
         cluster: &mut Director,
     ) {
         if let Runner::Adoption(adoption) = self {
-            adoption.copied(worker, segment, result, cluster);
+            adoption.copied(copy, cluster);
         } else if let Some(securing) = self.securing() {
-            securing.copied(worker, segment, result.clone(), cluster);
+            securing.copied(copy, cluster);
         } else if let Runner::Attach(attach) = self
-            && attach.job == segment.job
+            && attach.job == copy.segment.job
         {
-            attach.copied(worker, segment.serial, result.clone(), cluster);
-        } else if let Some(join) = self.as_join().filter(|join| join.job == segment.job) {
-            join.copied(worker, segment, result.clone(), &mut contention.progress, cluster);
+            attach.copied(copy, cluster);
+        } else if let Some(join) = self.as_join().filter(|join| join.job == copy.segment.job) {
+            join.copied(
+                copy.worker,
+                copy.segment,
+                copy.result.clone(),
+                &mut contention.progress,
+                cluster,
+            );
         }
     }
 

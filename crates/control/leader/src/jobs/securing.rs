@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Incarnations;
 use lazyjoin_model::{FileStats, JobId, Redundancy, SegmentId, Table, WorkerId};
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 
-use super::recopying::Recopying;
+use super::recopying::{EndedCopy, Recopying};
 use crate::cluster::outbox::Subject;
 use crate::cluster::read_back::Stored;
 use crate::cluster::views::{Director, Observer, Proposer};
@@ -259,16 +258,9 @@ impl Securing {
         }
     }
 
-    pub fn copied(
-        &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
-        result: Result<(), Fault>,
-        cluster: &mut Director,
-    ) {
-        if self.files.contains_key(&segment)
-            && self.recopying.finished(worker, segment, result, cluster)
-        {
+    pub fn copied(&mut self, copy: &EndedCopy, cluster: &mut Director) {
+        let EndedCopy { worker, segment, .. } = *copy;
+        if self.files.contains_key(&segment) && self.recopying.finished(copy, cluster) {
             // It may have taken the place of a link that was confirmed.
             self.showing.confirmers.amend(worker, |shown| _ = shown.copies.remove(&segment));
             self.add_holder(worker, segment, cluster.fleet.now());

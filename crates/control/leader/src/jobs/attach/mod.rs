@@ -17,7 +17,7 @@ use std::time::Duration;
 use lazyjoin_catalog::{Catalog, JobCommand, Version, WorkerCommand};
 use lazyjoin_model::{
     Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Location,
-    SegmentId, Summary, TableFile, WorkerId, WorkerState,
+    Summary, TableFile, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Heartbeat, Question, Sighting};
 use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
@@ -26,6 +26,7 @@ use lazyjoin_scheduler::Fleet;
 use self::evidence::{Evidence, FileCount, Gap};
 use self::inheritance::{Absence, Draft, Inheritance};
 use self::replicating::Replicating;
+use super::recopying::EndedCopy;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Director, Observer, Proposer};
@@ -345,24 +346,18 @@ impl Attach {
         }
     }
 
-    /// A managed copy goes by its serial, here and below.
-    pub fn copied(
-        &mut self,
-        to: WorkerId,
-        serial: u64,
-        result: Result<(), Fault>,
-        cluster: &mut Director,
-    ) {
+    pub fn copied(&mut self, copy: &EndedCopy, cluster: &mut Director) {
         let (Some(replicating), draft) = (&mut self.replicating, self.draft.as_ref()) else {
             return;
         };
         // The user has changed the file since it was listed, so its owners list their files again.
-        if matches!(result, Err(Fault::Missing | Fault::Changed))
-            && let Some(changed) = draft.and_then(|it| it.replicas.get(serial, &it.table))
+        if matches!(copy.result, Err(Fault::Missing | Fault::Changed))
+            && let Some(changed) =
+                draft.and_then(|it| it.replicas.get(copy.segment.serial, &it.table))
         {
             changed.file.holders.iter().for_each(|&owner| self.confirmers.withdraw(owner));
         }
-        if replicating.copied(to, SegmentId { job: self.job, serial }, result, draft, cluster) {
+        if replicating.copied(copy, draft, cluster) {
             self.review(cluster);
         }
     }

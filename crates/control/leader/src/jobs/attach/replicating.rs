@@ -12,10 +12,9 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{ManagedFile, Replicas};
 use lazyjoin_model::{JobId, Replicated, SegmentId, Table, TableFile, WorkerId};
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 
-use super::super::recopying::Recopying;
+use super::super::recopying::{EndedCopy, Recopying};
 use super::inheritance::Draft;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Director, Observer};
@@ -260,15 +259,14 @@ impl Replicating {
     /// Returns whether that was the last copy to wait for.
     pub fn copied(
         &mut self,
-        worker: WorkerId,
-        segment: SegmentId,
-        result: Result<(), Fault>,
+        copy: &EndedCopy,
         draft: Option<&Draft>,
         cluster: &mut Director,
     ) -> bool {
-        if !self.recopying.finished(worker, segment, result, cluster) {
+        if !self.recopying.finished(copy, cluster) {
             return false;
         }
+        let EndedCopy { worker, segment, .. } = *copy;
         let was_wanted = self.wanted.remove(&segment).is_some();
         self.stores.entry(worker).or_default().shown.insert(segment.serial);
         self.fetched.extend(was_wanted.then_some((worker, segment.serial)));
