@@ -43,6 +43,9 @@ pub struct Course {
     /// Whether the groups that [can](Files::is_one_to_one) give back their own dirty rows.
     #[serde(default)]
     pub takes_from_result: bool,
+    /// Whether it follows a course that has lost a file. The next loss makes the refresh full.
+    #[serde(default)]
+    pub is_second_try: bool,
 }
 
 /// A file of the big table.
@@ -74,6 +77,21 @@ impl Course {
         let base = base.as_ref().map_err(|&reason| reason);
         let course = base.and_then(|base| Course::incremental(base, inputs));
         course.unwrap_or_else(|reason| Course::in_full(reason, inputs))
+    }
+
+    /// What follows once this course has lost some file, which is out of the `base`'s reach if it is one of its
+    /// own. Then only its group is joined again, or its map made again.
+    pub fn after_loss(&self, base: &Result<Base, Reason>, inputs: &Inputs) -> Course {
+        let may_try = self.full.is_none() && !self.is_second_try;
+        match may_try.then(|| Course::new(base, inputs)).filter(|it| it.full.is_none()) {
+            Some(course) => Course { is_second_try: true, ..course },
+            None => Course::in_full(Reason::Damaged, inputs),
+        }
+    }
+
+    /// Whether the stages that have run under the `earlier` course are void under this one.
+    pub fn starts_over(&self, earlier: Option<&Course>) -> bool {
+        self.full.is_some() || (self.is_second_try && earlier.is_some_and(|it| !it.is_second_try))
     }
 
     pub fn in_full(reason: Reason, inputs: &Inputs) -> Course {
@@ -111,6 +129,7 @@ impl Course {
             set_max: 0,
             mapping: None,
             takes_from_result: false,
+            is_second_try: false,
         }
     }
 
@@ -147,6 +166,7 @@ impl Course {
             set_max: base.set_max,
             mapping: None,
             takes_from_result: is_better_source(base, inputs),
+            is_second_try: false,
         };
         if old.spec.how.emits_alone(small) && !lost.is_empty() {
             // A row may have lost its last partner. Only the result still has the keys of those.
@@ -270,7 +290,7 @@ impl Course {
     pub fn describe(&self, base: &Result<Base, Reason>) -> Refreshed {
         let (kind, reason) = match (self.full, base) {
             (Some(reason), _) => (RefreshKind::Full, reason.to_string()),
-            (_, Ok(base)) if self.is_idle() && base.is_current => {
+            (_, Ok(base)) if self.is_idle() && base.may_stay() => {
                 (RefreshKind::Unchanged(base.table.job), "no row of the join has changed".into())
             }
             _ => (RefreshKind::Incremental, self.changes()),

@@ -48,7 +48,7 @@ pub struct Base<'a> {
 
 #[derive(Debug)]
 pub enum Next {
-    /// Log this course. One that is full discards all stages so far.
+    /// Log this course. One that [starts over](Course::starts_over) discards all stages so far.
     Follow(Box<Course>),
     /// Start those of these stages that are not running, and wait.
     Run(Vec<Stage>),
@@ -85,13 +85,18 @@ fn follow(
     let mut due = stages::ready(course, base, inputs, finished)?;
     due.retain(|stage| finished.get(stage.purpose).is_none());
     match due.is_empty() {
-        true if course.is_idle() && base.is_some_and(|it| it.is_current) => Ok(Next::Unchanged),
+        true if course.is_idle() && base.is_some_and(Base::may_stay) => Ok(Next::Unchanged),
         true => Ok(Next::Commit(assemble(course, finished)?.into())),
         false => Ok(Next::Run(due)),
     }
 }
 
 impl Base<'_> {
+    /// Whether a refresh that has nothing to join may leave it as it is. A lost map must first be dropped.
+    fn may_stay(&self) -> bool {
+        self.is_current && self.record.own_files().all(|it| self.has(it))
+    }
+
     fn file(&self, location: &Location) -> Option<&TableFile> {
         [&self.table.files, &self.table.hidden].into_iter().find_map(|files| {
             Some(&files[files.binary_search_by(|file| file.location.cmp(location)).ok()?])

@@ -337,14 +337,43 @@ fn the_files_of_a_holder_that_dies_before_it_links_are_copied_before_the_commit(
 }
 
 #[test]
-fn a_refresh_that_loses_a_file_before_it_is_linked_joins_in_full() {
+fn a_refresh_that_loses_a_file_before_it_is_linked_joins_only_its_group_again() {
     let mut nights = Nights::new(2);
     let refresh = nights.hold_at_adoption();
     nights.lose(&nights.kept_file());
     nights.allow_links();
-    assert_eq!(refresh.exits(0).json().unwrap()["refresh"], "full");
+    let reason = nights.finish(refresh)["refresh_reason"].to_string();
+    assert!(reason.contains("to compact or mend"), "{reason}");
     nights.wait_until_tidy();
-    nights.check("out", QUERY);
+}
+
+#[test]
+fn a_map_that_is_found_lost_during_a_night_is_made_again() {
+    let coordinator_args = vec!["--changed-keys-max=8".into()];
+    let spec = ClusterSpec { coordinator_args, ..spec(2) };
+    let mut nights = Nights::with(spec.with_env("LAZYJOIN_SCRUB_INTERVAL", "1000h"), FAILING_LINKS);
+    // An idle night finds the loss when the copies are read back, and any other when it searches the map.
+    for is_idle in [false, true] {
+        nights.pass_night();
+        nights.wait_until_tidy();
+        let version = nights.table("out").job;
+        let is_map = |path: &&PathBuf| {
+            let columns =
+                format!("FROM parquet_schema('{}') WHERE name = 'number'", path.display());
+            let has_footer = fs::read(path).unwrap().ends_with(b"PAR1");
+            segment_at(path).job == version && has_footer && !nights.shell.sql(&columns).is_empty()
+        };
+        let stored = nights.stored();
+        let lost = segment_at(stored.iter().find(is_map).unwrap());
+        if is_idle {
+            nights.night += 100;
+        } else {
+            nights.change();
+        }
+        let copies = stored.iter().filter(|path| segment_at(path) == lost);
+        copies.for_each(|path| fs::remove_file(path).unwrap());
+        nights.finish(nights.spawn());
+    }
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub enum StageCommand {
         #[serde(default)]
         author: Option<JobId>,
     },
-    /// Fixes what a refresh is to do. A full course discards all stages so far.
+    /// Fixes what a refresh is to do. A course that [starts over](Course::starts_over) discards all stages so far.
     SetCourse { job: JobId, course: Arc<Course> },
     /// Ends a refresh whose base is right as it is, if each of its stored files has enough confirmed copies.
     LeaveUnchanged {
@@ -56,7 +56,9 @@ impl Subject for StageCommand {
             Self::LeaveUnchanged { .. } => Witnessing::Commit,
             // These permit deletions. No stage waits for their witnesses.
             Self::EndStage { .. } | Self::LoseResult { .. } => Witnessing::Needed,
-            Self::SetCourse { course, .. } if course.full.is_some() => Witnessing::Needed,
+            Self::SetCourse { course, .. } if course.full.is_some() || course.is_second_try => {
+                Witnessing::Needed
+            }
             _ => Witnessing::NotNeeded,
         }
     }
@@ -75,9 +77,8 @@ impl Catalog {
                 self.refresh_mut(job)?.base_author = author;
             }
             SetCourse { job, course } => {
-                let starts_over = course.full.is_some();
-                self.refresh_mut(job)?.course = Some(course);
-                if starts_over {
+                let earlier = self.refresh_mut(job)?.course.replace(course.clone());
+                if course.starts_over(earlier.as_deref()) {
                     self.discard_stages(job);
                 }
             }

@@ -51,7 +51,7 @@ pub(crate) struct Adoption {
     earlier_copies: Recopying,
     /// Set once the workers that stay have turned out unable to take the files of those that retire.
     relies_on_retiring: bool,
-    /// Set once some file has been lost, so that the refresh must join in full.
+    /// Set once some file has been lost, so that the refresh must start over.
     pub is_abandoned: bool,
 }
 

@@ -69,13 +69,34 @@ pub(super) fn advance(id: JobId, cluster: &mut Decider) -> Step {
     Step::Wait(Vec::new())
 }
 
-/// Has a running refresh join in full, because it has lost a file that it meant to keep.
+/// Gives a running refresh another course, because it has lost a file that it meant to keep.
 pub(super) fn start_over(id: JobId, cluster: &mut Decider) {
     let job = cluster.catalog().jobs().running(id).expect("it is running");
-    let plan = &job.join.as_ref().expect("it is a join").plan;
-    let course = Course::in_full(Reason::Damaged, &inputs(&job.request, plan, cluster.observer()));
-    tracing::warn!(job = %id, "a refresh has lost a file, and joins in full");
+    let course = course_after_loss(job, cluster.observer());
+    tracing::warn!(job = %id, is_full = course.full.is_some(), "a refresh has lost a file, and starts over");
     cluster.log.conclude(id, StageCommand::SetCourse { job: id, course: course.into() });
+}
+
+/// It is full unless the leader can tell which files to do without.
+fn course_after_loss(job: &Job, cluster: Observer) -> Course {
+    let (catalog, is_lost) = (cluster.catalog(), has_given_up(job, true, cluster));
+    let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
+    with_base(base_of(job, catalog), Some(job), Patience::of(job, cluster), cluster, |base| {
+        let results = catalog.finished_stages(job).0.into_iter().map(|it| it.table);
+        let mut files = results.chain(base.iter().map(|it| it.table)).flat_map(Table::all_files);
+        let is_reachable = &|file: &TableFile| !is_lost(file);
+        match (job.refresh.as_ref().and_then(|it| it.course.as_ref()), base) {
+            (Some(course), Ok(base)) if files.any(&is_lost) => {
+                course.after_loss(&Ok(Base { is_reachable, ..*base }), &inputs)
+            }
+            _ => Course::in_full(Reason::Damaged, &inputs),
+        }
+    })
+}
+
+fn base_of<'a>(job: &Job, catalog: &'a Catalog) -> Result<BaseParts<'a>, Reason> {
+    let base = catalog.base_of(job.id).expect("it knows its base");
+    base.map(|(version, is_named)| parts_of(version, is_named, job.redundancy, catalog))
 }
 
 /// What a refresh of this base would do, if it were submitted now with this plan.
@@ -114,9 +135,7 @@ pub(crate) fn parts_of<'a>(
 fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Failure> {
     let course = job.refresh.as_ref().and_then(|it| it.course.as_deref());
     let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
-    let base = cluster.catalog().base_of(job.id).expect("it knows its base");
-    let base = base
-        .map(|(version, is_named)| parts_of(version, is_named, job.redundancy, cluster.catalog()));
+    let base = base_of(job, cluster.catalog());
     with_base(base, Some(job), Patience::of(job, cluster), cluster, |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
@@ -126,7 +145,7 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
                 &cluster.catalog().finished_stages(job),
             ),
             Some((purpose, failure)) if may_get_further(job, base, *purpose, failure, cluster) => {
-                Next::Follow(Course::in_full(Reason::Damaged, &inputs).into())
+                Next::Follow(course_after_loss(job, cluster).into())
             }
             Some((_, failure)) => return Err(Failure::clone(failure)),
         };
@@ -138,7 +157,7 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
             _ => false,
         };
         let next = match starts_over {
-            true => Next::Follow(Course::in_full(Reason::Damaged, &inputs).into()),
+            true => Next::Follow(course_after_loss(job, cluster).into()),
             false => next,
         };
         Ok((next, course.map(|course| course.describe(base))))
@@ -200,7 +219,7 @@ pub(super) fn has_given_up<'a>(
     }
 }
 
-/// Whether the loss of a file would start a full join. That happens once, so that the job ends.
+/// Whether the loss of a file would start it over. That ends with one full join, so that the job ends.
 pub(super) fn may_start_over(job: &Job) -> bool {
     job.refresh.iter().flat_map(|it| &it.course).all(|it| it.full != Some(Reason::Damaged))
 }
