@@ -9,7 +9,8 @@ use std::sync::Mutex;
 use clap::{Parser, Subcommand};
 use lazyjoin_model::Outcome;
 use lazyjoin_simulator::scale::{
-    Projection, Rehearsal, Rehearsed, Scenario, Setting, calibrate, project, rehearse,
+    Night, Nights, Projection, Rehearsal, Rehearsed, Scenario, Setting, calibrate, project,
+    rehearse,
 };
 use lazyjoin_simulator::{Bounds, check, check_refreshes, in_parallel, run, run_script, sweep};
 
@@ -61,6 +62,17 @@ enum Command {
         #[command(flatten)]
         setting: Setting,
     },
+    /// Projects a refresh night after night, with modelled workers
+    Nights {
+        /// How many follow the first, which joins in full
+        #[arg(default_value_t = 3)]
+        count: usize,
+        /// As the coordinator's flag, by which a small table behaves as a large one does
+        #[arg(long)]
+        changed_keys_max: Option<u64>,
+        #[command(flatten)]
+        setting: Setting,
+    },
     /// Holds projections against real runs
     Calibrate {
         /// Only the sizes with this in their names
@@ -99,6 +111,12 @@ fn main() -> ExitCode {
         }
         Command::Scale { scenarios, at, setting } => {
             return exit_code(scale(setting, &scenarios, at, threads));
+        }
+        Command::Nights { count, changed_keys_max, setting } => {
+            print(Night::HEADER);
+            let mut nights =
+                Nights::new(setting, changed_keys_max).take(1 + count).inspect(|it| print(it));
+            return exit_code(nights.all(|night| night.kind().is_some()));
         }
         Command::Calibrate { size } => match calibrate(&size, threads) {
             Ok(calibration) => (calibration.to_string(), true),

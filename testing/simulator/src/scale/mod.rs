@@ -2,13 +2,14 @@
 //! leader what real workers would, when they would.
 //!
 //! [`project`] runs them on a virtual clock, [`calibrate`] holds that against real runs, and
-//! [`rehearse`] connects them to real coordinators.
+//! [`rehearse`] connects them to real coordinators. [`Nights`] projects a refresh, with simpler workers.
 
 mod calibration;
 mod crew;
 mod fetching;
 mod keys;
 mod machine;
+mod nights;
 mod object_storage;
 mod projection;
 mod rehearsal;
@@ -22,6 +23,7 @@ mod transfers;
 pub use calibration::{Calibration, calibrate};
 pub use crew::Planned;
 pub use lazyjoin_scenarios::Scenario;
+pub use nights::{Night, Nights};
 pub use projection::{Projection, plan, project};
 pub use rehearsal::{Rehearsal, Rehearsed, rehearse};
 pub use setting::{Keys, Setting};

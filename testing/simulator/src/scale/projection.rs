@@ -19,9 +19,9 @@ use super::setting::Setting;
 use super::stand_in::Used;
 use crate::host::address;
 
-const STEPS_PER_TICK: u32 = 4;
+pub(super) const STEPS_PER_TICK: u32 = 4;
 /// As in a coordinator.
-const INPUTS_PER_CALL: usize = 128;
+pub(super) const INPUTS_PER_CALL: usize = 128;
 const ELECTION_TIME: Duration = Duration::from_millis(1500);
 /// Peak rates are the highest means over this part of the limit.
 const SPELL_PART: f64 = 0.05;
@@ -350,7 +350,7 @@ impl Cluster {
     }
 }
 
-fn cpu_time() -> Duration {
+pub(super) fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
