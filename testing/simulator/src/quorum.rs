@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, JobCommand, ObjectCommand, TableCommand};
 use lazyjoin_leader::{Action, Input, Leader, Settings};
-use lazyjoin_model::{Address, ClusterId, JobId, Timestamp, WitnessedPosition, WorkerId};
+use lazyjoin_model::{Address, ClusterId, JobId, Timestamp, WitnessedPosition, Work, WorkerId};
 use lazyjoin_protocol::session::{Event, Hello, HelloReply, Need, Order, Question};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -58,6 +58,7 @@ pub struct Term {
     confirm_at: Option<Duration>,
     /// Client requests and the quorum's answers, each with its time of arrival.
     inbox: Vec<(Duration, Input)>,
+    readings: oracle::Readings,
 }
 
 impl Quorum {
@@ -103,11 +104,21 @@ impl Term {
         let running = self.leader.catalog().jobs().all_running().iter();
         let refreshes = running.filter(|job| job.refresh.is_some());
         let refreshes = Vec::from_iter(refreshes.map(|job| job.request.name.clone()));
+        let running = self.leader.catalog().jobs().all_running().iter();
+        let storing = running.filter(|job| !matches!(job.request.work, Work::Attach { .. }));
+        let storing = Vec::from_iter(storing.map(|job| (job.id, job.request.name.clone())));
+        if let Input::Event(worker, Event::Answer(number, _)) = input {
+            self.readings.answered(worker, number, env.now);
+        }
         self.leader.handle_and_analyze(env.now - self.started_at, input);
         let is_connected = |worker| self.sessions.contains_key(&worker);
         oracle::check_new_holders(self.leader.catalog(), before, is_connected, env);
         for refresh in &refreshes {
             oracle::check_unchanged_holders(self.leader.catalog(), refresh, is_connected, env);
+        }
+        let catalog = self.leader.catalog();
+        for (job, name) in storing.iter().filter(|it| catalog.jobs().running(it.0).is_none()) {
+            self.readings.check(*job, name, catalog, env);
         }
     }
 }
@@ -160,6 +171,7 @@ fn elect(world: &mut World) {
         batch: None,
         confirm_at: None,
         inbox: Vec::new(),
+        readings: Default::default(),
     });
 }
 
@@ -265,6 +277,9 @@ fn carry_out(world: &mut World, at: usize, action: Action) {
                         attached.is_some()
                     ));
                 }
+            }
+            if let Order::Ask(number, question) = &order {
+                term.readings.asked(worker, *number, question, env.now);
             }
             let catalog = term.leader.catalog();
             if let Order::Ask(_, Question::Verify(copies)) = &order

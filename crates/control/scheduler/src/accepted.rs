@@ -31,21 +31,28 @@ pub(crate) struct AcceptedSegments {
     pub unconfirmed_holders: BTreeMap<WorkerId, Duration>,
     /// Copies that are sound for all that is known, but that their slow disks would read back late. Each
     /// gets another beside it.
-    pub late_copies: BTreeSet<(WorkerId, SegmentId)>,
-    /// The holders that did not count when every segment was last found to have enough copies.
-    /// The ledger need not be gone through again until they change.
-    settled_without: Option<BTreeSet<WorkerId>>,
+    late_copies: BTreeSet<(WorkerId, SegmentId)>,
+    /// The holders that did not count when the whole ledger was last gone through. Until they change, only
+    /// the `unsettled` segments need a look: those that lacked a copy then, and those that have changed.
+    checked_without: Option<BTreeSet<WorkerId>>,
+    unsettled: BTreeSet<SegmentId>,
     /// Since when every input file has had a live holder.
     could_redo_since: Option<Duration>,
 }
 
 impl AcceptedSegments {
-    pub fn recheck(&mut self) {
-        self.settled_without = None;
+    pub fn recheck_all(&mut self) {
+        self.checked_without = None;
     }
 
-    pub fn note_accepted(&mut self, holders: &[WorkerId]) {
-        self.settled_without.take_if(|absent| holders.iter().any(|it| absent.contains(it)));
+    /// The segment has been accepted, or has gained or lost a holder.
+    pub fn recheck(&mut self, id: SegmentId) {
+        self.unsettled.insert(id);
+    }
+
+    pub fn set_late_copies(&mut self, late: &BTreeSet<(WorkerId, SegmentId)>) {
+        self.unsettled.extend(self.late_copies.symmetric_difference(late).map(|&(_, id)| id));
+        self.late_copies.clone_from(late);
     }
 
     pub fn review(&mut self, join: &mut JoinState, view: View, out: &mut Vec<Step>) {
@@ -76,14 +83,13 @@ impl AcceptedSegments {
         let able = fleet.live().filter(|&worker| !fleet.is_disk_stalled(worker));
         let can_redo = self.could_redo_since.is_some_and(|since| now - since > RETIRE_AFTER)
             && view.roster.spreads(view.ledger.redundancy(), able);
-        let is_any_hopeless = join.copies.wanted().any(|id| join.copies.is_hopeless(id));
-        if self.settled_without.as_ref() == Some(&absent) && !is_any_hopeless {
-            return;
+        let mut due = std::mem::take(&mut self.unsettled);
+        if self.checked_without.as_ref() != Some(&absent) {
+            due = view.ledger.segments().map(|it| it.segment.id).collect();
         }
 
-        let (redundancy, mut is_settled) = (view.ledger.redundancy(), true);
-        let mut owed_bytes = ByWorker::<f64>::default();
-        for accepted in view.ledger.segments() {
+        let (redundancy, mut owed_bytes) = (view.ledger.redundancy(), ByWorker::<f64>::default());
+        for accepted in due.into_iter().filter_map(|id| view.ledger.segment(id)) {
             let segment = accepted.segment;
             let is_present = |it: &WorkerId| !absent.contains(it) && view.roster.get(*it).is_some();
             let present: Vec<_> = accepted.holders().filter(is_present).collect();
@@ -93,7 +99,7 @@ impl AcceptedSegments {
                 if in_time.is_empty() || view.roster.spreads(redundancy, in_time.iter().copied()) {
                     join.copies.end(segment.id, None, out);
                 } else {
-                    is_settled = false;
+                    self.unsettled.insert(segment.id);
                     join.copies.want(segment.id, segment.stats, redundancy, in_time);
                     join.copies.avoid(segment.id, accepted.holders().collect());
                 }
@@ -119,7 +125,7 @@ impl AcceptedSegments {
                 join.tasks.unassigned_mut().insert(segment.cover);
                 out.push(Step::Enter(Entry::Retire(segment.id)));
             } else {
-                is_settled = false;
+                self.unsettled.insert(segment.id);
                 let leaving = || accepted.holders().filter(|&it| fleet.is_leaving(it)).collect();
                 let sources = if present.is_empty() { leaving() } else { present };
                 join.copies.want(segment.id, segment.stats, redundancy, sources);
@@ -127,7 +133,7 @@ impl AcceptedSegments {
                 join.copies.avoid(segment.id, accepted.holders().collect());
             }
         }
-        self.settled_without = is_settled.then_some(absent);
+        self.checked_without = Some(absent);
     }
 }
 

@@ -50,7 +50,7 @@ pub struct Schedule {
     /// How many tasks were given up to be cut smaller.
     tasks_cut: u64,
     /// Until the first review, workers are only saying what they have.
-    is_started: bool,
+    started_at: Option<Duration>,
     needs_missing_input: bool,
     is_outranked: bool,
     announced_at: Duration,
@@ -75,7 +75,7 @@ impl Schedule {
             resource_log: ResourceLog::default(),
             warnings: BTreeSet::new(),
             tasks_cut: 0,
-            is_started: false,
+            started_at: None,
             needs_missing_input: false,
             is_outranked: false,
             announced_at: Duration::ZERO,
@@ -101,7 +101,8 @@ impl Schedule {
         let gap =
             (REVIEW_GAP_PER_TASK * self.join.tasks.counted_len() as u32).min(view.fleet.round());
         let gap = gap.max(Duration::from_secs_f64(gap_seconds));
-        (self.review_due_at, self.is_started) = (now + gap, true);
+        self.review_due_at = now + gap;
+        self.started_at.get_or_insert(now);
         self.resource_log.note(view.fleet);
         // Every decision below rests on the speeds that this settles.
         self.join.shares.review(view.fleet);
@@ -157,13 +158,13 @@ impl Schedule {
         join.copies.forget_holder(worker);
         self.accepted.unconfirmed_holders.remove(&worker);
         // It may have come back in another rack, or on another machine.
-        self.accepted.recheck();
+        self.accepted.recheck_all();
         join.receivers[worker].is_ready = false;
         for id in Vec::from_iter(join.tasks.of(worker).map(|open| open.task.id)) {
             join.forget_task(id, out);
         }
         join.order(worker, JobOrder::Pass(join.passes.span()), out);
-        if self.is_started {
+        if self.started_at.is_some() {
             join.senders.note_newcomer(worker);
         }
 
@@ -249,7 +250,7 @@ impl Schedule {
             self.accept_or_copy(id, written, holders, view, out);
             self.assign(writer, view, out);
         } else if is_copied && view.ledger.segment(id).is_some() {
-            self.accepted.recheck();
+            self.accepted.recheck(id);
             out.push(Step::Enter(Entry::AddCopy(id, worker)));
         }
     }
@@ -259,7 +260,7 @@ impl Schedule {
         if self.join.tasks.is_with(worker, id) {
             self.join.revoke(id, "its segment is lost", out);
         } else if view.ledger.segment(id).is_some_and(|accepted| accepted.is_held_by(worker)) {
-            self.accepted.recheck();
+            self.accepted.recheck(id);
             out.push(Step::Enter(Entry::DropCopy(id, worker)));
         }
     }
@@ -274,10 +275,7 @@ impl Schedule {
 
     /// Sets the copies that slow disks would read back late, and that should therefore be made again.
     pub fn set_late_copies(&mut self, late: &BTreeSet<(WorkerId, SegmentId)>) {
-        if self.accepted.late_copies != *late {
-            self.accepted.late_copies.clone_from(late);
-            self.accepted.recheck();
-        }
+        self.accepted.set_late_copies(late);
     }
 
     /// The worker is getting further with some question, so its confirmation may yet come.
@@ -326,7 +324,7 @@ impl Schedule {
     fn scanned(&mut self, worker: WorkerId, scanned: &Scanned, view: View, out: &mut Vec<Step>) {
         let was_scanned = self.join.senders.is_scanned();
         self.note_scanned(worker, scanned, view, out);
-        if !self.is_started {
+        if self.started_at.is_none() {
             return;
         }
         self.join.senders.dispatch(worker, view, &self.join.shares, out);
@@ -366,7 +364,7 @@ impl Schedule {
 
     /// The first announcement waits for the first review, since it must reach all who came before that.
     fn announce(&mut self, view: View, out: &mut Vec<Step>) {
-        if self.is_started {
+        if self.started_at.is_some() {
             self.announced_at = view.fleet.now();
             self.join.senders.announce(out);
         }
@@ -446,7 +444,7 @@ impl Schedule {
         match open.task.twin {
             None => self.accept_or_copy(id, written, holders, view, out),
             // A new leader has yet to hear what the twin's worker has.
-            Some(_) if !self.is_started => {}
+            Some(_) if self.started_at.is_none() => {}
             Some(_) => twins::settle(id, &mut self.join, view, out),
         }
     }
@@ -474,7 +472,7 @@ impl Schedule {
             if !join.tasks.has_speculative_tasks() {
                 self.stragglers.shorten_timeouts();
             }
-            self.accepted.note_accepted(&holders);
+            self.accepted.recheck(id);
             join.order(writer, JobOrder::Release(id), out);
             let Written { stats, input_checksums, matched_rows, classes, .. } = written;
             out.push(Step::Enter(Entry::Accept(
@@ -492,7 +490,9 @@ impl Schedule {
                 join.copies.place(id, view.fleet, view.roster, &join.shares, out);
             }
         }
-        for open in join.tasks.of(writer).filter(|open| open.is_written() && self.is_started) {
+        for open in
+            join.tasks.of(writer).filter(|open| open.is_written() && self.started_at.is_some())
+        {
             join.copies.place(open.task.id, view.fleet, view.roster, &join.shares, out);
         }
     }
@@ -505,7 +505,7 @@ impl Schedule {
                 let is_same = |_: &_, it: &OpenTask| !it.is_written() && it.task.cover == cover;
                 self.join.revoke_all(is_same, "its cells have proved too large", out);
                 self.join.sizes.note_too_large(cover, rows);
-                if self.is_started {
+                if self.started_at.is_some() {
                     self.assigner.assign_all(&mut self.join, view, out);
                 }
             }
@@ -516,7 +516,7 @@ impl Schedule {
     }
 
     fn assign(&mut self, worker: WorkerId, view: View, out: &mut Vec<Step>) {
-        if self.is_started {
+        if self.started_at.is_some() {
             self.assigner.assign(worker, &mut self.join, view, out);
         }
     }
@@ -531,7 +531,7 @@ impl Schedule {
 /// What the leader may ask.
 impl Schedule {
     pub fn progress(&self, view: View) -> Progress {
-        let mut progress = report::progress(&self.join, self.is_started, view);
+        let mut progress = report::progress(&self.join, self.started_at.is_some(), view);
         progress.warnings.splice(..0, self.warnings(view));
         if self.is_held() {
             progress.time_left = None;
@@ -562,8 +562,17 @@ impl Schedule {
     /// known before the first review, or while the join waits for another.
     pub fn work_left(&self) -> Option<(f64, f64)> {
         let forecast = &self.join.forecast;
-        (self.is_started && !self.is_held() && !self.is_giving_way())
+        (self.started_at.is_some() && !self.is_held() && !self.is_giving_way())
             .then_some((forecast.seconds_left, forecast.uncopied_bytes))
+    }
+
+    /// How long the scan will take at its pace so far. The forecast knows only what crosses links.
+    pub fn scan_seconds_left(&self, now: Duration) -> f64 {
+        let seconds = self.started_at.map_or(0.0, |at| (now - at).as_secs_f64());
+        match self.join.senders.scanned_fraction() {
+            part if part > 0.0 => seconds * (1.0 - part).max(0.0) / part,
+            _ => f64::INFINITY,
+        }
     }
 
     /// Why the job may be making no progress. It names files and machines.
@@ -686,7 +695,7 @@ impl Schedule {
         let is_busy =
             |&it: &WorkerId| !senders.has_scanned_all(it) || tasks.of(it).next().is_some();
         let is_shuffling = senders.is_scanned() && !tasks.unassigned().is_empty();
-        !self.is_started
+        self.started_at.is_none()
             || is_shuffling
             || 2 * view.fleet.live().filter(is_busy).count() >= view.fleet.live().count()
     }

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use lazyjoin_protocol::Fault;
@@ -35,6 +36,7 @@ pub struct Disk {
     pub deleter: Deleter,
     pub lock: DataLock,
     under_way: Mutex<UnderWay>,
+    moved_bytes: AtomicU64,
 }
 
 pub struct Space {
@@ -71,9 +73,18 @@ impl UnderWay {
 impl Disk {
     pub fn new(data: PathBuf) -> Disk {
         let (streams, file_ops) = (Pool::new("disk", 3, 0), Pool::new("sync", 6, 0));
-        let (checks, (deleter, under_way)) =
+        let (checks, (deleter, under_way, moved_bytes)) =
             (Pool::new("check", CHECKS_AT_ONCE, 0), Default::default());
-        Disk { lock: DataLock::new(&data), data, streams, file_ops, checks, deleter, under_way }
+        Disk {
+            lock: DataLock::new(&data),
+            data,
+            streams,
+            file_ops,
+            checks,
+            deleter,
+            under_way,
+            moved_bytes,
+        }
     }
 
     /// Lets more files than usual be read back at once.
@@ -120,6 +131,16 @@ impl Disk {
         let mut under_way = lock(&self.under_way);
         under_way.catch_up(now);
         std::mem::take(&mut under_way.usage)
+    }
+
+    /// Counts what an operation has read or written. A disk that does a few large ones is not slow.
+    pub fn note_bytes(&self, bytes: usize) {
+        self.moved_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+
+    /// Those since the last call.
+    pub fn take_bytes(&self) -> u64 {
+        self.moved_bytes.swap(0, Ordering::Relaxed)
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {

@@ -158,6 +158,7 @@ impl CheckedReader {
             Location::Input(_) => self.node.disk.count_input(fill),
             _ => self.node.disk.watch(fill),
         };
+        self.node.disk.note_bytes(bytes.len());
         read.map(|()| bytes).map_err(|error| self.failed(error))
     }
 

@@ -141,6 +141,7 @@ impl Write for ExtentWriter<'_> {
         for (position, part) in self.extent.locate(self.written_bytes, bytes.len()) {
             file.disk.watch(|| file.handle().write_all_at(&bytes[part], position))?;
         }
+        file.disk.note_bytes(bytes.len());
         self.written_bytes += bytes.len() as u64;
         Ok(bytes.len())
     }
@@ -182,6 +183,7 @@ impl ReadAt for Extent {
                 .disk
                 .watch(|| self.file.handle().read_exact_at(&mut buffer[part], position))?;
         }
+        self.file.disk.note_bytes(buffer.len());
         Ok(())
     }
 }

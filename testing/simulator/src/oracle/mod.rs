@@ -10,6 +10,7 @@ mod deadline;
 mod endings;
 mod history;
 pub mod liveness;
+mod readings;
 mod replicas;
 pub mod replies;
 mod results;
@@ -27,6 +28,7 @@ use lazyjoin_model::{DataLoss, JobId, Outcome, ResourceUse, SegmentId, Work, Wor
 pub use self::copies::{check_new_holders, check_trimming, check_unchanged_holders};
 use self::history::Timed;
 pub use self::history::{ComputeUnit, History};
+pub use self::readings::Readings;
 use crate::env::{Environment, Milestone, trace, variant};
 use crate::host::host_at;
 use crate::world::World;

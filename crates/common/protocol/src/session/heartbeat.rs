@@ -41,6 +41,8 @@ pub struct Heartbeat {
     pub processors: Usage,
     /// Its work is reads, writes and syncs, and it is busy while at least one is under way.
     pub disk: Usage,
+    /// What it has read and written on its disks, also to read copies back.
+    pub disk_bytes: u64,
     /// Traffic with object storage, in bytes. It shares the worker's link with `flows`.
     pub downloads: Usage,
     pub uploads: Usage,

@@ -25,21 +25,37 @@ const BATCH_SECONDS: f64 = 0.25;
 const BATCHES_MAX: u64 = 32;
 /// Opening a file takes about as long as reading this much.
 const BYTES_PER_FILE: u64 = 64 * KIB;
-/// See [`pass_and_wait`].
+/// What is expected of a disk while none has been measured.
 const SLOW_DISK_BYTES_PER_SECOND: f64 = (16 * MIB) as f64;
-const BRIEF_WAIT_SECONDS: f64 = 5.0;
+/// The guarantees state this age. The other two leave room for a round of confirmations, and for an error
+/// of the forecast.
+const AGE_AT_COMMIT: Age = Age { passes: 1.25, seconds: 2.0 };
+const AGE_AT_CONFIRMATION: Age = Age { passes: 1.25, seconds: 1.0 };
+const AGE_PLANNED: Age = Age { passes: 1.1, seconds: 0.5 };
 /// A disk is slow from below the first part of the typical rate until it is above the second. Sound
 /// ones differ twofold with the other work that each has.
 const SLOW_BELOW: f64 = 0.3;
 const SOUND_ABOVE: f64 = 0.6;
-/// Each batch leaves this weight to those before it.
+/// A shorter reading may only have met a burst of other work.
+const VERDICT_SECONDS_MIN: f64 = 0.4;
+/// Each batch leaves this weight to those before it, unless it comes this long after them. The disk's
+/// other work may be quite another by then.
 const MEMORY: f64 = 0.5;
+const MEMORY_LASTS: Duration = Duration::from_secs(1);
 /// A rate is kept for so many times as long as it took to measure, within these bounds.
 const RATE_KEPT_FOR: f64 = 100.0;
 const RATE_KEPT_SECONDS: (f64, f64) = (60.0, 600.0);
 
 /// A stored file, as a holder is asked about it.
 pub(crate) type Stored = (SegmentId, FileStats);
+
+/// The greatest age of a reading, from when it was asked for. A pass is the time that its holder has
+/// taken to read all of its files for the commit, so one that reads without a pause is always within it.
+#[derive(Clone, Copy)]
+struct Age {
+    passes: f64,
+    seconds: f64,
+}
 
 #[derive(Default)]
 pub(crate) struct ReadBack {
@@ -59,6 +75,8 @@ struct Holder {
     open: BTreeMap<u64, Check>,
     /// When it last took a step towards any of those. One may wait its turn behind another.
     advanced_at: Duration,
+    /// How long the last of them took that it has answered.
+    last_wait: Duration,
     pace: Option<Pace>,
     is_slow: bool,
 }
@@ -68,7 +86,6 @@ struct Reading {
     checksum: Checksum,
     session: u32,
     asked_at: Duration,
-    ended_at: Duration,
     /// Its part of the time that its batch took.
     took: Duration,
 }
@@ -123,7 +140,9 @@ impl ReadBack {
     /// The caller must report as lost the copies that the answer calls missing.
     pub(super) fn answered(&mut self, holder: WorkerId, number: u64, answer: &Answer) {
         let Some(holder) = self.holders.get_mut(&holder) else { return };
-        let check = holder.open.remove(&number).filter(|check| check.bytes > 0);
+        let check = holder.open.remove(&number);
+        check.iter().for_each(|check| holder.last_wait = self.now - check.asked_at);
+        let check = check.filter(|check| check.bytes > 0);
         let (Some(Check { asked_at, bytes, files }), Answer::MissingCopies(missing)) =
             (check, answer)
         else {
@@ -138,7 +157,7 @@ impl ReadBack {
         for (name, (_, stats)) in files.into_iter().filter(|(_, it)| !missing.contains(&it.0)) {
             let took = took.mul_f64(cost_bytes(&stats) as f64 / bytes as f64);
             let (checksum, session) = (stats.checksum, holder.session);
-            holder.record(name, Reading { checksum, session, asked_at, ended_at, took });
+            holder.record(name, Reading { checksum, session, asked_at, took });
         }
     }
 
@@ -179,13 +198,17 @@ impl ReadBack {
             holder.readings.retain(|&job, _| in_use(job));
             holder.pace.take_if(|pace| pace.part_aged(now) > 1.0);
         }
-        let measured = self.holders.values().filter_map(|it| Some(it.pace?.rate()));
+        let measured = self.holders.values().filter(|it| it.pace.is_some());
+        let measured = measured.filter_map(|it| Some(it.pace_at_best(now)?.rate()));
         let mut rates = Vec::from_iter(measured);
         rates.sort_by(f64::total_cmp);
         self.typical_rate = rates.get(rates.len() / 2).copied();
         for holder in self.holders.values_mut() {
             let part = if holder.is_slow { SOUND_ABOVE } else { SLOW_BELOW };
-            let rates = holder.rate(now).zip(self.typical_rate);
+            let pace = holder
+                .pace_at_best(now)
+                .filter(|it| holder.is_slow || it.seconds >= VERDICT_SECONDS_MIN);
+            let rates = pace.map(Pace::rate).zip(self.typical_rate);
             holder.is_slow = rates.is_some_and(|(own, typical)| own < part * typical);
         }
     }
@@ -211,43 +234,59 @@ impl ReadBack {
         open.any(|check| check.asked_at >= since && check.files.contains_key(&segment))
     }
 
-    /// Those of `files`, which are all that the holder has for one commit, that it has not read `since`, or
-    /// has read too long ago.
+    /// Those of `files`, which are all that the holder has for one commit, that it must read before it
+    /// confirms them: it has not read them `since`, or has read them too long ago.
     pub fn unread(&self, holder: WorkerId, files: &[Stored], since: Duration) -> Vec<Stored> {
-        self.older_than(1.0, holder, files, since, 0)
+        self.older_than(AGE_AT_CONFIRMATION, holder, files, since, 0)
     }
 
-    /// The same for a commit that is still to come, by when the holder will have `coming_bytes` more. It
-    /// adds the readings that are about to lapse, and puts them last.
-    pub fn soon_unread(
+    /// The same for a commit in `seconds_left`, by when the holder will have `coming_bytes` more.
+    pub fn unread_by(
         &self,
+        seconds_left: f64,
         holder: WorkerId,
         files: &[Stored],
         since: Duration,
         coming_bytes: u64,
     ) -> Vec<Stored> {
-        let mut due = self.older_than(0.5, holder, files, since, coming_bytes);
-        due.sort_by_cached_key(|&file| self.has_read(holder, file, since));
-        due
+        let age = Age { seconds: AGE_PLANNED.seconds - seconds_left, ..AGE_PLANNED };
+        self.older_than(age, holder, files, since, coming_bytes)
     }
 
-    /// Takes the readings that are older than one pass and this part of the wait after it.
+    /// Whether a commit may rest on the holder's readings of all its `files`, if they are given `grace`.
+    pub fn is_fresh(
+        &self,
+        holder: WorkerId,
+        files: &[Stored],
+        since: Duration,
+        grace: Duration,
+    ) -> bool {
+        let age = Age { seconds: AGE_AT_COMMIT.seconds + grace.as_secs_f64(), ..AGE_AT_COMMIT };
+        self.older_than(age, holder, files, since, 0).is_empty()
+    }
+
+    /// Returns first the files that have no reading, in their order, and then the others from the oldest on.
     fn older_than(
         &self,
-        wait_part: f64,
+        age: Age,
         holder: WorkerId,
         files: &[Stored],
         since: Duration,
         coming_bytes: u64,
     ) -> Vec<Stored> {
         let Some(holder) = self.holders.get(&holder) else { return files.to_vec() };
-        let readings = Vec::from_iter(files.iter().map(|&it| holder.reading_since(it, since)));
-        let read = files.iter().zip(&readings).filter_map(|(file, &it)| Some((file.1, it?.took)));
-        let (pass, wait) = pass_and_wait(read, total_bytes(files).saturating_add(coming_bytes));
-        let is_fresh =
-            |it: &Reading| (self.now - it.ended_at).as_secs_f64() <= pass + wait_part * wait;
-        let due = files.iter().zip(readings).filter(|(_, it)| !it.is_some_and(is_fresh));
-        due.map(|(&file, _)| file).collect()
+        let mut due = Vec::from_iter(files.iter().map(|&it| (it, holder.reading_since(it, since))));
+        let (read_bytes, took) = (due.iter())
+            .filter_map(|((_, stats), it)| Some((cost_bytes(stats), it.as_ref()?.took)))
+            .fold((0.0, Duration::ZERO), |sum, it| (sum.0 + it.0 as f64, sum.1 + it.1));
+        let bytes = total_bytes(files).saturating_add(coming_bytes) as f64;
+        let pass_seconds = took.as_secs_f64() * bytes / f64::max(read_bytes, 1.0);
+        let seconds_max = age.passes * pass_seconds + age.seconds;
+        due.retain(|(_, it)| {
+            it.is_none_or(|it| (self.now - it.asked_at).as_secs_f64() > seconds_max)
+        });
+        due.sort_by_key(|(_, it)| it.map(|it| it.asked_at));
+        due.into_iter().map(|(file, _)| file).collect()
     }
 
     /// The first of `files`, as many as the holder should be asked to read at once. That is at least one.
@@ -265,12 +304,27 @@ impl ReadBack {
     /// How many bytes the holder reads in a second, beside whatever else its disk has been doing.
     pub fn rate(&self, holder: WorkerId) -> Option<f64> {
         let holder = self.holders.get(&holder)?;
-        holder.rate(self.now).filter(|_| holder.pace.is_some() || holder.is_slow)
+        holder
+            .pace_at_best(self.now)
+            .map(Pace::rate)
+            .filter(|_| holder.pace.is_some() || holder.is_slow)
     }
 
-    /// How old its rate is, as a part of the time for which that is kept.
-    pub fn rate_age(&self, holder: WorkerId) -> Option<f64> {
-        Some(self.holders.get(&holder)?.pace?.part_aged(self.now))
+    /// The holder's later questions about its copies, if this is one. It takes them in turn.
+    pub fn waiting_for(&self, holder: WorkerId, number: u64) -> impl Iterator<Item = u64> {
+        let open =
+            self.holders.get(&holder).map(|it| &it.open).filter(|it| it.contains_key(&number));
+        open.into_iter().flat_map(move |it| it.range(number + 1..)).map(|(&later, _)| later)
+    }
+
+    pub fn last_wait(&self, holder: WorkerId) -> Duration {
+        self.holders.get(&holder).map_or(Duration::ZERO, |it| it.last_wait)
+    }
+
+    /// How old its rate is, as a part of the time for which that is kept, if it has been measured `since`.
+    pub fn rate_age(&self, holder: WorkerId, since: Duration) -> Option<f64> {
+        let pace = self.holders.get(&holder)?.pace.filter(|it| it.measured_at >= since)?;
+        Some(pace.part_aged(self.now))
     }
 
     /// Whether the holder reads far more slowly than its peers.
@@ -312,20 +366,21 @@ impl Holder {
     }
 
     /// A batch that is late lowers it before it is answered.
-    fn rate(&self, now: Duration) -> Option<f64> {
+    fn pace_at_best(&self, now: Duration) -> Option<Pace> {
         let oldest = self.open.values().find(|check| check.bytes > 0);
         let open_bytes = self.open.values().map(|it| it.bytes).fold(0, u64::saturating_add);
         let at_best =
             oldest.map(|it| self.pace.unwrap_or_default().with(open_bytes, now - it.asked_at, now));
-        self.pace.into_iter().chain(at_best).map(Pace::rate).reduce(f64::min)
+        self.pace.into_iter().chain(at_best).min_by(|a, b| a.rate().total_cmp(&b.rate()))
     }
 }
 
 impl Pace {
     fn with(self, bytes: u64, took: Duration, now: Duration) -> Pace {
+        let memory = if now - took > self.measured_at + MEMORY_LASTS { 0.0 } else { MEMORY };
         Pace {
-            bytes: self.bytes * MEMORY + bytes as f64,
-            seconds: self.seconds * MEMORY + took.as_secs_f64(),
+            bytes: self.bytes * memory + bytes as f64,
+            seconds: self.seconds * memory + took.as_secs_f64(),
             measured_at: now,
         }
     }
@@ -338,17 +393,6 @@ impl Pace {
     fn rate(self) -> f64 {
         self.bytes / self.seconds.max(1e-3)
     }
-}
-
-/// For how many seconds a reading counts: one pass over all `bytes`, at the pace of those that were `read`,
-/// and a wait after that. The wait is another pass. A fast disk may wait for two and a few seconds, as long
-/// as a slow one would not have ended its pass by then.
-fn pass_and_wait(read: impl Iterator<Item = (FileStats, Duration)>, bytes: u64) -> (f64, f64) {
-    let add = |(bytes, time), (stats, took)| (bytes + cost_bytes(&stats) as f64, time + took);
-    let (read_bytes, took): (f64, Duration) = read.fold(Default::default(), add);
-    let pass = took.as_secs_f64() * bytes as f64 / read_bytes.max(1.0);
-    let slow_pass = bytes as f64 / SLOW_DISK_BYTES_PER_SECOND;
-    (pass, slow_pass.clamp(pass, 2.0 * pass + BRIEF_WAIT_SECONDS))
 }
 
 /// The first of `files`, as many as one question may ask about. That is at least one.
@@ -409,16 +453,27 @@ mod tests {
     }
 
     #[test]
-    fn a_reading_lapses_after_its_pass_and_a_wait_that_depends_on_the_disk() {
-        // At 16 MiB/s the two files take 125 s.
-        for (pass, age_max) in [(10, 10 + 25), (100, 100 + 125), (1000, 1000 + 1000)] {
+    fn a_reading_lapses_after_a_pass_and_a_quarter_on_a_disk_of_any_speed() {
+        for pass in [8, 80, 8000] {
             let (mut record, files) = (ReadBack::default(), [file(0), file(1)]);
             files.iter().for_each(|&it| record.read(HOLDER, it, pass / 2));
-            record.pass(age_max - pass / 2 - 1);
+            record.pass(pass / 4 + 1);
             assert_eq!(record.unread(HOLDER, &files, START), []);
-            record.pass(2);
+            record.pass(1);
             assert_eq!(record.unread(HOLDER, &files, START), files[..1]);
+            assert!(record.is_fresh(HOLDER, &files, START, Duration::ZERO));
+            record.pass(1);
+            assert!(!record.is_fresh(HOLDER, &files, START, Duration::ZERO));
         }
+    }
+
+    #[test]
+    fn a_holder_reads_first_what_it_never_has_and_then_what_will_lapse_first() {
+        let (mut record, files) = (ReadBack::default(), [0, 1, 2, 3].map(file));
+        [2, 1, 0].into_iter().for_each(|serial| record.read(HOLDER, file(serial), 10));
+        let due = |seconds_left| record.unread_by(seconds_left, HOLDER, &files, START, 0);
+        assert_eq!(due(0.0), [3].map(file));
+        assert_eq!(due(30.0), [3, 2, 1].map(file));
     }
 
     #[test]
@@ -460,6 +515,37 @@ mod tests {
             counts(Question::Verify, false, Answer::MissingCopies(vec![file(0).0])),
             [false; 3]
         );
+    }
+
+    #[test]
+    fn a_copy_that_is_lost_after_its_reading_is_read_again_and_no_other_is() {
+        let (mut record, files) = (ReadBack::default(), [0, 1, 2].map(file));
+        files.iter().for_each(|&it| record.read(HOLDER, it, 1));
+        record.forget(HOLDER, file(1).0);
+        assert_eq!(record.unread(HOLDER, &files, START), [file(1)]);
+        assert!(!record.is_fresh(HOLDER, &files, START, Duration::from_secs(1000)));
+    }
+
+    #[test]
+    fn a_holder_of_much_reads_it_in_batches_however_fast_its_disk_is() {
+        let mut record = ReadBack::default();
+        record.read(HOLDER, file(0), 0);
+        let stats = FileStats { bytes: BATCH_BYTES_MAX / 2, ..FileStats::default() };
+        let files = [1, 2, 3].map(|serial| (file(serial).0, stats));
+        assert_eq!(record.batch(HOLDER, &files), files[..2]);
+    }
+
+    #[test]
+    fn the_rates_of_an_earlier_job_neither_accuse_nor_excuse_a_disk() {
+        let mut record = ReadBack::default();
+        (0..3).for_each(|holder| record.read(WorkerId(holder), file(0), 1));
+        record.pass(10);
+        (0..3).for_each(|it| record.asked(WorkerId(it), 0, &Question::Verify(vec![file(1)])));
+        record.pass(10);
+        assert!((0..3).all(|it| !record.is_slow(WorkerId(it))));
+        (1..3).for_each(|peer| record.answered(WorkerId(peer), 0, &SOUND));
+        record.pass(25);
+        assert!(record.is_slow(HOLDER));
     }
 
     #[test]

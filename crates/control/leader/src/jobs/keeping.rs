@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::Job;
 use lazyjoin_model::{JobId, Redundancy, SegmentId, WorkerId};
+use lazyjoin_refresh::Purpose;
 
 use super::recopying::Recopying;
 use crate::cluster::outbox::Subject;
@@ -38,8 +39,8 @@ impl Keeping {
         }
     }
 
-    /// Call this at each tick while the refresh waits for its stages.
-    pub fn review(&mut self, cluster: &mut Director) {
+    /// Call this at each tick while the refresh waits for its stages, with the time left of those that run.
+    pub fn review(&mut self, seconds_left: f64, cluster: &mut Director) {
         let (now, observer) = (cluster.fleet.now(), cluster.observer());
         if now < self.review_due_at {
             return;
@@ -51,9 +52,7 @@ impl Keeping {
         let files = kept.iter().filter_map(|&id| Some((id, file(id)?)));
         let held = by_holder(files.map(|(id, it)| ((id, it.stats), it.holders.clone())), observer);
         let holders_of = |id| file(id).map_or(Vec::new(), |it| it.holders.clone());
-        // Nothing forecasts the stages that have yet to be planned, and they are often short. So
-        // the files are read whenever the stages leave a disk alone.
-        let outlook = Outlook { has_other_work: true, gives_way: true, ..Outlook::default() };
+        let outlook = Outlook { seconds_left, has_other_work: true, coming_bytes: 0 };
         self.showing.review_late(&held, holders_of, outlook, observer);
 
         let (late, copies) = (&self.showing.late, &mut self.recopying.copies);
@@ -69,6 +68,11 @@ impl Keeping {
         }
         unneeded.into_iter().for_each(|id| copies.end(id, None, &mut steps));
         self.recopying.review(steps, cluster);
+        // Nothing forecasts the stages that have yet to be planned, so until the last the disks are only measured.
+        let is_last = |it: &Job| it.stage.is_some_and(|of| of.purpose == Purpose::Join);
+        let is_ending = cluster.catalog().jobs().stages_of(self.job).any(is_last);
+        let seconds_left = if is_ending { seconds_left } else { f64::INFINITY };
+        let outlook = Outlook { seconds_left, ..outlook };
         for (holder, files) in held {
             self.showing.read_ahead(holder, &files, outlook, &mut cluster.asker());
         }

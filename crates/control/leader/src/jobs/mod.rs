@@ -490,21 +490,36 @@ impl Jobs {
                 }
             }
             self.share(cluster.observer());
+            self.review_keepings(cluster);
             for (&job, runner) in &mut self.runners {
                 let parent = cluster.catalog().jobs().running(job);
                 let parent = parent.filter(|_| matches!(runner, Runner::Staging));
-                let is_staging = parent.is_some();
                 if parent.is_some_and(|it| refresh::waits_in_vain(it, cluster.observer())) {
                     *runner = Runner::Queued;
-                }
-                if let Some(keeping) = self.keepings.get_mut(&job).filter(|_| is_staging) {
-                    keeping.review(cluster);
                 }
                 runner.review(&mut self.contention, cluster);
                 log_standstill(job, runner, &mut cluster.proposer());
                 self.repeats.review(job, runner, &mut cluster.proposer());
             }
             earlier::remake_lost_results(&mut cluster.decider());
+        }
+    }
+
+    fn review_keepings(&mut self, cluster: &mut Director) {
+        for (&job, keeping) in &mut self.keepings {
+            let stages = cluster.catalog().jobs().stages_of(job);
+            let seconds_left = stages.filter_map(|stage| match self.runners.get(&stage.id)? {
+                Runner::Join(join) => {
+                    let scan_seconds = join.schedule.scan_seconds_left(cluster.fleet.now());
+                    Some(join.schedule.work_left()?.0.max(scan_seconds))
+                }
+                _ => None,
+            });
+            if let (Some(Runner::Staging), Some(seconds_left)) =
+                (self.runners.get(&job), seconds_left.reduce(f64::max))
+            {
+                keeping.review(seconds_left, cluster);
+            }
         }
     }
 

@@ -117,10 +117,7 @@ impl Securing {
     ) -> Standing {
         let mut awaited = self.scarcest_short_file(cluster.observer());
         let is_held_up = awaited.is_none() && self.timer.awaits_witnesses(&mut cluster.proposer());
-        if awaited.is_none()
-            && !is_held_up
-            && self.showing.confirmers.drop_stale(cluster.observer())
-        {
+        if awaited.is_none() && !is_held_up && self.showing.drop_stale(cluster.observer()) {
             awaited = self.scarcest_short_file(cluster.observer());
         }
         let held = self.held(cluster.observer());
@@ -139,7 +136,7 @@ impl Securing {
         self.showing
             .confirmers
             .counted(holder, cluster)
-            .is_some_and(|it| it.copies.contains(&segment))
+            .is_some_and(|it| it.copies.contains_key(&segment))
     }
 
     fn confirmed(&self, segment: SegmentId, cluster: Observer) -> impl Iterator<Item = WorkerId> {
@@ -220,19 +217,17 @@ impl Securing {
     /// While copies are being made, a holder that has confirmed reads each that it gains, but does not
     /// confirm all again.
     fn ask_holders(&mut self, held: Held, is_copying: bool, cluster: &mut Director) {
-        for (holder, files) in held {
-            let has_confirmed =
-                self.showing.confirmers.counted(holder, cluster.observer()).is_some();
-            match self.is_due(holder, &files, cluster.observer()) && !(is_copying && has_confirmed)
-            {
-                true => self.showing.show(holder, files, (), &mut cluster.asker()),
-                false => self.showing.read_ahead(
-                    holder,
-                    &files,
-                    Outlook::default(),
-                    &mut cluster.asker(),
-                ),
-            }
+        let (due, waiting): (Held, Held) = held.into_iter().partition(|(holder, files)| {
+            let has_confirmed = self.showing.confirmers.counted(*holder, cluster.observer());
+            self.is_due(*holder, files, cluster.observer())
+                && !(is_copying && has_confirmed.is_some())
+        });
+        for (holder, files) in due {
+            self.showing.show(holder, files, (), &mut cluster.asker());
+        }
+        let outlook = self.showing.outlook_of_waiting(cluster.observer());
+        for (holder, files) in waiting {
+            self.showing.read_ahead(holder, &files, outlook, &mut cluster.asker());
         }
     }
 

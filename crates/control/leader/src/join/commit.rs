@@ -66,12 +66,8 @@ impl Committer {
         self.planning_due_at = now + gap;
 
         let coming_bytes = 2.0 * uncopied_bytes / view.fleet.live().count().max(1) as f64;
-        let outlook = Outlook {
-            seconds_left,
-            has_other_work: true,
-            gives_way: false,
-            coming_bytes: coming_bytes as u64,
-        };
+        let outlook =
+            Outlook { seconds_left, has_other_work: true, coming_bytes: coming_bytes as u64 };
         let held = held(view, observer);
         self.review_late(&held, outlook, schedule, observer);
         for (holder, files) in held {
@@ -106,7 +102,7 @@ impl Committer {
 
     /// Returns whether the ledger now lacks some confirmation.
     fn drop_stale_confirmations(&mut self, view: View, cluster: Observer) -> bool {
-        self.showing.confirmers.drop_stale(cluster)
+        self.showing.drop_stale(cluster)
             && view.ledger.manifest(&self.confirmations(cluster), view.roster).is_err()
     }
 
@@ -132,8 +128,9 @@ impl Committer {
             let is_failing = self.showing.is_failing(holder, cluster.observer());
             schedule.set_unconfirmed(holder, is_failing.then_some(now));
         }
+        let outlook = self.showing.outlook_of_waiting(cluster.observer());
         for (holder, files) in waiting {
-            self.showing.read_ahead(holder, &files, Outlook::default(), cluster);
+            self.showing.read_ahead(holder, &files, outlook, cluster);
         }
         None
     }

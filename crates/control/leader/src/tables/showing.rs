@@ -6,26 +6,35 @@
 //! ```
 //!
 //! A holder is asked to confirm only once [`ReadBack`](crate::cluster::read_back::ReadBack) has a fresh
-//! reading of each copy. To confirm is cheap: it shows that the files are still there and untouched.
+//! reading of each copy, and its word lapses with those. To confirm is cheap: it shows that the files are
+//! still there and untouched.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{JobId, Redundancy, SegmentId, WorkerId};
+use lazyjoin_model::{FileStats, JobId, Redundancy, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
 
 use super::confirmers::Confirmers;
 use super::late_copies::{Held, LateCopies, is_needed_otherwise};
 use crate::cluster::outbox::{Outbox, Subject, Topic};
-use crate::cluster::read_back::{BATCH_BYTES_MIN, SAMPLE_BYTES, Stored, first_bytes, total_bytes};
+use crate::cluster::read_back::{
+    BATCH_BYTES_MIN, ReadBack, SAMPLE_BYTES, Stored, first_bytes, total_bytes,
+};
 use crate::cluster::views::{Asker, Observer};
 
 /// A holder that has been asked about its copies this many times over is going in circles.
 const READINGS_MAX: f64 = 8.0;
 /// A forecast may promise the end for hours. A holder reads ahead for it only this many times over.
 const READINGS_AHEAD_MAX: f64 = 3.0;
-/// Reading ahead begins this many times earlier than it must, since neither rates nor forecasts are exact.
-const LEAD: f64 = 1.5;
+/// A holder begins its pass when the job has this many passes left, since neither rates nor forecasts are
+/// exact. A pause would age its readings for nothing, so it reads on unless the job has the second number left.
+const LEAD: f64 = 1.2;
+const LEAD_MAX: f64 = 2.0;
+/// Once the commit has been put off so often, readings may be older by the longest wait for an answer.
+/// Holders that answer slowly and in turn would otherwise never be fresh together.
+const STRICT_ROUNDS: u32 = 2;
 /// A holder reads one file early once its rate has had this part of its life, or the second part while its
 /// disk seems slow.
 const MEASURE_AFTER: f64 = 0.5;
@@ -46,10 +55,14 @@ pub(crate) struct Showing<T> {
     pub confirmers: Confirmers<Shown<T>>,
     pub late: LateCopies,
     holders: BTreeMap<WorkerId, Holder<T>>,
+    /// How often the commit has been put off, because something had gone stale.
+    rounds: u32,
+    /// Since it was first put off.
+    slowest_answer: Duration,
 }
 
 pub(crate) struct Shown<T> {
-    pub copies: BTreeSet<SegmentId>,
+    pub copies: BTreeMap<SegmentId, FileStats>,
     pub note: T,
 }
 
@@ -59,8 +72,6 @@ pub(crate) struct Outlook {
     pub seconds_left: f64,
     /// Whether there is any such work, even if nobody knows how long it takes.
     pub has_other_work: bool,
-    /// Whether reading should only fill the time that the work leaves on each disk.
-    pub gives_way: bool,
     /// What each holder is expected to get.
     pub coming_bytes: u64,
 }
@@ -68,7 +79,8 @@ pub(crate) struct Outlook {
 struct Holder<T> {
     /// What it is to read next. It reads on without waiting for a review.
     queue: Vec<Stored>,
-    gives_way: bool,
+    /// Whether it has begun the pass that is to end with the job.
+    is_under_way: bool,
     /// What it is to confirm once it has read it all.
     goal: Option<(Vec<Stored>, T)>,
     /// What its open confirmation is about, but for the copies that it has lost since.
@@ -84,17 +96,15 @@ struct Holder<T> {
 
 impl<T> Default for Holder<T> {
     fn default() -> Self {
-        let (queue, gives_way, goal, confirming, has_failed, held_bytes, readings_ahead, readings) =
-            Default::default();
         Holder {
-            queue,
-            gives_way,
-            goal,
-            confirming,
-            has_failed,
-            held_bytes,
-            readings_ahead,
-            readings,
+            queue: Vec::new(),
+            is_under_way: false,
+            goal: None,
+            confirming: None,
+            has_failed: false,
+            held_bytes: 0,
+            readings_ahead: 0.0,
+            readings: 0.0,
         }
     }
 }
@@ -120,8 +130,40 @@ pub(crate) fn by_holder<H: IntoIterator<Item = WorkerId>>(
 
 impl<T> Showing<T> {
     pub fn new(job: JobId, subject: Subject, rule: Redundancy, since: Duration) -> Showing<T> {
-        let (confirmers, late, holders) = Default::default();
-        Showing { job, subject, rule, since, confirmers, late, holders }
+        let (confirmers, late, holders, rounds, slowest_answer) = Default::default();
+        Showing { job, subject, rule, since, confirmers, late, holders, rounds, slowest_answer }
+    }
+
+    /// Drops the confirmations that are too old to commit on, or whose readings are, and returns whether
+    /// there were any. Call it when there are enough, and commit if there still are.
+    pub fn drop_stale(&mut self, cluster: Observer) -> bool {
+        let read_back = &cluster.outbox.read_back;
+        let grace = if self.rounds < STRICT_ROUNDS { Duration::ZERO } else { self.slowest_answer };
+        let has_lapsed = |(id, shown): &(WorkerId, &Shown<T>)| {
+            let files = Vec::from_iter(shown.copies.iter().map(|(&id, &stats)| (id, stats)));
+            !read_back.is_fresh(*id, &files, self.since, grace)
+        };
+        let counted = self.confirmers.all_counted(cluster);
+        let lapsed = Vec::from_iter(counted.filter(has_lapsed).map(|(id, _)| id));
+        let is_put_off = self.confirmers.drop_stale(cluster) || !lapsed.is_empty();
+        lapsed.into_iter().for_each(|id| self.confirmers.withdraw(id));
+        if is_put_off {
+            self.rounds += 1;
+            // The others must stay fresh while these read again.
+            self.holders.values_mut().for_each(|holder| holder.readings_ahead = 0.0);
+        }
+        is_put_off
+    }
+
+    /// What those that have confirmed are waiting for: the longest reading that the others have left.
+    pub fn outlook_of_waiting(&self, cluster: Observer) -> Outlook {
+        let seconds =
+            self.holders.iter().filter(|(_, it)| it.goal.is_some()).map(|(&id, holder)| {
+                let in_time = holder.queue.iter().filter(|it| !self.late.contains(id, it.0));
+                let bytes = total_bytes(&Vec::from_iter(in_time.copied())) as f64;
+                cluster.outbox.read_back.rate(id).map_or(0.0, |rate| bytes / rate)
+            });
+        Outlook { seconds_left: seconds.fold(0.0, f64::max), ..Outlook::default() }
     }
 
     /// Judges which of the `held` copies are late. Returns those of them that need not be read at all,
@@ -138,10 +180,18 @@ impl<T> Showing<T> {
             self.late = LateCopies::default();
             return BTreeSet::new();
         }
-        let unread = Held::from_iter(
-            held.iter()
-                .map(|(&holder, files)| (holder, read_back.unread(holder, files, self.since))),
-        );
+        let unread = held.iter().map(|(&holder, files)| {
+            let mut unread = match outlook.has_other_work && read_back.is_slow(holder) {
+                true => self.due(holder, files, Outlook { coming_bytes: 0, ..outlook }, read_back),
+                false => read_back.unread(holder, files, self.since),
+            };
+            let is_late = |it: &&Stored| outlook.has_other_work && self.late.contains(holder, it.0);
+            unread.extend(files.iter().filter(is_late));
+            unread.sort_by_key(|&(segment, _)| Reverse(segment));
+            unread.dedup();
+            (holder, unread)
+        });
+        let unread = Held::from_iter(unread);
         let has_source = |segment, can_send: &dyn Fn(WorkerId) -> bool| {
             holders_of(segment).into_iter().any(can_send)
         };
@@ -168,7 +218,20 @@ impl<T> Showing<T> {
         needless.map(|(holder, (segment, _))| (holder, segment)).collect()
     }
 
-    /// Has the holder read as many of its `files` as it must now, to have read all when the job ends.
+    /// What the holder has yet to read for the commit, of the files that it is in time for.
+    fn due(
+        &self,
+        id: WorkerId,
+        files: &[Stored],
+        outlook: Outlook,
+        record: &ReadBack,
+    ) -> Vec<Stored> {
+        let in_time =
+            Vec::from_iter(files.iter().copied().filter(|it| !self.late.contains(id, it.0)));
+        record.unread_by(outlook.seconds_left, id, &in_time, self.since, outlook.coming_bytes)
+    }
+
+    /// Has the holder read its `files` if it must begin now, to have read all when the job ends.
     /// One that has confirmed and waits for others goes on with this, so that it can confirm again at once.
     pub fn read_ahead(
         &mut self,
@@ -178,6 +241,7 @@ impl<T> Showing<T> {
         cluster: &mut Asker,
     ) {
         let (read_back, fleet) = (&cluster.outbox.read_back, cluster.fleet);
+        let mut due = self.due(id, files, outlook, read_back);
         let holder = self.holders.entry(id).or_default();
         holder.held_bytes = total_bytes(files).saturating_add(outlook.coming_bytes);
         (holder.queue, holder.goal) = (Vec::new(), None);
@@ -185,19 +249,21 @@ impl<T> Showing<T> {
         if holder.held_bytes <= BATCH_BYTES_MIN || holder.readings_ahead > READINGS_AHEAD_MAX {
             return;
         }
-        let mut unread = read_back.soon_unread(id, files, self.since, outlook.coming_bytes);
-        unread.retain(|&(segment, _)| !read_back.is_reading(id, segment, self.since));
+        due.retain(|&(segment, _)| !read_back.is_reading(id, segment, self.since));
         let age_max = if fleet.is_disk_slow(id) { MEASURE_SUSPECT_AFTER } else { MEASURE_AFTER };
-        let is_measured = read_back.rate_age(id).is_some_and(|age| age <= age_max);
-        holder.gives_way = outlook.gives_way && is_measured;
+        let is_measured = read_back.rate_age(id, self.since).is_some_and(|age| age <= age_max);
         holder.queue = match read_back.rate(id).filter(|_| is_measured) {
-            None => first_bytes(unread, SAMPLE_BYTES),
+            // A disk that is late for all of its files may have recovered.
+            None if due.is_empty() && read_back.is_slow(id) => {
+                first_bytes(files.iter().copied(), SAMPLE_BYTES)
+            }
+            None => first_bytes(due, SAMPLE_BYTES),
             Some(_) if is_needed_otherwise(id, cluster.observer()) => Vec::new(),
             Some(rate) => {
-                unread.retain(|&(segment, _)| !self.late.contains(id, segment));
-                let later_bytes = (rate * outlook.seconds_left / LEAD) as u64;
-                let bytes = total_bytes(&unread).saturating_add(outlook.coming_bytes);
-                first_bytes(unread, bytes.saturating_sub(later_bytes))
+                let lead = if holder.is_under_way { LEAD_MAX } else { LEAD };
+                holder.is_under_way =
+                    rate * outlook.seconds_left <= lead * holder.held_bytes as f64;
+                if holder.is_under_way { due } else { Vec::new() }
             }
         };
         self.read_on(id, cluster);
@@ -219,7 +285,7 @@ impl<T> Showing<T> {
         let holder = self.holders.entry(id).or_default();
         holder.held_bytes = total_bytes(&files);
         if is_read || is_one_batch {
-            let copies = files.iter().map(|&(segment, _)| segment).collect();
+            let copies = files.iter().copied().collect();
             (holder.queue, holder.goal) = (Vec::new(), None);
             holder.confirming = Some(Shown { copies, note });
             holder.readings += 1.0;
@@ -231,11 +297,10 @@ impl<T> Showing<T> {
     }
 
     fn read_on(&mut self, id: WorkerId, cluster: &mut Asker) {
-        let (fleet, outbox) = (cluster.fleet, &mut *cluster.outbox);
+        let outbox = &mut *cluster.outbox;
         let topic = Topic::Job(self.job, self.subject);
         let holder = self.holders.entry(id).or_default();
-        let waits = holder.gives_way && holder.goal.is_none() && fleet.is_disk_wanted(id);
-        if !holder.queue.is_empty() && !waits && !outbox.is_asking(id, |it| *it == topic) {
+        if !holder.queue.is_empty() && !outbox.is_asking(id, |it| *it == topic) {
             let batch = outbox.read_back.batch(id, &holder.queue);
             holder.queue.drain(..batch.len());
             let part = total_bytes(&batch) as f64 / holder.held_bytes as f64;
@@ -256,6 +321,9 @@ impl<T> Showing<T> {
         answer: &Answer,
         cluster: &mut Asker,
     ) -> bool {
+        if self.rounds > 0 {
+            self.slowest_answer = self.slowest_answer.max(cluster.outbox.read_back.last_wait(id));
+        }
         let holder = self.holders.entry(id).or_default();
         let shown = holder.confirming.take_if(|_| subject == Subject::Confirmation);
         holder.has_failed = !matches!(answer, Answer::MissingCopies(_));
@@ -277,10 +345,12 @@ impl<T> Showing<T> {
     }
 
     /// Whether the heartbeat shows such progress. On a slow disk, one batch or even one file can take
-    /// longer than the job's stall timeout.
+    /// longer than the job's stall timeout, and so can the wait behind another job's.
     pub fn is_advanced_by(&self, id: WorkerId, heartbeat: &Heartbeat, outbox: &Outbox) -> bool {
-        heartbeat.advancing_questions.iter().any(|&number| outbox.is_about(id, number, self.job))
-            && self.holders.get(&id).is_some_and(Holder::is_awaited)
+        let is_ours = |number| outbox.is_about(id, number, self.job);
+        let is_step = |&it: &u64| is_ours(it) || outbox.read_back.waiting_for(id, it).any(is_ours);
+        self.holders.get(&id).is_some_and(Holder::is_awaited)
+            && heartbeat.advancing_questions.iter().any(is_step)
     }
 
     /// Whether the holder's disk fails, or it has long taken no step towards an answer.

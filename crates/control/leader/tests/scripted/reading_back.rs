@@ -93,6 +93,12 @@ impl Disks {
         panic!("the load has not committed");
     }
 
+    /// The age of the holder's oldest reading.
+    fn age(&self, disk: usize) -> Duration {
+        let last_read_at = BTreeMap::from_iter(self.read[disk].iter().copied());
+        self.script.now - last_read_at.into_values().min().unwrap()
+    }
+
     fn files_read(&self) -> [u64; 3] {
         self.read.each_ref().map(|it| it.len() as u64)
     }
@@ -100,11 +106,23 @@ impl Disks {
 
 #[test]
 fn disks_that_are_all_slow_read_each_file_once_and_nothing_is_copied() {
-    for ticks_per_file in [[1, 1, 1], [20, 20, 20], [20, 30, 1]] {
+    for ticks_per_file in [[1, 1, 1], [20, 20, 20], [20, 21, 1]] {
         let mut disks = Disks::loading(ticks_per_file);
         assert_eq!(disks.commit(), [vec![0, 1]].into());
         assert_eq!(disks.files_read(), [FILES, FILES, 0]);
     }
+}
+
+#[test]
+fn a_disk_that_ends_its_pass_early_reads_again_only_what_would_lapse_and_delays_nothing() {
+    let mut disks = Disks::loading([20, 30, 1]);
+    let began_at = disks.script.now;
+    assert_eq!(disks.commit(), [vec![0, 1]].into());
+    // The passes take 80 s and 120 s.
+    let [early, others @ ..] = disks.files_read();
+    assert!(early <= FILES * 120 / 80 && others == [FILES, 0]);
+    assert!(disks.age(0) <= Duration::from_secs(102));
+    assert!(disks.script.now - began_at <= Duration::from_secs(121));
 }
 
 #[test]
@@ -136,7 +154,29 @@ fn a_holder_that_has_waited_for_several_passes_reads_everything_again() {
     disks.script.feed([Input::SessionEnded(WorkerId(2))]);
     assert_eq!(disks.commit(), [vec![0, 1]].into());
     assert_eq!(disks.files_read()[1..], [FILES, 0]);
-    // Its pass takes 4 s, and it may wait for 13 s after that.
-    let last_read_at = BTreeMap::from_iter(disks.read[0].iter().copied());
-    assert!(last_read_at.values().all(|&at| disks.script.now - at <= Duration::from_secs(18)));
+    // Its pass takes 4 s, and a reading counts for a quarter of that and 2 s more.
+    assert!(disks.age(0) <= Duration::from_secs(7));
+}
+
+#[test]
+fn a_job_is_not_stuck_while_its_holders_read_for_one_that_asked_earlier() {
+    let mut script = Script::with_two_workers();
+    for name in ["first", "second"] {
+        script.feed([submit(name, Work::Load { digest: Default::default() })]);
+        let files = one_file(SegmentId { job: script.last_job(), serial: 0 });
+        script.feed([ask(Request::Loaded { name: name.into(), schema: schema(), files })]);
+    }
+    for _ in 0..1000 {
+        script.now += TICK;
+        let beats = [0, 1].map(|worker| {
+            let reading =
+                script.asked.iter().find(|it| it.worker.0 == worker && confirms(&it.question));
+            let advancing_questions = reading.map(|it| it.number).into_iter().collect();
+            let heartbeat = Heartbeat { advancing_questions, ..Heartbeat::default() };
+            Input::Event(WorkerId(worker), Event::Heartbeat(heartbeat))
+        });
+        script.feed(beats.into_iter().chain([Input::Tick]));
+    }
+    script.answer_all(confirms, SOUND);
+    assert!(script.leader.catalog().tables().named("second").is_some());
 }

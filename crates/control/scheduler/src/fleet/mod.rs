@@ -430,11 +430,6 @@ impl Fleet {
         self.resources.speed_of(worker, Resource::Disk) < SLOW
     }
 
-    /// Whether its disk was busy for most of the last heartbeat with other work than reading copies back.
-    pub fn is_disk_wanted(&self, worker: WorkerId) -> bool {
-        self.resources.is_disk_wanted(worker)
-    }
-
     pub fn is_disk_stalled(&self, worker: WorkerId) -> bool {
         self.workers[worker].disk_stalled
     }

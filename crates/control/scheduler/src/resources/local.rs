@@ -27,6 +27,8 @@ pub(super) struct LocalResource {
 struct Instance {
     estimate: Estimate,
     work: Smoothed,
+    /// A second measure of a disk's work, whose first is operations.
+    bytes: Smoothed,
     busy: Smoothed,
     /// Unlike `busy`, this is not smoothed.
     latest_busy: f64,
@@ -41,26 +43,33 @@ impl LocalResource {
         instance.latest_busy = busy_seconds / seconds.max(1e-3);
     }
 
+    pub fn observe_bytes(&mut self, worker: WorkerId, bytes: u64, interval: Duration) {
+        self.workers[worker].bytes.add(bytes as f64, interval.as_secs_f64());
+    }
+
     pub fn close_round(&mut self, live: &[WorkerId]) {
         let median = |of: fn(&Instance) -> f64| {
             rank(live.iter().map(|&worker| of(&self.workers[worker])), 0.5).unwrap_or(0.0)
         };
         let (median_work, median_busy) = (median(|it| it.work.0), median(|it| it.busy.0));
+        let work_per_byte = Some(median_work / median(|it| it.bytes.0)).filter(|it| it.is_finite());
         (self.median_busy, self.usual_busy) = (median(|it| it.latest_busy), median_busy);
         self.typical = median_work.max(self.typical * DECAY);
         for &worker in live {
-            let Instance { estimate, work: Smoothed(work), busy: Smoothed(busy), .. } =
+            let Instance { estimate, work, bytes, busy: Smoothed(busy), .. } =
                 &mut self.workers[worker];
+            // A sound disk may do few operations or move few bytes, but not both.
+            let work = work.0.max(bytes.0 * work_per_byte.unwrap_or(0.0));
             // Where many are busy, their rates differ twofold with the mix of work that each has.
             let expected = median_work * if *busy > 2.0 * median_busy { 1.0 } else { 0.5 };
             let load = match *busy > MARGIN {
-                true if *work < expected * MARGIN => {
-                    Load::WaitedFor { evidence: 1.0 - *work / median_work }
+                true if work < expected * MARGIN => {
+                    Load::WaitedFor { evidence: 1.0 - work / median_work }
                 }
                 true => Load::Busy,
                 false => Load::Spare,
             };
-            estimate.update(load, *work, self.typical);
+            estimate.update(load, work, self.typical);
         }
     }
 
@@ -69,14 +78,9 @@ impl LocalResource {
         self.median_busy > MARGIN
     }
 
-    /// Whether this worker is waiting for it now.
-    pub fn is_wanted(&self, worker: WorkerId) -> bool {
-        self.workers[worker].latest_busy > MARGIN
-    }
-
     /// Whether this worker is waiting for it now, and has been for much of the last moments.
     pub fn is_waited_for(&self, worker: WorkerId) -> bool {
-        self.is_wanted(worker) && self.busy(worker) > MARGIN / 2.0
+        self.workers[worker].latest_busy > MARGIN && self.busy(worker) > MARGIN / 2.0
     }
 
     pub fn speed(&self, worker: WorkerId) -> f64 {

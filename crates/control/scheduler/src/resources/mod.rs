@@ -114,6 +114,7 @@ impl Resources {
     ) {
         self.processors.observe(worker, heartbeat.processors, heartbeat.interval);
         self.disks.observe(worker, heartbeat.disk, heartbeat.interval);
+        self.disks.observe_bytes(worker, heartbeat.disk_bytes, heartbeat.interval);
         self.store.observe(worker, heartbeat, flows, delay);
         self.links.observe_heartbeat(worker, heartbeat.interval.as_secs_f64(), delay);
         for &Flow { from, bytes, waited_micros } in flows {
@@ -276,10 +277,6 @@ impl Resources {
     /// The part of the last moments for which the worker was waiting for its processors.
     pub fn processors_busy(&self, worker: WorkerId) -> f64 {
         self.processors.busy(worker)
-    }
-
-    pub fn is_disk_wanted(&self, worker: WorkerId) -> bool {
-        self.disks.is_wanted(worker)
     }
 
     pub fn disk_busy(&self, worker: WorkerId) -> f64 {

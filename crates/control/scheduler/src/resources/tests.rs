@@ -321,6 +321,29 @@ fn a_slow_disk_or_slow_processors_slow_their_worker_and_its_link_is_not_blamed()
 }
 
 #[test]
+fn a_busy_disk_with_few_operations_is_slow_only_if_it_moves_few_bytes_too() {
+    for (odd_bytes, is_slow) in [(1_000_000, false), (100_000, true)] {
+        let mut resources = Resources::default();
+        for round in 1..=30 {
+            for worker in all(WORKERS) {
+                let (disk, disk_bytes) = match worker {
+                    ODD_ONE => (usage(30, 100), odd_bytes),
+                    _ => (usage(1000, 100), 1_000_000),
+                };
+                resources.observe(
+                    worker,
+                    &Heartbeat { disk, disk_bytes, ..heartbeat() },
+                    &[],
+                    None,
+                );
+            }
+            resources.advance(ROUND * round, ROUND, &all(WORKERS));
+        }
+        assert_eq!(resources.speed_of(ODD_ONE, Resource::Disk) < SLOW, is_slow);
+    }
+}
+
+#[test]
 fn when_every_disk_is_the_limit_no_worker_is_slow_and_the_disks_are_named() {
     let full = |work| Local { disk: usage(work, 100), ..AT_EASE };
     let (own, others) = (full(500), full(1000));

@@ -473,6 +473,7 @@ impl Dispatcher {
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.info.counters.total())).collect(),
             processors: node.processors.take_usage(node.budget.workspaces),
             disk: node.disk.take_usage(now),
+            disk_bytes: node.disk.take_bytes(),
             downloads: node.objects.downloads.take_usage(now),
             uploads: node.objects.uploads.take_usage(now),
             uploading: node.objects.segments.take_usage(now).busy,

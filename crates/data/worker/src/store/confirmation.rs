@@ -103,7 +103,9 @@ fn is_sound(
         let mut reader =
             store.disk.watch_check(|| DirectReader::open(&path, Checksummer::new()))?;
         while !reader.is_at_end && !cancelled.load(Ordering::Relaxed) {
+            let before = reader.position;
             store.disk.watch_check(|| reader.read())?;
+            store.disk.note_bytes((reader.position - before) as usize);
             watch.note_step();
         }
         Ok(reader)

@@ -82,6 +82,7 @@ impl Write for Draft {
             self.unsynced_bytes = 0;
         }
         let written = self.store.disk.watch(|| file.write(bytes))?;
+        self.store.disk.note_bytes(written);
         self.unsynced_bytes += written as u64;
         Ok(written)
     }
