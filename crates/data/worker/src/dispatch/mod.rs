@@ -457,6 +457,8 @@ impl Dispatcher {
         };
         let capacity = node.current_budget().capacity();
         pulling.set_block_bytes_max(capacity.block_bytes_max);
+        let processors = node.processors.take_usage(node.budget.workspaces);
+        node.connections.note_processors((node.runs.scans() == 0).then_some(processors.busy), now);
         let heartbeat = Heartbeat {
             interval: now - std::mem::replace(&mut clock.sent_at, now),
             times: clock
@@ -471,7 +473,7 @@ impl Dispatcher {
             answering: self.questions.iter().map(steps_of).filter(|it| it.1 > 0).collect(),
             queued: [threads, queued(pulling.turns()), queued(self.copies.turns())].concat(),
             traffic: self.jobs.iter().map(|(&id, job)| (id, job.info.counters.total())).collect(),
-            processors: node.processors.take_usage(node.budget.workspaces),
+            processors,
             disk: node.disk.take_usage(now),
             disk_bytes: node.disk.take_bytes(),
             downloads: node.objects.downloads.take_usage(now),

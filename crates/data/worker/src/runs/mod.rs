@@ -165,7 +165,8 @@ impl Runs {
         self.divisions.free_scratch(|| self.scratch.free_bytes() >= bytes);
     }
 
-    fn scans(&self) -> usize {
+    /// Those that are queued or running.
+    pub fn scans(&self) -> usize {
         Arc::strong_count(&self.scans) - 1
     }
 

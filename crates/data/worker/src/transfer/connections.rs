@@ -176,6 +176,11 @@ impl Connections {
         lock(&self.trains).is_link_fast()
     }
 
+    /// See [`Trains::note_processors`].
+    pub fn note_processors(&self, busy: Option<Duration>, now: Instant) {
+        lock(&self.trains).note_processors(busy, now);
+    }
+
     pub fn take_flows(&self, now: Instant) -> Vec<Flow> {
         lock(&self.stats).take_flows(now)
     }

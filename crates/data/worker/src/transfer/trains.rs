@@ -5,6 +5,9 @@
 //! dense for ever. So the receiver times *trains*, which are bytes that their sender had ready all at
 //! once. A train is taken to begin no later than it can have, so every rate here is a lower bound, and
 //! a busy receiver, a busy sender or a long way can only make it lower. The best recent one counts.
+//!
+//! So trains fail just where dense blocks cost most, on a machine that has no processor to spare. A link
+//! therefore counts as fast too while it brings blocks sooner than the processors can join them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -28,6 +31,13 @@ const LIGHT_UNTIL_BYTES_PER_SECOND: f64 = 0.42e9 / 8.0;
 const LINK_PATIENCE: u8 = 32;
 const PEER_PATIENCE: u8 = 6;
 
+/// The processors are the limit while they are all wanted for this share of about so much time. Joins
+/// that only happen to overlap end sooner.
+const BUSY_SHARE_MIN: f64 = 0.8;
+const BUSY_SECONDS: f64 = 0.25;
+/// While they are, a peer's train is slow only if it took so many times as long as the usual one.
+const SLOWNESS_OVER_USUAL: f64 = 4.0;
+
 pub struct Trains {
     threads: f64,
     /// The latest trains, in the order in which they ended.
@@ -36,6 +46,8 @@ pub struct Trains {
     patience: u8,
     /// The peers whose latest trains were slow, and how many of those were.
     slow_trains: BTreeMap<WorkerId, u8>,
+    /// The recent share of time in which blocks kept every processor busy, and up to when that is known.
+    busy: Option<(f64, Instant)>,
 }
 
 #[derive(Clone)]
@@ -44,25 +56,46 @@ pub struct Train {
     pub time: Range<Instant>,
 }
 
+impl Train {
+    /// In seconds for each byte.
+    fn slowness(&self) -> f64 {
+        (self.time.end - self.time.start).as_secs_f64() / self.bytes as f64
+    }
+}
+
 impl Trains {
     /// For a worker that scans and joins on so many threads.
     pub fn new(threads: usize) -> Trains {
         let (recent, slow_trains) = Default::default();
-        Trains { threads: threads as f64, recent, patience: 0, slow_trains }
+        Trains { threads: threads as f64, recent, patience: 0, slow_trains, busy: None }
+    }
+
+    /// The processors were all wanted for so long since the last call. Scans keep them busy whatever the
+    /// link does, so then there is no such figure.
+    pub fn note_processors(&mut self, busy: Option<Duration>, now: Instant) {
+        self.busy = busy.map(|busy| {
+            let Some((share, since)) = self.busy else { return (0.0, now) };
+            let seconds = (now - since).as_secs_f64().max(f64::EPSILON);
+            let latest = (busy.as_secs_f64() / seconds).min(1.0);
+            ((share * BUSY_SECONDS + latest * seconds) / (BUSY_SECONDS + seconds), now)
+        });
     }
 
     pub fn note(&mut self, from: WorkerId, train: Train) {
         if train.bytes < TRAIN_BYTES_MIN {
             return;
         }
-        let per_thread = match self.is_link_fast() {
+        let per_thread = match self.patience > 0 {
             true => LIGHT_UNTIL_BYTES_PER_SECOND,
             false => LIGHT_FROM_BYTES_PER_SECOND,
         };
         let rate = per_thread * self.threads;
         // On a full link, even a fast peer gets only its share.
-        let seconds = (train.time.end - train.time.start).as_secs_f64();
-        if train.bytes as f64 >= seconds * rate / PULLS_IN_FLIGHT as f64 {
+        let is_usual = |usual: &&Train| train.slowness() <= SLOWNESS_OVER_USUAL * usual.slowness();
+        if train.slowness() <= PULLS_IN_FLIGHT as f64 / rate
+            || self.is_short_of_processors()
+                && self.quickest_first().get(self.recent.len() / 2).is_none_or(is_usual)
+        {
             self.slow_trains.remove(&from);
         } else {
             let count = self.slow_trains.entry(from).or_default();
@@ -77,7 +110,17 @@ impl Trains {
     }
 
     pub fn is_link_fast(&self) -> bool {
-        self.patience > 0
+        self.patience > 0 || self.is_short_of_processors()
+    }
+
+    fn is_short_of_processors(&self) -> bool {
+        self.busy.is_some_and(|(share, _)| share >= BUSY_SHARE_MIN)
+    }
+
+    fn quickest_first(&self) -> Vec<&Train> {
+        let mut trains = Vec::from_iter(&self.recent);
+        trains.sort_by(|one, other| one.slowness().total_cmp(&other.slowness()));
+        trains
     }
 
     /// Whether the whole way from this peer is fast, with its own link and any uplinks.
@@ -89,9 +132,7 @@ impl Trains {
     /// Whether the latest trains came at this rate. Any part of them gives a lower bound too, and the
     /// quicker half leaves out those that waited for a slow peer or for a processor.
     fn reaches(&self, bytes_per_second: f64) -> bool {
-        let mut trains = Vec::from_iter(&self.recent);
-        let slowness = |it: &Train| (it.time.end - it.time.start).as_secs_f64() / it.bytes as f64;
-        trains.sort_by(|one, other| slowness(one).total_cmp(&slowness(other)));
+        let mut trains = self.quickest_first();
         [trains.len() / 2, trains.len()]
             .into_iter()
             .any(|count| came_at(&mut trains[..count], bytes_per_second))
@@ -142,6 +183,15 @@ mod tests {
             }
             self.trains.is_link_fast()
         }
+
+        /// So many heartbeats of 100 ms, in each of which the processors are all wanted for `millis`.
+        fn work(&mut self, heartbeats: usize, millis: Option<u64>) -> bool {
+            for _ in 0..heartbeats {
+                self.now += Duration::from_millis(100);
+                self.trains.note_processors(millis.map(Duration::from_millis), self.now);
+            }
+            self.trains.is_link_fast()
+        }
     }
 
     #[test]
@@ -170,6 +220,28 @@ mod tests {
             link.carry(1, 0..1, 0.05);
         }
         assert!(link.trains.is_fast_from(WorkerId(0)));
+    }
+
+    #[test]
+    fn a_link_counts_as_fast_only_while_its_blocks_keep_the_processors_busy() {
+        let mut link = Link::new();
+        assert!(!link.carry(20, 0..4, 0.3));
+        assert!(!link.work(50, None), "scans were taken for a fast link");
+        assert!(!link.work(3, Some(100)), "a burst of joins was");
+        assert!(!link.work(50, Some(70)));
+        assert!(link.work(5, Some(100)));
+        assert!(!link.work(2, Some(30)));
+    }
+
+    #[test]
+    fn a_busy_receiver_still_pulls_densely_from_a_peer_that_is_far_slower_than_the_others() {
+        let mut link = Link::new();
+        link.work(10, Some(100));
+        for _ in 0..10 {
+            link.carry(1, 0..7, 0.3);
+            link.carry(1, 7..8, 0.003);
+        }
+        assert_eq!([0, 7].map(|it| link.trains.is_fast_from(WorkerId(it))), [true, false]);
     }
 
     #[test]
