@@ -82,8 +82,9 @@ pub use guard::{caught, expects_panic, guarded};
 pub use indexed::{Indexed, index};
 pub use input::{
     Description, DiskFile, FileError, Origin, PREFETCH_BYTES, PageSpiller, PageStreams, Prefetched,
-    RangeSink, Remote, bounded_batches, cancellable, checksum_range, describe, describe_remote,
-    describe_summed, describe_with, next_page_size, page_spiller_in_memory, stats_estimator,
+    RangeSink, Remote, SpillPages, bounded_batches, cancellable, checksum_range, describe,
+    describe_remote, describe_summed, describe_with, next_page_size, page_spiller_in_memory,
+    stats_estimator,
 };
 pub use join::{
     BlockHandle, JoinError, JoinInput, Joined, StoredBlock, join, join_in_layout, light_level,

@@ -220,6 +220,7 @@ fn every_stage_stays_within_its_memory_budget() {
         }
 
         job.partitioning.partitions = 20_000;
+        job.page_spiller = std::rc::Rc::new(pipeline::Parking::default());
         let (split, all) = (job.split(Side::Left, 0), job.extent().whole().partitions);
         let (keep, least) =
             (Keep { partitions: all, content: Content::Rows }, context(MEMORY_BYTES_MIN));

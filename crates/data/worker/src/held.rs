@@ -131,7 +131,7 @@ impl Remote for HeldFile {
     }
 
     fn spill(&self, bytes: &[u8]) -> io::Result<Box<dyn ReadAt>> {
-        Ok(page_spiller(&self.node, Default::default())(bytes.to_vec()))
+        Ok(page_spiller(&self.node, Default::default()).spill(bytes.to_vec()))
     }
 }
 

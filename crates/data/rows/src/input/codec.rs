@@ -141,6 +141,11 @@ impl StoredPage {
         Ok(stream)
     }
 
+    /// The memory that it takes while it is decompressed whole.
+    pub fn loading_bytes(&self) -> usize {
+        self.uncompressed_bytes + (self.range.end - self.range.start) as usize
+    }
+
     /// The memory that an open stream of this page takes.
     pub fn stream_bytes(&self) -> usize {
         match self.codec {

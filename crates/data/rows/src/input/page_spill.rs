@@ -16,12 +16,33 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 
+use super::parked::Parked;
 use super::{Result, corrupt_scratch};
 use crate::ReadAt;
 use crate::xxh3::xxh3_64_with_seed;
 
-/// Stores a slab, preferably on disk, until the returned handle is dropped.
-pub type PageSpiller = Rc<dyn Fn(Vec<u8>) -> Box<dyn ReadAt>>;
+pub type PageSpiller = Rc<dyn SpillPages>;
+
+/// Stores bytes until the returned handle is dropped.
+pub trait SpillPages {
+    /// For a slab that the reader cannot do without. It goes on disk if it can.
+    fn spill(&self, slab: Vec<u8>) -> Box<dyn ReadAt>;
+
+    /// Whether a disk has room to spare for a page of this size, which could be decompressed again instead.
+    fn may_park(&self, _bytes: usize) -> bool {
+        false
+    }
+
+    fn park(&self, _page: &[u8]) -> Option<Box<dyn ReadAt>> {
+        None
+    }
+}
+
+impl<F: Fn(Vec<u8>) -> Box<dyn ReadAt>> SpillPages for F {
+    fn spill(&self, slab: Vec<u8>) -> Box<dyn ReadAt> {
+        self(slab)
+    }
+}
 
 /// Pieces are small, because looking up one value reads and checks a whole one.
 const PIECE_BYTES: usize = 248;
@@ -59,7 +80,7 @@ pub struct Spilled {
 
 /// A spiller that keeps slabs in memory, for callers that have no scratch disk.
 pub fn page_spiller_in_memory() -> PageSpiller {
-    Rc::new(|bytes| Box::new(bytes))
+    Rc::new(|bytes: Vec<u8>| Box::new(bytes) as Box<dyn ReadAt>)
 }
 
 impl PageSpill {
@@ -75,6 +96,14 @@ impl PageSpill {
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
         self.reserve_bytes.set(self.reserve_bytes.get().checked_sub(bytes)?);
         Some(Reservation { reserve_bytes: self.reserve_bytes.clone(), bytes })
+    }
+
+    pub fn may_park(&self, bytes: usize) -> bool {
+        self.page_spiller.may_park(bytes)
+    }
+
+    pub fn park(&self, page: &[u8]) -> Option<Parked> {
+        Some(Parked::new(page, self.page_spiller.park(page)?))
     }
 
     /// Starts an empty spilled page.
@@ -128,7 +157,7 @@ impl Spilled {
             slab.extend(checksum(&slab[start..], piece));
         }
         self.spilled_bytes += tail.len();
-        self.slabs.push((self.page_spiller)(slab));
+        self.slabs.push(self.page_spiller.spill(slab));
     }
 
     /// Fills `out` with the bytes at `offset`, and verifies those that come from a slab.
@@ -202,7 +231,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_is_noticed() {
-        let flip: PageSpiller = Rc::new(|mut bytes| {
+        let flip: PageSpiller = Rc::new(|mut bytes: Vec<u8>| -> Box<dyn ReadAt> {
             bytes[300] ^= 1;
             Box::new(bytes)
         });

@@ -7,7 +7,7 @@
 //! - A larger page is streamed, through a decompressor that stays open.
 //! - An open zstd or Brotli stream holds a window of megabytes. If that does not fit, the stream is
 //!   closed after each part, and started from the beginning for the next. This spends CPU where
-//!   memory is short.
+//!   memory is short. So such a page is [`Parked`] instead, if scratch has room to spare.
 //! - If none of those fits, the page is decompressed once and spilled to disk.
 
 use std::io::{ErrorKind, Read};
@@ -18,6 +18,7 @@ use parquet::basic::CompressionCodec as Codec;
 
 use super::codec::{Decompressor, StoredPage};
 use super::page_spill::{PageSpill, Reservation, Spilled};
+use super::parked::{self, Parked};
 use super::range_reader::unwrap_error;
 use super::{Result, cancellation, check_row, check_size, corrupt};
 use crate::bits::read_varint;
@@ -31,6 +32,8 @@ const SPILL_STEP_BYTES_MIN: usize = 1 << 10;
 /// A stream stays open, even beyond its column's share, rather than be restarted more often than
 /// this.
 const PASSES_MAX: usize = 12;
+/// To park a page may take about as much memory as a stream and a step would.
+const PARKING_BYTES_MAX: usize = 4 << 20;
 
 /// A cursor in one page. It returns an error, and never panics, if the page ends too soon.
 #[derive(Default)]
@@ -50,6 +53,8 @@ struct Rest {
     unfetched: Range<usize>,
     /// How much to load at a time.
     step_bytes: usize,
+    /// A quicker way to the same bytes, for as long as it works.
+    parked: Option<Parked>,
 }
 
 /// Where the rest of a page comes from.
@@ -80,7 +85,8 @@ impl PageSource {
         let step_bytes =
             if keep_open { STEP_BYTES } else { stored.uncompressed_bytes.div_ceil(passes) };
         match take_reserve(step_bytes + if keep_open { stored.stream_bytes() } else { 0 }) {
-            Some(reservation) => Ok(Self::of_file(stored, step_bytes, keep_open, reservation)),
+            Some(reservation) if keep_open => Ok(Self::streaming(stored, reservation)),
+            Some(reservation) => Self::restarting(stored, step_bytes, reservation, whole),
             None => {
                 let page_spill = stored.page_spill.clone();
                 Self::streaming(stored, Reservation::default()).spill_page(&page_spill, share_bytes)
@@ -93,6 +99,25 @@ impl PageSource {
         Self::of_file(stored, STEP_BYTES, true, reservation)
     }
 
+    /// Parks the page, unless it is too large to be in memory even for a moment.
+    fn restarting(
+        stored: StoredPage,
+        step_bytes: usize,
+        reservation: Reservation,
+        whole: &mut Decompressor,
+    ) -> Result<Self> {
+        let (bytes, mut buffer, mut parked) = (stored.uncompressed_bytes, Vec::new(), None);
+        if stored.loading_bytes() <= PARKING_BYTES_MAX && stored.page_spill.may_park(bytes) {
+            let page = whole.whole(&stored)?;
+            parked = stored.page_spill.park(&page);
+            buffer.extend_from_slice(&page[..bytes.min(parked::PART_BYTES)]);
+        }
+        let mut source = Self::of_file(stored, step_bytes, false, reservation);
+        let rest = source.rest.as_mut().expect("it has a file");
+        (rest.unfetched.start, rest.parked) = (buffer.len(), parked);
+        Ok(Self { buffer, ..source })
+    }
+
     fn of_file(
         stored: StoredPage,
         step_bytes: usize,
@@ -101,13 +126,14 @@ impl PageSource {
     ) -> Self {
         let unfetched = 0..stored.uncompressed_bytes;
         let backing = Backing::File { stored, stream: None, keep_open };
-        let rest = Some(Box::new(Rest { backing, unfetched, step_bytes }));
+        let rest = Some(Box::new(Rest { backing, unfetched, step_bytes, parked: None }));
         Self { rest, reservation: Some(reservation), ..Self::default() }
     }
 
     fn of_spilled(spilled: Rc<Spilled>, unfetched: Range<usize>, step_bytes: usize) -> Self {
         let step_bytes = step_bytes.clamp(SPILL_STEP_BYTES_MIN, STEP_BYTES);
-        let rest = Rest { backing: Backing::PageSpill(spilled), unfetched, step_bytes };
+        let rest =
+            Rest { backing: Backing::PageSpill(spilled), unfetched, step_bytes, parked: None };
         Self { rest: Some(Box::new(rest)), ..Self::default() }
     }
 
@@ -125,7 +151,7 @@ impl PageSource {
     /// A page that is being streamed is spilled first. Returns `None` for a page that is wholly in
     /// memory, which the caller can simply decode in one go.
     pub fn fork(&mut self, skipped: usize, forks: usize) -> Result<Option<Self>> {
-        let Some(Rest { backing, unfetched, step_bytes }) = self.rest.as_deref() else {
+        let Some(Rest { backing, unfetched, step_bytes, .. }) = self.rest.as_deref() else {
             return Ok(None);
         };
         match backing {
@@ -224,9 +250,14 @@ impl PageSource {
         self.buffer.capacity() + self.stream_bytes(true)
     }
 
-    /// The memory that it needs briefly, for a stream that is opened only to load the next part.
+    /// The memory that it needs briefly, for a stream that is opened only to load the next part, or to park the next page.
     pub fn transient_bytes(&self) -> usize {
-        self.stream_bytes(false)
+        match self.rest.as_deref() {
+            Some(Rest { backing: Backing::File { stored, .. }, parked: Some(_), .. }) => {
+                stored.loading_bytes()
+            }
+            _ => self.stream_bytes(false),
+        }
     }
 
     fn stream_bytes(&self, kept_open: bool) -> usize {
@@ -249,6 +280,16 @@ impl PageSource {
         check_size("a page", count)?;
         self.buffer.drain(..std::mem::take(&mut self.at));
         let held = self.buffer.len();
+        if let Some(parked) = &rest.parked {
+            let target = remaining.min(held + (count - held).next_multiple_of(parked::PART_BYTES));
+            self.buffer.reserve_exact(target - held);
+            self.buffer.resize(target, 0);
+            if parked.read(&mut self.buffer[held..], rest.unfetched.start) {
+                rest.unfetched.start += target - held;
+                return Ok(());
+            }
+            rest.parked = None;
+        }
         let target = count.max(held + rest.step_bytes).min(remaining);
         self.buffer.reserve_exact(target - held);
         self.buffer.resize(target, 0);

@@ -3,8 +3,8 @@
 //! The reader's steps are small and scattered, while each checksum covers a *chunk* of a MiB. So the
 //! first read in a chunk fetches and checks all of it, and the last few chunks are kept in memory.
 //! That is one disk read for each MiB, as long as the columns are read nearly one after the other.
-//! The checksums of each chunk's *pieces* are noted too. A read that returns to a chunk that is no
-//! longer kept fetches only the pieces that it needs, and checks them against those.
+//! If a chunk must go before all of it was used, the checksums of its *pieces* are noted. A read that
+//! returns to it then fetches only the pieces that it needs, and checks them against those.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
@@ -37,7 +37,7 @@ impl VerifiedFile {
             file.noted_chunks_max.set(NOTED_CHUNKS_MIN.max(2 * readers));
             let kept_chunks_max = (memory_bytes / CHUNK_BYTES as usize).min(KEPT_CHUNKS_MAX);
             file.kept_chunks_max.set(kept_chunks_max);
-            file.kept_chunks.borrow_mut().truncate(kept_chunks_max);
+            file.let_go_of_excess(&mut file.kept_chunks.borrow_mut());
         }
     }
 
@@ -72,16 +72,25 @@ pub struct LocalFile {
     /// The most recently used is last.
     kept_chunks: RefCell<VecDeque<Chunk>>,
     kept_chunks_max: Cell<usize>,
-    /// For each chunk that has been checked, the checksums of its pieces.
-    pieces: RefCell<HashMap<u64, Vec<u32>>>,
+    /// For each chunk that has been checked and let go, the checksums of its pieces, unless it was used up.
+    pieces: RefCell<HashMap<u64, Option<Vec<u32>>>>,
     noted_chunks_max: Cell<usize>,
     read_ahead: RefCell<ReadAhead>,
 }
 
-#[derive(Default)]
 struct Chunk {
     index: u64,
     bytes: Vec<u8>,
+    /// A bit for each piece that has not been read.
+    unused: u128,
+    is_fetched_again: bool,
+}
+
+impl Chunk {
+    /// Whether no read is likely to return to it.
+    fn is_used_up(&self) -> bool {
+        self.unused == 0 && !self.is_fetched_again
+    }
 }
 
 impl LocalFile {
@@ -125,33 +134,36 @@ impl LocalFile {
             return Err(corrupt("it points beyond its own end"));
         }
         let mut out = Vec::with_capacity((range.end - range.start) as usize);
+        if range.is_empty() {
+            return Ok(out);
+        }
+        let kept = &mut *self.kept_chunks.borrow_mut();
         for index in range.start / CHUNK_BYTES..range.end.div_ceil(CHUNK_BYTES) {
             let first = index * CHUNK_BYTES;
             let part = range.start.max(first)..range.end.min(first + CHUNK_BYTES);
-            let mut kept = self.kept_chunks.borrow_mut();
-            let chunk = match kept.iter().position(|chunk| chunk.index == index) {
+            let mut chunk = match kept.iter().position(|chunk| chunk.index == index) {
                 Some(position) => kept.remove(position).expect("it was just found"),
-                None if self.pieces.borrow().contains_key(&index) => {
-                    self.read_pieces(part, &mut out)?;
-                    continue;
-                }
                 None => {
-                    let is_full = kept.len() >= self.kept_chunks_max.get();
-                    self.read_chunk(
-                        index,
-                        kept.pop_front_if(|_| is_full).unwrap_or_default().bytes,
-                    )?
+                    if let Some(Some(sums)) = self.pieces.borrow().get(&index) {
+                        self.read_pieces(part, sums, &mut out)?;
+                        continue;
+                    }
+                    let oldest = (kept.len() >= self.kept_chunks_max.get()).then_some(0);
+                    let spare = kept.iter().position(Chunk::is_used_up).or(oldest);
+                    let spare = spare.and_then(|position| kept.remove(position));
+                    self.read_chunk(index, spare.map_or(Vec::new(), |it| self.let_go(it)))?
                 }
             };
-            let within = |at: u64| (at - first) as usize;
-            out.extend_from_slice(&chunk.bytes[within(part.start)..within(part.end)]);
+            let [start, end] = [part.start, part.end].map(|at| at - first);
+            chunk.unused &= !piece_flags(start..end);
+            out.extend_from_slice(&chunk.bytes[start as usize..end as usize]);
             kept.push_back(chunk);
-            kept.truncate(self.kept_chunks_max.get());
+            self.let_go_of_excess(kept);
         }
         Ok(out)
     }
 
-    /// Reads a chunk into the buffer `bytes`, checks it, and notes the checksums of its pieces.
+    /// Reads a chunk into the buffer `bytes`, and checks it.
     fn read_chunk(&self, index: u64, mut bytes: Vec<u8>) -> Result<Chunk> {
         let length = CHUNK_BYTES.min(self.len() - index * CHUNK_BYTES) as usize;
         bytes.reserve_exact(length.saturating_sub(bytes.len()));
@@ -161,12 +173,25 @@ impl LocalFile {
         if self.sums.hash(index) != Some(xxh3_64(&bytes)) {
             return Err(FileError::Changed);
         }
+        let is_fetched_again = self.pieces.borrow().contains_key(&index);
+        Ok(Chunk { index, bytes, unused: piece_flags(0..length as u64), is_fetched_again })
+    }
+
+    /// Returns its buffer.
+    fn let_go(&self, chunk: Chunk) -> Vec<u8> {
         let mut noted = self.pieces.borrow_mut();
         if noted.len() >= self.noted_chunks_max.get() {
             noted.clear();
         }
-        noted.insert(index, piece_checksums(&bytes).collect());
-        Ok(Chunk { index, bytes })
+        let sums = (!chunk.is_used_up()).then(|| piece_checksums(&chunk.bytes).collect());
+        noted.insert(chunk.index, sums);
+        chunk.bytes
+    }
+
+    fn let_go_of_excess(&self, kept: &mut VecDeque<Chunk>) {
+        for chunk in kept.drain(..kept.len().saturating_sub(self.kept_chunks_max.get())) {
+            self.let_go(chunk);
+        }
     }
 
     fn request(&self, chunk: u64) {
@@ -174,14 +199,13 @@ impl LocalFile {
         self.file.request(start..start + CHUNK_BYTES);
     }
 
-    /// Appends `range`, which lies within one chunk whose pieces' checksums are noted.
-    fn read_pieces(&self, range: Range<u64>, out: &mut Vec<u8>) -> Result<()> {
+    /// Appends `range`, which lies within one chunk, whose pieces have these `sums`.
+    fn read_pieces(&self, range: Range<u64>, sums: &[u32], out: &mut Vec<u8>) -> Result<()> {
         let start = range.start - range.start % PIECE_BYTES;
         let end = range.end.next_multiple_of(PIECE_BYTES).min(self.len());
         let mut bytes = vec![0; (end - start) as usize];
         self.read_unverified(&mut bytes, start)?;
-        let noted = &self.pieces.borrow()[&(start / CHUNK_BYTES)];
-        let expected = &noted[(start % CHUNK_BYTES / PIECE_BYTES) as usize..];
+        let expected = &sums[(start % CHUNK_BYTES / PIECE_BYTES) as usize..];
         if piece_checksums(&bytes).zip(expected).any(|(found, &expected)| found != expected) {
             return Err(FileError::Changed);
         }
@@ -195,6 +219,12 @@ impl LocalFile {
             _ => FileError::Io(error),
         })
     }
+}
+
+/// A bit for each piece that has any of these bytes of a chunk, of which there is at least one.
+fn piece_flags(bytes: Range<u64>) -> u128 {
+    const { assert!(PIECES == u128::BITS as usize) };
+    u128::MAX << (bytes.start / PIECE_BYTES) & u128::MAX >> (127 - (bytes.end - 1) / PIECE_BYTES)
 }
 
 fn piece_checksums(bytes: &[u8]) -> impl Iterator<Item = u32> {

@@ -12,6 +12,7 @@ mod keys;
 mod levels;
 mod meanings;
 mod null_safe;
+mod parking;
 mod pipeline;
 mod plain;
 mod refresh;

@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -64,6 +65,38 @@ pub fn lines(batch: &RecordBatch) -> Vec<String> {
     let mut lines: Vec<_> = (0..batch.num_rows()).map(line).collect();
     lines.sort();
     lines
+}
+
+/// Parks pages in files, and counts them. With `damage`, it changes the last byte of each.
+#[derive(Default)]
+pub struct Parking {
+    pub pages: Cell<usize>,
+    pub damage: u8,
+}
+
+struct ParkedFile(std::fs::File);
+
+impl SpillPages for Parking {
+    fn spill(&self, slab: Vec<u8>) -> Box<dyn ReadAt> {
+        Box::new(slab)
+    }
+
+    fn may_park(&self, _: usize) -> bool {
+        true
+    }
+
+    fn park(&self, page: &[u8]) -> Option<Box<dyn ReadAt>> {
+        let (mut file, (last, rest)) = (tempfile::tempfile().unwrap(), page.split_last()?);
+        [rest, &[last ^ self.damage]].iter().for_each(|part| file.write_all(part).unwrap());
+        self.pages.update(|it| it + 1);
+        Some(Box::new(ParkedFile(file)))
+    }
+}
+
+impl ReadAt for ParkedFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> std::io::Result<()> {
+        std::os::unix::fs::FileExt::read_exact_at(&self.0, buffer, offset)
+    }
 }
 
 /// Two described tables and a resolved join. Tests change the public fields to vary the memory and

@@ -278,7 +278,7 @@ impl Trial {
         let scratch = Rc::new(Scratch { file, end: Cell::new(0), bytes_max: self.scratch_bytes });
         let remote: Rc<dyn Remote> =
             Rc::new(Relayed { bytes: self.object_bytes, scratch: scratch.clone() });
-        let page_spiller: PageSpiller = Rc::new(move |bytes| {
+        let page_spiller: PageSpiller = Rc::new(move |bytes: Vec<u8>| {
             scratch.append(&bytes).unwrap_or_else(|_| Box::new(Unstored(Fault::ScratchFull)))
         });
         let opened;

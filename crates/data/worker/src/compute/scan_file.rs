@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lazyjoin_model::Location;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{JobDescriptor, Scan};
-use lazyjoin_rows::{ChunkSums, FileError, Origin, PageSpiller, ReadAt, Remote, Split};
+use lazyjoin_rows::{ChunkSums, FileError, Origin, PageSpiller, ReadAt, Remote, SpillPages, Split};
 
 use super::Steps;
 use super::isolation::Input;
@@ -116,10 +116,21 @@ pub fn split_of<'a>(
 pub fn page_spiller(node: &Arc<Node>, counters: Counters) -> PageSpiller {
     let room_bytes =
         node.current_budget().runs.scratch_bytes.saturating_add(node.held_pages.bytes_max());
-    let (node, own) = (node.clone(), Quota::new(room_bytes / 4 * 3));
-    Rc::new(move |bytes| {
+    Rc::new(ScanSpills { node: node.clone(), own: Quota::new(room_bytes / 4 * 3), counters })
+}
+
+struct ScanSpills {
+    node: Arc<Node>,
+    /// The slabs of this scan.
+    own: Quota,
+    counters: Counters,
+}
+
+impl SpillPages for ScanSpills {
+    fn spill(&self, bytes: Vec<u8>) -> Box<dyn ReadAt> {
+        let ScanSpills { node, own, counters } = self;
         let _own = own.charge(bytes.len() as u64);
-        let fault = match node.runs.spill(&bytes, &counters) {
+        let fault = match node.runs.spill(&bytes, counters) {
             Ok(extent) => return Box::new(Slab { bytes: extent, _own, _memory: None }),
             Err(fault) => fault,
         };
@@ -133,7 +144,15 @@ pub fn page_spiller(node: &Arc<Node>, counters: Counters) -> PageSpiller {
             }
             None => Box::new(Unstored(fault)),
         }
-    })
+    }
+
+    fn may_park(&self, bytes: usize) -> bool {
+        self.node.runs.has_room_to_spare(bytes as u64)
+    }
+
+    fn park(&self, page: &[u8]) -> Option<Box<dyn ReadAt>> {
+        Some(Box::new(self.node.runs.spill(page, &self.counters).ok()?))
+    }
 }
 
 /// A part of a spilled page, on scratch or in memory.

@@ -49,6 +49,8 @@ use write_buffer::WriteBuffer;
 const SHORT_RUN_BYTES: u64 = 256 * KIB;
 /// With fewer spilled runs, bands are so small that a quarter of the memory holds many.
 const SPILLS_OF_LARGE_SCAN: u64 = 4;
+/// Every column of every scan may make such a spill at once.
+const ROOM_OVER_OPTIONAL_SPILL: u64 = 64;
 
 pub struct Runs {
     /// For indexes, the write buffer and the divisions together.
@@ -143,6 +145,11 @@ impl Runs {
     pub fn spill(&self, bytes: &[u8], counters: &Counters) -> Result<Extent, Fault> {
         self.free_scratch_for(bytes.len() as u64);
         self.scratch.write(&[bytes], counters)
+    }
+
+    /// Whether scratch has room for so many bytes that need not be there, and that the next spill of runs cannot miss.
+    pub fn has_room_to_spare(&self, bytes: u64) -> bool {
+        self.scratch.free_bytes() >= self.memory_bytes + ROOM_OVER_OPTIONAL_SPILL * bytes
     }
 
     /// Lends it to received blocks, with room for `bytes` if that can be made. Blocks.
