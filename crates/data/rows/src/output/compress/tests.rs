@@ -72,13 +72,14 @@ proptest! {
         // Few bits vary in each byte, so that matches have every length.
         mask in prop::array::uniform8(prop::sample::select(&[0, 0, 1, 7, 0xffu8])),
         size in prop::sample::select(&[2, 4, 8usize]),
+        stretch in prop::sample::select(&[1, 4u32]),
         seed: u64,
     ) {
         let (mut rng, mask) = (StdRng::seed_from_u64(seed), u64::from_le_bytes(mask));
         let words = Vec::from_iter((0..count).map(|_| seed ^ rng.random::<u64>() & mask));
         let lengths = Vec::from_iter((0..count).map(|_| {
             let length_max = if rng.random_range(0..4 * count) == 0 { 40_000 } else { 4 };
-            rng.random_range(1..length_max)
+            stretch * rng.random_range(1..length_max)
         }));
         let run = |(word, &length): (&u64, &u32)| word.to_le_bytes()[..size].repeat(length as usize);
         let runs = Vec::from_iter(words.iter().zip(&lengths).flat_map(run));
@@ -93,15 +94,17 @@ proptest! {
         }));
         let repeats = Repeats { size, numbers: words.clone(), lengths };
         let mut compressor = Compressor::new(1.0);
-        for (mut body, values) in [
-            (text(&head, &strings), strings.concat()),
-            (page(&head, Shape::Doubles(&words)), doubles),
-            (page(&head, Shape::Repeats(repeats)), runs),
+        // Runs of two to six bytes are shorter than a match, or cost as much as one saves.
+        let are_runs_tiny = size == 2 && stretch == 1;
+        for (mut body, values, may_give_up) in [
+            (text(&head, &strings), strings.concat(), false),
+            (page(&head, Shape::Doubles(&words)), doubles, false),
+            (page(&head, Shape::Repeats(repeats)), runs, are_runs_tiny),
         ] {
             // The search takes over from a matcher that gives up, which would hide its bug.
             let is_short = |it: Vec<u8>| 2 * it.len() < values.len();
             if count > 100 && compressor.without_search(&mut body, Method::Shaped).is_none() {
-                prop_assert!(size == 2 || !is_short(compressor.compress(&mut body, Method::Huffman)));
+                prop_assert!(may_give_up || !is_short(compressor.compress(&mut body, Method::Huffman)));
             }
             check_methods(&mut compressor, body, &[&head[..], &values].concat());
         }
