@@ -15,7 +15,7 @@ use super::{BLOCK_BYTES_MAX, Block, LIGHT_BYTES_MAX, Subject, numbers};
 use crate::bits::{Cursor, put_varint, varint_bytes};
 use crate::column::dictionary::Dictionary;
 use crate::column::{Batch, Column, SLOT_BYTES, VisitRows, length_of, place, short};
-use crate::piece::{self, Form, Packer, Piece, Unpacker, Unread};
+use crate::piece::{self, Form, Packer, Piece, StagedColumn, Unpacker, Unread};
 
 /// The first byte, where a dense block has its row count.
 pub const MARK: u8 = 0;
@@ -66,10 +66,10 @@ pub fn pack(subject: Subject, batch: &Batch, bytes_max: usize) -> Option<Block> 
     let recoded = |column: &Column| {
         let mut plain = column.clone();
         plain.values.forget_dictionary();
-        plain.with_own_dictionary(BLOCK_BYTES_MAX / 4).unwrap_or(plain)
+        StagedColumn::of(plain.with_own_dictionary(BLOCK_BYTES_MAX / 4).unwrap_or(plain))
     };
-    let batch = Batch { columns: batch.columns.iter().map(recoded).collect() };
-    let packer = Packer::new(&batch, None, false);
+    let mut columns = Vec::from_iter(batch.columns.iter().map(recoded));
+    let packer = Packer::new(&mut columns, None, false);
     let cut = packer.cut(&vec![0; batch.rows()], 1);
     let mut bounds = vec![0];
     cut.pieces.iter().for_each(|piece| bounds.push(bounds[bounds.len() - 1] + piece.bytes()));

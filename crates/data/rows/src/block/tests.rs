@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::column::hash::{mix, reduce, row_hashes};
 use crate::column::{Column, Kind};
-use crate::piece::{Cut, Output, Packer, Piece, Regrouper};
+use crate::piece::{Cut, Output, Packer, Piece, Regrouper, StagedColumn};
 
 const SUBJECT: Subject = Subject { side: Side::Left, content: Content::Rows, partition: 7 };
 
@@ -106,6 +106,20 @@ fn encode(batch: &Batch, is_light: bool) -> Block {
     }
 }
 
+/// Stages `step` rows at a time. `order` says when a column of strings gets its dictionary.
+fn staged(column: &Column, step: usize, order: u8) -> StagedColumn {
+    let coded = column.with_own_dictionary(1 << 16).unwrap_or(column.clone());
+    let mut staged = StagedColumn::new(column.values.kind);
+    coded.values.dictionary().filter(|_| order < 3).inspect(|it| staged.begin_with(it));
+    for rows in Vec::from_iter(0..column.len() as u32).chunks(step) {
+        staged.push(if order.is_multiple_of(2) { column } else { &coded }, rows);
+    }
+    if order >= 2 && column.values.kind == Kind::Bytes {
+        staged.recode(|it| it.with_own_dictionary(1 << 11));
+    }
+    staged
+}
+
 /// The pieces in the order of their groups, and where each lies.
 fn write(cut: &Cut, fill: impl FnOnce(&mut Output)) -> (Vec<u8>, Vec<Range<usize>>) {
     let (mut starts, mut places, mut end) = (vec![0; cut.pieces.len()], Vec::new(), 0);
@@ -163,15 +177,19 @@ proptest! {
         batches in alike_batches(),
         widens in vec(any::<bool>(), 4),
         groups in prop_oneof![Just(1), 2..50u32, Just(5000)],
+        (step, order, is_tried) in (prop_oneof![1..9usize, 9..3000usize], 0..4u8, any::<bool>()),
     ) {
         let (mut previous, mut bytes, mut cells) = (None, Vec::new(), Vec::new());
         let mut expected = empty_like(&batches[0]);
         for (batch, widens) in batches.iter().zip(widens) {
-            let batch = Batch { columns: batch.columns.iter().map(|it| it.with_own_dictionary(1 << 16).unwrap_or(it.clone())).collect() };
+            let mut columns = Vec::from_iter(batch.columns.iter().map(|it| staged(it, step, order)));
+            if is_tried {
+                Packer::new(&mut columns, previous.as_ref(), !widens);
+            }
             let group_of = Vec::from_iter((0..batch.rows()).map(|row| reduce(mix(row as u64), groups)));
-            let packer = Packer::new(&batch, previous.as_ref(), widens);
+            let packer = Packer::new(&mut columns, previous.as_ref(), widens);
             let (packed, places) = write(&packer.cut(&group_of, groups), |out| packer.write(out));
-            prop_assert!(regrouped(&packer, &batch, &group_of, groups) == packed);
+            prop_assert!(regrouped(&packer, batch, &group_of, groups) == packed);
             let after = |at: Range<usize>| bytes.len() + at.start..bytes.len() + at.end;
             cells.extend(places.into_iter().map(|at| (packer.frame().clone(), after(at))));
             bytes.extend(packed);

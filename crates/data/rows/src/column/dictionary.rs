@@ -123,8 +123,19 @@ impl Dictionary {
     /// The place of the entry that equals the string at `place` in any `data`.
     #[inline(always)]
     fn find(&self, data: &[u8], place: u64) -> Option<u64> {
+        self.find_hashed(data, place, short::hash(data, place))
+    }
+
+    /// The same for each entry of `other`, by its code.
+    fn find_entries(&self, other: &Dictionary) -> impl Iterator<Item = Option<u64>> {
+        let entries = other.places.iter().zip(&other.hashes);
+        entries.map(|(&place, &hash)| self.find_hashed(&other.data, place, hash))
+    }
+
+    #[inline(always)]
+    fn find_hashed(&self, data: &[u8], place: u64, hash: u64) -> Option<u64> {
         let equal = |code| short::equal(&self.data, self.places[code], data, place);
-        Some(self.places[self.numbering.find(short::hash(data, place), equal)? as usize])
+        Some(self.places[self.numbering.find(hash, equal)? as usize])
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -155,11 +166,7 @@ impl CodeMap {
         code_of: impl Fn(u64) -> u32 + Copy,
         mut compute: impl FnMut(u64) -> u64,
     ) {
-        if self.of.as_ref() != Some(dictionary) {
-            self.clear();
-            self.words.resize(self.words.len().max(dictionary.places.len() + 1), Self::UNKNOWN);
-            self.of = Some(dictionary.clone());
-        }
+        self.turn_to(dictionary);
         const TILE: usize = 256;
         let mut found = [0; TILE];
         for tile in words.chunks_mut(TILE) {
@@ -194,6 +201,27 @@ impl CodeMap {
                 *word = if found == Self::UNKNOWN { *word } else { found };
             }
         }
+    }
+
+    /// Learns at once where the entries of `dictionary` are in `target`, which is quicker if most will be needed.
+    pub fn translate(&mut self, dictionary: &Arc<Dictionary>, target: &Dictionary) {
+        if self.turn_to(dictionary) {
+            for (code, found) in (0..).zip(target.find_entries(dictionary)) {
+                self.words[usize::from(code)] = found.unwrap_or(Self::UNKNOWN);
+                self.known.extend(found.map(|_| code));
+            }
+        }
+    }
+
+    /// Returns whether that is another dictionary than the last.
+    fn turn_to(&mut self, dictionary: &Arc<Dictionary>) -> bool {
+        let is_other = self.of.as_ref() != Some(dictionary);
+        if is_other {
+            self.clear();
+            self.words.resize(self.words.len().max(dictionary.places.len() + 1), Self::UNKNOWN);
+            self.of = Some(dictionary.clone());
+        }
+        is_other
     }
 
     pub fn clear(&mut self) {
@@ -233,9 +261,8 @@ impl Values {
         if own.places.len().max(other.places.len()) > entries_max {
             return;
         }
-        let is_new = |&&entry: &&u64| own.find(&other.data, entry).is_none();
-        let after_own = |&entry: &u64| entry + place(own.data.len(), 0);
-        let new = Vec::from_iter(other.places.iter().filter(is_new).map(after_own));
+        let new = other.places.iter().zip(own.find_entries(other)).filter(|it| it.1.is_none());
+        let new = Vec::from_iter(new.map(|(&entry, _)| entry + place(own.data.len(), 0)));
         if !new.is_empty() && own.places.len() + new.len() <= entries_max {
             let (data, entries) =
                 ([own.data(), other.data()].concat(), [&own.places[1..], &new].concat());
@@ -331,7 +358,7 @@ impl Column {
 }
 
 /// Appends these `rows` of `items`. Most are usually consecutive, and those are copied together.
-fn gather<T: Copy>(items: &[T], rows: &[u32], out: &mut Vec<T>) {
+pub fn gather<T: Copy>(items: &[T], rows: &[u32], out: &mut Vec<T>) {
     const STEP: usize = 16;
     let is_range = |rows: &[u32]| {
         rows.iter().zip(&rows[1..]).fold(0, |gaps, (&row, &next)| gaps | next ^ row.wrapping_add(1))

@@ -74,7 +74,7 @@ impl Numbering {
             };
             decide(first, decide(second, UNDECIDED))
         });
-        let (out, mut undecided) = (&mut out[start..], Vec::new());
+        let (out, mut undecided) = (&mut out[start..], Vec::with_capacity(hashes.len() / 4));
         for_each_where(out, |it| it == UNDECIDED, |at| undecided.push(at));
         for at in undecided {
             out[at] = self.find(hashes[at], |_| true).map_or(0, |number| number + 1);

@@ -68,7 +68,7 @@ pub struct Decimals {
 }
 
 impl Decimals {
-    const SAMPLE: usize = 32;
+    pub const SAMPLE: usize = 32;
 
     pub fn new(kind: Kind, places: u8) -> Option<Decimals> {
         const FACTORS: [f64; 13] =

@@ -14,9 +14,13 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{length_of, reserve, start_of};
+use crate::bits::load;
 use crate::simd::{alike_bytes, flags_where, prefetch};
 
 pub const WINDOW_BYTES: usize = 32;
+
+/// What lies between two strings of a `PLAIN` page.
+const GAP_BYTES: usize = 4;
 
 /// Append this to a buffer so that even its last strings have a whole window.
 pub const PADDING: [u8; WINDOW_BYTES] = [0; WINDOW_BYTES];
@@ -44,7 +48,38 @@ pub fn append(data: &[u8], place: u64, out: &mut Vec<u8>) {
     }
 }
 
-/// Appends the strings to `out`, and changes their `places` to those of the copies. An empty string's is zero.
+/// As [`append_all`], but strings that lie together are copied at once, with up to [`GAP_BYTES`] between each two.
+pub fn append_with_gaps(data: &[u8], places: &mut [u64], out: &mut Vec<u8>) {
+    let (first, end, bytes) = crate::simd::vectorized(
+        #[inline(always)]
+        || {
+            let (mut first, mut end, mut bytes) = (usize::MAX, 0, 0);
+            for &place in &*places {
+                let (start, length) = (start_of(place), length_of(place));
+                first = first.min(if length > 0 { start } else { usize::MAX });
+                end = end.max(if length > 0 { start + length } else { 0 });
+                bytes += length;
+            }
+            (first.min(end), end, bytes)
+        },
+    );
+    if end - first > bytes + GAP_BYTES * places.len() {
+        return append_all(data, places, out);
+    }
+    let shift = super::place(out.len().wrapping_sub(first), 0);
+    reserve(out, end - first + WINDOW_BYTES);
+    out.extend_from_slice(&data[first..end]);
+    crate::simd::vectorized(
+        #[inline(always)]
+        move || {
+            for place in places {
+                *place = if length_of(*place) > 0 { place.wrapping_add(shift) } else { 0 };
+            }
+        },
+    );
+}
+
+/// Appends the strings to `out` end to end, and changes their `places` to those of the copies. An empty string's is zero.
 pub fn append_all(data: &[u8], places: &mut [u64], out: &mut Vec<u8>) {
     crate::simd::vectorized(
         #[inline(always)]
@@ -150,26 +185,27 @@ pub fn hash_with_seed(data: &[u8], place: u64, seed: u64) -> u64 {
         if string.len() > WINDOW_BYTES {
             return xxh3_64_with_seed(string, seed);
         }
-        let mut window = PADDING;
-        window[..string.len()].copy_from_slice(string);
-        hash_window(&window, string.len(), seed)
+        hash_words([0, 8, 16, 24].map(|at| load(string, at)), string.len(), seed)
     }
     match window(data, place) {
-        Some(window) => hash_window(window, length_of(place), seed),
+        Some(window) => {
+            let (words, mask) = (words(window), mask(length_of(place)));
+            hash_words([0, 1, 2, 3].map(|at| words[at] & mask[at]), length_of(place), seed)
+        }
         None => hash_exactly(string(data, place), seed),
     }
 }
 
+/// For a short string, which is followed by zeros in `words`.
 #[inline(always)]
-fn hash_window(window: &[u8; WINDOW_BYTES], length: usize, seed: u64) -> u64 {
+fn hash_words(words: [u64; 4], length: usize, seed: u64) -> u64 {
     const KEYS: [u64; 4] = [
         0xa409_3822_299f_31d0,
         0x082e_fa98_ec4e_6c89,
         0x4528_21e6_38d0_1377,
         0xbe54_66cf_34e9_0c6c,
     ];
-    let (words, mask) = (words(window), mask(length));
-    let keyed = |at: usize| u128::from(words[at] & mask[at] ^ KEYS[at] ^ seed);
+    let keyed = |at: usize| u128::from(words[at] ^ KEYS[at] ^ seed);
     let fold = |product: u128| product as u64 ^ (product >> 64) as u64;
     let folded = fold(keyed(0) * keyed(1)).wrapping_add(fold(keyed(2) * keyed(3)));
     (folded ^ length as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
@@ -232,6 +268,9 @@ mod tests {
             let alike = ours.iter().zip(&theirs).take_while(|(a, b)| a == b).count();
             let (all, after) = ([&*data, &their_data].concat(), their_at + place(data.len(), 0));
             prop_assert_eq!(shared_prefix(&all, at, after), alike);
+            let (mut places, mut copies) = ([after, 0, at], vec![7]);
+            append_with_gaps(&all, &mut places, &mut copies);
+            prop_assert_eq!(places.map(|it| string(&copies, it)), [&theirs[..], &[], &ours[..]]);
             let mut both = Vec::new();
             append(&data, at, &mut both);
             append(&their_data, their_at, &mut both);

@@ -64,6 +64,11 @@ impl HybridDecoder {
         Ok(())
     }
 
+    /// How many of the next numbers are known to be `number`, without reading them.
+    pub fn repeats_of(&self, number: u32) -> usize {
+        if self.repeated == number { self.repeats_left } else { 0 }
+    }
+
     /// Passes over `count` numbers. If they are one bit wide, it returns how many were ones.
     pub fn skip(&mut self, source: &mut PageSource, mut count: usize) -> Result<usize> {
         let (width, mut ones) = (self.width as usize, 0);

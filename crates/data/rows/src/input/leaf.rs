@@ -99,29 +99,41 @@ impl LeafReader {
         if self.plan.stored.is_nested() {
             return self.fill_nested(out, rows, bytes_max, decompressor);
         }
-        while out.len() < rows
-            && out.values.data.len() < bytes_max
-            && self.has_levels(rows - out.len(), decompressor)?
-        {
-            let start = out.len();
-            let (levels, defined) = (&self.levels[DEFINITION][self.next..], self.defined);
-            let levels = &levels[..levels.len().min(rows - start)];
-            let present = append_nulls(levels, defined, &mut out.nulls);
-            let read = self.read_values(present, bytes_max, &mut out.values)?;
-            // If the strings reached `bytes_max` first, the rows from the first unread value on
-            // wait for the next call.
-            if read < present
-                && let Some(unread) = (start..out.len()).filter(|&row| !out.nulls[row]).nth(read)
+        while out.len() < rows && out.values.data.len() < bytes_max {
+            let (start, wanted) = (out.len(), rows - out.len());
+            if self.next == self.levels[REPETITION].len() && self.pages.defined_entries() >= wanted
             {
-                out.nulls.truncate(unread);
+                let read = self.read_values(wanted, bytes_max, &mut out.values)?;
+                self.pages.skip_levels(read)?;
+                out.nulls.resize(start + read, false);
+            } else if self.has_levels(wanted, decompressor)? {
+                self.fill_by_levels(out, wanted, bytes_max)?;
+            } else {
+                break;
             }
-            out.spread(start);
             if !self.dropped.is_empty() {
                 let present = Vec::from_iter((start..out.len()).filter(|&row| !out.nulls[row]));
                 self.dropped.drain(..).for_each(|position| out.nulls[present[position]] = true);
             }
-            self.next += out.len() - start;
         }
+        Ok(())
+    }
+
+    /// Appends up to `wanted` of the rows whose levels have been decoded.
+    fn fill_by_levels(&mut self, out: &mut Column, wanted: usize, bytes_max: usize) -> Result<()> {
+        let (levels, start) = (&self.levels[DEFINITION][self.next..], out.len());
+        let present =
+            append_nulls(&levels[..levels.len().min(wanted)], self.defined, &mut out.nulls);
+        let read = self.read_values(present, bytes_max, &mut out.values)?;
+        // If the strings reached `bytes_max` first, the rows from the first unread value on
+        // wait for the next call.
+        if read < present
+            && let Some(unread) = (start..out.len()).filter(|&row| !out.nulls[row]).nth(read)
+        {
+            out.nulls.truncate(unread);
+        }
+        out.spread(start);
+        self.next += out.len() - start;
         Ok(())
     }
 

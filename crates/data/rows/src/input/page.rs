@@ -126,6 +126,27 @@ impl Pages {
         Ok(())
     }
 
+    /// How many of the next entries of a flat leaf are known to have values, with no look at their levels.
+    pub fn defined_entries(&self) -> usize {
+        match self.page.as_ref().map(|page| &page.levels[1]) {
+            None => 0,
+            Some(None) => self.page_entries_left,
+            Some(Some((hybrid, _))) => {
+                hybrid.repeats_of(self.levels_max[1]).min(self.page_entries_left)
+            }
+        }
+    }
+
+    /// Passes over the levels of so many of [`Pages::defined_entries`], whose values have been read.
+    pub fn skip_levels(&mut self, count: usize) -> Result<()> {
+        if let Some((hybrid, source)) = self.page.as_mut().and_then(|it| it.levels[1].as_mut()) {
+            hybrid.skip(source, count)?;
+        }
+        self.page_entries_left -= count;
+        self.entries_left -= count;
+        Ok(())
+    }
+
     /// As [`ValueReader::read`].
     pub fn read_values(
         &mut self,

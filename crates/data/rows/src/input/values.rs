@@ -19,7 +19,7 @@ use super::{BATCH_ROWS_MAX, Result, check_size, corrupt};
 use crate::bits::{bits_at, unpack};
 use crate::column::{Values, place, reserve, short};
 use crate::schema::Physical;
-use crate::simd::{prefetch, vectorized};
+use crate::simd::prefetch;
 
 /// The values of the `Encoding` enum in `parquet.thrift`.
 const PLAIN: i64 = 0;
@@ -314,20 +314,11 @@ pub fn read_plain(
 
 fn append_numbers<const N: usize>(
     values: &[[u8; N]],
-    word: impl Fn([u8; N]) -> u64,
+    word: impl Fn([u8; N]) -> u64 + Copy,
     out: &mut Vec<u64>,
 ) {
-    let start = out.len();
-    out.resize(start + values.len(), 0);
-    let pairs = out[start..].iter_mut().zip(values);
-    vectorized(
-        #[inline(always)]
-        move || {
-            for (to, &value) in pairs {
-                *to = word(value);
-            }
-        },
-    );
+    reserve(out, values.len());
+    crate::simd::append(out, values, word);
 }
 
 /// The fast path for `PLAIN` strings. It reads up to `count`, for as long as they are short,
@@ -354,10 +345,11 @@ fn read_buffered(
         // Each length must be read before the next can be found, so the processor cannot look ahead.
         prefetch(buffered, at + 1024);
         out.words.push(place(start, length));
-        (at, done, room_bytes) = (start + length, done + 1, room_bytes - length);
+        (at, done, room_bytes) =
+            (start + length, done + 1, room_bytes.saturating_sub(start + length - at));
     }
     let first = out.len() - done;
-    short::append_all(buffered, &mut out.words[first..], &mut out.data);
+    short::append_with_gaps(buffered, &mut out.words[first..], &mut out.data);
     source.skip_buffered(at);
     done
 }

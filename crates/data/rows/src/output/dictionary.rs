@@ -93,6 +93,7 @@ impl KnownIndexes {
         mut visit: impl FnMut(&[u32], &[u64]),
     ) -> Vec<u32> {
         let (mut indexes, mut slots) = (Vec::with_capacity(words.len()), [0; TILE]);
+        let mut unknown = Vec::with_capacity(words.len().min(TILE));
         for tile in words.chunks(TILE) {
             let (start, slots) = (indexes.len(), &mut slots[..tile.len()]);
             fill(slots, tile, slot_of);
@@ -102,9 +103,10 @@ impl KnownIndexes {
             if greatest(&indexes[start..]) != UNKNOWN {
                 continue;
             }
-            let (own, mut unknown) = (&mut indexes[start..], Vec::new());
+            let own = &mut indexes[start..];
+            unknown.clear();
             for_each_where(own, |index| index == UNKNOWN, |at| unknown.push(at));
-            for at in unknown {
+            for &at in &unknown {
                 let (slot, last) = (slots[at] as usize, self.slots.len() - 1);
                 own[at] = match self.slots[slot] {
                     UNKNOWN => dictionary.number(source, tile[at]),
@@ -123,7 +125,7 @@ fn number_places(places: &[u64]) -> (Vec<u32>, Vec<u64>) {
     let bits = (places.len() / 2).clamp(8, SLOTS_MAX).next_power_of_two().ilog2();
     // All ones is never a valid place, so it marks an empty slot.
     let mut recent = vec![(u64::MAX, 0); 1 << bits];
-    let (mut numbers, mut distinct) = (vec![0; places.len()], Vec::new());
+    let (mut numbers, mut distinct) = (vec![0; places.len()], Vec::with_capacity(places.len()));
     for (number, &place) in numbers.iter_mut().zip(places) {
         let hash = (start_of(place) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let slot = &mut recent[(hash >> (64 - bits)) as usize];

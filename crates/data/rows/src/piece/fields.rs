@@ -1,40 +1,42 @@
 //! Turns the values of a column into bit fields, and writes those into records or into lanes.
 
-use super::SPECIAL;
-use super::frame::Form;
+use super::frame::{Form, Lane};
 use crate::bits::mask;
-use crate::column::scale::{Decimals, Divisor};
-use crate::column::{Kind, Values, length_of, start_of};
-use crate::simd::vectorized;
+use crate::column::scale::Divisor;
+use crate::column::start_of;
+use crate::simd::{self, WordLookup, vectorized};
 
 pub trait FieldWriter {
     /// Writes the `field` of each item, in `width` bits.
     fn field<T: Copy>(&mut self, items: &[T], width: u32, field: impl Fn(T) -> u64 + Copy);
 
-    /// Writes the fields of `words`, which are all special or all plain.
-    fn values(&mut self, form: &Form, tag: u16, values: &Values, words: &[u64]) {
-        if tag == SPECIAL {
-            let Some(pattern) = &form.pattern else { return self.field(words, 64, |word| word) };
-            let data = values.data.as_slice();
-            return pattern.parts().for_each(|part| {
-                self.field(
-                    words,
-                    part.width(),
-                    #[inline(always)]
-                    move |it| part.field(data, start_of(it)),
-                )
-            });
+    /// Writes special floats, or the strings in `data` that follow the form's pattern. A word of `data` must
+    /// follow the last of those.
+    fn specials(&mut self, form: &Form, data: &[u8], words: &[u64]) {
+        let Some(pattern) = &form.pattern else { return self.field(words, 64, |word| word) };
+        let data = WordLookup::of(data).expect("it is padded");
+        let mut loaded = Vec::new();
+        for part in pattern.parts().filter(|part| part.width() > 0) {
+            loaded.clear();
+            simd::append(&mut loaded, words, move |it| data.at(start_of(it) + part.offset));
+            self.field(
+                &loaded,
+                part.width(),
+                #[inline(always)]
+                move |bytes| part.field(bytes),
+            );
         }
-        let Some(lane) = form.plain else { return };
+    }
+
+    /// Writes the `number` of each item, as its distance from the lane's base.
+    fn numbers<T: Copy>(&mut self, lane: Lane, items: &[T], number: impl Fn(T) -> u64 + Copy) {
         let divisor = Divisor::new(lane.divisor);
-        let field = move |number: u64| divisor.divide(number.wrapping_sub(lane.base as u64));
-        match form.decimal_places.and_then(|places| Decimals::new(values.kind, places)) {
-            _ if values.kind == Kind::Bytes => {
-                self.field(words, lane.width, move |it| field(length_of(it) as u64))
-            }
-            Some(decimals) => self.field(words, lane.width, move |it| field(decimals.digits(it))),
-            None => self.field(words, lane.width, field),
-        }
+        self.field(
+            items,
+            lane.width,
+            #[inline(always)]
+            move |it| divisor.divide(number(it).wrapping_sub(lane.base as u64)),
+        );
     }
 }
 

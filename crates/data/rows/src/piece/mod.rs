@@ -29,10 +29,13 @@
 mod cut;
 mod fields;
 mod frame;
+mod numbers;
 mod pack;
 mod pattern;
 mod regroup;
+mod staged;
 mod survey;
+mod tags;
 mod unpack;
 
 use std::ops::Range;
@@ -42,6 +45,7 @@ pub use cut::{Cut, Output, PlannedPiece};
 pub use frame::{Form, Frame};
 pub use pack::Packer;
 pub use regroup::Regrouper;
+pub use staged::{StagedColumn, taken};
 pub use unpack::{Unpacker, Unread};
 
 const SPECIAL: u16 = 0;

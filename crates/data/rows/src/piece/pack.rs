@@ -1,4 +1,4 @@
-//! Packs the rows of a batch into pieces, by group.
+//! Packs staged rows into pieces, by group.
 //!
 //! Rows are never sorted or gathered. The size of every piece is found first, and so its place. Then
 //! the rows' records are built in their order of arrival, and each is copied to the end of its piece.
@@ -9,9 +9,11 @@ use std::sync::Arc;
 use super::cut::{Cut, Output};
 use super::fields::{FieldWriter, Records};
 use super::frame::{Form, Frame};
-use super::survey::{Tags, survey};
+use super::staged::StagedColumn;
+use super::survey::survey;
+use super::tags::Tags;
 use super::{PLAIN, SPECIAL};
-use crate::column::{Batch, Kind, Values, length_of};
+use crate::column::{Kind, length_of};
 use crate::simd::vectorized;
 
 /// Records are built for so many rows at a time: as many as take [`TILE_BYTES`], within these bounds.
@@ -20,26 +22,25 @@ const TILE_ROWS_MAX: usize = 512;
 const TILE_BYTES: usize = 16 << 10;
 
 pub struct Packer<'a> {
-    batch: &'a Batch,
+    columns: &'a [StagedColumn],
     frame: Arc<Frame>,
-    /// For each column.
-    tags: Vec<Tags>,
 }
 
 impl<'a> Packer<'a> {
-    /// The most memory that packing takes besides the pieces: for each row, for each value, and for
-    /// each piece.
+    /// The most memory that packing takes besides the pieces: for each row, and for each piece.
     pub const ROW_BYTES: usize = 20;
-    pub const VALUE_BYTES: usize = 2;
     pub const PIECE_BYTES: usize = 44;
 
-    /// Chooses a frame for `batch`, which has at least one row. [`survey`] says how it follows from
+    /// Chooses a frame for `columns`, which have at least one row. [`survey`] says how it follows from
     /// the `previous` one.
-    pub fn new(batch: &'a Batch, previous: Option<&Arc<Frame>>, widens: bool) -> Packer<'a> {
+    pub fn new(
+        columns: &'a mut [StagedColumn],
+        previous: Option<&Arc<Frame>>,
+        widens: bool,
+    ) -> Packer<'a> {
         let survey = |(at, column)| survey(column, previous.map(|it| it.form(at)), widens);
-        let (forms, tags): (Vec<_>, _) = batch.columns.iter().enumerate().map(survey).unzip();
-        let frame = Frame::of(&forms, previous);
-        Packer { batch, frame, tags }
+        let forms = Vec::from_iter(columns.iter_mut().enumerate().map(survey));
+        Packer { columns, frame: Frame::of(&forms, previous) }
     }
 
     pub fn frame(&self) -> &Arc<Frame> {
@@ -48,7 +49,7 @@ impl<'a> Packer<'a> {
 
     /// What all rows take, apart from the padding of pieces.
     pub fn bits(&self) -> u64 {
-        self.row_bits(self.batch.rows()).iter().sum()
+        self.row_bits(self.columns.first().map_or(0, StagedColumn::rows)).iter().sum()
     }
 
     /// Divides the rows into pieces. Each row has one of so many `groups`, and no piece mixes them.
@@ -59,8 +60,8 @@ impl<'a> Packer<'a> {
     /// Fills the pieces of its own [`Packer::cut`].
     pub fn write(&self, out: &mut Output) {
         self.write_records(out);
-        for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
-            write_column(self.frame.form(at), &column.values, tags, out);
+        for (at, column) in self.columns.iter().enumerate() {
+            write_column(self.frame.form(at), column, out);
         }
     }
 
@@ -73,8 +74,8 @@ impl<'a> Packer<'a> {
             out.place_records(pieces, record_bytes, &mut offsets);
             let rows = start..start + pieces.len();
             records.begin(rows.len(), self.frame.record_bits);
-            for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
-                let (form, values) = (self.frame.form(at), &column.values);
+            for (at, column) in self.columns.iter().enumerate() {
+                let (form, StagedColumn { tags, literals, .. }) = (self.frame.form(at), column);
                 let (width, low) = (form.tag_width(), form.tags[0]);
                 match tags {
                     &Tags::All(tag) => records.field(pieces, width, move |_| (tag - low).into()),
@@ -82,8 +83,15 @@ impl<'a> Packer<'a> {
                         records.field(&tags[rows.clone()], width, move |tag| (tag - low).into())
                     }
                 }
-                if let Some(tag) = [SPECIAL, PLAIN].into_iter().find(|&it| form.is_in_record(it)) {
-                    records.values(form, tag, values, &values.words[rows.clone()]);
+                match form.plain.filter(|_| form.is_in_record(PLAIN)) {
+                    _ if form.is_in_record(SPECIAL) => {
+                        records.specials(form, &literals.data, &column.specials[rows.clone()])
+                    }
+                    Some(lane) if column.kind() == Kind::Bytes => {
+                        records.numbers(lane, &literals.words[rows.clone()], length)
+                    }
+                    Some(lane) => column.numbers.write(rows.clone(), lane, &mut records),
+                    None => {}
                 }
             }
             records.copy_to(&offsets, &mut out.bytes);
@@ -93,57 +101,61 @@ impl<'a> Packer<'a> {
     /// What each row takes in its record, in lanes and in text.
     fn row_bits(&self, rows: usize) -> Vec<u64> {
         let mut bits = vec![self.frame.record_bits.next_multiple_of(8) as u64; rows];
-        for (at, (column, tags)) in self.batch.columns.iter().zip(&self.tags).enumerate() {
-            let (form, Values { kind, words, .. }) = (self.frame.form(at), &column.values);
-            let [special, plain] = [SPECIAL, PLAIN].map(|tag| {
-                let has_lanes = form.may_have(tag) && !form.is_in_record(tag);
-                if has_lanes { u64::from(form.value_bits(tag)) } else { 0 }
-            });
-            let text_mask = if *kind == Kind::Bytes && form.may_have(PLAIN) { u64::MAX } else { 0 };
-            if special | plain | text_mask == 0 {
-                continue;
+        for (at, column) in self.columns.iter().enumerate() {
+            let (form, StagedColumn { tags, literals, .. }) = (self.frame.form(at), column);
+            for tag in [SPECIAL, PLAIN].into_iter().filter(|&tag| form.may_have(tag)) {
+                let in_lanes =
+                    if form.is_in_record(tag) { 0 } else { u64::from(form.value_bits(tag)) };
+                let (bits, texts) =
+                    (bits.as_mut_slice(), if tag == PLAIN { &literals.words[..] } else { &[] });
+                let mut text_bits = texts.iter().map(|&place| 8 * length(place));
+                vectorized(
+                    #[inline(always)]
+                    move || {
+                        if texts.len() == rows {
+                            for (bits, text_bits) in bits.iter_mut().zip(text_bits) {
+                                *bits += in_lanes + text_bits;
+                            }
+                        } else if in_lanes > 0 || !texts.is_empty() {
+                            let add =
+                                |row: usize| bits[row] += in_lanes + text_bits.next().unwrap_or(0);
+                            tags.for_each(tag, rows, add);
+                        }
+                    },
+                );
             }
-            let rows = bits.iter_mut().zip(words);
-            vectorized(
-                #[inline(always)]
-                move || {
-                    let bits_of = move |tag: u16, word: u64| {
-                        let only = |wanted| u64::from(tag == wanted).wrapping_neg();
-                        let text = 8 * length_of(word & text_mask) as u64;
-                        special & only(SPECIAL) | (plain + text) & only(PLAIN)
-                    };
-                    match tags {
-                        &Tags::All(tag) => {
-                            for (bits, &word) in rows {
-                                *bits += bits_of(tag, word);
-                            }
-                        }
-                        Tags::Each(tags) => {
-                            for ((bits, &word), &tag) in rows.zip(tags) {
-                                *bits += bits_of(tag, word);
-                            }
-                        }
-                    }
-                },
-            );
         }
         bits
     }
 }
 
 /// Writes the lanes and the text of a column.
-fn write_column(form: &Form, values: &Values, tags: &Tags, out: &mut Output) {
+fn write_column(form: &Form, column: &StagedColumn, out: &mut Output) {
+    let StagedColumn { tags, literals, .. } = column;
     for tag in [SPECIAL, PLAIN].into_iter().filter(|&tag| form.may_have(tag)) {
-        let has_text = tag == PLAIN && values.kind == Kind::Bytes;
+        let has_text = tag == PLAIN && column.kind() == Kind::Bytes;
         if form.is_in_record(tag) && !has_text {
             continue;
         }
-        let (words, pieces) = (tags.select(tag, &values.words), tags.select(tag, out.piece_of()));
-        if !form.is_in_record(tag) {
-            out.lanes(&pieces, form.value_bits(tag)).values(form, tag, values, &words);
+        let pieces = tags.select(tag, out.piece_of());
+        if !form.is_in_record(tag) && !pieces.is_empty() {
+            let mut lanes = out.lanes(&pieces, form.value_bits(tag));
+            match form.plain {
+                _ if tag == SPECIAL => lanes.specials(form, &literals.data, &column.specials),
+                Some(lane) if has_text => lanes.numbers(lane, &literals.words, length),
+                Some(lane) => {
+                    lanes.numbers(lane, &tags.select(tag, &column.numbers.every(1)), |it| it)
+                }
+                None => {}
+            }
         }
         if has_text {
-            out.text(&values.data, &words, &pieces);
+            out.text(&literals.data, &literals.words, &pieces);
         }
     }
+}
+
+#[inline(always)]
+fn length(place: u64) -> u64 {
+    length_of(place) as u64
 }

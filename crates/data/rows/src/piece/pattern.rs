@@ -119,11 +119,10 @@ impl Part {
         self.length * self.bits
     }
 
-    /// The field for the string that begins at `start` in `data`.
+    /// The field for a string that has these eight bytes at the part's offset.
     #[inline(always)]
-    pub fn field(self, data: &[u8], start: usize) -> u64 {
-        let bytes = load(data, start + self.offset) & mask(8 * self.length);
-        gather(bytes.wrapping_sub(self.base), self.bits)
+    pub fn field(self, bytes: u64) -> u64 {
+        gather((bytes & mask(8 * self.length)).wrapping_sub(self.base), self.bits)
     }
 
     /// The bytes that `field` stands for.

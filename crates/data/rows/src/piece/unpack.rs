@@ -233,6 +233,9 @@ impl Unpacker {
             }
             Some((other, places)) => {
                 simd::append(&mut words, &self.tags, move |tag| code(tag).into());
+                if let Some(own) = values.dictionary().filter(|_| places.len() <= self.tags.len()) {
+                    copies.translate(other, own);
+                }
                 let copy = |code| values.intern(other.data(), places[code as usize]);
                 copies.map(other, &mut words[start..], |code| code as u32, copy);
             }

@@ -1,4 +1,4 @@
-//! Builds runs for a scan or a division. Rows are staged in one batch as they arrive, and are packed
+//! Builds runs for a scan or a division. Rows are staged as they arrive, and are packed
 //! into cells when there are enough, or when the memory is full.
 
 use std::sync::Arc;
@@ -9,9 +9,9 @@ use super::draft::Draft;
 use super::habits::Habit;
 use super::pooling::Cells;
 use super::{Bands, Run};
-use crate::column::dictionary::CodeMap;
-use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of, reserve};
-use crate::piece::{Packer, Piece, Unpacker};
+use crate::column::{Batch, Column, Kind, length_of, reserve};
+use crate::piece::{Packer, Piece, StagedColumn, Unpacker, taken};
+use crate::simd::{self, for_each_where, vectorized};
 use crate::{Content, ResolvedJoin};
 
 /// Staged rows are packed faster if they are still in the processor's cache, and every later step is
@@ -35,14 +35,11 @@ pub struct RunBuilder {
     is_steady: bool,
     dictionary_bytes_max: usize,
     /// The rows in their order of arrival. Its buffers are reused for the next run.
-    staged: Batch,
-    /// For each column, where the entries of the reader's dictionary are in `staged`.
-    copies: Vec<CodeMap>,
+    staged: Vec<StagedColumn>,
     /// The partition of each row, counted from the first of `bands`.
     partitions: Vec<u32>,
     /// About the bytes of each row, up to the most that the type holds.
     row_bytes: Vec<u16>,
-    literal_bytes: usize,
     string_columns: usize,
 }
 
@@ -59,11 +56,9 @@ impl RunBuilder {
             is_steady: bands.count() > 0,
             habit: resolved.habits().of(side, content),
             dictionary_bytes_max,
-            staged: Batch::new(kinds),
-            copies: vec![CodeMap::default(); kinds.len()],
+            staged: kinds.iter().map(|&kind| StagedColumn::new(kind)).collect(),
             partitions: Vec::new(),
             row_bytes: Vec::new(),
-            literal_bytes: 0,
             string_columns: kinds.iter().filter(|&&kind| kind == Kind::Bytes).count(),
         }
     }
@@ -77,36 +72,44 @@ impl RunBuilder {
         partitions: &[Option<u32>],
         note: impl FnOnce(&[Option<u32>], &[usize]),
     ) {
-        let columns = &batch.columns[..self.copies.len()];
+        let columns = &batch.columns[..self.staged.len()];
         let mut sizes = vec![self.sum_by_kind(NUMBER_BYTES_GUESS, 1); partitions.len()];
         for Column { values, .. } in columns.iter().filter(|it| it.values.kind == Kind::Bytes) {
-            sizes.iter_mut().zip(&values.words).for_each(|(size, &word)| *size += length_of(word));
+            let rows = sizes.iter_mut().zip(&values.words);
+            vectorized(
+                #[inline(always)]
+                || rows.for_each(|(size, &word)| *size += length_of(word)),
+            );
         }
-        let (start, mut kept) = (self.partitions.len(), Vec::with_capacity(partitions.len()));
-        let keep = self.bands.partitions();
-        reserve(&mut self.partitions, partitions.len());
-        reserve(&mut self.row_bytes, partitions.len());
         note(partitions, &sizes);
-        for ((row, &partition), size) in (0..).zip(partitions).zip(sizes) {
-            let Some(partition) = partition else { continue };
-            if keep.contains(partition) {
-                kept.push(row);
-                self.partitions.push(partition - keep.start);
-                self.row_bytes.push(size.try_into().unwrap_or(u16::MAX));
-            }
-        }
+        let (positions, kept) = self.kept(partitions);
         if kept.is_empty() {
             return;
         }
-        if start == 0 {
-            self.habit.begin(&mut self.staged);
+        if self.partitions.is_empty() {
+            self.habit.dictionaries().iter().for_each(|(at, it)| self.staged[*at].begin_with(it));
         }
-        for ((to, from), copies) in
-            self.staged.columns.iter_mut().zip(columns).zip(&mut self.copies)
-        {
-            to.extend_from(from, &kept, copies);
-            self.literal_bytes += to.values.literal_bytes(start);
+        reserve(&mut self.partitions, kept.len());
+        reserve(&mut self.row_bytes, kept.len());
+        self.partitions.extend_from_slice(&taken(&positions, &kept));
+        let bounded = |size: usize| size.min(u16::MAX.into()) as u16;
+        simd::append(&mut self.row_bytes, &taken(&sizes, &kept), bounded);
+        self.staged.iter_mut().zip(columns).for_each(|(to, from)| to.push(from, &kept));
+    }
+
+    /// Each of `partitions` as counted from the run's first, and the rows whose partitions are the run's.
+    fn kept(&self, partitions: &[Option<u32>]) -> (Vec<u32>, Vec<u32>) {
+        let (keep, mut positions, mut kept) = (self.bands.partitions(), Vec::new(), Vec::new());
+        let position = move |it: Option<u32>| it.map_or(u32::MAX, |it| it.wrapping_sub(keep.start));
+        simd::append(&mut positions, partitions, position);
+        match crate::column::greatest(&positions) < keep.len() {
+            true => kept.extend(0..positions.len() as u32),
+            false => {
+                kept.reserve_exact(positions.len());
+                for_each_where(&positions, |it| it < keep.len(), |row| kept.push(row as u32))
+            }
         }
+        (positions, kept)
     }
 
     /// Makes a run of the rows of `pieces`, which lie in `bytes`, and have these `partitions`, counted from its first. Only for
@@ -120,11 +123,15 @@ impl RunBuilder {
     ) -> Option<(Run, Vec<u8>)> {
         assert!(self.bands.count() == 0 && self.partitions.is_empty());
         self.is_steady = true;
-        self.habit.begin(&mut self.staged);
-        let appended = unpacker.append(bytes, pieces, &mut self.staged);
+        let mut batch = Batch::new(&Vec::from_iter(self.staged.iter().map(StagedColumn::kind)));
+        for (at, dictionary) in self.habit.dictionaries() {
+            batch.columns[at].values.begin_with(&dictionary);
+        }
+        let appended = unpacker.append(bytes, pieces, &mut batch);
         appended.expect("pieces that have their checksum are as they were written");
+        assert_eq!(partitions.len(), batch.rows());
+        self.staged = batch.columns.into_iter().map(StagedColumn::of).collect();
         self.partitions = partitions;
-        assert_eq!(self.partitions.len(), self.staged.rows());
         self.finish(salt)
     }
 
@@ -137,11 +144,10 @@ impl RunBuilder {
     /// What the builder will take after one more batch of `batch_bytes`, for which its buffers may grow
     /// by a quarter.
     pub fn memory_bytes(&self, batch_bytes: usize) -> usize {
-        let bytes = self.staged.memory_bytes()
+        let bytes = self.sum_of_columns(StagedColumn::memory_bytes)
             + 4 * self.partitions.capacity()
             + 2 * self.row_bytes.capacity();
-        let copies: usize = self.copies.iter().map(CodeMap::memory_bytes).sum();
-        bytes + copies + if self.staged_bytes() + batch_bytes > bytes { bytes / 4 } else { 0 }
+        bytes + if self.staged_bytes() + batch_bytes > bytes { bytes / 4 } else { 0 }
     }
 
     /// Whether most of its memory was needed only by earlier runs.
@@ -151,11 +157,7 @@ impl RunBuilder {
 
     /// Frees the capacity that only earlier runs needed.
     pub fn shrink(&mut self) {
-        for Column { values, nulls } in &mut self.staged.columns {
-            values.words.shrink_to_fit();
-            values.data.shrink_to_fit();
-            nulls.shrink_to_fit();
-        }
+        self.staged.iter_mut().for_each(StagedColumn::shrink);
         self.partitions.shrink_to_fit();
         self.row_bytes.shrink_to_fit();
     }
@@ -166,9 +168,8 @@ impl RunBuilder {
         let position_bytes = if self.bands.count() > 0 { self.bands.position_bytes() } else { 0 };
         let run_bytes = rows
             * (self.sum_by_kind(NUMBER_BYTES_MAX, STRING_BYTES_MAX) + position_bytes)
-            + self.literal_bytes;
-        let packing_bytes = rows
-            * (Cells::ROW_BYTES + Packer::ROW_BYTES + self.sum_by_kind(0, Packer::VALUE_BYTES));
+            + self.sum_of_columns(StagedColumn::literal_bytes);
+        let packing_bytes = rows * (Cells::ROW_BYTES + Packer::ROW_BYTES);
         let cell_bytes = rows.min(cells + rows / 16) * (CELL_BYTES_MAX + Packer::PIECE_BYTES);
         run_bytes + run_bytes / 64 + packing_bytes + cell_bytes + (4 + Cells::CELL_BYTES) * cells
     }
@@ -180,27 +181,28 @@ impl RunBuilder {
         }
         let cells = Cells::new(self.bands, &self.partitions, &self.row_bytes);
         let dictionary_bytes = self.habit.review(&mut self.staged, self.dictionary_bytes_max);
-        let (packer, new_frame_bytes) = self.habit.packer(&self.staged, self.is_steady);
+        let (packer, new_frame_bytes) = self.habit.packer(&mut self.staged, self.is_steady);
         let cut = packer.cut(&cells.of_rows, cells.labels.len() as u32);
         let draft = Draft { bands: self.bands, cells: &cells, cut: &cut };
         let frame = (packer.frame().clone(), dictionary_bytes + new_frame_bytes);
         let (run, bytes) = draft.write(frame, salt, |out| packer.write(out));
         self.habit.note_run(bytes.len());
-        self.staged.advance(self.partitions.len(), usize::MAX);
-        self.copies.iter_mut().for_each(CodeMap::clear);
+        self.staged.iter_mut().for_each(StagedColumn::clear);
         self.partitions.clear();
         self.row_bytes.clear();
-        self.literal_bytes = 0;
         Some((run, bytes))
     }
 
     fn staged_bytes(&self) -> usize {
-        let strings: usize = self.staged.columns.iter().map(|it| it.values.data.len()).sum();
-        self.partitions.len() * (6 + SLOT_BYTES * self.copies.len()) + strings
+        6 * self.partitions.len() + self.sum_of_columns(StagedColumn::bytes)
+    }
+
+    fn sum_of_columns(&self, amount: fn(&StagedColumn) -> usize) -> usize {
+        self.staged.iter().map(amount).sum()
     }
 
     /// The sum over the columns of one amount for numbers, and another for strings.
     fn sum_by_kind(&self, of_number: usize, of_string: usize) -> usize {
-        self.string_columns * of_string + (self.copies.len() - self.string_columns) * of_number
+        self.string_columns * of_string + (self.staged.len() - self.string_columns) * of_number
     }
 }

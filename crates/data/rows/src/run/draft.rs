@@ -59,21 +59,21 @@ impl Draft<'_> {
 
     /// Writes after each piece of a band where in that band its rows belong. The pieces are at `starts`.
     fn write_positions(&self, starts: Vec<usize>, out: &mut [u8]) {
-        const NOT_POOLED: usize = usize::MAX;
+        if self.cells.positions.is_empty() {
+            return;
+        }
+        // Any row may be pooled, so the others write too, where the run's last checksum is yet to go.
+        let (width, unused) = (self.bands.position_bytes(), out.len() - CHECKSUM_BYTES);
         let mut ends = starts;
         for (end, piece) in ends.iter_mut().zip(&self.cut.pieces) {
             let is_pooled = self.bands.is_band(self.cells.labels[piece.group as usize]);
-            *end = if is_pooled { *end + piece.bytes() } else { NOT_POOLED };
+            *end = if is_pooled { *end + piece.bytes() } else { unused };
         }
-        let width = self.bands.position_bytes();
         for (&position, &piece) in self.cells.positions.iter().zip(&self.cut.piece_of) {
-            let end = &mut ends[piece as usize];
-            if *end != NOT_POOLED {
-                let [low, high] = position.to_le_bytes();
-                out[*end + width - 1] = high;
-                out[*end] = low;
-                *end += width;
-            }
+            let (end, [low, high]) = (&mut ends[piece as usize], position.to_le_bytes());
+            out[*end + width - 1] = high;
+            out[*end] = low;
+            *end = unused.min(*end + width);
         }
     }
 

@@ -10,9 +10,8 @@ use std::sync::{Arc, Mutex};
 use lazyjoin_model::Side;
 
 use crate::Content;
-use crate::column::Batch;
 use crate::column::dictionary::Dictionary;
-use crate::piece::{Frame, Packer};
+use crate::piece::{Frame, Packer, StagedColumn};
 
 /// So many bytes of runs pay for one byte of memory.
 const RUN_BYTES_PER_BYTE: usize = 256;
@@ -61,17 +60,18 @@ impl Habits {
 }
 
 impl Habit {
-    /// Gives the columns of an empty batch the latest dictionaries.
-    pub fn begin(&self, batch: &mut Batch) {
-        for (column, reviewed) in batch.columns.iter_mut().zip(&lock(&self.dictionaries).columns) {
-            reviewed.dictionary.iter().for_each(|it| column.values.begin_with(it));
-        }
+    /// The latest dictionary of each column that has one, with the column's position.
+    pub fn dictionaries(&self) -> Vec<(usize, Arc<Dictionary>)> {
+        let state = lock(&self.dictionaries);
+        let columns = state.columns.iter().enumerate();
+        columns.filter_map(|(at, it)| Some((at, it.dictionary.clone()?))).collect()
     }
 
     /// Gives better dictionaries to the columns of a run whose literals have grown, and now and then
     /// to any. All of them together take about `bytes_max`. Returns the memory of the new ones.
-    pub fn review(&self, batch: &mut Batch, bytes_max: usize) -> usize {
-        let (mut state, rows, mut new_bytes) = (lock(&self.dictionaries), batch.rows(), 0);
+    pub fn review(&self, columns: &mut [StagedColumn], bytes_max: usize) -> usize {
+        let rows = columns.first().map_or(0, StagedColumn::rows);
+        let (mut state, mut new_bytes) = (lock(&self.dictionaries), 0);
         state.rows += rows;
         if state.debt_bytes > RUN_BYTES_PER_BYTE * bytes_max {
             return 0;
@@ -80,30 +80,30 @@ impl Habit {
         if are_all_due {
             state.rows_at_review = state.rows;
         }
-        state.columns.resize(batch.columns.len(), Reviewed::default());
+        state.columns.resize(columns.len(), Reviewed::default());
         let memory = |it: &Reviewed| it.dictionary.as_ref().map_or(0, |it| it.memory_bytes());
         let mut used_bytes: usize = state.columns.iter().map(memory).sum();
-        for (column, reviewed) in batch.columns.iter_mut().zip(&mut state.columns) {
+        for (column, reviewed) in columns.iter_mut().zip(&mut state.columns) {
             if let Some(latest) =
-                reviewed.dictionary.as_ref().filter(|_| column.values.dictionary().is_none())
+                reviewed.dictionary.as_ref().filter(|_| column.dictionary().is_none())
             {
-                *column = column.with_dictionary(latest);
+                column.recode(|it| Some(it.with_dictionary(latest)));
             }
             let per_row = |bytes: usize| bytes as f64 / rows as f64;
-            let has_grown = per_row(column.values.literal_bytes(0))
-                > 1.25 * reviewed.literal_bytes_per_row + 0.25;
+            let has_grown =
+                per_row(column.literal_bytes()) > 1.25 * reviewed.literal_bytes_per_row + 0.25;
             if !are_all_due && !has_grown {
                 continue;
             }
             used_bytes -= memory(reviewed);
-            if let Some(coded) =
-                column.with_own_dictionary(bytes_max.saturating_sub(used_bytes) / 4 * 3)
+            let room_bytes = bytes_max.saturating_sub(used_bytes) / 4 * 3;
+            if column.literal_bytes() > 0 && column.recode(|it| it.with_own_dictionary(room_bytes))
             {
-                (reviewed.dictionary, *column) = (coded.values.dictionary().cloned(), coded);
+                reviewed.dictionary = column.dictionary().cloned();
                 new_bytes += memory(reviewed);
             }
             used_bytes += memory(reviewed);
-            reviewed.literal_bytes_per_row = per_row(column.values.literal_bytes(0));
+            reviewed.literal_bytes_per_row = per_row(column.literal_bytes());
         }
         state.debt_bytes += RUN_BYTES_PER_BYTE * new_bytes;
         new_bytes
@@ -111,19 +111,22 @@ impl Habit {
 
     /// Chooses the frame of a run, and returns the memory that this adds. Until the last fresh frame is paid
     /// for, it is the latest one, widened as need be. A `steady` run keeps to that unless it would lose much.
-    pub fn packer<'a>(&self, batch: &'a Batch, is_steady: bool) -> (Packer<'a>, usize) {
+    pub fn packer<'a>(
+        &self,
+        columns: &'a mut [StagedColumn],
+        is_steady: bool,
+    ) -> (Packer<'a>, usize) {
         let Frames { latest, debt_bytes } = lock(&self.frames).clone();
-        let mut packer = Packer::new(batch, latest.as_ref(), debt_bytes > 0);
-        let mut new_debt_bytes = RUN_BYTES_PER_BYTE * packer.frame().memory_bytes(None);
-        if debt_bytes == 0 && is_steady && latest.is_some() {
-            let fresh_bits = packer.bits();
-            drop(packer);
-            packer = Packer::new(batch, latest.as_ref(), true);
-            if fresh_bits < packer.bits() / 8 * 7 {
-                packer = Packer::new(batch, latest.as_ref(), false);
-            }
-            new_debt_bytes = new_debt_bytes.max(STEADY_RUNS_PER_TRIAL * fresh_bits as usize / 8);
+        let (mut widens, mut trial_debt_bytes) = (debt_bytes > 0, 0);
+        if !widens && is_steady && latest.is_some() {
+            let [fresh_bits, widened_bits] =
+                [false, true].map(|widens| Packer::new(columns, latest.as_ref(), widens).bits());
+            widens = fresh_bits >= widened_bits / 8 * 7;
+            trial_debt_bytes = STEADY_RUNS_PER_TRIAL * fresh_bits as usize / 8;
         }
+        let packer = Packer::new(columns, latest.as_ref(), widens);
+        let new_debt_bytes =
+            trial_debt_bytes.max(RUN_BYTES_PER_BYTE * packer.frame().memory_bytes(None));
         let mut state = lock(&self.frames);
         // Another scan may have widened it meanwhile.
         if !latest.as_ref().is_some_and(|it| Arc::ptr_eq(it, packer.frame())) {

@@ -30,14 +30,15 @@ pub struct Cells {
 struct Group {
     weight: u64,
     has_long_row: bool,
-    /// Where its partitions begin among those that are weighed, if they are.
-    first_weighed: Option<u32>,
+    /// Its first slot. It has one for each partition if it is weighed by them, and otherwise one in all.
+    first_slot: u32,
+    is_weighed: bool,
 }
 
 impl Cells {
     /// The most that [`Cells::new`] takes for each row, and for each of [`Bands::cells`].
     pub const ROW_BYTES: usize = 6;
-    pub const CELL_BYTES: usize = 4 + size_of::<Group>();
+    pub const CELL_BYTES: usize = 8 + size_of::<Group>();
 
     /// One for each of `all`, for rows whose `partitions` are numbered from the first of those.
     pub fn of_partitions(all: Span, partitions: Vec<u32>) -> Cells {
@@ -67,50 +68,55 @@ impl Cells {
             group.has_long_row |= bytes == u16::MAX;
         }
 
-        let mut weights = vec![0u32; choose_weighed(bands, &mut groups)];
-        let slot = |number: u32, position: u16| {
-            groups[number as usize].first_weighed.map(|it| it as usize + usize::from(position))
-        };
-        for (row, (&number, &position)) in of_rows.iter().zip(&positions).enumerate() {
-            if let Some(slot) = slot(number, position) {
-                let weight = weight(partitions[row], row_bytes[row]);
-                weights[slot] = weights[slot].saturating_add(weight.into());
-            }
+        // Any row may be in a group that is weighed, so no loop over the rows asks whether it is.
+        let mut weights = vec![0u32; assign_slots(bands, &mut groups)];
+        let places = of_rows.iter_mut().zip(&positions);
+        for ((&partition, &bytes), (number, &position)) in
+            partitions.iter().zip(row_bytes).zip(places)
+        {
+            let Group { first_slot, is_weighed, .. } = groups[*number as usize];
+            *number = first_slot + u32::from(position) * u32::from(is_weighed);
+            let sum = &mut weights[*number as usize];
+            *sum = sum.saturating_add(weight(partition, bytes).into());
         }
 
         // Each weight gives way to the number of its partition's cell.
         const POOLED: u32 = u32::MAX;
         let (mut labels, mut cells) = (Vec::new(), weights);
+        let slots = |number: u32, group: &Group| {
+            let count = if group.is_weighed { bands.group(number).len() } else { 1 };
+            group.first_slot as usize..(group.first_slot + count) as usize
+        };
         for (number, group) in (0..).zip(&groups) {
-            let Some(start) = group.first_weighed else { continue };
-            for (partition, cell) in bands.group(number).iter().zip(&mut cells[start as usize..]) {
-                let is_own =
-                    u64::from(*cell) >= OWN_CELL_WEIGHT || bands.band_of(partition).is_none();
+            let own = bands.group(number).iter().zip(&mut cells[slots(number, group)]);
+            for (partition, cell) in own {
+                let is_own = group.is_weighed
+                    && (u64::from(*cell) >= OWN_CELL_WEIGHT || bands.band_of(partition).is_none());
                 *cell = if is_own { labels.len() as u32 } else { POOLED };
                 labels.extend(is_own.then_some(partition));
             }
         }
-        let own_cells = labels.len() as u32;
-        for (number, &position) in of_rows.iter_mut().zip(&positions) {
-            let own = slot(*number, position).map(|it| cells[it]).filter(|&it| it != POOLED);
-            *number = own.unwrap_or(own_cells + *number);
+        for (number, group) in (0..).zip(&groups) {
+            let pooled = cells[slots(number, group)].iter_mut().filter(|it| **it == POOLED);
+            pooled.for_each(|cell| *cell = labels.len() as u32 + number);
         }
+        of_rows.iter_mut().for_each(|slot| *slot = cells[*slot as usize]);
         labels.extend((0..bands.cells()).map(|number| bands.first_label() + number));
         Cells { labels, of_rows, positions }
     }
 }
 
-/// Marks the groups in which some partition may deserve a cell, and returns how many partitions they have.
-fn choose_weighed(bands: Bands, mut groups: &mut [Group]) -> usize {
+/// Marks the groups in which some partition may deserve a cell, and returns how many slots all groups have.
+fn assign_slots(bands: Bands, mut groups: &mut [Group]) -> usize {
     let (mut count, mut first) = (0, 0);
     for (width, numbers) in bands.widths().into_iter().zip(bands.group_counts()) {
         let zone = groups.split_off_mut(..numbers as usize).expect("the zones have all groups");
         let mean = zone.iter().map(|it| it.weight).sum::<u64>() / u64::from(numbers.max(1));
-        for (number, group) in (first..).zip(zone).filter(|(_, it)| it.weight > 0) {
-            if width == 1 || group.has_long_row || group.weight > mean + OWN_CELL_WEIGHT / 4 * 3 {
-                group.first_weighed = Some(count);
-                count += bands.group(number).len();
-            }
+        for (number, group) in (first..).zip(zone) {
+            let stands_out = group.has_long_row || group.weight > mean + OWN_CELL_WEIGHT / 4 * 3;
+            (group.first_slot, group.is_weighed) =
+                (count, group.weight > 0 && (width == 1 || stands_out));
+            count += if group.is_weighed { bands.group(number).len() } else { 1 };
         }
         first += numbers;
     }
