@@ -38,6 +38,17 @@ A model that had written none of B312 to B315 and B365 to B369 tried them on rea
 
 B375's rule cannot doubt a disk on which every file has changed, since that is also a table which is written anew while the cluster is stopped.
 
+These held:
+
+| Fix | Trials |
+|---|---|
+| B314 | An Iceberg input made again under a second name: with no cluster, in a refresh, on the right side, and in four statements. No row was erased. |
+| B315 | Foreign disks on every worker and on one coordinator of three, or four of five. The cluster waited, and `recover` and `init` changed nothing. |
+| B369 | The file put back in a deeper folder, outside its partition, under another spelling of its partition, under both names, and moved between workers. |
+| The landmarks | A disk mounted below the folder was replaced, written to, half restored, put back and unmounted. A worker's only file expired on five nights, three of them after a restart of every node. |
+
+Rows in `shipping_manifest.csv`, `product_metadata.jsonl` or `report.txt` are still left out, since B312's rule takes those names for side files.
+
 ## B368's window
 
 A recovered catalog knows no managed copy until its worker has listed and read it. The first fix waited only for the workers that were doing so at that moment.
