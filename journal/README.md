@@ -138,6 +138,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Refresh: stages, the record, and the checks](refresh-plan.md)
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
+- [Appends and partitions on the cluster: a stage, a recut and an adoption](cluster-edits.md)
 - [A review of refresh: faults, odd tables and lost files](refresh-review.md)
 - [Where a night's time goes](a-faster-night.md)
 - [Scattered rows in a store: kept objects, or the result's pages](kept-objects.md)

@@ -45,7 +45,7 @@ pub enum Milestone {
     /// commit.
     HoldersAsked,
     CommitProposed,
-    /// Clients have submitted so many refreshes.
+    /// Clients have submitted so many refreshes and edits.
     RefreshSubmitted(usize),
     /// After that, a worker links the files that a refresh is about to commit.
     LinksAsked(usize),

@@ -76,7 +76,7 @@ impl Scenario {
         Operation::Run(request, files)
     }
 
-    fn add_fault(&mut self, night: usize, random: &mut StdRng) {
+    pub(crate) fn add_fault(&mut self, night: usize, random: &mut StdRng) {
         use FaultKind::*;
         let kinds =
             [Kill, LostForGood, PowerLoss, EmptyDisk, OldDisk, Pause, SegmentFlip, LeaderKilled];

@@ -1,7 +1,7 @@
 //! A sample of each family of random seeds. `simulate seeds` runs many more.
 
 use lazyjoin_simulator::{
-    DEPARTURE_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
+    DEPARTURE_SEEDS, EDIT_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
     ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS,
     REPLICA_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run,
     run_interrupted, sweep,
@@ -147,6 +147,11 @@ fn every_kind_of_refresh_succeeds_only_with_two_sound_copies_while_workers_die()
     let kinds = ["was full", "was incremental", "was unchanged"];
     let stages = ["ended: Tally", "ended: Strike", "ended: Keys", "ended: LoneJoin"];
     keeps_every_promise(REFRESH_SEEDS.start, 400, &[&kinds[..], &stages].concat());
+}
+
+#[test]
+fn an_append_keeps_every_row_in_two_sound_copies_while_workers_die_and_rivals_commit() {
+    keeps_every_promise(EDIT_SEEDS.start, 200, &["segments were recut", "followed its rival's"]);
 }
 
 #[test]

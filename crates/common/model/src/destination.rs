@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JobId, Layout, MatchCounts, PartitionField, Sides, Url};
 
-/// What the user has said about the table that a join writes in object storage.
+/// What the user has said about the table that a join writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriteOptions {
     pub format: OutputFormat,
@@ -166,6 +166,11 @@ impl WriteOptions {
 }
 
 impl WriteMode {
+    /// Whether rows of a table that exists may stay beside the result's.
+    pub fn keeps_rows(self) -> bool {
+        self != WriteMode::Create && !self.replaces_all()
+    }
+
     /// Whether it removes every row that the table had.
     pub fn replaces_all(self) -> bool {
         matches!(self, WriteMode::Replace | WriteMode::ReplaceSchema)

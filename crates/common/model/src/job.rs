@@ -31,7 +31,7 @@ pub struct JobRequest {
     pub deadline: Option<Timestamp>,
     /// The user's `--copies-across`. Without it, the workers' racks decide.
     pub copies_across: Option<FailureDomain>,
-    /// It applies only if the job has a [destination](JobRequest::destination).
+    /// One of the cluster's own tables has no format, and no size of files.
     pub write: WriteOptions,
     pub work: Work,
     /// The user's `--sole-writer`. It is not among the arguments that a repeat must share.
@@ -133,6 +133,13 @@ impl JobRequest {
 
     pub fn is_refresh(&self) -> bool {
         self.refresh && matches!(self.work, Work::Join(_))
+    }
+
+    /// Whether it is a join into one of the cluster's own tables that keeps some of its files, or partitions it.
+    pub fn is_edit(&self) -> bool {
+        matches!(self.work, Work::Join(_))
+            && self.destination().is_none()
+            && (self.mode().keeps_rows() || !self.write.partition_by.is_empty())
     }
 
     pub fn checks(&self) -> Checks {

@@ -4,6 +4,9 @@
 //! submitted with a plan over those views, which gives its result's columns and is never run. It gets
 //! its real plan once nothing that it reads is missing.
 //!
+//! The own join of an [edit](lazyjoin_model::JobRequest::is_edit) runs as a stage too, since its files are only
+//! some of the table's.
+//!
 //! A stage is *wanted* if it is a check, or if the last join or a wanted stage that has no result reads it.
 //! That one rule says what to run, what to delete, and what to run again after a loss.
 
@@ -42,7 +45,7 @@ pub struct Earlier {
     pub tables: BTreeMap<String, JobId>,
     /// For each stage, its result while that is wanted.
     pub(crate) results: Vec<Option<JobId>>,
-    /// Whether the job has its real plan.
+    /// Whether the job has its real plan, or an edit its result.
     pub is_over: bool,
     /// How many results have been lost.
     pub losses: u32,
@@ -51,11 +54,6 @@ pub struct Earlier {
 }
 
 impl Earlier {
-    /// It is `None` for a join that need wait for nothing.
-    pub(crate) fn of(join: &JoinRequest, tables: BTreeMap<String, JobId>) -> Option<Earlier> {
-        Some(Earlier::new(join, tables)).filter(|it| it.last() > 0)
-    }
-
     pub(crate) fn new(join: &JoinRequest, tables: BTreeMap<String, JobId>) -> Earlier {
         let mut stages = join.stages_before().expect("it has been analyzed");
         stages.push(join.last_stage());
@@ -90,10 +88,18 @@ impl Earlier {
         kept.filter(|&(at, _)| !Checks::is_stage(&self.stages[at as usize].name))
     }
 
+    /// The result of an edit's own join.
+    pub fn own_result(&self) -> Option<JobId> {
+        self.results[self.last() as usize]
+    }
+
     /// Adds the stages to the summary of the job's own join.
     pub fn add_to(&self, summary: &mut Summary) {
         summary.add_stage(&self.summary);
         summary.stages = self.summary.stages.clone();
+        if self.own_result().is_some() {
+            summary.matches = self.summary.matches;
+        }
     }
 
     pub(crate) fn pins(&self) -> impl Iterator<Item = JobId> {
@@ -107,6 +113,10 @@ impl Earlier {
             result.take_if(|_| !is_wanted);
         }
         self.summary.add_stage(summary);
+        if at == self.last() {
+            (self.is_over, self.summary.matches) = (true, summary.matches);
+            return;
+        }
         self.summary.stages.push(StageSummary {
             name: self.stages[at as usize].name.clone(),
             rows: result.rows(),
@@ -178,7 +188,7 @@ mod tests {
         };
         let mut last = join("#2", "#3");
         last.query.earlier = stages.map(stage).into();
-        Earlier::of(&last, BTreeMap::new()).unwrap()
+        Earlier::new(&last, BTreeMap::new())
     }
 
     /// Returns the stages that are then ready, and those whose results are kept.

@@ -166,9 +166,16 @@ impl Catalog {
     pub fn check_target(&self, request: &JobRequest) -> Result<(), Failure> {
         match self.tables.named(&request.into) {
             Some(version) if request.is_refresh() && version.record.is_some() => Ok(()),
-            Some(_) if !request.replace => Err(Failure::TableExists(request.into.clone())),
+            Some(_) if !request.replace && !request.mode().keeps_rows() => {
+                Err(Failure::TableExists(request.into.clone()))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// The version of which an [edit](JobRequest::is_edit) would keep files, if it committed now.
+    pub fn kept_by(&self, request: &JobRequest) -> Option<&Version> {
+        self.tables.named(&request.into).filter(|_| request.mode().keeps_rows())
     }
 
     /// Fails if the job reads the table that it makes, and another job has replaced that table since.

@@ -25,7 +25,7 @@ const SELECTED_MAX: usize = 50_000;
 const SPEC_BYTES_MAX: usize = 1 << 20;
 /// For the whole of a request, whichever of its options is long.
 const JOB_BYTES_MAX: usize = 4 << 20;
-const LOADED_FILES_MAX: usize = 1 << 20;
+pub(crate) const LOADED_FILES_MAX: usize = 1 << 20;
 const DELETE_KEYS_MAX: usize = 256;
 const HOLDERS_MAX: usize = 16;
 /// For a table's rows and its sizes in bytes. It leaves the planner's arithmetic room in 64 bits.

@@ -91,7 +91,7 @@ pub use join::{
     partition_bytes_max,
 };
 pub use layout::{
-    MergeSource, Merged, NewScratch, PartitionKeys, Piece, PieceFormat, ResolvedLayout,
+    MergeSource, Merged, NewScratch, PartitionKeys, Piece, PieceFormat, Recutter, ResolvedLayout,
     SMALL_FILE_BYTES, Scratch, StoredLeaf, encodings_of, is_mergeable, merge_files, plain_layout,
     scratch_in_memory,
 };
@@ -117,9 +117,9 @@ pub use scan::{
     Split, check_values_fit, prefetch, rewrite_file, sample, scan, size_estimate,
 };
 pub use schema::{
-    DeclaredColumn, DeltaColumns, DeltaSchema, InPlace, LayoutError, SchemaError, StoredAs,
-    columns, declare, evolved_column, logical_type, merge_schema_into, plain_variant, scalar_text,
-    self_describing_nodes, unify,
+    DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError, SchemaError,
+    StoredAs, columns, declare, evolved_column, logical_type, merge_schema_into, partition_columns,
+    plain_variant, scalar_text, self_describing_nodes, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use steps::{

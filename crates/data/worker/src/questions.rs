@@ -17,7 +17,7 @@ use lazyjoin_rows::{
 use tokio::time::timeout;
 
 use crate::compute::isolation::{Input, Work, try_isolated};
-use crate::compute::{file_fault, for_question, page_spiller, sample, size_estimate};
+use crate::compute::{file_fault, for_question, page_spiller, recut, sample, size_estimate};
 use crate::disk::{read_fault, write_fault};
 use crate::input::OpenFile;
 use crate::node::Node;
@@ -81,6 +81,7 @@ pub async fn answer(
         Question::Adopt(links) => {
             store::adopt(&node, links, &watch).await.map(Answer::MissingCopies)
         }
+        Question::Recut(task) => recut(&node, *task, &watch).await.map(Answer::Recut),
         Question::VerifyInputs(files) => {
             Ok(Answer::InputsVerified(verify(&node, files, &watch).await))
         }

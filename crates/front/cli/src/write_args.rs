@@ -60,10 +60,12 @@ pub enum LocalOutput {
 impl WriteArgs {
     /// The options of a join on a cluster.
     pub fn on_cluster(&self, into: &str) -> CliResult<WriteOptions> {
-        if !Url::is_meant_by(into) && *self != WriteArgs::default() {
+        let is_of_files =
+            self.format.is_some() || self.target_file_size.is_some() || self.layout.is_some();
+        if !Url::is_meant_by(into) && is_of_files {
             return Err(CliError::bad_input(format!(
-                "`{into}` would be one of the cluster's own tables, which have no format or \
-                 partitions and can only be replaced; give --into a URL, such as s3://BUCKET/FOLDER/"
+                "`{into}` would be one of the cluster's own tables, which take no --format, --layout \
+                 or --target-file-size; give --into a URL, such as s3://BUCKET/FOLDER/"
             )));
         }
         if self.format == Some(Format::Parquet) {

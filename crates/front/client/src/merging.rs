@@ -87,7 +87,10 @@ impl Staging {
     async fn rewrite_parts(&self, table: &Table, parts: Vec<Part>) -> Result<Vec<Part>, Error> {
         let cancellation = Cancellation::default();
         let has_evolved = matches!(evolved_column(&table.schema), Ok(Some(_)));
-        let columns = lazyjoin_rows::columns(&table.schema).map_or(usize::MAX, |it| it.len());
+        // A file that also has its partition columns would differ from the others.
+        let in_folders = lazyjoin_rows::partition_columns(table).map_or(0, |it| it.len());
+        let columns =
+            lazyjoin_rows::columns(&table.schema).map_or(usize::MAX, |it| it.len() - in_folders);
         let rewrites = stream::iter(parts.into_iter().zip(&table.files)).map(|(part, file)| {
             let (schema, values) = (table.schema.clone(), file.partition_values.clone());
             let cancelled = cancellation.0.clone();

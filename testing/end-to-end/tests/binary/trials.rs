@@ -59,6 +59,11 @@ fn a_refreshed_delta_or_iceberg_table_is_right_whatever_befalls_it_between_night
 }
 
 #[test]
+fn cluster_tables_agree_with_duckdb_after_appends_and_replaced_partitions() {
+    passes("edits", "--only appends");
+}
+
+#[test]
 fn duckdb_polars_deltalake_and_spark_read_served_tables_exactly_across_commits_and_crashes() {
     passes("readers", "--only tools");
 }

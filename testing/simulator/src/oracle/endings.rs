@@ -150,5 +150,7 @@ pub(super) fn can_supply(world: &World, host: &Host, file: &TableFile) -> bool {
 pub(super) fn input_files<'a>(world: &'a World, job: &Job) -> impl Iterator<Item = &'a TableFile> {
     let inputs = job.join.iter().flat_map(|it| [it.plan.inputs.left, it.plan.inputs.right]);
     let tables = inputs.filter_map(|input| world.quorum.catalog.tables().table(input));
-    tables.flat_map(|table| &table.files).filter(|file| file.stats.rows > 0)
+    // An edit cannot do without the files that it keeps either.
+    let kept = world.quorum.catalog.kept_by(&job.request).map(|it| &it.table);
+    tables.chain(kept).flat_map(|table| &table.files).filter(|file| file.stats.rows > 0)
 }

@@ -11,7 +11,8 @@ use lazyjoin_catalog::Catalog;
 use lazyjoin_leader::Ticket;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{
-    Address, Cover, FileStats, JobId, Location, SegmentId, Sides, Span, SplitId, WitnessSets,
+    Address, Checksum, Cover, FileStats, JobId, Location, SegmentId, Sides, Span, SplitId,
+    WitnessSets,
 };
 use lazyjoin_protocol::client::Request;
 
@@ -94,6 +95,8 @@ pub struct History {
     links: BTreeSet<(SegmentId, usize, SegmentId)>,
     /// By name: when a client first submitted each refresh.
     pub refreshes: BTreeMap<String, Duration>,
+    /// For each file that was recut, by its checksum, those that it was made from.
+    pub recut_from: BTreeMap<Checksum, Vec<Checksum>>,
     /// The copies, as segment and host, whose trim is logged and which may therefore be deleted.
     pub(super) trimmed: BTreeSet<(SegmentId, usize)>,
     /// Jobs whose client died.
@@ -305,7 +308,7 @@ impl History {
 
     pub fn record_request(&mut self, request: Request, now: Duration) -> Ticket {
         if let Request::Submit(job) = &request
-            && job.is_refresh()
+            && (job.is_refresh() || job.is_edit())
         {
             self.refreshes.entry(job.name.clone()).or_insert(now);
         }

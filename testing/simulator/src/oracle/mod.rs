@@ -7,6 +7,7 @@
 
 mod copies;
 mod deadline;
+mod edits;
 mod endings;
 mod history;
 pub mod liveness;
@@ -83,6 +84,9 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     }
     if let Command::Table(TableCommand::Trim { segment, surplus, .. }) = command {
         copies::check_trim(world, segment, surplus);
+    }
+    if let Command::Job(JobCommand::Edit { table, .. }) = &command {
+        edits::check_edit(world, table);
     }
     if let Command::Job(JobCommand::Replicate { table, replicas, .. }) = &command {
         replicas::check_replicated(world, table, replicas);

@@ -121,8 +121,9 @@ pub(super) fn check_stored(world: &World, table: &Table, job: &Job) -> Verdict {
     for file in table.all_files() {
         check_copies(world, file, job, finished_at)?;
     }
-    // A refresh's cells were checked as each of its stages ended.
-    let Some(inputs) = history.inputs.get(&job.id).filter(|_| job.refresh.is_none()) else {
+    // The cells of a refresh or an edit were checked as each of its stages ended.
+    let is_parent = job.refresh.is_some() || (job.request.is_edit() && job.stage.is_none());
+    let Some(inputs) = history.inputs.get(&job.id).filter(|_| !is_parent) else {
         return Ok(());
     };
     let origins = Vec::from_iter(written.iter().flat_map(|it| &it.value.origin));

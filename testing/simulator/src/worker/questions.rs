@@ -76,6 +76,9 @@ pub fn answer(
                 Answer::MissingCopies(links.into_iter().map(|link| link.to).collect())
             })
         }
+        Question::Recut(task) => {
+            store.recut(&task, hardware, env).map(|it| Answer::Recut(vec![it]))
+        }
         Question::VerifyInputs(files) => {
             let is_sound = |(path, stats): (String, _)| {
                 let is_sound =

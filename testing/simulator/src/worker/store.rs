@@ -4,12 +4,13 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId};
+use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId, TableFile};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::Link;
+use lazyjoin_protocol::session::{Link, Recut};
 use rand::Rng;
 
-use crate::data::Content;
+use crate::data::{self, BYTES_PER_ROW, Content};
+use crate::disk::File;
 use crate::env::Environment;
 use crate::host::Hardware;
 
@@ -85,6 +86,32 @@ impl Store {
             env.history.record_linked(from, to, hardware.spec.number);
         }
         self.confirm(to, stats, hardware, env)
+    }
+
+    /// Modelled files have no partitions, so all segments become one file.
+    pub fn recut(
+        &mut self,
+        Recut { segments, first, .. }: &Recut,
+        hardware: &mut Hardware,
+        env: &mut Environment,
+    ) -> Result<TableFile, Fault> {
+        hardware.try_write(env)?;
+        for &(id, stats) in segments {
+            self.read(&Location::Store(id), stats, hardware, env)?;
+        }
+        if self.deleted_jobs.contains(&first.job) {
+            return Err(Fault::Missing);
+        }
+        let rows: u64 = segments.iter().map(|it| it.1.rows).sum();
+        let stats = data::stats(rows * BYTES_PER_ROW, env.random.random());
+        let content = Rc::new(Content { stats, skew: Default::default(), origin: None });
+        env.count("path: segments were recut".into());
+        env.history.record_written(*first, content.clone(), env.now);
+        env.history
+            .recut_from
+            .insert(stats.checksum, segments.iter().map(|it| it.1.checksum).collect());
+        hardware.disk.store.insert(*first, File { is_synced: false, ..File::synced(content) });
+        self.sync(*first, hardware, env).map(|()| TableFile::at(Location::Store(*first), stats))
     }
 
     /// Returns whether the worker can confirm that it has this segment, and syncs it if so. As in a

@@ -205,6 +205,11 @@ def other_tables(site, tools):
     read_everywhere(site, tools, "loaded", table("days"), "hub = 'c/d=%'")
     assert listed(site.s3(), "days/") == ["days/part-read-this-table-as-delta.parquet"]
 
+    for rows in ["FROM days WHERE id = 1", "FROM days WHERE id <> 1"]:
+        site.run("sql", rows, "--into=appended", "--append", "--partition-by=hub,day")
+    for where in ["true", "hub = 'c/d=%' AND day > DATE '2027-01-01'"]:
+        read_everywhere(site, tools, "appended", table("days"), where)
+
     site.attach(
         "typed",
         """SELECT i AS id, i % 2 = 0 AS flag, (i - 50)::TINYINT AS tiny, (i / 3)::FLOAT AS single,

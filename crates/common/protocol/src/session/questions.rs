@@ -1,12 +1,12 @@
 //! What a leader asks a worker, and the answers, grouped by subject.
 
 use lazyjoin_model::{
-    Address, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks, SegmentId,
+    Address, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks, SegmentId, TableFile,
     WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Described, Link, Sample, StoredCopy};
+use super::{Described, Link, Recut, Sample, StoredCopy};
 use crate::Fault;
 use crate::objects::StorageRequest;
 use crate::objects::StorageResponse;
@@ -54,6 +54,8 @@ pub enum Question {
     Verify(Vec<(SegmentId, FileStats)>),
     /// Makes and syncs these links, and then answers as [`Question::Confirm`] does for their new names.
     Adopt(Vec<Link>),
+    /// Writes and syncs one file for each partition in these segments.
+    Recut(Box<Recut>),
 
     // Witnesses and manifests
     /// Syncs a record of these facts, and then this log position, unless the worker has a newer one.
@@ -104,6 +106,8 @@ pub enum Answer {
     Inventory(Vec<StoredCopy>),
     /// Those of the segments asked about that are missing or damaged.
     MissingCopies(Vec<SegmentId>),
+    /// The new files, and the segments that can stay, with their partition values and no holders.
+    Recut(Vec<TableFile>),
 
     // Witnesses and manifests
     Synced,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Deletes, FileStats, JoinSpec, Location, Part, PartitionValues, Schema, Sides, Span, Split,
-    SplitId, SplitTotals, Table, TableFile, WorkerId,
+    Deletes, FileStats, JobId, JoinSpec, Location, Part, PartitionValues, Schema, Side, Sides,
+    Span, Split, SplitId, SplitTotals, Table, TableFile, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,14 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// For all of a file that has no deletes, and is read outside any join.
+    pub fn whole(file: &TableFile) -> Scan {
+        let (part, number) = (Part { index: 0, count: 1 }, None);
+        let split = Split { file: 0, part, only_dirty: false, number, is_result: false };
+        let table = Table::new(JobId(0), Schema::default(), vec![file.clone()]);
+        Scan::of(SplitId { side: Side::Left, index: 0 }, split, &table)
+    }
+
     /// For whole rows, from where the table has the file.
     pub fn of(
         split: SplitId,

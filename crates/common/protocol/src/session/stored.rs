@@ -1,6 +1,6 @@
 //! The files in a worker's store, and who may read or add to them.
 
-use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId};
+use lazyjoin_model::{Checksum, Encodings, FileStats, JobId, Layout, Location, Schema, SegmentId};
 use serde::{Deserialize, Serialize};
 
 /// The most files of all [`Order::AllowReads`](super::Order::AllowReads) that a worker remembers.
@@ -38,6 +38,24 @@ pub struct Link {
     pub from: SegmentId,
     pub to: SegmentId,
     pub stats: FileStats,
+}
+
+/// Some segments of a result, whose rows are to lie in files that fit a table's columns and partitions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recut {
+    pub segments: Vec<(SegmentId, FileStats)>,
+    pub result: Schema,
+    pub layout: Layout,
+    /// A segment of this size stays as it is, if it has rows of only one partition.
+    pub kept_bytes_min: u64,
+    pub encodings: Encodings,
+    /// The name of the first file to write. The others have the next serials.
+    pub first: SegmentId,
+}
+
+impl Recut {
+    /// More than the partitions that one may have.
+    pub const FILES_MAX: u64 = 1 << 16;
 }
 
 /// All that a key other than a node's can be allowed to do at a worker's data port.

@@ -144,7 +144,7 @@ impl Catalog {
         };
         let view_of = |at: u32| earlier.tables[&earlier.stages[at as usize].name];
         (0..earlier.last()).for_each(|at| self.tables.view_mut(view_of(at)).files.clear());
-        for (at, result) in earlier.results() {
+        for (at, result) in earlier.results().filter(|&(at, _)| at < earlier.last()) {
             let mut files = self.tables.table(result).expect("it is pinned").files.clone();
             files.retain(|file| file.stats.rows > 0);
             self.tables.view_mut(view_of(at)).files.extend(files);

@@ -64,6 +64,9 @@ pub enum JobCommand {
         confirmations: Incarnations,
         summary: Box<Summary>,
     },
+    /// Publishes the files that an [edit](JobRequest::is_edit) has under its own names, if those that it
+    /// keeps are of the table's present version, its `base`. The summary counts those that it adds.
+    Edit { table: Table, base: Option<JobId>, confirmations: Incarnations, summary: Box<Summary> },
 }
 
 impl Subject for JobCommand {
@@ -72,6 +75,7 @@ impl Subject for JobCommand {
             Self::Commit { .. }
             | Self::Publish { .. }
             | Self::Adopt { .. }
+            | Self::Edit { .. }
             | Self::Replicate { .. } => Witnessing::Commit,
             Self::Refuse { .. } | Self::Fail(..) | Self::FallBack { .. } => Witnessing::Needed,
             Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } | Self::NoteTask(_) => {
@@ -87,6 +91,7 @@ impl Subject for JobCommand {
                 | Self::Refuse { .. }
                 | Self::Publish { .. }
                 | Self::Adopt { .. }
+                | Self::Edit { .. }
                 | Self::Replicate { .. }
                 | Self::Fail(..)
         )
@@ -101,6 +106,7 @@ impl Subject for JobCommand {
             Self::Commit { job, .. } => Some(*job),
             Self::Publish { table, .. }
             | Self::Adopt { table, .. }
+            | Self::Edit { table, .. }
             | Self::Replicate { table, .. } => Some(table.job),
             _ => None,
         }
@@ -138,6 +144,14 @@ impl Catalog {
             Replicate { table, replicas, confirmations, summary } => {
                 self.replicate(self.as_confirmed(table, &confirmations)?, replicas, *summary)?
             }
+            Edit { table, base, confirmations, summary } => {
+                let job = self.jobs.running(table.job).ok_or(Denial::NotRunning)?;
+                let has_result = job.earlier.iter().any(|it| it.own_result().is_some());
+                if !has_result || self.kept_by(&job.request).map(|it| it.table.job) != base {
+                    return Err(Denial::WrongStage);
+                }
+                self.publish(self.as_confirmed(table, &confirmations)?, None, None, *summary)?
+            }
             Fail(job, failure) => self.fail(job, failure)?,
             FallBack { job, new_id } => self.fall_back(job, new_id)?,
             NoteTask(task) => self.jobs.tasks.add(&task),
@@ -172,7 +186,8 @@ impl Catalog {
         let mut job =
             Job { refresh, fallback, ..Job::new(job, request, redundancy, input_digests) };
         if let (Work::Join(join), Some(plan)) = (&job.request.work, &plan) {
-            job.earlier = Earlier::of(join, tables).map(Box::new);
+            let earlier = Earlier::new(join, tables);
+            job.earlier = (earlier.last() > 0 || job.request.is_edit()).then(|| earlier.into());
             job.other_digests =
                 self.other_inputs(&job, plan).into_iter().map(Table::digest).collect();
         }
@@ -257,7 +272,8 @@ impl Catalog {
         let job = self.jobs.running(id).ok_or(Denial::NotRunning)?;
         job.request.destination().map_or(Ok(()), |_| Err(Denial::WrongDestination))?;
         self.check_target(&job.request)?;
-        job.request.checks().check_rows(table.rows())?;
+        let is_edit = job.request.is_edit();
+        job.request.checks().check_rows(if is_edit { summary.rows } else { table.rows() })?;
         self.check_own_input(job)?;
         let name = job.request.into.clone();
         let order = CommitOrder { epoch: self.recovery.epoch(), sequence: self.sequence };
@@ -268,7 +284,10 @@ impl Catalog {
             replicas,
             ..Version::new(name, order, table, job.redundancy, &self.roster)?
         };
-        let summary = with_totals(summary, &version.table.files, version.rule());
+        let summary = match is_edit {
+            true => Summary { redundancy: version.rule(), ..summary },
+            false => with_totals(summary, &version.table.files, version.rule()),
+        };
         let is_recorded = is_recoverable(&version.name);
         self.note_change(&version.name, Some(id));
         if let Some(replaced) = self.tables.publish(version).filter(|_| is_recorded) {

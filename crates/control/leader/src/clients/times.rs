@@ -25,7 +25,11 @@ pub fn progress(job: &Job, jobs: &Jobs, cluster: Observer) -> Progress {
             Progress { phase: Phase::Scanning, ..Progress::default() }
         }
         Some(
-            Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_) | Runner::Recording(_),
+            Runner::Staging
+            | Runner::Editing(_)
+            | Runner::Adoption(_)
+            | Runner::Unchanged(_)
+            | Runner::Recording(_),
         ) => Progress { phase: Phase::Committing, fraction: 1.0, ..Progress::default() },
         Some(Runner::Finishing(it)) => it.progress(cluster.fleet.now()),
         Some(Runner::Publishing(it)) => it.progress(cluster),

@@ -95,6 +95,8 @@ pub(crate) enum Subject {
     Kept,
     /// All of those that one holder has.
     Confirmation,
+    /// This batch of the files of a stage's result.
+    Errand(u32),
     /// This batch of the objects of an attach.
     Footers(usize),
     /// This batch of the files that an attach stamps.

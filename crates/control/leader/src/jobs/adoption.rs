@@ -1,4 +1,4 @@
-//! The end of a refresh on the cluster: gives every file of the new version a name of the job's own, and
+//! The end of a refresh or an edit on the cluster: gives every file of the new version a name of the job's own, and
 //! commits once enough holders have read each back, under either name, and confirmed it under the new one.
 //!
 //! The files belong to versions that the job pins: the table's last one, and the stages' results. Each
@@ -12,12 +12,12 @@
 //! deletes the earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Job, JobCommand, Tables};
 use lazyjoin_model::{
-    JobId, Location, Record, Schema, SegmentId, Summary, Table, TableFile, WorkerId,
+    Deletes, JobId, Location, Record, Redundancy, Schema, SegmentId, Summary, Table, TableFile,
+    WorkerId,
 };
 use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use rand::Rng;
@@ -28,7 +28,7 @@ use super::securing::{Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::read_back::REPLACE_AFTER;
 use crate::cluster::views::{Director, Observer};
-use crate::tables::rules::Attainable;
+use crate::tables::rules::{Attainable, earliest_pairs};
 
 /// The most links in one question, and so for one sync of a folder.
 const BATCH_LINKS_MAX: usize = 4096;
@@ -40,9 +40,9 @@ const SETBACKS_MAX: u32 = 8;
 pub(crate) struct Adoption {
     /// Under the new names, and with no holders.
     table: Table,
-    record: Arc<Record>,
+    author: Author,
     summary: Summary,
-    /// By their new names.
+    /// By their new names. The files that an edit has had written need none.
     links: BTreeMap<SegmentId, Link>,
     holders: BTreeMap<WorkerId, Holder>,
     /// It knows the files by their new names, and a holder once that has made its link.
@@ -51,8 +51,25 @@ pub(crate) struct Adoption {
     earlier_copies: Recopying,
     /// Set once the workers that stay have turned out unable to take the files of those that retire.
     relies_on_retiring: bool,
-    /// Set once some file has been lost, so that the refresh must start over.
+    /// For an edit, two holders that meet this link a file, and no more. Trimming waits until no job reads a
+    /// table, so frequent edits would otherwise hand third copies on for ever.
+    pair_rule: Option<Redundancy>,
+    /// Since when an edit has lacked some file, which it cannot make again.
+    lacks_file_since: Option<Duration>,
+    /// Set once a refresh has lost a file and must start over, or an edit must choose its files again.
     pub is_abandoned: bool,
+    /// If an edit has lost files that were written for it, the workers that have failed to deliver them.
+    pub shunned: Option<BTreeSet<WorkerId>>,
+}
+
+/// The kind of job, with what its commit states besides the files.
+pub(super) enum Author {
+    /// Its record names the files as the table does.
+    Refresh(Box<Record>),
+    Edit {
+        base: Option<JobId>,
+        may_recut_again: bool,
+    },
 }
 
 #[derive(Default)]
@@ -78,9 +95,18 @@ struct Linkers<'a> {
     holders: &'a BTreeMap<WorkerId, Holder>,
     /// If not, one that is retiring is chosen only where no other is expected to link.
     takes_retiring: bool,
+    pair_rule: Option<Redundancy>,
 }
 
-impl Linkers<'_> {
+impl<'a> Linkers<'a> {
+    fn new(
+        holders: &'a BTreeMap<WorkerId, Holder>,
+        takes_retiring: bool,
+        pair_rule: Option<Redundancy>,
+    ) -> Linkers<'a> {
+        Linkers { holders, takes_retiring, pair_rule: pair_rule.filter(|_| !takes_retiring) }
+    }
+
     fn of(&self, link: &Link, cluster: Observer) -> Vec<WorkerId> {
         let mut holders = source(link.from, cluster.catalog().tables()).holders.clone();
         let stays = |holder| cluster.catalog().roster().stays(holder);
@@ -88,6 +114,15 @@ impl Linkers<'_> {
             && holders.iter().any(|&it| stays(it) && self.is_expected(it, cluster))
         {
             holders.retain(|&it| stays(it));
+        }
+        if let Some(rule) = self.pair_rule.filter(|_| holders.len() > 2) {
+            let is_quick =
+                |it| self.is_expected(it, cluster) && !cluster.outbox.read_back.is_slow(it);
+            let is_enough = |&it: &[WorkerId; 2]| {
+                it.into_iter().all(is_quick) && cluster.catalog().roster().spreads(rule, it)
+            };
+            let pair = earliest_pairs(&holders).find(is_enough);
+            return pair.map_or(holders, Vec::from);
         }
         holders
     }
@@ -101,42 +136,70 @@ impl Linkers<'_> {
 
 impl Adoption {
     /// `record` names files of the versions that `job` pins.
-    pub fn new(
+    pub fn of_refresh(
         job: JobId,
         schema: Schema,
-        mut record: Record,
+        record: Record,
+        summary: Summary,
+        securing: Securing,
+        cluster: &mut Director,
+    ) -> Adoption {
+        let tables = cluster.catalog().tables();
+        let find = |it: &Location| Some(source(it.segment()?, tables));
+        let table = Table::of_record(job, schema, &record, find);
+        let table = table.expect("no vector has more rows than its file");
+        Adoption::new(table, Author::Refresh(record.into()), summary, securing, cluster)
+    }
+
+    /// The table's files are its job's own, or belong to versions that last for as long as this does.
+    pub(super) fn new(
+        mut table: Table,
+        mut author: Author,
         summary: Summary,
         mut securing: Securing,
         cluster: &mut Director,
     ) -> Adoption {
-        let first_serial = cluster.random.random::<u64>() >> 1;
+        let (job, first_serial) = (table.job, cluster.random.random::<u64>() >> 1);
         let tables = cluster.catalog().tables();
-        let (mut names, mut renamed, mut links) =
-            (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for location in record.locations_mut() {
+        let (mut names, mut links) = (BTreeMap::new(), BTreeMap::new());
+        let mut rename = |location: &mut Location| {
             let from = location.segment().expect("a table on the cluster is made of segments");
-            let next = SegmentId { job, serial: first_serial + names.len() as u64 };
-            let (to, file) = (*names.entry(from).or_insert(next), source(from, tables));
-            *location = Location::Store(to);
-            links.insert(to, Link { from, to, stats: file.stats });
-            let (location, holders) = (location.clone(), Vec::new());
-            renamed.insert(location.clone(), TableFile { location, holders, ..file.clone() });
+            if from.job != job {
+                let next = SegmentId { job, serial: first_serial + names.len() as u64 };
+                let to = *names.entry(from).or_insert(next);
+                links.insert(to, Link { from, to, stats: source(from, tables).stats });
+                *location = Location::Store(to);
+            }
+        };
+        if let Author::Refresh(record) = &mut author {
+            record.locations_mut().for_each(&mut rename);
         }
-        let table = Table::of_record(job, schema, &record, |it| renamed.get(it));
-        let table = table.expect("no vector has more rows than its file");
+        for TableFile { location, deletes, holders, .. } in table.all_files_mut() {
+            holders.retain(|_| location.segment().is_some_and(|it| it.job == job));
+            rename(location);
+            for deletes in deletes {
+                if let Deletes::Vector(vector) = deletes {
+                    rename(&mut vector.file);
+                }
+            }
+        }
         securing.follow(&table);
-        let (record, (holders, earlier_copies, relies_on_retiring, is_abandoned)) =
-            (record.into(), Default::default());
+        let rule = Attainable::now(cluster.observer()).demanded(securing.rule);
+        let pair_rule = matches!(author, Author::Edit { .. }).then_some(rule);
+        let (holders, earlier_copies, relies_on_retiring, is_abandoned) = Default::default();
         Adoption {
             table,
-            record,
+            author,
             summary,
             links,
             holders,
             securing,
             earlier_copies,
             relies_on_retiring,
+            pair_rule,
+            lacks_file_since: None,
             is_abandoned,
+            shunned: None,
         }
     }
 
@@ -156,35 +219,56 @@ impl Adoption {
     pub fn review(&mut self, cluster: &mut Director) {
         let job = cluster.catalog().jobs().running(self.table.job);
         let Some(job) = job.filter(|_| !self.is_abandoned) else { return };
-        if may_start_over(job) && self.has_lost_file(job, cluster.observer()) {
+        if let Author::Edit { base, may_recut_again } = self.author {
+            self.shunned = self.failing_writers(cluster.observer()).filter(|_| may_recut_again);
+            let present = cluster.catalog().kept_by(&job.request).map(|it| it.table.job);
+            if present != base || self.shunned.is_some() {
+                self.is_abandoned = true;
+                self.earlier_copies.wind_down(|_| false, cluster);
+                return self.securing.abandon_copies(cluster);
+            }
+            // Copies of the other files may go on being made, but are no progress without this one.
+            let (missing, now) = (self.unavailable_file(cluster.observer()), cluster.fleet.now());
+            self.lacks_file_since = missing.map(|_| self.lacks_file_since.unwrap_or(now));
+            if let Some((name, since)) = missing.zip(self.lacks_file_since)
+                && now - since > job.request.stall_timeout
+            {
+                return self.give_up(name, cluster);
+            }
+        } else if may_start_over(job) && self.has_lost_file(job, cluster.observer()) {
             self.is_abandoned = true;
             return start_over(job.id, &mut cluster.decider());
         }
         self.relies_on_retiring |= self.securing.timer.is_half_spent(cluster.fleet.now())
             || !Attainable::now(cluster.observer()).allows(job.redundancy);
         self.earlier_copies.wind_down(|_| true, cluster);
-        let linkers = Linkers { holders: &self.holders, takes_retiring: self.relies_on_retiring };
+        let linkers = Linkers::new(&self.holders, self.relies_on_retiring, self.pair_rule);
         let promised = |name, cluster: Observer| {
-            let mut holders = linkers.of(&self.links[&name], cluster);
-            holders.extend(self.earlier_copies.copies.target(self.links[&name].from));
+            let Some(link) = self.links.get(&name) else { return Vec::new() };
+            let mut holders = linkers.of(link, cluster);
+            holders.extend(self.earlier_copies.copies.target(link.from));
             holders.retain(|&it| linkers.is_expected(it, cluster));
             holders
         };
         match self.securing.review(promised, cluster) {
             Standing::Secured(confirmations) => {
                 let table = self.securing.as_confirmed(&self.table, cluster.observer());
-                let (record, summary) = (self.record.clone(), self.summary.clone().into());
-                let adopt = JobCommand::Adopt { table, record, confirmations, summary };
-                cluster.log.conclude(self.table.job, adopt);
+                let summary = self.summary.clone().into();
+                let commit = match self.author {
+                    Author::Refresh(ref record) => JobCommand::Adopt {
+                        table,
+                        record: Record::clone(record).into(),
+                        confirmations,
+                        summary,
+                    },
+                    Author::Edit { base, .. } => {
+                        JobCommand::Edit { table, base, confirmations, summary }
+                    }
+                };
+                cluster.log.conclude(self.table.job, commit);
             }
             Standing::Awaiting(name) if self.securing.timer.has_expired(cluster.fleet.now()) => {
-                let file = self.links[&name].from;
-                let holders = source(file, cluster.catalog().tables()).holders.clone();
-                self.securing.give_up(
-                    &format!("segment {file}"),
-                    &holders,
-                    &mut cluster.proposer(),
-                );
+                self.give_up(self.securing.failed_copies().next().unwrap_or(name), cluster)
             }
             Standing::Awaiting(_) => self.ask_for_links(cluster),
             Standing::AwaitingWitnesses => {}
@@ -211,10 +295,50 @@ impl Adoption {
                 })
     }
 
+    fn give_up(&self, name: SegmentId, cluster: &mut Director) {
+        let (file, holders) = match self.links.get(&name) {
+            Some(it) => (it.from, source(it.from, cluster.catalog().tables()).holders.clone()),
+            None => (name, self.securing.holders(name).to_vec()),
+        };
+        let file = match self.author {
+            Author::Edit { base: Some(base), .. } if file.job == base => {
+                format!(
+                    "segment {file} of `{}`",
+                    cluster.catalog().tables().name_of(base).unwrap_or_default()
+                )
+            }
+            _ => format!("segment {file}"),
+        };
+        self.securing.give_up(&file, &holders, &mut cluster.proposer());
+    }
+
+    /// The new name of a file that no worker can supply under either.
+    fn unavailable_file(&self, cluster: Observer) -> Option<SegmentId> {
+        let delivers = |&holder: &WorkerId| cluster.fleet.delivers(holder);
+        let is_unavailable = |link: &&Link| {
+            let old = &source(link.from, cluster.catalog().tables()).holders;
+            !self.securing.holders(link.to).iter().chain(old).any(delivers)
+        };
+        self.links.values().find(is_unavailable).map(|link| link.to)
+    }
+
+    /// The only holders of files that are quicker to write again than to wait for.
+    fn failing_writers(&self, Observer { fleet, .. }: Observer) -> Option<BTreeSet<WorkerId>> {
+        let is_able =
+            |&it: &WorkerId| fleet.is_live(it) && fleet.delivers(it) && !fleet.is_disk_stalled(it);
+        let names = self.table.all_files().filter_map(|it| it.location.segment());
+        let unheld = names.filter(|&it| !self.securing.holders(it).iter().any(is_able));
+        let is_overdue = self.securing.timer.is_half_spent(fleet.now());
+        let lost = unheld.chain(self.securing.failed_copies().filter(|_| is_overdue));
+        let mut own = lost.filter(|it| !self.links.contains_key(it)).peekable();
+        own.peek()?;
+        Some(own.flat_map(|it| self.securing.holders(it)).copied().collect())
+    }
+
     fn ask_for_links(&mut self, cluster: &mut Director) {
         let (topic, now, mut due) =
             (self.topic(), cluster.fleet.now(), BTreeMap::<_, Vec<_>>::new());
-        let linkers = Linkers { holders: &self.holders, takes_retiring: self.relies_on_retiring };
+        let linkers = Linkers::new(&self.holders, self.relies_on_retiring, self.pair_rule);
         for link in self.links.values() {
             let linked = self.securing.holders(link.to);
             let holders = linkers.of(link, cluster.observer()).into_iter();
@@ -288,5 +412,5 @@ impl Adoption {
 
 fn source(segment: SegmentId, tables: &Tables) -> &TableFile {
     let file = tables.version(segment.job).and_then(|version| version.stored(segment));
-    file.expect("a refresh pins the versions whose files it adopts")
+    file.expect("the versions whose files are adopted stay")
 }

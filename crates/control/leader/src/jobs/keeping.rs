@@ -1,4 +1,4 @@
-//! Has the files that a refresh means to keep read back beside its stages, and not after them.
+//! Has the files that a refresh or an edit means to keep read back beside its stages, and not after them.
 //!
 //! Those that a slow disk would read late get another copy meanwhile. That copy belongs to the base, so
 //! the catalog credits it as it does a repair. Nothing rests on this: the commit asks for whatever is lacking.
@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_catalog::Job;
+use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::{JobId, Redundancy, SegmentId, WorkerId};
 use lazyjoin_refresh::Purpose;
 
@@ -24,6 +24,10 @@ pub(super) struct Keeping {
     pub showing: Showing<()>,
     pub recopying: Recopying,
     review_due_at: Duration,
+    /// How often an edit has lost files that were written for it.
+    pub losses: u32,
+    /// The workers that an edit would rather not have write its files again.
+    pub shunned: BTreeSet<WorkerId>,
 }
 
 impl Keeping {
@@ -36,6 +40,8 @@ impl Keeping {
             showing,
             recopying: Recopying::default(),
             review_due_at: now,
+            losses: 0,
+            shunned: BTreeSet::new(),
         }
     }
 
@@ -46,7 +52,8 @@ impl Keeping {
             return;
         }
         let catalog = observer.log.catalog();
-        let kept = catalog.jobs().running(self.job).map(kept_files).unwrap_or_default();
+        let kept = catalog.jobs().running(self.job).map(|it| kept_files(it, catalog));
+        let kept = kept.unwrap_or_default();
         self.review_due_at = now + review_gap(kept.len());
         let file = |id: SegmentId| catalog.tables().version(id.job)?.stored(id);
         let files = kept.iter().filter_map(|&id| Some((id, file(id)?)));
@@ -86,7 +93,10 @@ impl Keeping {
     }
 }
 
-fn kept_files(job: &Job) -> BTreeSet<SegmentId> {
+fn kept_files(job: &Job, catalog: &Catalog) -> BTreeSet<SegmentId> {
+    if let Some(base) = catalog.kept_by(&job.request) {
+        return base.table.needed_files().filter_map(|it| it.location.segment()).collect();
+    }
     let course = job.refresh.as_ref().and_then(|it| it.course.as_ref());
     course.iter().flat_map(|it| it.record.locations()).filter_map(|it| it.segment()).collect()
 }

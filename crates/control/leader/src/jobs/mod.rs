@@ -4,6 +4,7 @@
 //! Unlogged --> Attach, Listing or Load
 //!    |-------> Join                                (it waits while four others run, or see `heavy`)
 //!    |-------> Staging --> Adoption or Unchanged   (a refresh, whose stages are Joins of their own)
+//!    |-------> Staging --> Editing <--> Adoption   (an edit, whose own join is a stage too)
 //!    |-------> Staging --> Join                    (a query with earlier stages)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
 //! ```
@@ -16,6 +17,8 @@ mod answering;
 pub mod attach;
 mod displacing;
 mod earlier;
+pub mod editing;
+mod errands;
 mod heavy;
 mod keeping;
 mod kept_work;
@@ -41,11 +44,13 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
 use lazyjoin_scheduler::Fleet;
+use rand::Rng;
 
-use self::adoption::Adoption;
+use self::adoption::{Adoption, Author};
 use self::answering::Answering;
 use self::attach::Attach;
 use self::displacing::Displacing;
+use self::editing::Editing;
 use self::keeping::Keeping;
 use self::kept_work::KeptWork;
 use self::load::Load;
@@ -67,6 +72,9 @@ use crate::objects::{
 use crate::progress::history::note_end;
 use crate::progress::stall_timer::StallTimer;
 
+/// After so many tries, an edit waits for the only holder of a file that was recut.
+const RECUTS_MAX: u32 = 8;
+
 /// A runner for each running job.
 #[derive(Default)]
 pub(crate) struct Jobs {
@@ -74,7 +82,7 @@ pub(crate) struct Jobs {
     answering: Answering,
     contention: Contention,
     kept: KeptWork,
-    /// One for each refresh.
+    /// One for each refresh and edit.
     keepings: BTreeMap<JobId, Keeping>,
     displacing: Displacing,
     standstills: Standstills,
@@ -253,7 +261,7 @@ impl Jobs {
         self.repeats.end_stage(job);
         // The write that commits a table is never broken off.
         cluster.outbox.cancel_questions(|topic| {
-            matches!(topic, Topic::Job(of, Subject::Files | Subject::Replicas | Subject::ReadBack | Subject::Kept | Subject::Confirmation | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
+            matches!(topic, Topic::Job(of, Subject::Files | Subject::Errand(_) | Subject::Replicas | Subject::ReadBack | Subject::Kept | Subject::Confirmation | Subject::Stamps(_) | Subject::Footers(_) | Subject::Compaction { .. } | Subject::Inspection(_)) if *of == job)
         });
         if let Runner::Join(join) = &mut runner {
             join.close(cluster);
@@ -290,8 +298,13 @@ impl Jobs {
                 if !matches!(runner, Runner::Rechecking(_)) {
                     self.repeats.end_stage(job);
                 }
-                if let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
-                    join.close(cluster);
+                match (std::mem::replace(runner, Runner::Queued), self.keepings.get_mut(&job)) {
+                    (Runner::Join(mut join), _) => join.close(cluster),
+                    (Runner::Adoption(it), Some(keeping)) if it.shunned.is_some() => {
+                        keeping.losses += 1;
+                        keeping.shunned.extend(it.shunned.into_iter().flatten());
+                    }
+                    _ => {}
                 }
             }
         }
@@ -310,6 +323,7 @@ impl Jobs {
             match *self.runners.entry(job).or_insert(Runner::Queued) {
                 Runner::Unlogged { sequence } if cluster.log.is_logged(sequence) => {}
                 Runner::Queued => {}
+                Runner::Editing(ref it) if it.errands.is_done() => {}
                 _ => continue,
             }
             if let Some(mut runner) = self.start(job, cluster) {
@@ -367,6 +381,9 @@ impl Jobs {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
                 Runner::Listing(Listing::new(job, folder, options, timer).into())
             }
+            Work::Join(_) if request.is_edit() && running.stage.is_none() => {
+                self.advance_edit(job, timer, cluster)?
+            }
             Work::Join(_) if running.awaits_earlier() => Runner::Staging,
             Work::Join(_) if refresh.is_some() => self.advance_refresh(job, timer, cluster)?,
             Work::Join(join) => {
@@ -408,7 +425,7 @@ impl Jobs {
             Step::Commit(change, summary) => {
                 let schema = cluster.catalog().jobs().join(job)?.plan.result.clone();
                 let mut adoption =
-                    Adoption::new(job, schema, change.record, *summary, securing, cluster);
+                    Adoption::of_refresh(job, schema, change.record, *summary, securing, cluster);
                 adoption.await_copies(self.keepings.get_mut(&job)?.hand_over(), cluster);
                 Runner::Adoption(adoption.into())
             }
@@ -421,6 +438,39 @@ impl Jobs {
                 Runner::Unchanged(Unchanged::new(job, summary, securing).into())
             }
         })
+    }
+
+    fn advance_edit(
+        &mut self,
+        id: JobId,
+        timer: StallTimer,
+        cluster: &mut Director,
+    ) -> Option<Runner> {
+        let (catalog, random) = (cluster.log.catalog(), cluster.random.random());
+        let job = catalog.jobs().running(id)?;
+        let new = || Keeping::new(id, job.redundancy, cluster.fleet.now());
+        let keeping = self.keepings.entry(id).or_insert_with(new);
+        if job.awaits_earlier() {
+            return Some(Runner::Staging);
+        }
+        let base = catalog.kept_by(&job.request).map(|it| it.table.job);
+        let editing = match self.runners.insert(id, Runner::Queued) {
+            Some(Runner::Editing(it)) if it.base == base => Ok(*it),
+            _ => Editing::new(job, random, timer, catalog),
+        };
+        let finished = match editing {
+            Ok(mut it) if !it.errands.is_done() => {
+                it.errands.shunned.clone_from(&keeping.shunned);
+                return Some(Runner::Editing(it.into()));
+            }
+            editing => editing.and_then(|it| it.finish(cluster.observer())),
+        };
+        let securing = Securing::new(id, job.redundancy, timer, keeping.since);
+        let (table, summary) = finished.map_err(|failure| cluster.log.fail(id, failure)).ok()?;
+        let author = Author::Edit { base, may_recut_again: keeping.losses < RECUTS_MAX };
+        let mut adoption = Adoption::new(table, author, summary, securing, cluster);
+        adoption.await_copies(keeping.hand_over(), cluster);
+        Some(Runner::Adoption(adoption.into()))
     }
 
     fn start_join(

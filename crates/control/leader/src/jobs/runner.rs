@@ -8,6 +8,7 @@ use lazyjoin_protocol::session::{Answer, Heartbeat};
 
 use super::adoption::Adoption;
 use super::attach::Attach;
+use super::editing::Editing;
 use super::load::Load;
 use super::recopying::EndedCopy;
 use super::securing::Securing;
@@ -47,7 +48,9 @@ pub(crate) enum Runner {
     Load(Box<Load>),
     /// A parent that waits for one of its stages to end or to lose a file, and is then `Queued` again.
     Staging,
-    /// A refresh on the cluster whose stages have ended.
+    /// An edit whose stages have ended.
+    Editing(Box<Editing>),
+    /// A refresh on the cluster whose stages have ended, or an edit that has its files.
     Adoption(Box<Adoption>),
     /// A refresh on the cluster that has nothing to join.
     Unchanged(Box<Unchanged>),
@@ -72,6 +75,7 @@ macro_rules! without_holders {
             | Runner::Queued
             | Runner::Unclaimed(_)
             | Runner::Staging
+            | Runner::Editing(_)
             | Runner::Listing(_)
             | Runner::Preflight(_)
             | Runner::Rechecking(_)
@@ -103,6 +107,9 @@ impl Runner {
             }
             (Runner::Attach(attach), Subject::Replicas) => attach.shown(worker, answer, cluster),
             (Runner::Adoption(it), Subject::Files) => it.linked(worker, answer, cluster),
+            (Runner::Editing(it), Subject::Errand(number)) => {
+                it.answer(worker, number, answer, &mut cluster.proposer())
+            }
             (runner, Subject::ReadBack | Subject::Confirmation) => {
                 let securing = runner.securing().expect("a job asks only its own kind of question");
                 if securing.answer(worker, subject, &answer, cluster) {
@@ -246,6 +253,7 @@ impl Runner {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
             Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_) => None,
             Runner::Unclaimed(_) => None,
+            Runner::Editing(it) => Some(&mut it.errands.timer),
             Runner::Attach(it) => Some(&mut it.timer),
             Runner::Listing(it) => Some(&mut it.timer),
             Runner::Preflight(it) => Some(&mut it.timer),
@@ -286,6 +294,7 @@ impl Runner {
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
             Runner::Attach(attach) => attach.review(cluster),
             Runner::Load(load) => load.review(cluster),
+            Runner::Editing(editing) => editing.review(&mut cluster.decider()),
             Runner::Adoption(adoption) => adoption.review(cluster),
             Runner::Unchanged(unchanged) => unchanged.review(cluster),
             Runner::Listing(listing) => listing.review(&mut cluster.decider()),

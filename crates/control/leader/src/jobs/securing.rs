@@ -22,7 +22,7 @@ use crate::tables::showing::{Outlook, Showing, by_holder};
 
 /// Its runner reviews it at every tick, and commits on the [`Standing`] that it returns.
 pub(crate) struct Securing {
-    rule: Redundancy,
+    pub rule: Redundancy,
     pub timer: StallTimer,
     files: BTreeMap<SegmentId, File>,
     showing: Showing<()>,
@@ -94,8 +94,17 @@ impl Securing {
     /// Whether the job has waited in vain for a copy that its holders do not deliver. One peer's failures do
     /// not make the fleet say so of a holder.
     pub fn has_undelivered_file(&self, now: Duration) -> bool {
+        self.timer.has_expired(now) && self.failed_copies().next().is_some()
+    }
+
+    /// The files that lack a copy, and whose holders have failed to deliver it.
+    pub fn failed_copies(&self) -> impl Iterator<Item = SegmentId> {
         let copies = &self.recopying.copies;
-        self.timer.has_expired(now) && copies.wanted().any(|it| copies.has_failed(it))
+        copies.wanted().filter(|&it| copies.has_failed(it))
+    }
+
+    pub(super) fn abandon_copies(&mut self, cluster: &mut Director) {
+        self.recopying.wind_down(|_| false, cluster);
     }
 
     /// The table, with only those holders that count.
@@ -179,6 +188,9 @@ impl Securing {
                         && !self.showing.is_failing(holder, view))
             };
             let mut sources = Vec::from_iter(holders.iter().copied().filter(is_expected));
+            // If the copy does not come, the late holder that it was to replace may have caught up.
+            let may_do_without = self.timer.is_half_spent(fleet.now())
+                && roster.spreads(self.rule, sources.iter().copied());
             let is_in_time = |it: &WorkerId| !self.showing.late.contains(*it, segment);
             if sources.iter().any(is_in_time) {
                 sources.retain(is_in_time);
@@ -186,7 +198,7 @@ impl Securing {
             let promised = promised(segment, view).into_iter().filter(|it| !holders.contains(it));
             let expected = sources.iter().copied().chain(promised);
             if !roster.spreads(self.rule, expected) {
-                is_needed = true;
+                is_needed |= !may_do_without;
                 self.recopying.copies.want(segment, *stats, self.rule, sources);
                 self.recopying.copies.avoid(segment, holders.clone());
             }

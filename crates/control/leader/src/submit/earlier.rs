@@ -57,8 +57,8 @@ impl StagePlans {
 
     fn advance(&mut self, parent: JobId, at: u32, jobs: &mut Jobs, cluster: &mut Decider) {
         let Some(job) = cluster.log.catalog().jobs().running(parent) else { return };
-        let (purpose, is_last) =
-            (Purpose::Earlier(at), job.earlier.iter().all(|it| it.last() == at));
+        let purpose = Purpose::Earlier(at);
+        let is_last = job.earlier.iter().all(|it| it.last() == at) && !job.request.is_edit();
         let (request, planning) = self.0.entry((parent, at)).or_insert_with(|| {
             let (request, (ticket, seed)) = (job.request_for(purpose), cluster.random.random());
             let planning = Planning::new(Ticket(ticket), seed, &request, cluster.log.catalog());

@@ -32,7 +32,7 @@ use crate::cluster::arrivals::ARRIVAL_TIME;
 use crate::cluster::outbox::{Inquiry, Outbox};
 use crate::cluster::views::{Asker, Decider, Observer};
 use crate::interface::Ticket;
-use crate::jobs::{Jobs, refresh};
+use crate::jobs::{Jobs, editing, refresh};
 use crate::objects::{Preview, Restampings, Searches};
 use crate::progress::history::note_submission;
 
@@ -360,6 +360,9 @@ impl Submission {
         check_places(request)?;
         let Work::Join(join) = &request.work else { return Ok(None) };
         let mut planned = self.planning.plan(join, cluster)?;
+        if request.is_edit() {
+            editing::fit(request, &planned.plan.result, cluster.catalog())?;
+        }
         if request.cuts != Cuts::Forgotten && !planned.resolved.views.is_empty() {
             return Err(Failure::BadRequest("a job of several stages cannot keep its cuts".into()));
         }
@@ -446,7 +449,7 @@ fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Source
         let (tables, views) = with_inputs(views);
         Fallback { tables, views, result: result.clone() }.into()
     });
-    let views = Some(&planned.resolved.views).filter(|it| !it.is_empty());
+    let views = Some(&planned.resolved.views).filter(|it| !it.is_empty() || request.is_edit());
     let (tables, views) = views.map(with_inputs).unwrap_or_default();
     Sources { tables, views, fallback }
 }
@@ -456,10 +459,15 @@ fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Source
 fn check_places(request: &JobRequest) -> Result<(), Failure> {
     match &request.work {
         _ if request.cuts != Cuts::Forgotten
-            && (Url::is_meant_by(&request.into) || request.refresh) =>
+            && (Url::is_meant_by(&request.into) || request.refresh || request.is_edit()) =>
         {
             Err(Failure::BadRequest("only a plain join into the cluster keeps its cuts".into()))
         }
+        _ if request.is_edit() && request.refresh => Err(Failure::BadRequest(
+            "--refresh chooses the files of one of the cluster's own tables itself; leave out \
+             --partition-by, or write to a URL"
+                .into(),
+        )),
         Work::Join(_) if Url::is_meant_by(&request.into) => match request.into.contains('*') {
             true => Err(Failure::BadUrl),
             false => Url::parse(&request.into).map(drop),

@@ -68,6 +68,8 @@ fn change_of_result(job: &Job, catalog: &Catalog) -> Option<String> {
         // A search asks such a table itself.
         _ if job.request.destination().is_some() => None,
         None => Some(format!("its table `{into}` was dropped")),
+        // Later edits build on it, and whoever is told to choose another id would add its rows twice.
+        Some(_) if job.request.mode().keeps_rows() => None,
         Some(it) if it.table.job != version => Some(format!("its table `{into}` was replaced")),
         Some(_) => None,
     }

@@ -42,3 +42,9 @@ impl Attainable {
         self.0.iter().copied().find(|rule| !rule.is_across_racks())
     }
 }
+
+/// Every two of the holders, those first that are listed first.
+pub(crate) fn earliest_pairs(holders: &[WorkerId]) -> impl Iterator<Item = [WorkerId; 2]> {
+    (0..holders.len())
+        .flat_map(move |late| (0..late).map(move |early| [holders[early], holders[late]]))
+}

@@ -17,7 +17,7 @@ use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_scheduler::Fleet;
 
 use super::moves::Moves;
-use super::rules::Attainable;
+use super::rules::{Attainable, earliest_pairs};
 use crate::cluster::outbox::Topic;
 use crate::cluster::views::{Asker, Decider, Observer};
 
@@ -143,11 +143,8 @@ impl Trim {
         let up = file.holders.iter().copied().filter(|&it| is_up(it, cluster.fleet));
         let mut up = Vec::from_iter(up.filter(|_| !stores.is_empty()));
         up.sort_by_key(|it| (Some(*it) == leaving, stores.contains(it)));
-        let mut pairs = (0..up.len()).flat_map(|late| (0..late).map(move |early| [early, late]));
-        let retained = pairs.find_map(|pair| {
-            Some(pair.map(|at| up[at]))
-                .filter(|&it| are_enough(segment, it, attainable, cluster.catalog()))
-        })?;
+        let retained = earliest_pairs(&up)
+            .find(|&it| are_enough(segment, it, attainable, cluster.catalog()))?;
         let surplus = up.into_iter().rfind(|it| !retained.contains(it) && stores.contains(it))?;
         let (stats, phase, awaited) = (file.stats, TrimPhase::Verifying, retained.to_vec());
         Some(Trim { stats, retained, surplus, phase, awaited, is_aborted: false })

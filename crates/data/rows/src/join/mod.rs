@@ -212,7 +212,8 @@ pub fn join_in_layout<H: BlockHandle>(
     let _oversized = open_scope(resolved, context);
     let (task, context) = (context, without_steps(resolved, context));
     let writer_bytes = shares(context.memory_bytes).0;
-    let writer = LayoutWriter::new(layout, resolved, writer_bytes, context, out, new_scratch)?;
+    let result = (resolved.result(), resolved.result_keys());
+    let writer = LayoutWriter::new(layout, result, writer_bytes, context, out, new_scratch)?;
     let writer = ResultWriter::Layout(writer.into());
     let writer = Pipeline::before(writer, resolved, task, new_scratch)?;
     join_into(resolved, input, context, writer, new_scratch)

@@ -166,7 +166,7 @@ fn append_blocks(
     Ok(())
 }
 
-fn unreadable(error: FileError) -> JoinError {
+pub(super) fn unreadable(error: FileError) -> JoinError {
     match error {
         FileError::Io(error) => JoinError::Read(error),
         FileError::Cancelled => JoinError::Cancelled,

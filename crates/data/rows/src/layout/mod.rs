@@ -18,6 +18,7 @@ mod merge;
 mod partition_keys;
 mod partitioner;
 mod pieces;
+mod recut;
 mod rules;
 mod transform;
 mod writer;
@@ -39,6 +40,7 @@ pub(crate) use self::pieces::damaged;
 pub use self::pieces::{
     NewScratch, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, scratch_in_memory,
 };
+pub use self::recut::Recutter;
 use self::rules::ResolvedRules;
 pub(crate) use self::writer::LayoutWriter;
 use crate::column::Kind;

@@ -27,7 +27,8 @@ use super::{ResolvedLayout, ResolvedRules, long_rows};
 use crate::block::{BLOCK_BYTES_MAX, Decoder, Encoder};
 use crate::column::{Batch, Kind, SLOT_BYTES, reserve};
 use crate::output::{SegmentWriter, Selection};
-use crate::{Checksummer, ExecContext, JoinError, NewScratch, ResolvedJoin};
+use crate::schema::Field;
+use crate::{Checksummer, ExecContext, JoinError, NewScratch};
 
 /// What a column that the table fills is taken to add to a row, besides a copy of it.
 const FILLED_BYTES: usize = 64;
@@ -76,17 +77,16 @@ struct Buffered {
 impl<'a> LayoutWriter<'a> {
     pub fn new(
         (layout, block): (&'a ResolvedLayout, u32),
-        join: &ResolvedJoin,
+        (result, result_keys): (&[Field], &[usize]),
         memory_bytes: usize,
         context: ExecContext<'a>,
         out: &'a mut dyn Write,
         new_scratch: NewScratch<'a>,
     ) -> Result<LayoutWriter<'a>, JoinError> {
         let (conformer, rules) =
-            layout.fitting(join.result(), block).map_err(|it| JoinError::Unfit(it.to_string()))?;
+            layout.fitting(result, block).map_err(|it| JoinError::Unfit(it.to_string()))?;
         let sources = layout.0.stored_leaves.iter().map(|&leaf| conformer.source_of(leaf));
-        let is_key =
-            |source: Option<usize>| source.is_some_and(|it| join.result_keys().contains(&it));
+        let is_key = |source: Option<usize>| source.is_some_and(|it| result_keys.contains(&it));
         let keys = Vec::from_iter(sources.enumerate().filter(|it| is_key(it.1)).map(|it| it.0));
         let (kinds, partitions) = (&layout.0.kinds, &layout.0.partitions);
         let others_bytes = if partitions.is_empty() { 0 } else { memory_bytes / 2 };
@@ -175,18 +175,27 @@ impl<'a> LayoutWriter<'a> {
 
     /// Returns the pieces in the order of their values, and totals in which each piece is one part.
     pub fn finish(self) -> Result<(FileStats, Vec<Piece>), JoinError> {
+        let (totals, pieces, _) = self.finish_with(SMALL_FILE_BYTES)?;
+        Ok((totals, pieces))
+    }
+
+    /// A piece of `file_bytes_min` is a Parquet file. It also returns the stats of each of those.
+    pub(super) fn finish_with(
+        self,
+        file_bytes_min: u64,
+    ) -> Result<(FileStats, Vec<Piece>, Vec<FileStats>), JoinError> {
         let LayoutWriter { layout, context, mut others, writer_bytes, new_scratch, .. } = self;
         let (first, mut out) = self.first.finish_file()?;
         let rows = first.stats.rows + others.partitions.iter().map(|it| it.rows).sum::<u64>();
-        let may_stand_alone =
-            |own_rows: u64, bytes| bytes >= SMALL_FILE_BYTES || 2 * own_rows > rows;
+        let may_stand_alone = |own_rows: u64, bytes| bytes >= file_bytes_min || 2 * own_rows > rows;
 
-        let (mut pieces, mut end) = (Vec::new(), first.stats.bytes);
+        let (mut pieces, mut files, mut end) = (Vec::new(), Vec::new(), first.stats.bytes);
         let (in_memory, mut builder) = (others.sorted_rows(), BlockBuilder::new(others.kinds));
         for (partition, number) in self.partitioner.into_sorted() {
             let Buffered { rows, spilled_bytes, .. } = *others.partition(number);
             let long_rows = others.partition(number).long_rows.clone();
             let mut piece = if number == 0 {
+                files.push(first.stats);
                 first.clone().into_piece(partition, 0)
             } else if may_stand_alone(rows, spilled_bytes) || !long_rows.is_empty() {
                 let mut writer =
@@ -204,6 +213,7 @@ impl<'a> LayoutWriter<'a> {
                 }
                 let file;
                 (file, out) = writer.finish_file()?;
+                files.push(file.stats);
                 file.into_piece(partition, end)
             } else {
                 let mut sums = Checksummer::new();
@@ -229,7 +239,7 @@ impl<'a> LayoutWriter<'a> {
         out.flush().map_err(JoinError::Write)?;
         let bytes = pieces.iter().map(|piece| piece.range.end - piece.range.start).sum();
         let parts_max = pieces.len().max(1) as u32;
-        Ok((FileStats { bytes, rows, parts_max, ..FileStats::default() }, pieces))
+        Ok((FileStats { bytes, rows, parts_max, ..FileStats::default() }, pieces, files))
     }
 }
 

@@ -83,12 +83,13 @@ impl Field {
     pub fn rewritten(mut self) -> Field {
         (self.metadata.evolution, self.metadata.stored_as) = Default::default();
         self.metadata.range_indexes.clear();
+        self.metadata.partition_place = None;
         self.with_numbered_folders(false)
     }
 
     /// Whether its Parquet node says all that its values mean, so that a type derived from that
     /// node loses nothing but the units of durations. A period, for one, is stored as a bare integer.
-    fn is_ordinary(&self) -> bool {
+    pub(super) fn is_ordinary(&self) -> bool {
         let derived = derive_hints(std::slice::from_ref(&self.node));
         let mut hints = hint::leaves(&self.hint).into_iter().chain([&self.hint]);
         derived.is_ok_and(|it| hint::unify(&self.in_stored_units(&it[0]), &it[0]).is_some())

@@ -15,6 +15,10 @@ impl InPlace {
         decode(schema).map(InPlace)
     }
 
+    pub(crate) fn of_fields(fields: &[Field]) -> InPlace {
+        InPlace(fields.into())
+    }
+
     /// Whether any one file shows the columns of all, which is what readers of a folder assume.
     pub fn has_uniform_files(&self) -> bool {
         self.0.iter().all(|it| it.evolution() == Evolution::None && it.metadata.stored_as.is_none())

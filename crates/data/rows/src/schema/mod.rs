@@ -18,6 +18,7 @@ mod delta;
 mod delta_columns;
 mod entries;
 mod evolution;
+mod fitting;
 pub(crate) mod hint;
 mod in_place;
 mod int128;
@@ -56,6 +57,7 @@ pub use delta_columns::DeltaColumns;
 pub(crate) use entries::{Entries, EntryFormat};
 pub(crate) use evolution::Evolution;
 pub use evolution::{evolved_column, unify};
+pub use fitting::{Fitting, partition_columns};
 pub use in_place::InPlace;
 pub(crate) use key::{
     Cast, DAY_NANOS, Unjoinable, common_key, is_stored_unaltered, key_source, unit_nanos,

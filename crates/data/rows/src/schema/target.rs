@@ -39,6 +39,10 @@ pub enum LayoutError {
     PartitionType { transform: String, column: String, kind: String },
     #[error("--partition-by leaves no column for the files to hold")]
     OnlyPartitionColumns,
+    #[error("--partition-by: the cluster's own tables take only whole columns, and `{0}` is none")]
+    PartitionTransform(String),
+    #[error("--partition-by: the table {0}; leave the flag out, or pass --replace")]
+    OtherPartitions(String),
 }
 
 /// For each leaf of `table`, the leaf of `result` that fills it, counted over all its columns. It is

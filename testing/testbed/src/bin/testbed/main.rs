@@ -101,9 +101,9 @@ enum Command {
         how: String,
     },
     /// Run `memory`, whose tables strain a worker, `writers`, whose files come from other libraries, `read_back`, whose results other libraries read,
-    /// `refresh`, whose tables change every night, `readers`, whose tables other programs read over S3, or `iceberg` and `delta`, whose tables are shared with Spark and with those formats' Python libraries.
+    /// `refresh`, whose tables change every night, `edits`, whose tables are appended to and merged into, `readers`, whose tables other programs read over S3, or `iceberg` and `delta`, whose tables are shared with Spark and with those formats' Python libraries.
     Trial {
-        #[arg(value_parser = ["memory", "writers", "read_back", "iceberg", "delta", "refresh", "readers"])]
+        #[arg(value_parser = ["memory", "writers", "read_back", "iceberg", "delta", "refresh", "readers", "edits"])]
         name: String,
         /// Passed on to the trial. `-- --help` lists what it accepts.
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]

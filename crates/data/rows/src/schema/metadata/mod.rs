@@ -27,7 +27,7 @@ pub struct Metadata {
     pub pandas: Option<pandas::Column>,
     pub geo: Option<geo::Column>,
     pub categories: Categories,
-    /// These four describe a table's files, and are not passed on to a result.
+    /// These five describe a table's files, and are not passed on to a result.
     #[serde(default)]
     pub evolution: Evolution,
     #[serde(default)]
@@ -38,6 +38,9 @@ pub struct Metadata {
     pub range_indexes: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_numbered_folders: bool,
+    /// Its place in `--partition-by`, which a table on the cluster must know even while it has no files.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partition_place: Option<usize>,
 }
 
 impl Metadata {

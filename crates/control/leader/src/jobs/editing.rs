@@ -1,0 +1,193 @@
+//! The end of an [edit](lazyjoin_model::JobRequest::is_edit), whose own join has ended as a stage: decides which
+//! files the table's next version has. [`Adoption`](super::adoption::Adoption) then commits those.
+//!
+//! A segment that has the table's columns, and rows of one partition, is taken as it is, unless it is one of
+//! many small ones. A holder *recuts* the others.
+//!
+//! Nothing is logged before the commit, which is of the table as it is by then. So if another job
+//! commits first, this begins again, and the two take effect one after the other.
+
+use std::collections::BTreeSet;
+
+use lazyjoin_catalog::{Catalog, Job};
+use lazyjoin_model::{
+    Encodings, Failure, JobId, JobRequest, MIB, Schema, SegmentId, Summary, Table, TableFile, Work,
+    WorkerId, WriteMode,
+};
+use lazyjoin_protocol::session::{Answer, Question, Recut};
+use lazyjoin_rows::{Fitting, InPlace};
+
+use super::errands::Errands;
+use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::limits::LOADED_FILES_MAX;
+use crate::progress::stall_timer::StallTimer;
+
+/// Each batch yields one file for each of its partitions, and takes one thread.
+const BATCH_BYTES: u64 = 256 * MIB;
+/// Every later edit links each file and reads it back, so a result adds few that are smaller than this.
+const SMALL_FILE_BYTES: u64 = 2 * MIB;
+const SMALL_FILES_PER_WORKER: usize = 2;
+
+pub(crate) struct Editing {
+    job: JobId,
+    /// The version of which it keeps files.
+    pub base: Option<JobId>,
+    result: JobId,
+    fitting: Fitting,
+    kept_bytes_min: u64,
+    first_serial: u64,
+    pub(super) errands: Errands,
+    /// A file that a worker has written has the job's own name, and that worker as its holder.
+    added: Vec<TableFile>,
+}
+
+/// How the job's result would join its table as that is now, or why it cannot.
+pub(crate) fn fit(
+    request: &JobRequest,
+    result: &Schema,
+    catalog: &Catalog,
+) -> Result<Fitting, Failure> {
+    let (name, base) = (&request.into, catalog.kept_by(request).map(|it| &it.table));
+    let is_attached = |it: &Table| {
+        it.origin.is_some() || it.files.iter().any(|it| it.location.segment().is_none())
+    };
+    if base.is_some_and(is_attached) {
+        return Err(Failure::BadJoin(format!(
+            "`{name}` is attached, so its files are not the cluster's to change; write to where it \
+             lies, or copy it into a table with `lazyjoin sql`"
+        )));
+    }
+    let fitting = Fitting::new(base, result, &request.write.partition_by);
+    let fitting = fitting.map_err(|error| Failure::BadJoin(error.to_string()))?;
+    match request.mode() == WriteMode::ReplacePartitions && fitting.layout.partition_by.is_empty() {
+        true => Err(Failure::BadJoin(format!(
+            "--replace-partitions needs a partitioned table, and `{name}` is none; pass --partition-by \
+             when it is made"
+        ))),
+        false => Ok(fitting),
+    }
+}
+
+impl Editing {
+    /// `random` draws the names of the files that are written.
+    pub fn new(
+        job: &Job,
+        random: u64,
+        timer: StallTimer,
+        catalog: &Catalog,
+    ) -> Result<Editing, Failure> {
+        let result = job.earlier.as_ref().and_then(|it| catalog.tables().table(it.own_result()?));
+        let result = result.expect("its own join has ended");
+        catalog.check_target(&job.request)?;
+        catalog.check_own_input(job)?;
+        job.request.checks().check_rows(result.rows())?;
+        let fitting = fit(&job.request, &result.schema, catalog)?;
+        let small =
+            result.files.iter().filter(|it| it.stats.rows > 0 && it.stats.bytes < SMALL_FILE_BYTES);
+        let kept_bytes_min =
+            match small.count() > SMALL_FILES_PER_WORKER * catalog.roster().iter().len() {
+                _ if !fitting.has_same_columns => u64::MAX,
+                true => SMALL_FILE_BYTES,
+                false => 0,
+            };
+        let is_taken_unread = |file: &TableFile| {
+            fitting.layout.partition_by.is_empty() && file.stats.bytes >= kept_bytes_min
+        };
+        let with_rows = result.files.iter().filter(|file| file.stats.rows > 0);
+        let added = with_rows.filter(|file| is_taken_unread(file)).cloned().collect();
+        let errands = Errands::new(job.id, result, |it| !is_taken_unread(it), BATCH_BYTES, timer);
+        Ok(Editing {
+            job: job.id,
+            base: catalog.kept_by(&job.request).map(|it| it.table.job),
+            result: result.job,
+            fitting,
+            kept_bytes_min,
+            first_serial: random >> 1,
+            errands,
+            added,
+        })
+    }
+
+    pub fn review(&mut self, cluster: &mut Decider) {
+        let catalog = cluster.catalog();
+        let Some((job, result)) =
+            catalog.jobs().running(self.job).zip(catalog.tables().table(self.result))
+        else {
+            return;
+        };
+        let (result, encodings) = (result.schema.clone(), encodings(&job.request));
+        let question = |number, files: Vec<&TableFile>| {
+            let stored = |it: &TableFile| Some((it.location.segment()?, it.stats));
+            let serial = self.first_serial + u64::from(number) * Recut::FILES_MAX;
+            Question::Recut(Box::new(Recut {
+                segments: files.into_iter().filter_map(stored).collect(),
+                result: result.clone(),
+                layout: self.fitting.layout.clone(),
+                kept_bytes_min: self.kept_bytes_min,
+                encodings,
+                first: SegmentId { job: self.job, serial },
+            }))
+        };
+        self.errands.review(question, cluster);
+    }
+
+    pub fn answer(
+        &mut self,
+        worker: WorkerId,
+        number: u32,
+        answer: Answer,
+        cluster: &mut Proposer,
+    ) {
+        match self.errands.answer(number, answer, cluster) {
+            None => {}
+            Some((Answer::Recut(files), rows))
+                if rows == files.iter().map(|it| it.stats.rows).sum::<u64>() =>
+            {
+                self.added
+                    .extend(files.into_iter().map(|it| TableFile { holders: vec![worker], ..it }));
+            }
+            Some(_) => cluster.log.fail(self.job, Failure::Mismatch("its files were recut".into())),
+        }
+    }
+
+    /// The next version, with its files under their present names. Call it once the errands are done, and
+    /// while the base is current.
+    pub fn finish(self, cluster: Observer) -> Result<(Table, Summary), Failure> {
+        let job = cluster.catalog().jobs().running(self.job).expect("it is running");
+        let mut summary = job.ended_stages();
+        let sum = |of: fn(&TableFile) -> u64| self.added.iter().map(of).sum();
+        (summary.files, summary.rows, summary.bytes) =
+            (sum(|_| 1), sum(|it| it.stats.rows), sum(|it| it.stats.bytes));
+        let (history, now) = (cluster.catalog().history_store().get(job.id), cluster.timestamp());
+        summary.note_time(history.map_or(0, |it| it.millis_at(now)), now, job.request.deadline);
+
+        let mut table = Table::new(self.job, self.fitting.table, Vec::new());
+        if let Some(base) = cluster.catalog().kept_by(&job.request).map(|it| &it.table) {
+            table.files = kept(job, base, &self.added);
+            table.hidden.clone_from(&base.hidden);
+            table.hidden = table.vector_files().cloned().collect();
+        }
+        table.files.extend(self.added);
+        match table.files.len() {
+            count if count > LOADED_FILES_MAX => Err(Failure::TooManyFiles(count)),
+            _ => Ok((table, summary)),
+        }
+    }
+}
+
+fn kept(job: &Job, base: &Table, added: &[TableFile]) -> Vec<TableFile> {
+    let mut files = base.files.clone();
+    files.retain(|file| file.stats.rows > 0);
+    if job.request.mode() == WriteMode::ReplacePartitions {
+        // A loaded file's folders may spell a value in another way.
+        let columns = InPlace::of(&base.schema).expect("it has been fitted");
+        let partition = |file: &TableFile| columns.partition_of(&file.partition_values);
+        let written = BTreeSet::from_iter(added.iter().filter_map(partition));
+        files.retain(|file| partition(file).is_none_or(|it| !written.contains(&it)));
+    }
+    files
+}
+
+fn encodings(request: &JobRequest) -> Encodings {
+    if let Work::Join(join) = &request.work { join.spec.encodings } else { Encodings::default() }
+}

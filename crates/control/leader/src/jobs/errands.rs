@@ -1,0 +1,178 @@
+//! Has each file of a stage's result read by one worker that can, a batch at a time.
+//!
+//! A batch whose worker fails, leaves or stands still is taken apart, and its files go to their other holders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lazyjoin_model::{Failure, JobId, Table, TableFile, WorkerId};
+use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::session::{Answer, Question};
+
+use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::progress::stall_timer::StallTimer;
+
+const BATCH_FILES_MAX: usize = 1024;
+/// How long after a failure a worker is asked again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Errands {
+    job: JobId,
+    /// A version that the job pins.
+    result: JobId,
+    batch_bytes: u64,
+    pub timer: StallTimer,
+    /// They are asked only where no other that has yet to fail can be.
+    pub shunned: BTreeSet<WorkerId>,
+    /// The positions of the files that are in no batch.
+    waiting: Vec<usize>,
+    asked: BTreeMap<u32, Batch>,
+    batches: u32,
+    failures: BTreeMap<WorkerId, (Duration, String)>,
+}
+
+struct Batch {
+    worker: WorkerId,
+    asked_at: Duration,
+    files: Vec<usize>,
+}
+
+impl Errands {
+    pub fn new(
+        job: JobId,
+        result: &Table,
+        is_wanted: impl Fn(&TableFile) -> bool,
+        batch_bytes: u64,
+        timer: StallTimer,
+    ) -> Errands {
+        let files = result.files.iter().enumerate();
+        let waiting = files.filter(|(_, it)| it.stats.rows > 0 && is_wanted(it)).map(|it| it.0);
+        let (waiting, (shunned, asked, batches, failures)) =
+            (waiting.collect(), Default::default());
+        Errands {
+            job,
+            result: result.job,
+            batch_bytes,
+            timer,
+            shunned,
+            waiting,
+            asked,
+            batches,
+            failures,
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.waiting.is_empty() && self.asked.is_empty()
+    }
+
+    /// `question` is told the batch's number, which no other has.
+    pub fn review(
+        &mut self,
+        question: impl Fn(u32, Vec<&TableFile>) -> Question,
+        cluster: &mut Decider,
+    ) {
+        if cluster.catalog().jobs().running(self.job).is_none() || self.is_done() {
+            return;
+        } else if self.timer.has_expired(cluster.fleet.now()) {
+            let failures =
+                self.failures.iter().filter(|it| cluster.catalog().roster().get(*it.0).is_some());
+            let failures =
+                failures.map(|(&it, (_, why))| format!("{}: {why}", cluster.address(it)));
+            let first = "no worker has read the result's files".to_owned();
+            let obstacles = [first].into_iter().chain(failures).collect();
+            return self.timer.give_up(obstacles, &mut cluster.proposer());
+        }
+        self.take_back(cluster);
+        let Some(table) = cluster.log.catalog().tables().table(self.result) else { return };
+        for (worker, files) in self.share_out(table, cluster.observer()) {
+            let read = files.iter().map(|&at| &table.files[at]).collect();
+            cluster.outbox.ask(worker, question(self.batches, read), self.topic(self.batches));
+            self.asked.insert(self.batches, Batch { worker, asked_at: cluster.fleet.now(), files });
+            self.batches += 1;
+        }
+    }
+
+    /// Returns the answer with the rows that it is about, unless it is a failure.
+    pub fn answer(
+        &mut self,
+        number: u32,
+        answer: Answer,
+        cluster: &mut Proposer,
+    ) -> Option<(Answer, u64)> {
+        let (batch, now) = (self.asked.remove(&number)?, cluster.fleet.now());
+        let Answer::Failed { fault, .. } = answer else {
+            self.timer.advance(now);
+            let files = &cluster.catalog().tables().table(self.result)?.files;
+            return Some((answer, batch.files.iter().map(|&at| files[at].stats.rows).sum()));
+        };
+        match &fault {
+            Fault::Unreadable(why) => cluster.log.fail(self.job, Failure::BadJoin(why.clone())),
+            Fault::FailsJob(failure) => cluster.log.fail(self.job, Failure::clone(failure)),
+            _ => {}
+        }
+        self.failures.insert(batch.worker, (now, fault.to_string()));
+        self.waiting.extend(batch.files);
+        None
+    }
+
+    fn take_back(&mut self, cluster: &mut Decider) {
+        let (job, fleet, now) = (self.job, cluster.fleet, cluster.fleet.now());
+        let wait_max = self.timer.wait_max(None, now);
+        let is_lost = |&number: &u32, batch: &mut Batch| {
+            let topic = Topic::Job(job, Subject::Errand(number));
+            !cluster.outbox.is_asking(batch.worker, |it| *it == topic)
+                || !fleet.is_live(batch.worker)
+                || fleet.is_disk_stalled(batch.worker)
+                || now - batch.asked_at > wait_max
+        };
+        for (number, batch) in Vec::from_iter(self.asked.extract_if(.., is_lost)) {
+            cluster.outbox.cancel_questions(|it| *it == self.topic(number));
+            self.failures.insert(batch.worker, (now, "it has not answered".into()));
+            self.waiting.extend(batch.files);
+        }
+    }
+
+    /// A file goes to a worker that has not failed, or else to the one that did so longest ago.
+    fn share_out(&mut self, table: &Table, cluster: Observer) -> Vec<(WorkerId, Vec<usize>)> {
+        let (fleet, mut batches) = (cluster.fleet, Vec::<(WorkerId, Vec<usize>)>::new());
+        let failed_at = |worker| self.failures.get(&worker).map(|&(at, _)| at);
+        let is_able = |&it: &WorkerId| {
+            fleet.is_live(it)
+                && !fleet.is_disk_stalled(it)
+                && failed_at(it).is_none_or(|at| fleet.now() >= at + RETRY_AFTER)
+        };
+        // Each worker's bytes so far, its latest batch, and the bytes in that.
+        let mut loads = BTreeMap::<WorkerId, (u64, usize, u64)>::new();
+        self.waiting.retain(|&at| {
+            let TableFile { location, stats, holders, .. } = &table.files[at];
+            let readers =
+                if location.url().is_some() { fleet.live().collect() } else { holders.clone() };
+            let order = |it: &WorkerId| {
+                (
+                    !fleet.delivers(*it),
+                    failed_at(*it),
+                    self.shunned.contains(it),
+                    loads.get(it).map(|it| it.0),
+                )
+            };
+            let Some(worker) = readers.into_iter().filter(is_able).min_by_key(order) else {
+                return true;
+            };
+            let (all_bytes, latest, bytes) = loads.entry(worker).or_insert((0, 0, u64::MAX));
+            if *bytes >= self.batch_bytes || batches[*latest].1.len() == BATCH_FILES_MAX {
+                (*latest, *bytes) = (batches.len(), 0);
+                batches.push((worker, Vec::new()));
+            }
+            batches[*latest].1.push(at);
+            (*all_bytes, *bytes) = (*all_bytes + stats.bytes, *bytes + stats.bytes);
+            false
+        });
+        batches
+    }
+
+    fn topic(&self, number: u32) -> Topic {
+        Topic::Job(self.job, Subject::Errand(number))
+    }
+}

@@ -1,0 +1,134 @@
+//! Fits a result's columns to those of a table on the cluster, which keeps its files as they are.
+
+use lazyjoin_model::{Layout, PartitionField, Schema, Table, Transform};
+
+use super::{
+    Field, LayoutError, ScalarClass, ScalarType, SchemaError, decode, encode, hint, map_result,
+};
+use crate::{ResolvedLayout, plain_layout};
+
+/// How a result becomes files of a table.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fitting {
+    /// The table's columns afterwards. They have the types that they had, but may have become nullable.
+    pub table: Schema,
+    /// That of the new files.
+    pub layout: Layout,
+    /// Whether the result's own files have the columns of that layout.
+    pub has_same_columns: bool,
+}
+
+impl Fitting {
+    /// With no `table`, the result is to be all of a new one.
+    pub fn new(
+        table: Option<&Table>,
+        result: &Schema,
+        asked: &[PartitionField],
+    ) -> Result<Fitting, LayoutError> {
+        if let Some(field) = asked.iter().find(|it| it.transform != Transform::Identity) {
+            return Err(LayoutError::PartitionTransform(field.name.clone()));
+        }
+        let (columns, partition_by) = match table {
+            Some(table) => (table.schema.clone(), same_partitions(table, asked)?),
+            None => {
+                let Layout { schema, partition_by, .. } = plain_layout(result, asked)?;
+                (schema, Vec::from_iter(partition_by.into_iter().map(|it| it.name)))
+            }
+        };
+        let (columns, result) = (decode(&columns)?, decode(result)?);
+        let nullable = Vec::from_iter(columns.iter().map(|it| it.with(it.name(), true)));
+        map_result(&nullable, &result)?;
+
+        let (mut united, mut written) = (Vec::new(), Vec::new());
+        let mut has_same_columns = columns.len() == result.len();
+        for (at, column) in columns.iter().enumerate() {
+            let place = partition_by.iter().position(|it| it == column.name());
+            place.map(|_| check_partition_type(column)).transpose()?;
+            let source = source_of(column, &result);
+            let alike = source.filter(|it| column.unify(it).is_some());
+            has_same_columns &=
+                alike.is_some() && result.get(at).is_some_and(|it| it.name() == column.name());
+            let field = match (alike, source) {
+                (Some(source), _) => source.with(column.name(), source.is_nullable()),
+                (_, Some(source)) if !can_be_converted(source, column) => {
+                    return Err(LayoutError::Type {
+                        column: column.name().into(),
+                        result: source.type_text(),
+                        table: column.type_text(),
+                    });
+                }
+                _ => nullable[at].clone().rewritten(),
+            };
+            let mut own = column.unify(&field).ok_or(SchemaError::Malformed)?;
+            own.metadata.partition_place = place;
+            united.push(own);
+            written.push(field);
+        }
+        let encoded = |fields| encode(fields).map_err(|_| SchemaError::Malformed);
+        let layout = Layout {
+            schema: encoded(&written)?,
+            partition_by: partition_by.iter().map(|it| PartitionField::identity(it)).collect(),
+            stores_partition_columns: false,
+            spreads_files: false,
+            rules: Box::default(),
+        };
+        ResolvedLayout::new(&layout)?;
+        Ok(Fitting { table: encoded(&united)?, layout, has_same_columns })
+    }
+}
+
+/// The columns that `--partition-by` has named, or else those that the table's files have from their folders.
+pub fn partition_columns(table: &Table) -> Result<Vec<String>, SchemaError> {
+    let values = table.files.first().map(|file| &file.partition_values);
+    let place = |field: &Field| {
+        let is_it =
+            |(name, _)| field.partition_value(&[(name, "")].into_iter().collect()).is_some();
+        field.metadata.partition_place.or_else(|| values?.iter().position(is_it))
+    };
+    let fields = decode(&table.schema)?;
+    let mut placed = Vec::from_iter(fields.iter().filter_map(|it| Some((place(it)?, it.name()))));
+    placed.sort_unstable();
+    Ok(placed.into_iter().map(|(_, name)| name.to_owned()).collect())
+}
+
+fn same_partitions(table: &Table, asked: &[PartitionField]) -> Result<Vec<String>, LayoutError> {
+    let present = partition_columns(table)?;
+    let asked_names = asked.iter().map(|it| it.name.to_lowercase());
+    if asked.is_empty() || asked_names.eq(present.iter().map(|it| it.to_lowercase())) {
+        return Ok(present);
+    }
+    Err(LayoutError::OtherPartitions(match present.is_empty() {
+        true => "has no partitions".into(),
+        false => format!("is partitioned by `{}`", present.join(",")),
+    }))
+}
+
+fn source_of<'a>(column: &Field, result: &'a [Field]) -> Option<&'a Field> {
+    let is_alike = |it: &&Field| it.name().to_lowercase() == column.name().to_lowercase();
+    super::find(result, column.name()).or_else(|| result.iter().find(is_alike))
+}
+
+/// A conversion goes by Parquet's types, so it knows nothing of durations, categories or extension types.
+fn can_be_converted(source: &Field, column: &Field) -> bool {
+    let is_plain =
+        |it: &Field| it.is_ordinary() && !hint::leaves(&it.hint).into_iter().any(hint::is_ordered);
+    source.is_untyped() || (is_plain(source) && is_plain(column) && !column.is_untyped())
+}
+
+/// These are the types whose values can be read back from a folder's name, and are equal if they are spelled alike.
+fn check_partition_type(column: &Field) -> Result<(), LayoutError> {
+    use ScalarClass::{Boolean, Date, Decimal, Integer, Text, Timestamp};
+    let class = ScalarType::of(&column.node).map(|it| it.class);
+    match class {
+        Some(Boolean | Integer | Decimal { .. } | Date | Timestamp { .. } | Text)
+            if !column.value_type().is_unsigned_integer() && !column.is_untyped() =>
+        {
+            Ok(())
+        }
+        _ => Err(LayoutError::PartitionType {
+            transform: "the values".into(),
+            column: column.name().into(),
+            kind: column.type_text(),
+        }),
+    }
+}
