@@ -107,7 +107,7 @@ impl Worker {
                     self.open(job).has_asked_for_task = false;
                 }
                 JobOrder::Release(task) => self.release(|it| it == task),
-                JobOrder::Pass(_) => {}
+                JobOrder::Pass(_) | JobOrder::Popular(_) => {}
             },
             Order::Close(job) => {
                 self.jobs.remove(&job);
