@@ -145,6 +145,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [Maps and lists: a refresh whose changed keys fit in no worker](maps-and-lists.md)
 - [Taking a refresh's dirty rows from its result, and what is left](rows-from-the-result.md)
+- [Old rows in new files: prints and comparisons](old-rows-in-new-files.md)
+- [A changed lookup redoes only the rows that use it](a-changed-lookup.md)
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)

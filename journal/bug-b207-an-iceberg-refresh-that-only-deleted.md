@@ -4,4 +4,8 @@
 
 **The cause,** from reading: `last_refresh` in `iceberg/write/lineage.rs` accepts only a file of the last refresh as proof, and that refresh wrote none. It is [B190](bug-b190-a-refresh-that-only-deleted.md) in the other format.
 
-**Open.** No fix was tried, and the suite has no test. `iceberg_refresh_that_only_expired.py` in [the archive](runs/scripts-from-b207.tar.xz) shows it.
+**The fix.** The property that has the refresh's sequence number now also has that of the last full refresh. Every file that the refresh kept has a number between the two, and a replacement's files have later ones.
+
+**Not chosen.** Accepting any number up to the refresh's needs no new state. But a rollback to rows from before the first refresh would then pass, and be erased.
+
+**The test** is `an_iceberg_refresh_follows_one_that_only_expired_though_the_tables_history_is_gone`.

@@ -64,7 +64,7 @@ pub use priorities::PRIORITY_SEEDS;
 pub use queries::QUERY_SEEDS;
 pub use racks::RACK_SEEDS;
 pub use reading_back::READ_BACK_SEEDS;
-pub use refreshes::{MAP_SEEDS, REFRESH_SEEDS};
+pub use refreshes::{MAP_SEEDS, REFRESH_SEEDS, REWRITE_SEEDS};
 pub use replicas::REPLICA_SEEDS;
 pub use scenario::{ONE_COPY_SEEDS, SLOW_CPU_SEEDS_FROM};
 pub use sweep::{Sweep, in_parallel, sweep};

@@ -20,6 +20,8 @@ use crate::{DEPARTURE_SEEDS, RACK_SEEDS};
 pub const REFRESH_SEEDS: Range<u64> = 80_000_000..90_000_000;
 /// Those of them in which no worker may hold the changed keys, so that refreshes go by maps and lists.
 pub const MAP_SEEDS: Range<u64> = 85_000_000..90_000_000;
+/// Those in which the files of the left table are written anew, some with a row less.
+pub const REWRITE_SEEDS: Range<u64> = 84_000_000..85_000_000;
 /// A table is so many times larger than the file that it gains.
 const BYTES_PER_NEW_BYTE: u64 = 8;
 const CHANGED_KEYS_MAX: u64 = 100;
@@ -37,7 +39,10 @@ impl Scenario {
         let first = scenario.clients[0].operations.clone();
         let Operation::Run(refresh, _) = &first[2] else { unreachable!("it is the join") };
         for night in 2..=random.random_range(3..=5) {
-            if random.random() {
+            if REWRITE_SEEDS.contains(&seed) {
+                let rewritten = scenario.rewrite(first[0].clone(), night, random);
+                scenario.clients[0].operations.push_back(rewritten);
+            } else if random.random() {
                 let table = first[random.random_range(0..2)].clone();
                 let grown = scenario.grow(table, night, random);
                 scenario.clients[0].operations.push_back(grown);
@@ -74,6 +79,27 @@ impl Scenario {
             self.inputs.push(InputFile { path: format!("{folder}{number}"), ..file });
         }
         Operation::Run(request, files)
+    }
+
+    /// An operation that replaces the table which `first` made, by other files with nearly the same rows.
+    fn rewrite(&mut self, first: Operation, night: usize, random: &mut StdRng) -> Operation {
+        let Operation::Run(mut request, files) = first else { unreachable!("it makes a table") };
+        (request.name, request.replace) = (format!("input-{night}"), true);
+        let mut rewritten = |old: &Content| {
+            let rows = old.stats.rows.saturating_sub(random.random_range(0..2));
+            let stats = data::stats(rows * data::BYTES_PER_ROW, random.random());
+            Rc::new(Content { stats, skew: old.skew, origin: None })
+        };
+        if let Work::Attach { folder, .. } = &mut request.work {
+            let old = self.inputs.iter().filter(|it| it.path.starts_with(&*folder));
+            let old = Vec::from_iter(old.cloned());
+            *folder = format!("{}/", request.name);
+            for (number, file) in old.into_iter().enumerate() {
+                let (path, content) = (format!("{folder}{number}"), rewritten(&file.content));
+                self.inputs.push(InputFile { path, content, ..file });
+            }
+        }
+        Operation::Run(request, files.iter().map(|it| rewritten(it)).collect())
     }
 
     pub(crate) fn add_fault(&mut self, night: usize, random: &mut StdRng) {

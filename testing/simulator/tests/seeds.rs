@@ -3,8 +3,8 @@
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, EDIT_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
     ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS,
-    REPLICA_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run,
-    run_interrupted, sweep,
+    REPLICA_SEEDS, REWRITE_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS,
+    in_parallel, run, run_interrupted, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -158,6 +158,11 @@ fn an_append_keeps_every_row_in_two_sound_copies_while_workers_die_and_rivals_co
 fn a_refresh_by_maps_succeeds_only_with_two_sound_copies_while_workers_die() {
     let stages = ["ended: Map", "ended: MapSmall", "ended: Lists", "ended: Strike"];
     keeps_every_promise(MAP_SEEDS.start, 400, &stages);
+}
+
+#[test]
+fn a_refresh_of_rewritten_files_succeeds_only_with_two_sound_copies_while_workers_die() {
+    keeps_every_promise(REWRITE_SEEDS.start, 100, &["ended: Print", "ended: Compare"]);
 }
 
 #[test]

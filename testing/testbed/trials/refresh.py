@@ -13,7 +13,7 @@ from cluster import Cluster
 from iceberg import CASES_AT_ONCE, passes
 from lake.engine import Engine
 from lake.servers import Lake
-from nights import formats, mishaps
+from nights import formats, mishaps, untidy
 from nights.history import random_history
 
 
@@ -47,6 +47,11 @@ def main():
         f"history {seed}": functools.partial(random_history, seed, options.nights) for seed in seeds
     } | formats.CASES
     cases |= {f"mishaps {seed}": functools.partial(mishaps.random_history, seed) for seed in seeds}
+    for case in [untidy.rewritten_files, untidy.changed_lookup]:
+        cases |= {
+            f"untidy {case.__name__} {seed}": functools.partial(case, seed, options.nights)
+            for seed in seeds
+        }
     cases = {name: case for name, case in cases.items() if options.only in name}
     with tempfile.TemporaryDirectory(prefix="lazyjoin-refresh-") as home, Lake(Path(home)) as lake:
         home, env = Path(home), lake.aws | lake.variables()
@@ -74,6 +79,10 @@ def main():
                 reasons=[],
             )
             outcomes = list(pool.map(functools.partial(passes, trial), cases, cases.values()))
+    if "untidy" in options.only:
+        for words in ["old rows", "rows of a lookup", "damaged"]:
+            count = sum(words in reason for reason in trial.reasons)
+            print(f"{count} of {len(trial.reasons)} nights with a killed worker say `{words}`")
     given_back = sum("gives back" in reason for reason in trial.reasons)
     if options.unique_keys:
         print(f"the result gave back rows on {given_back} of {len(trial.reasons)} nights")

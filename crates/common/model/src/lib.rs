@@ -33,6 +33,7 @@ mod partition_values;
 mod partitioning;
 mod partners;
 mod plan;
+mod prints;
 mod priority;
 mod query;
 mod racks;
@@ -103,6 +104,7 @@ pub use partition_values::PartitionValues;
 pub use partitioning::{Fingerprint, KeySample, Partitioning, SpreadKeys};
 pub use partners::Partners;
 pub use plan::{LocalHotPartitions, Plan, Split};
+pub use prints::{Contents, Print};
 pub use priority::Priority;
 pub use query::{
     Aggregate, AggregateCall, AggregateMode, Firsts, GroupingSets, Lookup, Named, Nearest, Query,
@@ -112,7 +114,8 @@ pub use racks::{RackId, Racks};
 pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name, is_fallback_name};
 pub use redundancy::{FailureDomain, Redundancy, Site, Tenure};
 pub use refresh::{
-    Change, Classes, FileIdentity, Files, Group, Reason, Record, RefreshKind, Refreshed, ResultFile,
+    Change, Classes, FileIdentity, Files, Group, LookupIndex, Reason, Record, RefreshKind,
+    Refreshed, ResultFile,
 };
 pub use region::Region;
 pub use replicas::{Inode, Landmark, Replicated, managed_serial};

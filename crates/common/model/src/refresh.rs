@@ -4,7 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checksum, ClassMap, DeletionVector, JobId, JoinSpec, Location, RowChecksum, Side, Sides,
+    Checksum, ClassMap, Contents, DeletionVector, JobId, JoinRequest, JoinSpec, Location,
+    RowChecksum, Side, Sides,
 };
 
 /// It is stored with the version of the table that it describes.
@@ -29,12 +30,23 @@ pub struct Record {
     pub groups: Vec<Group>,
     /// The rows that the small side emits alone.
     pub lone: Files,
-    /// A hash of the [`FileIdentity`]s of each table that rows were looked up in.
+    /// For each lookup among the steps, a hash of its table's [`FileIdentity`]s.
     #[serde(default)]
     pub lookups: Vec<Checksum>,
     /// There are none unless a recent refresh had more dirty classes than a worker can hold.
     #[serde(default)]
     pub maps: Vec<ClassMap>,
+    /// One for each lookup.
+    #[serde(default)]
+    pub lookup_indexes: Vec<LookupIndex>,
+}
+
+/// As [`Record::index`], of the table of a lookup.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LookupIndex {
+    pub schema: Checksum,
+    pub files: Vec<Location>,
+    pub sum: u64,
 }
 
 /// Some files of the big table, and the result's files that hold their rows and no others.
@@ -42,6 +54,9 @@ pub struct Record {
 pub struct Group {
     pub inputs: Vec<FileIdentity>,
     pub files: Files,
+    /// One for each of the `inputs`.
+    #[serde(default)]
+    pub contents: Vec<Contents>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,23 +113,23 @@ pub enum Reason {
     Damaged,
     #[error("another release of lazyjoin made the table")]
     OtherRelease,
-    #[error("another writer has changed the table, or its layout differs")]
+    #[error("another writer has changed the table")]
     ResultChanged,
     #[error("the table does not allow deletion vectors or delete files")]
     NoVectors,
     #[error("a plain folder cannot be changed in one commit; use a Delta or Iceberg table")]
     PlainFolder,
-    #[error("the join's keys, kind, columns or filter on the big table have changed")]
+    #[error("the join's keys, kind or columns have changed")]
     QueryChanged,
     #[error("the columns of the {0} table have changed")]
     SchemaChanged(Side),
-    #[error("the small table has become the larger one, or has grown 16 times")]
+    #[error("the small table has grown to twice the size of the big one")]
     Outgrown,
     #[error(
         "at most times and sizes are known of the {0} table's files, which proves none unchanged"
     )]
     Unproved(Side),
-    #[error("most of the big table is new, or in partitions that have lost or changed a file")]
+    #[error("nearly all of the big table is new, or in groups of files whose rows have changed")]
     MostFiles,
     #[error("too many keys have changed in the small table")]
     MostKeys,
@@ -128,6 +143,7 @@ pub enum Reason {
     Mismatch,
     #[error("only one join with filters, computed columns and lookups can be refreshed in part")]
     Query,
+    /// Only earlier releases say so.
     #[error("a table that rows are looked up in has changed, or cannot be proved unchanged")]
     LookupChanged,
     #[error("HDFS tells only times and sizes, which proves no file of the result unchanged")]
@@ -136,6 +152,27 @@ pub enum Reason {
         "the table was made by another statement or with other lookups, as after a lookup that proved too large"
     )]
     OtherPlan,
+    #[error("the table's own columns, partitioning or rules have changed")]
+    LayoutChanged,
+    #[error("the filter on the big table has changed")]
+    FilterChanged,
+    #[error("the small table has grown to over 16 times its rows")]
+    ManyMoreKeys,
+    #[error("the big table's files have too many changed keys for the workers' memory")]
+    LongLists,
+    /// These have the lookup's position among those of the steps.
+    #[error("the columns of a lookup's table have changed")]
+    LookupSchemaChanged(u32),
+    #[error("too many rows of a lookup's table have changed")]
+    MostOfLookup(u32),
+    #[error(
+        "a table that rows are looked up in has changed, and its key is neither a column of the small table nor one of the big table that the result has"
+    )]
+    UsersUnknown(u32),
+    #[error(
+        "rows of a lookup's table have changed on a night whose changed keys fit in no worker's memory"
+    )]
+    LookupAmongManyKeys(u32),
 }
 
 /// What a refresh did, or is expected to do.
@@ -157,7 +194,38 @@ pub enum RefreshKind {
     Written,
 }
 
+impl Reason {
+    /// Its sentence, with the name of the input that it is about.
+    pub fn with_table(self, join: &JoinRequest, big: Side) -> String {
+        use Reason::*;
+        let table = match self {
+            SchemaChanged(side) | Unproved(side) => Some(&join.tables[side]),
+            MostFiles | KeysLost | FilterChanged | LongLists => Some(&join.tables[big]),
+            MostKeys | Outgrown | ManyMoreKeys => Some(&join.tables[big.other()]),
+            LookupSchemaChanged(nth)
+            | MostOfLookup(nth)
+            | UsersUnknown(nth)
+            | LookupAmongManyKeys(nth) => {
+                let lookup = join.spec.steps.lookups().nth(nth as usize);
+                lookup.and_then(|it| join.query.lookups.get(it.table as usize))
+            }
+            _ => None,
+        };
+        table.map_or(self.to_string(), |name| format!("{self} (`{name}`)"))
+    }
+}
+
 impl Files {
+    /// Takes over those of another group, which becomes a part of its own.
+    pub fn absorb(&mut self, other: Files) {
+        let Files { files, live, largest_batch, joined_rows, may_be_uneven } = other;
+        self.files.extend(files);
+        self.live += live;
+        self.largest_batch = self.largest_batch.max(largest_batch);
+        self.joined_rows += joined_rows;
+        self.may_be_uneven |= may_be_uneven;
+    }
+
     /// Whether its live rows have each of the group's rows of the big table exactly once.
     pub fn is_one_to_one(&self) -> bool {
         self.live.rows == self.joined_rows && !self.may_be_uneven
@@ -165,6 +233,12 @@ impl Files {
 }
 
 impl Classes {
+    /// Those of the keys of the lookup at this position, which must not follow from those of equal join keys.
+    pub fn of_lookup(self, nth: u32) -> Classes {
+        let salt = (u64::from(nth) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        Classes { seed: self.seed ^ salt, ..self }
+    }
+
     /// The least hash of that class. It decides which partition of a tally has the class.
     #[inline]
     pub fn hash_of(self, class: u64) -> u64 {
@@ -192,9 +266,14 @@ impl Record {
         parts.flat_map(|part| &mut part.files)
     }
 
-    /// The files of the index and of the maps, which only a refresh reads.
+    /// The files of the indexes and of the maps, which only a refresh reads.
     pub fn own_files(&self) -> impl Iterator<Item = &Location> {
-        self.index.iter().chain(self.maps.iter().flat_map(|map| &map.files).map(|(it, _)| it))
+        self.indexes().chain(self.maps.iter().flat_map(|map| &map.files).map(|(it, _)| it))
+    }
+
+    /// The files of the small table's index, and of the lookups'.
+    pub fn indexes(&self) -> impl Iterator<Item = &Location> {
+        self.index.iter().chain(self.lookup_indexes.iter().flat_map(|it| &it.files))
     }
 
     /// Every file that it names.
@@ -211,6 +290,7 @@ impl Record {
                 std::iter::once(file).chain(vector.as_mut().map(|vector| &mut vector.file))
             });
         let of_maps = self.maps.iter_mut().flat_map(|map| &mut map.files).map(|(it, _)| it);
-        named.chain(&mut self.index).chain(of_maps)
+        let of_lookups = self.lookup_indexes.iter_mut().flat_map(|it| &mut it.files);
+        named.chain(&mut self.index).chain(of_lookups).chain(of_maps)
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Classes, FileStats, JobId, JoinType, Listing, Location, RowChecksum, Schema, Side, Sides,
+    Classes, FileStats, JobId, JoinType, Listing, Location, Print, RowChecksum, Schema, Side, Sides,
 };
 
 /// The first byte of a strike's segment, which makes it a file of deletion vectors as Delta has them.
@@ -37,6 +37,9 @@ pub struct StagePlan {
     /// That of the result's table, if some splits [are of it](crate::Split::is_result).
     #[serde(default)]
     pub result: Option<Schema>,
+    /// A row that looks up a key of the dirty set in one of these lookups counts as dirty too.
+    #[serde(default)]
+    pub lookups: Vec<u32>,
 }
 
 /// What makes a stage cheaper. It has the same result without them.
@@ -73,6 +76,17 @@ pub enum StageKind {
     /// Yields a list for each file in some maps. It has the file's dirty classes, and for the small table,
     /// whose map is on the right, the wanted ones too.
     Lists,
+    /// Yields nothing. Its scans make the [prints](Print) of some files of the big table.
+    Print,
+    /// Yields each class in which some files of the big table, on the left, differ from what files of the
+    /// result have of that table. A split's number is its group.
+    Compare,
+    /// As `Tally`, for the table of the lookup at this position among those of the steps.
+    Lookup(u32),
+    /// Yields the class of each row of the small table that uses a dirty key of [`StagePlan::lookups`].
+    Users,
+    /// Yields each class in which the small table has more than one row.
+    Repeated,
 }
 
 /// *Lone rows* are those that the small side emits without a partner.
@@ -92,7 +106,7 @@ pub struct StageTotals {
     /// and its file's number, which is taken from the keys when it is made, and from its entries when it is read.
     pub digest_sum: u64,
     /// For a strike, the live rows outside the dirty set and in it, with the sums of their classes. A
-    /// join that takes rows from the result counts those as struck.
+    /// join that takes rows from the result counts those as struck, and a comparison counts its rows as kept.
     pub kept: RowChecksum,
     pub struck: RowChecksum,
     /// The rows in the file's new deletion vector, and its size.
@@ -102,6 +116,9 @@ pub struct StageTotals {
     /// made, and from the keys when they are followed.
     #[serde(default)]
     pub listed_sum: u64,
+    /// Present if it has read all columns and rows of the big table that the join needs.
+    #[serde(default)]
+    pub print: Option<Print>,
 }
 
 impl StageKind {
@@ -112,7 +129,7 @@ impl StageKind {
 
     /// Whether its scans read much, and send next to nothing.
     pub fn is_search(self) -> bool {
-        matches!(self, StageKind::Strike | StageKind::Lists)
+        matches!(self, StageKind::Strike | StageKind::Lists | StageKind::Print | StageKind::Users)
     }
 }
 
@@ -126,13 +143,12 @@ impl StagePlan {
     pub fn scheduled_as(&self) -> JoinType {
         let keeping = |side| if side == Side::Left { JoinType::Left } else { JoinType::Right };
         match self.kind {
-            StageKind::Tally | StageKind::Keys | StageKind::Strike => JoinType::Full,
-            StageKind::Map(_) | StageKind::Lists => JoinType::Full,
             StageKind::Join(emits) if emits == Emits::All || !self.how.emits_pairs() => self.how,
             StageKind::Join(emits) => {
                 let side = if emits == Emits::NoLoneRows { self.big } else { self.big.other() };
                 if self.how.keeps_unmatched(side) { keeping(side) } else { JoinType::Inner }
             }
+            _ => JoinType::Full,
         }
     }
 

@@ -12,7 +12,7 @@ use lazyjoin_model::{
 };
 
 use crate::stages::lone_classes;
-use crate::{Course, Finished, Purpose, Stages};
+use crate::{Course, Finished, Purpose, Stages, lookups};
 
 /// All of the course's stages must have ended.
 pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
@@ -43,12 +43,16 @@ pub fn assemble(course: &Course, finished: &Stages) -> Result<Change, Reason> {
     if let Some(tally) = finished.get(Purpose::Index).or(finished.get(Purpose::Tally)) {
         add_to_index(tally, &mut record);
     }
+    lookups::renew_indexes(&mut record, finished);
+    if let Some(join) = finished.get(Purpose::Join) {
+        add_prints(course, join, &mut record);
+    }
     Ok(Change { record, is_incremental: course.full.is_none() })
 }
 
 /// An index that has lost rows would hide the keys that were deleted.
 pub(crate) fn check_tally(course: &Course, tally: &Finished) -> Result<(), Reason> {
-    require(digest_sum(tally, Side::Right) == course.record.index_sum)
+    require(tally.digest_sum(Side::Right) == course.record.index_sum)
 }
 
 /// If the small table is sieved, a file that is joined whole finds partners only for the keys that were listed.
@@ -83,7 +87,7 @@ fn check_lists(maps: &[ClassMap], big: Side, finished: &Stages) -> Result<(), Re
     let small_map = finished.get(Purpose::MapSmall).filter(|_| !of_small.is_empty());
     for (side, keys_sum, followers) in [
         (Side::Left, sum(mapped.iter().map(|it| it.sum)), of_old),
-        (Side::Right, small_map.map_or(0, |it| digest_sum(it, Side::Left)), of_small),
+        (Side::Right, small_map.map_or(0, |it| it.digest_sum(Side::Left)), of_small),
     ] {
         let searches = || scans(Purpose::Lists, side).map(|(_, totals)| totals);
         require(sum(searches().map(|it| it.digest_sum)) == keys_sum)?;
@@ -212,11 +216,16 @@ fn add_to_index(tally: &Finished, record: &mut Record) {
         record.index.push(file.location.clone());
         record.index_middles.push(range.middle());
     }
-    record.index_sum = digest_sum(tally, Side::Left);
+    record.index_sum = tally.digest_sum(Side::Left);
 }
 
-fn digest_sum(tally: &Finished, side: Side) -> u64 {
-    sum(tally.totals(side).map(|(_, totals)| totals.digest_sum))
+fn add_prints(course: &Course, join: &Finished, record: &mut Record) {
+    let prints = join.prints(record.big);
+    let mut groups = Vec::from_iter(record.groups.iter_mut().map(|it| it.contents.iter_mut()));
+    for member in &course.members {
+        let contents = groups[member.group as usize].next().expect("it has one for each member");
+        contents.print = prints.get(&member.file).copied().or(contents.print);
+    }
 }
 
 fn sum(values: impl IntoIterator<Item = u64>) -> u64 {

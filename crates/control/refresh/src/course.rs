@@ -1,16 +1,17 @@
 //! Compares the tables with what the result remembers, and chooses what to join again.
 
 use lazyjoin_model::{
-    Files, JoinSpec, Location, Reason, Record, RefreshKind, Refreshed, Side, Table, TableFile,
+    Files, JoinRequest, JoinSpec, Location, Reason, Record, RefreshKind, Refreshed, Side, Sides,
+    Table, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::grouping::{Placed, Sorting};
 use crate::maps::Mapping;
+use crate::recognition::{Comparisons, Recognition};
 use crate::waste::Candidate;
-use crate::{Base, Inputs, RELEASE, grouping, maps, waste};
+use crate::{Base, Inputs, Purpose, RELEASE, Stages, assembly, cost, lookups, maps, waste};
 
-/// A refresh that would join more of the big table's rows than this joins them all.
-const SHARE_MAX: f64 = 0.6;
 /// The small table may grow by this power of two before its classes are too short.
 const GROWTH_BITS_MAX: u8 = 4;
 const GROUPS_MAX: usize = 1000;
@@ -32,7 +33,7 @@ pub struct Course {
     pub(crate) dropped: Vec<Location>,
     pub(crate) renews_index: bool,
     pub(crate) renews_lone_rows: bool,
-    /// How many classes the tally has found dirty. It is `None` while one is due.
+    /// How many classes are dirty. It is `None` until all stages that find some have ended.
     pub(crate) dirty: Option<u64>,
     pub(crate) lost_groups: u32,
     /// See [`Base::set_max`].
@@ -46,6 +47,26 @@ pub struct Course {
     /// Whether it follows a course that has lost a file. The next loss makes the refresh full.
     #[serde(default)]
     pub is_second_try: bool,
+    /// Present while the rows of lost files are looked for. The course has no groups or members until then.
+    #[serde(default)]
+    pub(crate) recognition: Option<Recognition>,
+    #[serde(default)]
+    pub(crate) comparisons: Comparisons,
+    /// The groups whose files differ from their result in the classes of those comparisons.
+    #[serde(default)]
+    pub(crate) revised: Vec<u32>,
+    /// How many of the big table's files have other names or bytes than last night, but are not joined as new.
+    #[serde(default)]
+    pub(crate) recognized: u32,
+    /// Whether the small table has the same files and filter, and so needs no tally.
+    #[serde(default)]
+    pub(crate) is_small_same: bool,
+    /// The lookups that are to be tallied, and after that those that get a new index.
+    #[serde(default)]
+    pub(crate) lookups: Vec<u32>,
+    /// Those of them whose changed keys are looked for in the rows of the big table and of the result.
+    #[serde(default)]
+    pub(crate) tested_lookups: Vec<u32>,
 }
 
 /// A file of the big table.
@@ -95,13 +116,15 @@ impl Course {
     }
 
     pub fn in_full(reason: Reason, inputs: &Inputs) -> Course {
-        let (big, mut groups, mut members) = (inputs.big(), Vec::new(), Vec::new());
+        let big = inputs.big();
         // No join has this spec, so none builds on the result of any other query.
-        let mut spec = JoinSpec::new(Vec::new(), inputs.spec.how);
+        let (mut spec, mut placed, mut lookup_indexes) =
+            (JoinSpec::new(Vec::new(), inputs.spec.how), Placed::default(), Vec::new());
         if inputs.is_refreshable_in_part {
-            grouping::place_others(&mut groups, &mut members, big, inputs);
-            spec = inputs.spec.clone();
+            placed = Sorting::new(&[], big, inputs).place(big, inputs);
+            (spec, lookup_indexes) = (inputs.spec.clone(), lookups::empty_indexes(inputs));
         }
+        let count = lookup_indexes.len();
         let record = Record {
             release: RELEASE.into(),
             spec,
@@ -112,119 +135,223 @@ impl Course {
             index: Vec::new(),
             index_middles: Vec::new(),
             index_sum: 0,
-            groups,
+            groups: placed.groups,
             lone: Files::default(),
-            lookups: inputs.lookup_digests().unwrap_or_default(),
+            lookups: inputs.lookup_digests().take(count).collect(),
             maps: Vec::new(),
+            lookup_indexes,
         };
         Course {
             full: Some(reason),
-            record,
-            members,
-            dropped: Vec::new(),
+            members: placed.members,
             renews_index: inputs.is_refreshable_in_part,
             renews_lone_rows: true,
             dirty: Some(0),
+            lookups: (0..count as u32).collect(),
+            ..Course::towards(record)
+        }
+    }
+
+    /// One that has found nothing to do so far.
+    fn towards(record: Record) -> Course {
+        Course {
+            full: None,
+            record,
+            members: Vec::new(),
+            dropped: Vec::new(),
+            renews_index: false,
+            renews_lone_rows: false,
+            dirty: None,
             lost_groups: 0,
             set_max: 0,
             mapping: None,
             takes_from_result: false,
             is_second_try: false,
+            recognition: None,
+            comparisons: Comparisons::default(),
+            revised: Vec::new(),
+            recognized: 0,
+            is_small_same: false,
+            lookups: Vec::new(),
+            tested_lookups: Vec::new(),
         }
     }
 
     fn incremental(base: &Base, inputs: &Inputs) -> Result<Course, Reason> {
         check_basis(base, inputs)?;
-        let (old, big, small) = (base.record, base.record.big, base.record.big.other());
-        let (mut groups, mut members, mut lost) = (Vec::new(), Vec::new(), Vec::new());
-        for (group, files) in old.groups.iter().zip(grouping::find(&old.groups, big, inputs)) {
-            let Some(files) = files else {
-                lost.push(&group.files);
-                continue;
-            };
-            let member =
-                |file| Member { file, group: groups.len() as u32, part: JoinedRows::Dirty };
-            members.extend(files.into_iter().map(member));
-            groups.push(group.clone());
-        }
-        grouping::place_others(&mut groups, &mut members, big, inputs);
+        let (old, small) = (base.record, base.record.big.other());
         let record = Record {
             spec: inputs.spec.clone(),
             small: inputs.digest(small),
-            groups,
+            groups: Vec::new(),
+            lookups: inputs.lookup_digests().collect(),
             ..old.clone()
         };
-        let mut course = Course {
-            full: None,
-            record,
-            members,
-            dropped: Vec::new(),
-            renews_index: false,
-            renews_lone_rows: false,
-            dirty: None,
-            lost_groups: lost.len() as u32,
+        let course = Course {
             set_max: base.set_max,
-            mapping: None,
-            takes_from_result: is_better_source(base, inputs),
-            is_second_try: false,
+            is_small_same: record.small == old.small && inputs.is_proved(small),
+            lookups: lookups::changed(old, inputs),
+            ..Course::towards(record)
         };
-        if old.spec.how.emits_alone(small) && !lost.is_empty() {
+        course.with(Recognition::new(base, inputs), base, inputs, &Stages(Vec::new()))
+    }
+
+    /// The course that follows from the stages that have ended, unless it still waits for one. It must not know
+    /// its dirty classes yet.
+    pub(crate) fn advanced(
+        &self,
+        base: &Base,
+        inputs: &Inputs,
+        finished: &Stages,
+    ) -> Result<Option<Course>, Reason> {
+        if let Some(recognition) = &self.recognition {
+            let stage = recognition.purpose().and_then(|it| finished.get(it));
+            let after = |stage| {
+                self.clone().with(
+                    recognition.clone().after(stage, base, inputs)?,
+                    base,
+                    inputs,
+                    finished,
+                )
+            };
+            return stage.map(after).transpose();
+        }
+        self.check_lookups(inputs, finished)?;
+        let is_known = self.tallies(inputs, finished).iter().all(|&it| finished.get(it).is_some());
+        is_known.then(|| self.clone().tallied(base, inputs, finished)).transpose()
+    }
+
+    /// The stages that must end before the dirty classes are known.
+    pub(crate) fn tallies(&self, inputs: &Inputs, finished: &Stages) -> Vec<Purpose> {
+        let mut purposes = Vec::from_iter(self.lookups.iter().map(|&it| Purpose::LookupTally(it)));
+        let are_known = purposes.iter().all(|&it| finished.get(it).is_some());
+        let has_users = are_known && !self.lookups_of_small(inputs, finished).is_empty();
+        purposes.extend(has_users.then_some(Purpose::Users));
+        purposes.extend(self.comparisons.has_repeats.then_some(Purpose::Repeated));
+        purposes.extend((!self.is_small_same).then_some(Purpose::Tally));
+        purposes
+    }
+
+    /// The stages whose files are the dirty set.
+    pub(crate) fn dirty_purposes(&self) -> Vec<Purpose> {
+        let compared = self.comparisons.rounds.iter().map(|&it| Purpose::Compare(it));
+        let tested = self.tested_lookups.iter().map(|&it| Purpose::LookupTally(it));
+        let repeated = self.comparisons.has_repeats.then_some(Purpose::Repeated);
+        [Purpose::Tally, Purpose::Users]
+            .into_iter()
+            .chain(compared)
+            .chain(repeated)
+            .chain(tested)
+            .collect()
+    }
+
+    /// Puts the files in groups, once the recognition has ended.
+    fn with(
+        mut self,
+        recognition: Recognition,
+        base: &Base,
+        inputs: &Inputs,
+        finished: &Stages,
+    ) -> Result<Course, Reason> {
+        if recognition.reading.is_some() {
+            return Ok(Course { recognition: Some(recognition), ..self });
+        }
+        let Record { spec, big, maps, .. } = base.record;
+        let Placed { groups, members, revised, dropped: lost } =
+            recognition.sorting.place(*big, inputs);
+        (self.record.groups, self.members, self.revised) = (groups, members, revised);
+        (self.recognition, self.comparisons) = (None, recognition.comparisons);
+        if !finished.0.is_empty() {
+            let gained = Sorting::new(&base.record.groups, *big, inputs).gained;
+            let is_gained = |file| gained.binary_search_by_key(&file, |it| it.file).is_ok();
+            let kept = self.members.iter().filter(|it| it.part == JoinedRows::Dirty);
+            self.recognized = kept.filter(|it| is_gained(it.file)).count() as u32;
+        }
+        self.lost_groups = lost.len() as u32;
+        self.takes_from_result = is_better_source(base, inputs);
+        if spec.how.emits_alone(big.other()) && !lost.is_empty() {
             // A row may have lost its last partner. Only the result still has the keys of those.
-            if !old.spec.how.emits_pairs() || !old.spec.steps.keeps_every_row() {
+            if !spec.how.emits_pairs() || !spec.steps.keeps_every_row() {
                 return Err(Reason::KeysLost);
             }
-            course.dropped =
-                lost.iter().flat_map(|it| &it.files).map(|it| it.file.clone()).collect();
+            self.dropped = lost.iter().flat_map(|it| &it.files).map(|it| it.file.clone()).collect();
         }
-        let mut are_gone = Vec::from_iter(course.record.parts().map(|it| !base.has_all(it)));
+        let mut are_gone = Vec::from_iter(self.record.parts().map(|it| !base.has_all(it)));
         *are_gone.last_mut().expect("the lone rows come last") |=
-            !course.dropped.is_empty() && !lost.iter().all(|it| base.has_all(it));
-        course.join_again(&are_gone);
-        maps::prune(&mut course.record, base, inputs);
+            !self.dropped.is_empty() && !lost.iter().all(|it| base.has_all(it));
+        self.join_again(&are_gone);
+        maps::prune(&mut self.record, base, inputs);
 
-        if course.shares(inputs).iter().sum::<f64>() < 1.0 - SHARE_MAX && !course.members.is_empty()
-        {
-            Err(Reason::MostFiles)
-        } else if course.record.groups.len() > GROUPS_MAX {
+        let kept = self.shares(inputs).iter().sum::<f64>();
+        let renewed = self.members.iter().filter(|it| it.part == JoinedRows::Again);
+        if cost::of_night(kept, 0.0) > 1.0 && !self.members.is_empty() {
+            let is_mending = inputs.share(*big, renewed.map(|it| it.file)) > 0.5;
+            Err(if is_mending { Reason::Damaged } else { Reason::MostFiles })
+        } else if self.record.groups.len() > GROUPS_MAX {
             Err(Reason::Fragmented)
-        } else if course.record.small == old.small && inputs.is_proved(small) {
-            course.tallied(0, base, inputs)
+        } else if self.tallies(inputs, finished).is_empty() {
+            self.tallied(base, inputs, finished)
         } else {
             // Tonight is likely to be as last night was, and maps need not wait for the tally.
-            course.mapping = (!old.maps.is_empty()).then(|| Mapping::new(&course, base, inputs));
-            Ok(course)
+            let may_test = self.lookups.iter().any(|&it| self.users_of(it, inputs) == Some(*big));
+            self.mapping =
+                (!maps.is_empty() && !may_test).then(|| Mapping::new(&self, base, inputs));
+            Ok(self)
         }
     }
 
-    /// Completes the course, now that so many classes are known to be dirty.
-    pub(crate) fn tallied(
+    /// Completes the course, now that the dirty classes are known.
+    fn tallied(
         mut self,
-        dirty: u64,
         base: &Base,
         inputs: &Inputs,
+        finished: &Stages,
     ) -> Result<Course, Reason> {
+        if let Some(tally) = finished.get(Purpose::Tally) {
+            assembly::check_tally(&self, tally)?;
+        }
+        let (lookup, of_tested) = self.note_lookups(inputs, finished);
+        let rows = |purposes: &[Purpose]| -> u64 {
+            purposes.iter().filter_map(|&it| finished.get(it)).map(|it| it.table.rows()).sum()
+        };
         let index = || base.record.index.iter().filter_map(|it| base.file(it));
         let index_rows: u64 = index().map(|file| file.stats.rows).sum();
-        let struck = dirty as f64 / index_rows.max(dirty).max(1) as f64;
-        if struck > SHARE_MAX {
-            return Err(Reason::MostKeys);
+        let of_keys = |count: u64| count as f64 / index_rows.max(count).max(1) as f64;
+        let (changed, users) = (rows(&[Purpose::Tally]), rows(&[Purpose::Users]));
+        let (of_lookups, compared) = (of_tested + of_keys(users), self.comparisons.struck());
+        let struck = (of_keys(changed) + of_lookups + compared).min(1.0);
+
+        // A full join would have to tally the small table again.
+        let (big, shares) = (self.record.big, self.shares(inputs));
+        let tally_cost =
+            cost::TALLY * inputs.bytes(big.other()) as f64 / inputs.bytes(big).max(1) as f64;
+        if struck > 0.0 && cost::of_night(shares.iter().sum(), struck) > 1.0 + tally_cost {
+            return Err(match lookup {
+                Some((nth, _)) if of_lookups > of_keys(changed).max(compared) => {
+                    Reason::MostOfLookup(nth)
+                }
+                _ if compared > of_keys(changed) => Reason::MostFiles,
+                _ => Reason::MostKeys,
+            });
         }
+        let dirty = rows(&self.dirty_purposes());
         self.dirty = Some(dirty);
         if !self.is_idle() {
-            let shares = self.shares(inputs);
             let costs = shares.iter().copied().chain([LONE_COST]);
             let candidates =
                 self.record.parts().zip(costs).map(|(files, cost)| Candidate { files, cost });
             let candidates = Vec::from_iter(candidates);
             self.join_again(&waste::choose(&candidates, struck, shares.iter().sum(), base));
-            self.renews_index =
-                dirty > 0 && is_stale(index(), dirty, inputs.rows(self.record.big.other()));
+            self.renews_index = changed > 0 && is_stale(index(), changed, inputs.rows(big.other()));
         }
         if dirty > self.set_max && self.mapping.is_none() {
+            if let Some(&nth) = self.tested_lookups.first() {
+                return Err(Reason::LookupAmongManyKeys(nth));
+            }
             self.mapping = Some(Mapping::new(&self, base, inputs));
         }
         match &self.mapping {
-            Some(mapping) if mapping.is_too_slow(&self, struck, inputs) => Err(Reason::MostKeys),
+            Some(mapping) if mapping.is_too_slow(&self, struck, inputs) => Err(Reason::LongLists),
             _ => Ok(self),
         }
     }
@@ -236,7 +363,9 @@ impl Course {
 
     /// Whether the group's dirty rows come from its own files, and not from those of the big table.
     pub(crate) fn gives_back(&self, group: u32) -> bool {
-        self.takes_from_result && self.record.groups[group as usize].files.is_one_to_one()
+        self.takes_from_result
+            && self.record.groups[group as usize].files.is_one_to_one()
+            && self.revised.binary_search(&group).is_err()
     }
 
     /// The files of the big table from which dirty rows are taken, if there are any.
@@ -287,9 +416,10 @@ impl Course {
             && self.members.iter().all(|it| it.part == JoinedRows::Dirty)
     }
 
-    pub fn describe(&self, base: &Result<Base, Reason>) -> Refreshed {
+    pub fn describe(&self, base: &Result<Base, Reason>, join: &JoinRequest) -> Refreshed {
+        let big = base.as_ref().map_or(self.record.big, |it| it.record.big);
         let (kind, reason) = match (self.full, base) {
-            (Some(reason), _) => (RefreshKind::Full, reason.to_string()),
+            (Some(reason), _) => (RefreshKind::Full, reason.with_table(join, big)),
             (_, Ok(base)) if self.is_idle() && base.may_stay() => {
                 (RefreshKind::Unchanged(base.table.job), "no row of the join has changed".into())
             }
@@ -300,12 +430,20 @@ impl Course {
 
     fn changes(&self) -> String {
         let (big, small) = (self.record.big, self.record.big.other());
+        if self.recognition.is_some() {
+            return format!(
+                "it will be full unless the {big} table's new files have the rows of those that it has lost, or are few"
+            );
+        }
         let count = |part| self.members.iter().filter(|it| it.part == part).count();
         let (new, again, all) =
             (count(JoinedRows::New), count(JoinedRows::Again), self.members.len());
         let mut text = format!("{new} of the {big} table's {all} files to join as new");
         if again > 0 {
             text += &format!(", and {again} to compact or mend the result");
+        }
+        if self.recognized > 0 {
+            text += &format!(", and {} that have old rows", self.recognized);
         }
         let given = self
             .members
@@ -314,60 +452,67 @@ impl Course {
         if let given @ 1.. = given.count() {
             text += &format!(", and {given} whose rows the result gives back");
         }
+        if self.dirty.is_some() && !self.lookups.is_empty() {
+            text += "; rows of a lookup's table have changed";
+        }
+        let small = match self.dirty_purposes().len() > 2 {
+            true => String::new(),
+            false => format!(" in the {small} table"),
+        };
         text + &match self.dirty {
             Some(keys) if self.mapping.is_some() => {
-                format!("; changed keys in the {small} table: {keys}, found through maps")
+                format!("; changed keys{small}: {keys}, found through maps")
             }
-            Some(keys) => format!("; changed keys in the {small} table: {keys}"),
-            None => format!("; it will be full if most keys of the {small} table have changed"),
+            Some(keys) => format!("; changed keys{small}: {keys}"),
+            None => format!("; it will be full if most keys{small} have changed"),
         }
     }
 }
 
 /// Whether dirty rows should come from the result, in those groups that have each row once.
 fn is_better_source(base: &Base, inputs: &Inputs) -> bool {
-    let Record { spec, big, .. } = base.record;
     let is_far = |table: &Table| {
         table
             .files
             .iter()
             .any(|it| matches!(&it.location, Location::Object(it) if !it.is_in_file_system()))
     };
-    spec.how.emits_pairs()
-        && spec.steps.keeps_every_row()
-        && base.record.groups.iter().any(|group| group.files.is_one_to_one())
-        && (!is_far(base.table) || is_far(inputs.tables[*big]))
-        && (base.gives_back_columns)()
+    base.record.groups.iter().any(|group| group.files.is_one_to_one())
+        && (!is_far(base.table) || is_far(inputs.tables[base.record.big]))
+        && base.may_give_back()
 }
 
 /// Fails unless the base was made by the same join of earlier versions of such tables.
 fn check_basis(base: &Base, inputs: &Inputs) -> Result<(), Reason> {
     let (old, big, small) = (base.record, base.record.big, base.record.big.other());
     // Another filter on the small table only changes some of its rows.
-    let query = |spec: &JoinSpec| {
-        let mut spec = spec.clone();
-        spec.predicates[small] = None;
-        spec
-    };
+    let unfiltered = |spec: &JoinSpec| JoinSpec { predicates: Sides::default(), ..spec.clone() };
     let schemas = inputs.schemas();
     if old.release != RELEASE {
-        Err(Reason::OtherRelease)
-    } else if query(&old.spec) != query(inputs.spec) {
-        // The record of a query that cannot be refreshed in part has no keys.
-        let is_other_plan = old.spec.on.is_empty()
-            || old.spec.steps.lookups().count() != inputs.spec.steps.lookups().count();
-        Err(if is_other_plan { Reason::OtherPlan } else { Reason::QueryChanged })
-    } else if let Some(side) = Side::BOTH.into_iter().find(|&it| schemas[it] != old.schemas[it]) {
-        Err(Reason::SchemaChanged(side))
-    } else if inputs.lookup_digests().as_ref() != Some(&old.lookups) {
-        Err(Reason::LookupChanged)
-    } else if inputs.bytes(small) > 2 * inputs.bytes(big)
-        || inputs.classes(small).bits > old.classes.bits + GROWTH_BITS_MAX
+        return Err(Reason::OtherRelease);
+    }
+    // The record of a query that cannot be refreshed in part has no keys.
+    if (!old.has_classes() && unfiltered(&old.spec) != unfiltered(inputs.spec))
+        || old.spec.steps.lookups().count() != inputs.spec.steps.lookups().count()
     {
+        return Err(Reason::OtherPlan);
+    }
+    // Other columns make another join of the same `SELECT *`, so they come first.
+    if let Some(side) = Side::BOTH.into_iter().find(|&it| schemas[it] != old.schemas[it]) {
+        return Err(Reason::SchemaChanged(side));
+    }
+    lookups::check_schemas(old, inputs)?;
+    if unfiltered(&old.spec) != unfiltered(inputs.spec) {
+        Err(Reason::QueryChanged)
+    } else if old.spec.predicates[big] != inputs.spec.predicates[big] {
+        Err(Reason::FilterChanged)
+    } else if inputs.bytes(small) > 2 * inputs.bytes(big) {
         Err(Reason::Outgrown)
+    } else if inputs.classes(small).bits > old.classes.bits + GROWTH_BITS_MAX {
+        Err(Reason::ManyMoreKeys)
     } else if !inputs.is_proved(big) {
         Err(Reason::Unproved(big))
-    } else if !old.index.iter().all(|it| base.has(it)) {
+    } else if !old.indexes().all(|it| base.has(it)) {
         Err(Reason::Damaged)
     } else {
         Ok(())

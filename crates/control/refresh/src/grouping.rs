@@ -2,60 +2,162 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{FileIdentity, Group, PartitionValues, Side};
+use lazyjoin_model::{Contents, FileIdentity, Files, Group, MIB, PartitionValues, Print, Side};
+use serde::{Deserialize, Serialize};
 
 use crate::{Inputs, JoinedRows, Member};
 
 /// Each group costs a file and a pass over the small table. So a table with more partitions than this
 /// has neighbouring ones in one group.
 const GROUPS_WANTED: u64 = 100;
+/// Files with no partition values cost over half as much again in groups of their own, so only this share of
+/// the table gets such groups in a full join. The rest share one, which is split further if it loses a file.
+const OWN_GROUPS_SHARE: f64 = 0.1;
+/// So much more can be afforded for each share of the table that is not joined tonight.
+const OWN_GROUPS_PER_KEPT_SHARE: f64 = 1.3;
+const OWN_GROUPS_BYTES_MIN: u64 = 16 * MIB;
 
-/// For each group, the positions of its files, or `None` if it has lost one. Equal files count as often
-/// as they occur.
-pub(crate) fn find(groups: &[Group], big: Side, inputs: &Inputs) -> Vec<Option<Vec<u32>>> {
-    let mut unclaimed = BTreeMap::<FileIdentity, Vec<u32>>::new();
-    for &position in &inputs.files[big] {
-        unclaimed.entry(inputs.identity(big, position)).or_default().push(position);
-    }
-    let mut claim = |identity: &FileIdentity| unclaimed.get_mut(identity)?.pop();
-    groups.iter().map(|group| group.inputs.iter().map(&mut claim).collect()).collect()
+/// The big table's files as they are now, beside the groups of the base.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Sorting {
+    pub groups: Vec<Remains>,
+    /// The files that are in no group, in order.
+    pub gained: Vec<Present>,
 }
 
-/// Puts each file that is no member yet in the group that has its partition, or in a new group.
-pub(crate) fn place_others(
-    groups: &mut Vec<Group>,
-    members: &mut Vec<Member>,
-    big: Side,
-    inputs: &Inputs,
-) {
-    // A file with no partition values may expire alone, so it counts as a partition of its own.
-    let partition = |position: u32| {
-        let values = &inputs.file(big, position).partition_values;
-        (values, (values == PartitionValues::NONE).then_some(position))
-    };
-    let partitions = BTreeSet::from_iter(inputs.files[big].iter().map(|&it| partition(it)));
-    let is_fine = partitions.len() as u64 > GROUPS_WANTED;
-    let bytes_min = if is_fine { inputs.bytes(big) / GROUPS_WANTED } else { 0 };
+/// What is left of one group. Its result is right for its `kept` and its `lost` files together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Remains {
+    pub files: Files,
+    pub kept: Vec<Present>,
+    pub lost: Vec<Contents>,
+    /// Whether that holds only outside the classes that a comparison has found.
+    pub is_revised: bool,
+}
 
-    let mut homes = BTreeMap::from_iter(members.iter().map(|it| (partition(it.file), it.group)));
-    let (first_new, mut newest_bytes) = (groups.len() as u32, u64::MAX);
-    let placed = BTreeSet::from_iter(members.iter().map(|member| member.file));
-    let mut others = inputs.files[big].clone();
-    others.retain(|file| !placed.contains(file));
-    others.sort_by_key(|&file| partition(file));
-    for file in others {
-        let group = *homes.entry(partition(file)).or_insert_with(|| {
-            if newest_bytes >= bytes_min {
-                groups.push(Group::default());
-                newest_bytes = 0;
-            }
-            groups.len() as u32 - 1
-        });
-        if group >= first_new {
-            newest_bytes += inputs.file(big, file).stats.bytes;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Present {
+    /// Its position in the table.
+    pub file: u32,
+    pub print: Option<Print>,
+}
+
+/// Every file in a group.
+#[derive(Default)]
+pub(crate) struct Placed {
+    /// Each has its inputs in the order of the `members`.
+    pub groups: Vec<Group>,
+    pub members: Vec<Member>,
+    pub revised: Vec<u32>,
+    /// The results of the groups that have lost rows.
+    pub dropped: Vec<Files>,
+}
+
+impl Sorting {
+    /// Equal files count as often as they occur. The loss of a file of which the join used no row does not count.
+    pub fn new(groups: &[Group], big: Side, inputs: &Inputs) -> Sorting {
+        let mut unclaimed = BTreeMap::<FileIdentity, Vec<u32>>::new();
+        for &position in &inputs.files[big] {
+            unclaimed.entry(inputs.identity(big, position)).or_default().push(position);
         }
-        groups[group as usize].inputs.push(inputs.identity(big, file));
-        members.push(Member { file, group, part: JoinedRows::New });
+        let remains = |group: &Group| {
+            let mut remains = Remains { files: group.files.clone(), ..Remains::default() };
+            assert_eq!(group.inputs.len(), group.contents.len(), "this release made the record");
+            for (identity, &contents) in group.inputs.iter().zip(&group.contents) {
+                match unclaimed.get_mut(identity).and_then(Vec::pop) {
+                    Some(file) => remains.kept.push(Present { file, print: contents.print }),
+                    None if contents.print == Some(Print::EMPTY) => {}
+                    None => remains.lost.push(contents),
+                }
+            }
+            remains
+        };
+        let groups = groups.iter().map(remains).collect();
+        let files = BTreeSet::from_iter(unclaimed.into_values().flatten());
+        Sorting {
+            groups,
+            gained: files.into_iter().map(|file| Present { file, print: None }).collect(),
+        }
     }
-    members.sort_by_key(|member| member.file);
+
+    /// Drops the groups that have lost rows. Their other files, and the gained ones, go to the group that has
+    /// their partition, or to a new group.
+    pub fn place(self, big: Side, inputs: &Inputs) -> Placed {
+        let (mut placed, mut others, mut all) = (Placed::default(), self.gained, Vec::new());
+        for Remains { files, kept, lost, is_revised } in self.groups {
+            if !lost.is_empty() {
+                placed.dropped.push(files);
+                others.extend(kept);
+            } else if !kept.is_empty() {
+                let group = placed.groups.len() as u32;
+                placed.revised.extend(is_revised.then_some(group));
+                placed.groups.push(Group { files, ..Group::default() });
+                all.extend(kept.into_iter().map(|it| (it, group, JoinedRows::Dirty)));
+            }
+        }
+        others.sort_by_key(|it| it.file);
+        let (values, first_shared) =
+            (|file| &inputs.file(big, file).partition_values, first_shared(&others, big, inputs));
+        let partition = |file: u32| {
+            (
+                values(file),
+                (values(file) == PartitionValues::NONE).then_some(file.min(first_shared)),
+            )
+        };
+        let is_partitioned = |it: &&(Present, _, _)| values(it.0.file) != PartitionValues::NONE;
+        let mut homes = BTreeMap::from_iter(
+            all.iter().filter(is_partitioned).map(|it| (partition(it.0.file), it.1)),
+        );
+
+        let (first_new, mut newest_bytes) = (placed.groups.len() as u32, u64::MAX);
+        let bytes_min = group_bytes_min(big, inputs);
+        others.sort_by_key(|it| partition(it.file));
+        for other in others {
+            let group = *homes.entry(partition(other.file)).or_insert_with(|| {
+                if newest_bytes >= bytes_min {
+                    placed.groups.push(Group::default());
+                    newest_bytes = 0;
+                }
+                placed.groups.len() as u32 - 1
+            });
+            if group >= first_new {
+                newest_bytes += inputs.file(big, other.file).stats.bytes;
+            }
+            all.push((other, group, JoinedRows::New));
+        }
+        all.sort_by_key(|it| it.0.file);
+        for (Present { file, print }, group, part) in all {
+            let Group { inputs: identities, contents, .. } = &mut placed.groups[group as usize];
+            identities.push(inputs.identity(big, file));
+            contents.push(Contents { print, ..inputs.contents(big, file) });
+            placed.members.push(Member { file, group, part });
+        }
+        placed
+    }
+}
+
+fn group_bytes_min(big: Side, inputs: &Inputs) -> u64 {
+    let partition = |&file: &u32| {
+        let values = &inputs.file(big, file).partition_values;
+        (values, (values == PartitionValues::NONE).then_some(file))
+    };
+    let partitions = BTreeSet::from_iter(inputs.files[big].iter().map(partition));
+    if partitions.len() as u64 > GROUPS_WANTED { inputs.bytes(big) / GROUPS_WANTED } else { 0 }
+}
+
+/// The position from which those of `others` that have no partition values share a group. Names mostly
+/// begin with a date or a number, so the first files are the likeliest to expire.
+fn first_shared(others: &[Present], big: Side, inputs: &Inputs) -> u32 {
+    let kept = 1.0 - inputs.share(big, others.iter().map(|it| it.file));
+    let share = OWN_GROUPS_SHARE + OWN_GROUPS_PER_KEPT_SHARE * kept;
+    let mut room = ((share * inputs.bytes(big) as f64) as u64).max(OWN_GROUPS_BYTES_MIN);
+    for &Present { file: position, .. } in others {
+        let file = inputs.file(big, position);
+        if room == 0 {
+            return position;
+        } else if &file.partition_values == PartitionValues::NONE {
+            room = room.saturating_sub(file.stats.bytes);
+        }
+    }
+    u32::MAX
 }

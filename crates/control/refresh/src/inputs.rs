@@ -3,7 +3,8 @@
 use std::hash::{Hash, Hasher};
 
 use lazyjoin_model::{
-    Checksum, Classes, Deletes, FileIdentity, JoinSpec, Location, Side, Sides, Table, TableFile,
+    Checksum, Classes, Contents, Deletes, FileIdentity, JoinSpec, Location, PartitionValues, Side,
+    Sides, Table, TableFile,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -19,6 +20,9 @@ pub struct Inputs<'a> {
     /// The positions of the files that may have rows for the join, in order.
     pub files: Sides<Vec<u32>>,
     pub lookups: Vec<&'a Table>,
+    /// For each lookup among the steps, the side whose rows show which of its keys they use, if one does.
+    /// That depends on which side is the big one.
+    pub lookup_users: Sides<Vec<Option<Side>>>,
     /// A full refresh hashes keys with this from then on.
     pub seed: u64,
     /// See [`JoinRequest::is_refreshable_in_part`](lazyjoin_model::JoinRequest::is_refreshable_in_part).
@@ -36,6 +40,16 @@ impl Inputs<'_> {
 
     pub(crate) fn bytes(&self, side: Side) -> u64 {
         self.all(side).map(|file| file.stats.bytes).sum()
+    }
+
+    /// The bytes of the files at these positions.
+    pub(crate) fn bytes_of(&self, side: Side, files: impl IntoIterator<Item = u32>) -> u64 {
+        files.into_iter().map(|it| self.file(side, it).stats.bytes).sum()
+    }
+
+    /// The share of the side's bytes that those are.
+    pub(crate) fn share(&self, side: Side, files: impl IntoIterator<Item = u32>) -> f64 {
+        self.bytes_of(side, files) as f64 / self.bytes(side).max(1) as f64
     }
 
     pub(crate) fn rows(&self, side: Side) -> u64 {
@@ -60,19 +74,43 @@ impl Inputs<'_> {
         identity(self.tables[side], self.file(side, position))
     }
 
+    /// It has no print.
+    pub(crate) fn contents(&self, side: Side, position: u32) -> Contents {
+        let TableFile { partition_values: values, stats, .. } = self.file(side, position);
+        let partition =
+            if values == PartitionValues::NONE { 0 } else { (hash(values) as u32).max(1) };
+        Contents { partition, rows: stats.rows, print: None }
+    }
+
     pub(crate) fn is_proved(&self, side: Side) -> bool {
         self.all(side).all(|file| is_proved(self.tables[side], file))
     }
 
-    /// See [`Record::lookups`](lazyjoin_model::Record::lookups). It is `None` unless all are proved.
-    pub(crate) fn lookup_digests(&self) -> Option<Vec<Checksum>> {
-        let digest = |&table: &&Table| {
+    /// The table of the lookup at this position among those of the steps.
+    pub(crate) fn lookup(&self, nth: u32) -> &Table {
+        self.lookup_tables().nth(nth as usize).expect("the steps have it")
+    }
+
+    fn lookup_tables(&self) -> impl Iterator<Item = &Table> {
+        self.spec.steps.lookups().map(|it| self.lookups[it.table as usize])
+    }
+
+    pub(crate) fn lookup_schemas(&self) -> impl Iterator<Item = Checksum> {
+        self.lookup_tables().map(|table| Checksum(hash(&table.schema)))
+    }
+
+    /// See [`Record::lookups`](lazyjoin_model::Record::lookups).
+    pub(crate) fn lookup_digests(&self) -> impl Iterator<Item = Checksum> {
+        self.lookup_tables().map(|table| {
             let mut files = Vec::from_iter(table.files.iter().map(|file| identity(table, file)));
             files.sort_unstable();
-            let are_proved = table.files.iter().all(|file| is_proved(table, file));
-            are_proved.then(|| Checksum(hash(&(files, &table.schema))))
-        };
-        self.lookups.iter().map(digest).collect()
+            Checksum(hash(&files))
+        })
+    }
+
+    pub(crate) fn is_lookup_proved(&self, nth: u32) -> bool {
+        let table = self.lookup(nth);
+        table.files.iter().all(|file| is_proved(table, file))
     }
 
     /// Equal only if the same rows of the side take part in the join, provided that it [is proved](Self::is_proved).

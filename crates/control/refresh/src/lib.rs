@@ -9,14 +9,20 @@
 //!    `-----> Keys --------------+--> LoneStrike, LoneJoin'
 //! ```
 //!
+//! If the big table has lost files and gained others, `Print` and `Compare` come first. A lookup whose table has
+//! other files has a tally of its own, which `Users` may follow.
 //! If no worker can hold the dirty classes, `Map` and `MapSmall` run beside the tally, and `Lists` after it.
 //! A full refresh has only a `Join`, and an `Index` beside it.
 
 mod assembly;
+mod cost;
 mod course;
+mod equal_sums;
 mod grouping;
 mod inputs;
+mod lookups;
 mod maps;
+mod recognition;
 mod stages;
 mod waste;
 
@@ -29,7 +35,7 @@ pub use stages::{Finished, Purpose, Stage, StageInput, Stages};
 
 /// Raise the number whenever a hash, a class or the meaning of a query changes within a version, and
 /// whenever earlier results may be wrong. Every table's next refresh is then full.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/5");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), "/6");
 
 /// The version of the result that a refresh begins from.
 pub struct Base<'a> {
@@ -78,9 +84,10 @@ fn follow(
     inputs: &Inputs,
     finished: &Stages,
 ) -> Result<Next, Reason> {
-    if let (None, Some(tally), Some(base)) = (course.dirty, finished.get(Purpose::Tally), base) {
-        assembly::check_tally(course, tally)?;
-        return Ok(Next::Follow(course.clone().tallied(tally.table.rows(), base, inputs)?.into()));
+    if let Some(base) = base.filter(|_| course.dirty.is_none())
+        && let Some(course) = course.advanced(base, inputs, finished)?
+    {
+        return Ok(Next::Follow(course.into()));
     }
     let mut due = stages::ready(course, base, inputs, finished)?;
     due.retain(|stage| finished.get(stage.purpose).is_none());
@@ -95,6 +102,12 @@ impl Base<'_> {
     /// Whether a refresh that has nothing to join may leave it as it is. A lost map must first be dropped.
     fn may_stay(&self) -> bool {
         self.is_current && self.record.own_files().all(|it| self.has(it))
+    }
+
+    /// Whether its rows show which rows of the big table they were made from.
+    fn may_give_back(&self) -> bool {
+        let spec = &self.record.spec;
+        spec.how.emits_pairs() && spec.steps.keeps_every_row() && (self.gives_back_columns)()
     }
 
     fn file(&self, location: &Location) -> Option<&TableFile> {

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
-    Emits, Files, HashRange, Listing, Location, Plan, Reason, RowChecksum, SegmentId, Side, Sides,
-    Split, SplitId, StageKind, StageTotals, Table, TableFile,
+    Emits, Files, HashRange, Listing, Location, Plan, Print, Reason, RowChecksum, SegmentId, Side,
+    Sides, Split, SplitId, StageKind, StageTotals, Table, TableFile,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::maps::{Mapping, Numbers, spans_of};
+use crate::recognition::{Reading, Recognition};
 use crate::{Base, Course, Inputs, JoinedRows};
 
 /// The stages that find the classes whose partners the small table must send, besides the dirty ones.
@@ -39,6 +40,16 @@ pub enum Purpose {
     MapSmall,
     /// Looks up the dirty and the wanted classes in the maps.
     Lists,
+    /// These two look for the rows of lost files in gained ones. Each has the number of its round.
+    Print(u32),
+    Compare(u32),
+    /// As `Tally` and `Index`, for the lookup at this position among those of the steps.
+    LookupTally(u32),
+    LookupIndex(u32),
+    /// Lists the classes of the small table's rows that use a changed key of a lookup.
+    Users,
+    /// Lists the classes whose rows of the big table may have several partners.
+    Repeated,
 }
 
 impl Purpose {
@@ -68,6 +79,8 @@ pub struct Stage {
     pub numbers: Sides<BTreeMap<u32, u32>>,
     /// For each file of a table that lies by ranges of classes, the middle of its range.
     pub middles: Sides<Vec<u32>>,
+    /// See [`StagePlan::lookups`](lazyjoin_model::StagePlan::lookups).
+    pub lookups: Vec<u32>,
 }
 
 #[derive(Debug)]
@@ -77,6 +90,8 @@ pub enum StageInput {
     Input(Side, Vec<(u32, bool)>),
     /// Some files of the base, or of other stages.
     Base(Vec<TableFile>),
+    /// All of the table at this position among the lookups' tables.
+    Lookup(u32),
 }
 
 /// A stage that has ended.
@@ -96,6 +111,20 @@ impl Finished<'_> {
             let totals = self.ledger.totals(SplitId { side, index });
             (split, totals.and_then(|it| it.stage).unwrap_or_default())
         })
+    }
+
+    pub(crate) fn digest_sum(&self, side: Side) -> u64 {
+        self.totals(side).map(|(_, totals)| totals.digest_sum).fold(0, u64::wrapping_add)
+    }
+
+    /// Those of the files that were read whole, by their positions.
+    pub(crate) fn prints(&self, side: Side) -> BTreeMap<u32, Print> {
+        let mut prints = BTreeMap::new();
+        for (split, totals) in self.totals(side) {
+            let sum = prints.entry(split.file).or_insert(Some(Print::EMPTY));
+            *sum = sum.zip(totals.print).map(|(sum, print)| sum + print);
+        }
+        prints.into_iter().filter_map(|(file, print)| Some((file, print?))).collect()
     }
 
     /// The group of the big table's split at this index, if the stage is cut by groups.
@@ -153,8 +182,20 @@ pub(crate) fn ready(
     finished: &Stages,
 ) -> Result<Vec<Stage>, Reason> {
     let mut planner = Planner { course, base, inputs, finished, stages: Vec::new() };
+    if let Some(recognition) = &course.recognition {
+        planner.recognize(recognition);
+        return Ok(planner.stages);
+    }
     if course.renews_index {
         planner.add(Purpose::Index, StageKind::Tally, planner.small(false), nothing());
+    }
+    for &nth in course.lookups.iter().filter(|_| course.dirty.is_some()) {
+        planner.add(
+            Purpose::LookupIndex(nth),
+            StageKind::Lookup(nth),
+            planner.lookup(nth),
+            nothing(),
+        );
     }
     if course.full.is_some() {
         planner.join(Purpose::Join, Emits::All, planner.big(|_| Some(false)), false);
@@ -165,8 +206,10 @@ pub(crate) fn ready(
     if let Some((mapping, base)) = mapping {
         planner.make_maps(mapping, base);
     }
-    let is_awaited =
-        |it: &Stage| it.purpose != Purpose::Index && finished.get(it.purpose).is_none();
+    let is_awaited = |it: &Stage| {
+        !matches!(it.purpose, Purpose::Index | Purpose::LookupIndex(_))
+            && finished.get(it.purpose).is_none()
+    };
     if !planner.stages.iter().any(is_awaited) {
         match mapping {
             Some((mapping, base)) => planner.renew_groups_by_lists(mapping, base)?,
@@ -179,7 +222,7 @@ pub(crate) fn ready(
 
 /// The files of the classes whose lone rows may have changed, or `None` if all are to be found again.
 pub(crate) fn lone_classes(course: &Course, finished: &Stages) -> Option<Vec<TableFile>> {
-    let files = finished.files(&[Purpose::Tally, Purpose::Keys]);
+    let files = finished.files(&[course.dirty_purposes(), vec![Purpose::Keys]].concat());
     (!course.renews_lone_rows && rows(&files) <= course.set_max).then_some(files)
 }
 
@@ -192,12 +235,67 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
+    fn recognize(&mut self, recognition @ Recognition { sorting, reading, .. }: &Recognition) {
+        let (big, purpose) =
+            (self.course.record.big, recognition.purpose().expect("it has a stage"));
+        let whole = |files: Vec<u32>| {
+            StageInput::Input(big, files.into_iter().map(|it| (it, false)).collect())
+        };
+        match reading.as_ref().expect("it has a stage") {
+            Reading::Print(files) => {
+                _ = self.add(purpose, StageKind::Print, whole(files.clone()), nothing())
+            }
+            Reading::Compare(revisions) => {
+                let left =
+                    revisions.iter().flat_map(|it| it.files(sorting).map(|file| (file, it.group)));
+                let left = BTreeMap::from_iter(left);
+                let of_result = revisions.iter().flat_map(|it| {
+                    sorting.groups[it.group as usize]
+                        .files
+                        .files
+                        .iter()
+                        .map(|file| (&file.file, it.group))
+                });
+                let (files, groups): (Vec<_>, Vec<_>) = of_result.unzip();
+                let (inputs, result) = (whole(left.keys().copied().collect()), self.kept(files));
+                self.add(purpose, StageKind::Compare, inputs, result).numbers =
+                    Sides { left, right: (0..).zip(groups).collect() };
+            }
+        }
+    }
+
+    fn tally(&mut self, purpose: Purpose) {
+        let (course, record) = (self.course, &self.course.record);
+        match purpose {
+            Purpose::LookupTally(nth) => {
+                let index = self.kept(&record.lookup_indexes[nth as usize].files);
+                self.add(purpose, StageKind::Lookup(nth), self.lookup(nth), index);
+            }
+            Purpose::Repeated => {
+                _ = self.add(purpose, StageKind::Repeated, self.small(false), nothing())
+            }
+            Purpose::Users => {
+                let lookups = course.lookups_of_small(self.inputs, self.finished);
+                let tallies = Vec::from_iter(lookups.iter().map(|&it| Purpose::LookupTally(it)));
+                let dirty = self.finished.files(&tallies);
+                let users = self.add(purpose, StageKind::Users, self.small(false), nothing());
+                (users.dirty, users.lookups) = (dirty, lookups);
+            }
+            _ => {
+                let (small, index) = (self.small(false), self.kept(&record.index));
+                self.add(purpose, StageKind::Tally, small, index).middles.right =
+                    record.index_middles.clone();
+            }
+        }
+    }
+
     fn find_classes(&mut self) {
-        let Course { record, dirty, dropped, .. } = self.course;
+        let Course { dirty, dropped, .. } = self.course;
         if dirty.is_none() {
-            let (small, index) = (self.small(false), self.kept(&record.index));
-            self.add(Purpose::Tally, StageKind::Tally, small, index).middles.right =
-                record.index_middles.clone();
+            self.course
+                .tallies(self.inputs, self.finished)
+                .into_iter()
+                .for_each(|it| self.tally(it));
         }
         let whole = |part| self.big(|it| (it == part).then_some(false));
         let (new, again) = (whole(JoinedRows::New), whole(JoinedRows::Again));
@@ -231,13 +329,22 @@ impl Planner<'_> {
 
     /// Every worker holds the dirty classes, and the wanted ones if those fit too.
     fn renew_groups(&mut self) {
-        let (record, dirty) = (&self.course.record, self.finished.files(&[Purpose::Tally]));
-        self.strike(Purpose::Strike, record.groups.iter().map(|group| &group.files), &dirty);
+        let (record, dirty) =
+            (&self.course.record, self.finished.files(&self.course.dirty_purposes()));
+        let lookups = &self.course.tested_lookups;
+        self.strike(
+            Purpose::Strike,
+            record.groups.iter().map(|group| &group.files),
+            &dirty,
+            lookups,
+        );
         if let Some(big) = self.joined_files() {
             let wanted = self.finished.files(&WANTED);
-            let sieves_small = rows(&dirty) + rows(&wanted) <= self.course.set_max;
+            // Nothing has listed the keys of the rows that use a lookup's.
+            let sieves_small =
+                rows(&dirty) + rows(&wanted) <= self.course.set_max && lookups.is_empty();
             let join = self.join_groups(big, sieves_small);
-            (join.dirty_classes, join.dirty) = (rows(&dirty), dirty);
+            (join.dirty_classes, join.dirty, join.lookups) = (rows(&dirty), dirty, lookups.clone());
             join.wanted = if sieves_small { wanted } else { Vec::new() };
         }
     }
@@ -247,7 +354,7 @@ impl Planner<'_> {
         let (course, finished, record) = (self.course, self.finished, &self.course.record);
         let (maps, joined) = (mapping.maps(record, finished), self.joined_files());
         let (dirty, piece_classes_max) =
-            (finished.files(&[Purpose::Tally]), mapping.piece_classes_max);
+            (finished.files(&course.dirty_purposes()), mapping.piece_classes_max);
         let numbers = match dirty.is_empty() {
             true => Numbers::default(),
             false => Numbers::of_all(&maps, course, base, self.inputs)?,
@@ -273,7 +380,7 @@ impl Planner<'_> {
         let lists = self.add(Purpose::Lists, StageKind::Lists, left, right);
         (lists.dirty, lists.wanted) = (dirty, finished.files(&WANTED));
         lists.middles = Sides { left: left_middles, right: right_middles };
-        let (dirty, wanted) = (finished.ranges(&[Purpose::Tally]), finished.ranges(&WANTED));
+        let (dirty, wanted) = (finished.ranges(&course.dirty_purposes()), finished.ranges(&WANTED));
         lists.listing =
             Some(Listing { dirty, wanted, numbers: spans_of(&listed), piece_classes_max });
         if finished.get(Purpose::Lists).is_none() {
@@ -329,7 +436,7 @@ impl Planner<'_> {
         let (record, classes) = (&self.course.record, lone_classes(self.course, self.finished));
         let (is_partial, classes) = (classes.is_some(), classes.unwrap_or_default());
         if record.spec.how.emits_alone(record.big.other()) && !(is_partial && classes.is_empty()) {
-            self.strike(Purpose::LoneStrike, [&record.lone].into_iter(), &classes);
+            self.strike(Purpose::LoneStrike, [&record.lone].into_iter(), &classes, &[]);
             let big = self.big(|_| Some(is_partial));
             let join = self.join(Purpose::LoneJoin, Emits::OnlyLoneRows, big, is_partial);
             (join.dirty_classes, join.dirty) = (rows(&classes), classes);
@@ -342,10 +449,12 @@ impl Planner<'_> {
         purpose: Purpose,
         parts: impl Iterator<Item = &'f Files>,
         dirty: &[TableFile],
+        lookups: &[u32],
     ) {
         let mut files = parts.flat_map(|part| &part.files).map(|it| &it.file).peekable();
         if files.peek().is_some() && !dirty.is_empty() {
-            self.add(purpose, StageKind::Strike, self.kept(files), nothing()).dirty = dirty.into();
+            let strike = self.add(purpose, StageKind::Strike, self.kept(files), nothing());
+            (strike.dirty, strike.lookups) = (dirty.into(), lookups.into());
         }
     }
 
@@ -370,7 +479,7 @@ impl Planner<'_> {
         left: StageInput,
         right: StageInput,
     ) -> &mut Stage {
-        let (dirty, wanted, given_back, dirty_classes, listing, numbers, middles) =
+        let (dirty, wanted, given_back, dirty_classes, listing, numbers, middles, lookups) =
             Default::default();
         let sources = Sides { left, right };
         self.stages.push_mut(Stage {
@@ -384,6 +493,7 @@ impl Planner<'_> {
             listing,
             numbers,
             middles,
+            lookups,
         })
     }
 
@@ -400,6 +510,12 @@ impl Planner<'_> {
     fn small(&self, is_sieved: bool) -> StageInput {
         let side = self.course.record.big.other();
         StageInput::Input(side, self.inputs.files[side].iter().map(|&it| (it, is_sieved)).collect())
+    }
+
+    fn lookup(&self, nth: u32) -> StageInput {
+        StageInput::Lookup(
+            self.inputs.spec.steps.lookups().nth(nth as usize).expect("the steps have it").table,
+        )
     }
 
     fn kept<'l>(&self, files: impl IntoIterator<Item = &'l Location>) -> StageInput {

@@ -98,6 +98,7 @@ fn night_of(gives_back: bool, tamper: impl FnOnce(&mut Found)) -> Result<RowChec
             files,
             seed: 0,
             lookups: Vec::new(),
+            lookup_users: Sides::default(),
             is_refreshable_in_part: true,
         }
     };

@@ -44,6 +44,7 @@ fn second(before: &Table, after: &Table) -> Result<String, Reason> {
             files,
             seed: 1,
             lookups: Vec::new(),
+            lookup_users: Sides::default(),
             is_refreshable_in_part: true,
         }
     };
@@ -106,9 +107,21 @@ fn neighbouring_partitions_share_a_group_if_there_are_many() {
 }
 
 #[test]
+fn large_files_with_no_partitions_share_a_group_until_it_loses_one() {
+    let (all, large) = ("a b c d e f g h i j k l m n o p q r s t", |files| table(files, 1 << 30));
+    let shared = ["2"; 18].join(" ");
+    assert_eq!(second(&large(all), &large(all)), Ok(format!("0 1 {shared}")));
+    let grown = all.to_owned() + " u v";
+    assert_eq!(second(&large(all), &large(&grown)), Ok(format!("0 1 {shared} 3+ 4+")));
+    let split = format!("0 1 2+ 3+ 4+ 5+ 6+ {}", ["7+"; 12].join(" "));
+    assert_eq!(second(&large(all), &large(&all[..all.len() - 2])), Ok(split));
+}
+
+#[test]
 fn what_cannot_be_proved_or_would_not_pay_is_joined_in_full() {
     let old = scans("1a 2b 3c");
-    assert_eq!(second(&old, &scans("1x 2y 3c")), Err(Reason::MostFiles));
+    assert_eq!(second(&old, &scans("1x 2y 3c")), Ok("1+ 2+ 0".into()));
+    assert_eq!(second(&old, &scans("1x 2y 3z")), Err(Reason::MostFiles));
     let wider = Table { schema: Schema(vec![1]), ..old.clone() };
     assert_eq!(second(&old, &wider), Err(Reason::SchemaChanged(Side::Left)));
     assert_eq!(second(&old, &table("1a", 1)), Err(Reason::Outgrown));

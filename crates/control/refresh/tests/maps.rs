@@ -75,7 +75,15 @@ impl Nights {
         let tables = Sides { left: &big, right: &small };
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
         let (seed, lookups, is_refreshable_in_part) = (0, Vec::new(), true);
-        let inputs = Inputs { spec: &spec, tables, files, seed, lookups, is_refreshable_in_part };
+        let inputs = Inputs {
+            spec: &spec,
+            tables,
+            files,
+            seed,
+            lookups,
+            lookup_users: Sides::default(),
+            is_refreshable_in_part,
+        };
 
         let (record, lost) = (self.record.clone(), self.lost.clone());
         let of_record =
@@ -120,6 +128,7 @@ impl Nights {
         let splits = Sides::from_fn(|side| {
             let files = match &stage.sources[side] {
                 StageInput::Input(_, files) => files.clone(),
+                StageInput::Lookup(_) => unreachable!("the join has none"),
                 StageInput::Base(files) => (0..files.len() as u32).map(|it| (it, false)).collect(),
             };
             let part = Part { index: 0, count: 1 };

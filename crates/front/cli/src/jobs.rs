@@ -74,7 +74,8 @@ pub fn join(
             let patience = if signal.is_cancelled() { CANCEL_TIME } else { request.stall_timeout };
             timeout(patience, query.drop_temporary_tables()).await.ok();
         }
-        let outcome = outcome.map_err(file_lists::reword);
+        let names = submission.query.iter().flat_map(Compilation::table_names);
+        let outcome = outcome.map(|it| it.with_table_names(names)).map_err(file_lists::reword);
         if !request.is_printed() || args.dry_run {
             return outcome;
         }

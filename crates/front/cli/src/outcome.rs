@@ -19,6 +19,21 @@ pub struct Report {
 }
 
 impl Report {
+    /// The reason for a full refresh names an input as the cluster knows it. `names` has the user's name for each.
+    pub fn with_table_names(mut self, names: impl Iterator<Item = (String, String)>) -> Report {
+        for (table, shown) in names {
+            let [table, shown] = [table, shown].map(|it| format!(" (`{it}`)"));
+            if let Some(Value::String(reason)) = self.json.get_mut("refresh_reason")
+                && let Some(start) = reason.strip_suffix(&table)
+            {
+                let renamed = format!("{start}{shown}");
+                (self.text, *reason) = (self.text.replace(&*reason, &renamed), renamed);
+                break;
+            }
+        }
+        self
+    }
+
     /// For a command that runs until it is told to stop.
     pub fn stopped() -> Report {
         Report { text: String::new(), json: json!({ "state": "stopped" }) }

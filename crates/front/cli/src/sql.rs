@@ -215,6 +215,11 @@ impl<'a> Compilation<'a> {
         Work::Join(shown)
     }
 
+    /// The cluster's name and the statement's for each of its tables.
+    pub fn table_names(&self) -> impl Iterator<Item = (String, String)> {
+        self.inputs.iter().map(|it| (it.table.name.clone(), it.names[0].to_string()))
+    }
+
     pub async fn drop_temporary_tables(&mut self) {
         while let Some(table) = self.temporary_tables.last() {
             // If this fails, the leader drops the table later.

@@ -276,11 +276,14 @@ impl Standalone {
     /// the table records it.
     fn join_into_table(&self, table: &Url, write: WriteOptions) -> CliResult {
         let request = JobRequest { into: table.to_string(), write, ..self.request.clone() };
-        let workspace = temporary_workspace()?;
+        let (workspace, names) = (temporary_workspace()?, RefCell::new(Vec::new()));
         self.resources.run(async |signal| {
             let work = async |client: &Client| {
                 let jobs = async {
                     let (work, tables) = self.attach_inputs(client).await?;
+                    if let (Work::Join(run), Work::Join(shown)) = (&work, &*self.shown.borrow()) {
+                        names.replace(run.inputs().cloned().zip(shown.inputs().cloned()).collect());
+                    }
                     let statement_tables = if self.join.is_query() { tables } else { Vec::new() };
                     self.run(client, &JobRequest { work, statement_tables, ..request.clone() })
                         .await
@@ -306,6 +309,7 @@ impl Standalone {
             let writing = delta::Writing::default();
             let watched = async |client: &Client| writing.around(work(client)).await;
             let outcome = with_nodes(workspace.path(), &self.resources, watched).await;
+            let outcome = outcome.map(|it| it.with_table_names(names.take().into_iter()));
             outcome.map_err(|error| writing.explain(&request.name, table, error))
         })
     }

@@ -76,7 +76,7 @@ fn a_file_of_a_delta_input_that_is_rewritten_in_place_is_joined_again() {
     let (shell, refresh) = (with_tables(), format!("{REFRESH} delta"));
     ["big", "small"].iter().for_each(|table| add_log(&shell, table));
     shell.ok(&refresh);
-    for (table, kind, rows) in [("small", "incremental", 10), ("big", "full", 1)] {
+    for (table, kind, rows) in [("small", "incremental", 10), ("big", "incremental", 1)] {
         replace_text(&shell.path(&format!("{table}/0.parquet")), "old-77.", "new-77.");
         assert_eq!(shell.json(&refresh)["refresh"], kind);
         assert_eq!(count_rows(&shell, &format!("{table} = 'new-77.'")), rows);
@@ -132,8 +132,8 @@ fn a_listed_object_or_delete_file_that_is_written_again_at_its_size_is_joined_ag
     shell.ok(refresh);
     for (key, [old, new], kind, (condition, rows)) in [
         ("small/0.parquet", ["old-77.", "new-77."], "incremental", ("small = 'new-77.'", 10)),
-        ("big/0.parquet", ["old-77.", "new-77."], "full", ("big = 'new-77.'", 1)),
-        ("big/deletes.parquet", ["old-1.", "old-2."], "full", ("big = 'old-1.'", 1)),
+        ("big/0.parquet", ["old-77.", "new-77."], "incremental", ("big = 'new-77.'", 1)),
+        ("big/deletes.parquet", ["old-1.", "old-2."], "incremental", ("big = 'old-1.'", 1)),
     ] {
         replace_text(&shell.path(key), old, new);
         s3.put(&shell.path(key), key).unwrap();

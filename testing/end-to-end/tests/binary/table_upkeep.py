@@ -230,6 +230,23 @@ def delta_refresh_that_only_deleted():
     holds("t", *range(190))
 
 
+def iceberg_refresh_that_only_expired():
+    for day in range(3):
+        os.makedirs(f"big/day={day}")
+        pq.write_table(ids(*range(day, 3000, 3)), f"big/day={day}/0.parquet")
+    pq.write_table(ids(*range(6)), "small.parquet")
+    refresh = ["big", "small.parquet", "--on=id", "--select=id", "--into=t", "--refresh", *ICEBERG]
+    join(*refresh)
+    files = set(glob.glob("t/data/lazyjoin-*/**/*.parquet", recursive=True))
+    shutil.rmtree("big/day=0")
+    join(*refresh)
+    assert set(glob.glob("t/data/lazyjoin-*/**/*.parquet", recursive=True)) == files
+    copy(ids(8), "t", "--append", *ICEBERG), copy(ids(9), "t", "--append", *ICEBERG)
+    expire(), forget_history()
+    join(*refresh)
+    holds("t", 1, 2, 4, 5)
+
+
 def delta_merged():
     refresh_and_merge()
     copy(ids(2), "t", "--refresh")

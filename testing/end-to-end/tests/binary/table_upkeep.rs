@@ -164,6 +164,11 @@ fn a_refresh_follows_one_that_only_deleted_though_the_tables_history_is_gone() {
 }
 
 #[test]
+fn an_iceberg_refresh_follows_one_that_only_expired_though_the_tables_history_is_gone() {
+    case("iceberg_refresh_that_only_expired");
+}
+
+#[test]
 fn a_merge_is_no_replacement_though_the_tables_history_is_gone() {
     case("delta_merged_with_no_history");
 }

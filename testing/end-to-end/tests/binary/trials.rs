@@ -54,6 +54,11 @@ fn refreshes_agree_with_duckdb_after_rewritten_inputs_damaged_results_and_crashe
 }
 
 #[test]
+fn a_refresh_follows_rewritten_files_and_changed_lookups_while_workers_are_killed() {
+    passes("refresh", "--only untidy --histories 6 --nights 2");
+}
+
+#[test]
 fn a_refreshed_delta_or_iceberg_table_is_right_whatever_befalls_it_between_nights() {
     passes("refresh", "--only format");
 }

@@ -503,6 +503,7 @@ fn adoption(table: Table, incarnations: impl IntoIterator<Item = (usize, u8)>) -
         index,
         index_middles: Vec::new(),
         maps: Vec::new(),
+        lookup_indexes: Vec::new(),
         index_sum,
         groups,
         lone,

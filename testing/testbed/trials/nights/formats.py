@@ -3,10 +3,12 @@
 import functools
 import shutil
 
+import pyarrow as pa
 from deltalake import write_deltalake
-from lake.engine import failed, succeeded
+from lake.engine import assert_same, failed, succeeded
 
-from .history import ORDINARY_NIGHT, History, Query
+from . import inputs
+from .history import ORDINARY_NIGHT, SMALL, History, Query
 from .results import Delta, Iceberg, IcebergInCatalog
 
 # Its files get a hidden column, since they lack the key.
@@ -38,6 +40,11 @@ def only_a_refreshed_table_is_replaced_without_the_flag(result, trial):
     history.night(*ORDINARY_NIGHT)
 
 
+def a_full_night_names_its_table(trial):
+    history = begun(trial, "named", Delta)
+    history.night(History.filter_big, expect=["full"], because="named_delta_big`)")
+
+
 def a_damaged_record_or_index_costs_one_full_join(result, trial):
     history = begun(trial, "damaged", result)
 
@@ -67,6 +74,30 @@ def a_dry_run_a_retry_and_an_idle_night_commit_nothing(result, trial):
     again = history.night(flags=["--refresh", "--job-id=tonight"], expect=["written"])
     key = "delta_version" if result is Delta else "iceberg_snapshot_id"
     assert first[key] == again[key] == history.night(expect=["unchanged"])[key]
+
+
+def a_result_gains_and_widens_the_columns_that_an_input_does(result, trial):
+    name = f"evolving_{result.__name__.lower()}"
+    history, big = History(trial, name, result), trial.home / "input" / f"{name}_big"
+    small = inputs.Folder(trial, trial.engine, f"{name}_other", SMALL)
+    history.inputs[0].offer(history.big)
+    narrow = pa.schema({"k": pa.int64(), "id": pa.int32(), "weight": pa.float32()})
+    wide = pa.schema({"k": pa.int64(), "id": pa.int64(), "weight": pa.float64(), "more": pa.string()})
+    for schema, rows, expected in [
+        (narrow, [(7, 1, 0.5), (8, 2, 1.5)], "full"),
+        (wide, [(7, 1 << 40, 0.1, "new"), (8, 2, 1.5, None)], "full"),
+        (wide, [(7, 1 << 40, 0.1, "new"), (8, 3, 1.5, "later")], "incremental"),
+    ]:
+        rows += [(key, *rows[0][1:]) for key in range(9, 30)]
+        small.schema, partners = schema, inputs.arrow_table(rows, schema)
+        small.offer([inputs.File(0, None, tuple(rows))])
+        flags = ["--on=k", f"--select=v,{','.join(schema.names)}", *history.result.flags]
+        summary = succeeded(trial.engine.start("join", big, small.root, *flags, "--refresh"))
+        assert summary["refresh"] == expected, summary["refresh_reason"]
+        scans = [(row[0], row[2]) for file in history.big for row in file.rows]
+        scans = inputs.arrow_table(scans, pa.schema({"k": pa.int64(), "v": pa.int64()}))
+        for reader, found in history.result.readings():
+            assert_same(found, scans.join(partners, "k", join_type="inner"), reader)
 
 
 def another_writer_a_compaction_or_a_restore_costs_one_full_join(trial):
@@ -151,8 +182,10 @@ FOR_BOTH = [
     only_a_refreshed_table_is_replaced_without_the_flag,
     a_damaged_record_or_index_costs_one_full_join,
     a_dry_run_a_retry_and_an_idle_night_commit_nothing,
+    a_result_gains_and_widens_the_columns_that_an_input_does,
 ]
 FOR_DELTA = [
+    a_full_night_names_its_table,
     another_writer_a_compaction_or_a_restore_costs_one_full_join,
     a_copy_of_a_table_deletes_nothing_of_the_original,
 ]

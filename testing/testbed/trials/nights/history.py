@@ -147,10 +147,16 @@ class History:
                 db.register(
                     name, arrow_table([row for file in files for row in file.live_rows()], schema)
                 )
+            for name, table in self.others().items():
+                db.register(name, table)
             wanted = pa.table(db.sql(self.query.sql()))
         for reader, found in self.result.readings():
             assert_same(found, wanted, reader)
         return wanted.num_rows
+
+    def others(self) -> dict[str, pa.Table]:
+        """The tables that the query reads besides the two."""
+        return {}
 
     def key(self, hot_share):
         draw = self.random.random()

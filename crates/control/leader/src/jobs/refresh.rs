@@ -3,14 +3,15 @@
 
 use lazyjoin_catalog::{Catalog, Job, StageCommand, StageOf, Version};
 use lazyjoin_model::{
-    Change, Failure, JobId, JobRequest, Plan, Reason, Record, Redundancy, RefreshKind, Refreshed,
-    StagePlan, Summary, Table, TableFile, Work,
+    Change, Failure, JobId, JobRequest, JoinRequest, Layout, Plan, Reason, Record, Redundancy,
+    RefreshKind, Refreshed, Sides, StagePlan, Summary, Table, TableFile, Work,
 };
 use lazyjoin_refresh::{Base, Course, Inputs, Next, Purpose};
+use lazyjoin_rows::ResolvedJoin;
 use rand::Rng;
 
 use super::patience::Patience;
-use super::stage_plan::{gives_back_columns, plan_stage};
+use super::stage_plan::plan_stage;
 use crate::cluster::views::{Decider, Observer};
 use crate::objects::prepare_stage;
 
@@ -80,8 +81,9 @@ pub(super) fn start_over(id: JobId, cluster: &mut Decider) {
 /// It is full unless the leader can tell which files to do without.
 fn course_after_loss(job: &Job, cluster: Observer) -> Course {
     let (catalog, is_lost) = (cluster.catalog(), has_given_up(job, true, cluster));
-    let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
-    with_base(base_of(job, catalog), Some(job), Patience::of(job, cluster), cluster, |base| {
+    let asked = Asked::by(job, cluster);
+    let inputs = asked.inputs();
+    with_base(base_of(job, catalog), asked, Patience::of(job, cluster), |base| {
         let results = catalog.finished_stages(job).0.into_iter().map(|it| it.table);
         let mut files = results.chain(base.iter().map(|it| it.table)).flat_map(Table::all_files);
         let is_reachable = &|file: &TableFile| !is_lost(file);
@@ -111,8 +113,9 @@ pub(crate) fn forecast(
     if matches!(&request.work, Work::Join(join) if !join.is_refreshable_in_part()) {
         return Refreshed { kind: RefreshKind::Full, reason: Reason::Query.to_string() };
     }
-    with_base(base, None, Patience::new(rule, request.stall_timeout, cluster), cluster, |base| {
-        Course::new(base, &inputs(request, plan, cluster)).describe(base)
+    let asked = Asked { join: join_of(request), plan, layout: None, cluster };
+    with_base(base, asked, Patience::new(rule, request.stall_timeout, cluster), |base| {
+        Course::new(base, &asked.inputs()).describe(base, asked.join)
     })
 }
 
@@ -134,9 +137,9 @@ pub(crate) fn parts_of<'a>(
 
 fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Failure> {
     let course = job.refresh.as_ref().and_then(|it| it.course.as_deref());
-    let inputs = inputs(&job.request, &job.join.as_ref().expect("it is a join").plan, cluster);
-    let base = base_of(job, cluster.catalog());
-    with_base(base, Some(job), Patience::of(job, cluster), cluster, |base| {
+    let asked = Asked::by(job, cluster);
+    let (inputs, base) = (asked.inputs(), base_of(job, cluster.catalog()));
+    with_base(base, asked, Patience::of(job, cluster), |base| {
         let next = match &job.stages.failure {
             None => lazyjoin_refresh::next(
                 base,
@@ -160,7 +163,7 @@ fn decide(job: &Job, cluster: Observer) -> Result<(Next, Option<Refreshed>), Fai
             true => Next::Follow(course_after_loss(job, cluster).into()),
             false => next,
         };
-        Ok((next, course.map(|course| course.describe(base))))
+        Ok((next, course.map(|course| course.describe(base, asked.join))))
     })
 }
 
@@ -175,7 +178,8 @@ fn may_get_further(
 ) -> bool {
     let Some(base) = base.as_ref().ok().filter(|_| !is_full(job)) else { return false };
     let reads_base = match purpose {
-        Purpose::Index | Purpose::MapSmall | Purpose::LoneJoin => false,
+        Purpose::Index | Purpose::LookupIndex(_) | Purpose::Print(_) => false,
+        Purpose::MapSmall | Purpose::LoneJoin | Purpose::Repeated => false,
         Purpose::Join => {
             job.refresh.iter().flat_map(|it| &it.course).any(|it| it.takes_from_result)
         }
@@ -231,15 +235,13 @@ fn has_lost_file(job: &Job, mut record: Record, cluster: Observer) -> bool {
     files.any(has_given_up(job, false, cluster))
 }
 
-/// A forecast has no `job`.
 fn with_base<T>(
     base: Result<BaseParts, Reason>,
-    job: Option<&Job>,
+    asked: Asked,
     patience: Patience,
-    cluster: Observer,
     then: impl FnOnce(&Result<Base, Reason>) -> T,
 ) -> T {
-    let fleet = cluster.fleet;
+    let (cluster, fleet) = (asked.cluster, asked.cluster.fleet);
     let is_reachable = |file: &TableFile| patience.is_worth_waiting_for(file);
     let room = |class_bytes: fn(u64) -> u64| {
         let capacities = fleet.live().filter_map(|it| fleet.capacity(it));
@@ -249,8 +251,8 @@ fn with_base<T>(
     let set_max = room(|_| StagePlan::set_bytes(1));
     let list_max = room(|scans| scans * StagePlan::LISTED_CLASS_BYTES);
     let gives_back_columns = || {
-        let catalog = cluster.catalog();
-        job.zip(base.ok()).is_some_and(|(job, it)| gives_back_columns(job, it.0, it.1, catalog))
+        let known = base.ok().zip(asked.resolved());
+        known.is_some_and(|(it, join)| join.is_given_back(it.0.big, &it.1.schema, asked.layout))
     };
     then(&base.map(|(record, table, is_current)| Base {
         record,
@@ -263,25 +265,67 @@ fn with_base<T>(
     }))
 }
 
-/// A file that the plan of the full join does not read has no rows for it.
-fn inputs<'a>(request: &'a JobRequest, plan: &Plan, cluster: Observer<'a>) -> Inputs<'a> {
-    let Work::Join(join) = &request.work else { unreachable!("a refresh is a join") };
-    let table = |&id| cluster.log.catalog().tables().table(id).expect("inputs are kept");
-    let files = plan.splits.map(|splits| {
-        let mut files = Vec::from_iter(splits.iter().map(|split| split.file));
-        files.sort_unstable();
-        files.dedup();
-        files
-    });
-    // Classes must not follow from partitions, which the first refresh makes with the plan's own seed.
-    Inputs {
-        spec: &join.spec,
-        tables: plan.inputs.map(table),
-        files,
-        lookups: plan.lookups.iter().map(table).collect(),
-        seed: !plan.partitioning.seed,
-        is_refreshable_in_part: join.is_refreshable_in_part(),
+/// The join that a refresh, or a forecast of one, is asked for.
+#[derive(Clone, Copy)]
+struct Asked<'a> {
+    join: &'a JoinRequest,
+    /// That of the full join.
+    plan: &'a Plan,
+    /// That of a Delta or Iceberg result. A forecast has none.
+    layout: Option<&'a Layout>,
+    cluster: Observer<'a>,
+}
+
+impl<'a> Asked<'a> {
+    fn by(job: &'a Job, cluster: Observer<'a>) -> Asked<'a> {
+        let plan = &job.join.as_ref().expect("it is a join").plan;
+        let layout = cluster.log.catalog().jobs().writing(job.id).map(|it| &it.output.layout);
+        Asked { join: join_of(&job.request), plan, layout, cluster }
     }
+
+    fn table(self, id: JobId) -> &'a Table {
+        self.cluster.log.catalog().tables().table(id).expect("inputs are kept")
+    }
+
+    fn resolved(self) -> Option<ResolvedJoin> {
+        let lookups = Vec::from_iter(self.plan.lookups.iter().map(|&it| &self.table(it).schema));
+        let schemas = self.plan.inputs.map(|&it| self.table(it).schema.clone());
+        ResolvedJoin::new(&schemas, &self.join.spec.with_lookup_schemas(&lookups)?).ok()
+    }
+
+    /// A file that the plan does not read has no rows for the join.
+    fn inputs(self) -> Inputs<'a> {
+        let Asked { join, plan, layout, .. } = self;
+        let files = plan.splits.map(|splits| {
+            let mut files = Vec::from_iter(splits.iter().map(|split| split.file));
+            files.sort_unstable();
+            files.dedup();
+            files
+        });
+        let is_refreshable_in_part = join.is_refreshable_in_part();
+        let has_lookups = is_refreshable_in_part && !plan.lookups.is_empty();
+        let (resolved, result) = (
+            has_lookups.then(|| self.resolved()).flatten(),
+            layout.map_or(&plan.result, |it| &it.schema),
+        );
+        let users =
+            |big| resolved.as_ref().map_or(Vec::new(), |it| it.lookup_users(big, result, layout));
+        // Classes must not follow from partitions, which the first refresh makes with the plan's own seed.
+        Inputs {
+            spec: &join.spec,
+            tables: plan.inputs.map(|&it| self.table(it)),
+            files,
+            lookups: plan.lookups.iter().map(|&it| self.table(it)).collect(),
+            lookup_users: Sides::from_fn(users),
+            seed: !plan.partitioning.seed,
+            is_refreshable_in_part,
+        }
+    }
+}
+
+fn join_of(request: &JobRequest) -> &JoinRequest {
+    let Work::Join(join) = &request.work else { unreachable!("a refresh is a join") };
+    join
 }
 
 fn summary(job: &Job, refresh: Option<Refreshed>, cluster: Observer) -> Box<Summary> {

@@ -3,9 +3,8 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::{
-    JobId, Plan, Record, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
+    JobId, Plan, Side, Sides, StageHints, StageKind, StagePlan, Table, TableFile, Work,
 };
 use lazyjoin_refresh::{Purpose, Stage, StageInput};
 use lazyjoin_rows::ResolvedJoin;
@@ -55,6 +54,9 @@ pub(super) fn plan_stage(
     }
     let tables = Sides::from_fn(|side| match (&views[side], &stage.sources[side]) {
         (None, &StageInput::Input(input, _)) => inputs[input],
+        (None, &StageInput::Lookup(at)) => {
+            catalog.tables().table(full.lookups[at as usize]).expect("lookups are kept")
+        }
         (view, _) => view.as_ref().expect("it was just made"),
     });
     let first_given = inputs[big].files.len();
@@ -99,7 +101,10 @@ pub(super) fn plan_stage(
             target: BuildHasherDefault::<DefaultHasher>::new().hash_one(&job.request.into),
         },
         listing: stage.listing,
-        result: giver.map(|base| base.schema.clone()),
+        result: giver
+            .or(base.filter(|_| stage.kind == StageKind::Compare))
+            .map(|it| it.schema.clone()),
+        lookups: stage.lookups,
     });
     if matches!(stage.kind, StageKind::Join(_)) {
         Side::BOTH.into_iter().for_each(|side| draft.only_dirty(side, sieved[side].clone()));
@@ -136,19 +141,4 @@ fn followed_by<'a>(
     view.hidden.extend(base.vector_files().cloned());
     view.hidden.sort_by(|one, other| one.location.cmp(&other.location));
     view
-}
-
-/// See [`Base::gives_back_columns`](lazyjoin_refresh::Base::gives_back_columns).
-pub(super) fn gives_back_columns(
-    job: &Job,
-    record: &Record,
-    base: &Table,
-    catalog: &Catalog,
-) -> bool {
-    let inputs = job.join.as_ref().expect("it is a join").plan.inputs;
-    let schemas =
-        inputs.map(|&id| catalog.tables().table(id).expect("inputs are kept").schema.clone());
-    let layout = catalog.jobs().writing(job.id).map(|writing| &writing.output.layout);
-    let join = ResolvedJoin::new(&schemas, &catalog.spec_of(job));
-    join.is_ok_and(|join| join.is_given_back(record.big, &base.schema, layout))
 }

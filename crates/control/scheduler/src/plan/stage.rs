@@ -12,6 +12,8 @@ const MAP_ROW_BYTES: u64 = 6;
 const SORTED_MAP_ROW_BYTES: u64 = 28;
 /// A guess at how many entries of maps there are for each that gets into a list.
 const ENTRIES_PER_LISTED: u64 = 16;
+/// The same for a comparison, in which about two rows share an entry.
+const COMPARED_ROW_BYTES: u64 = 10;
 /// A deletion vector takes at most about a bit for each row of its file.
 const ROWS_PER_VECTOR_BYTE: u64 = 8;
 /// A guess, for the big table.
@@ -27,8 +29,13 @@ impl Draft<'_> {
         for side in Side::BOTH {
             let estimate = &mut self.estimates[side];
             estimate.column_bytes = estimate.column_bytes.min(match stage.kind {
-                StageKind::Tally | StageKind::Keys => estimate.stored_rows * TALLY_ROW_BYTES,
-                StageKind::Strike => estimate.stored_rows.div_ceil(ROWS_PER_VECTOR_BYTE),
+                StageKind::Tally | StageKind::Keys | StageKind::Repeated | StageKind::Lookup(_) => {
+                    estimate.stored_rows * TALLY_ROW_BYTES
+                }
+                StageKind::Compare => estimate.stored_rows * COMPARED_ROW_BYTES,
+                StageKind::Strike | StageKind::Print | StageKind::Users => {
+                    estimate.stored_rows.div_ceil(ROWS_PER_VECTOR_BYTE)
+                }
                 StageKind::Join(_) => u64::MAX,
                 StageKind::Map(_) => estimate.stored_rows * MAP_ROW_BYTES,
                 StageKind::Lists => {
@@ -36,8 +43,9 @@ impl Draft<'_> {
                 }
             });
         }
-        if stage.kind == StageKind::Lists {
-            // A class that two tasks both put in a file's list would have its rows taken twice.
+        if matches!(stage.kind, StageKind::Lists | StageKind::Compare | StageKind::Repeated) {
+            // A class that two tasks both put in a file's list would have its rows taken twice. One that
+            // two tasks compare would seem to differ, and one that they count would seem to have fewer rows.
             self.needs.uncut = Sides::from_fn(|_| true);
         }
         self.how = stage.scheduled_as();
@@ -96,8 +104,12 @@ impl Draft<'_> {
         let rows = self.estimates.left.rows + self.estimates.right.rows;
         let held_bytes = match self.stage.as_ref()?.kind {
             StageKind::Join(_) => return None,
-            StageKind::Strike => self.bytes(),
-            StageKind::Tally | StageKind::Keys => rows * SORTED_ROW_BYTES,
+            StageKind::Strike | StageKind::Print | StageKind::Users => self.bytes(),
+            StageKind::Tally
+            | StageKind::Keys
+            | StageKind::Repeated
+            | StageKind::Lookup(_)
+            | StageKind::Compare => rows * SORTED_ROW_BYTES,
             StageKind::Map(_) => rows * SORTED_MAP_ROW_BYTES,
             StageKind::Lists => rows / ENTRIES_PER_LISTED * SORTED_MAP_ROW_BYTES,
         };

@@ -25,6 +25,7 @@ fn stage(kind: StageKind) -> StagePlan {
         hints,
         listing: None,
         result: None,
+        lookups: Vec::new(),
     }
 }
 

@@ -182,7 +182,7 @@ pub fn join<H: BlockHandle>(
     }
     let mut writer =
         SegmentWriter::new(format, shares(context.memory_bytes).0, &mut out, new_scratch)?;
-    if let Some(kind @ (StageKind::Tally | StageKind::Keys | StageKind::Map(_))) = kind {
+    if let Some(kind) = kind.filter(|it| !matches!(it, StageKind::Join(_))) {
         let (bytes, mut classes) = (shares(context.memory_bytes).1, RowChecksum::default());
         let write = |it: &mut Blocks| write_tally(kind, it, owns, bytes, writer, &mut classes);
         return sum_up(resolved, input, context, write).map(|it| Joined { classes, ..it });

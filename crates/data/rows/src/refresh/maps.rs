@@ -20,7 +20,7 @@ const SLOTS: usize = 1 << 15;
 /// What a scan gets from its worker, if its stage makes or follows maps and lists.
 #[derive(Clone, Copy)]
 pub enum Guide<'a> {
-    /// The file is to be mapped under this number.
+    /// The file is to be mapped, or compared, under this number.
     Map(u32),
     /// The file is part of a map. This loads the file at a position among the stage's dirty files and
     /// then its wanted ones.

@@ -3,6 +3,7 @@
 //! ```text
 //! stage        a scan ships                     a task writes
 //! tally, keys  (class, sum of digests)          each class's total, as Parquet
+//! compare      (class, sums of rows' hashes)    each class whose two sides differ, as Parquet
 //! map          (class, rows, file's number)     each class's rows in each file, as Parquet
 //! lists        those entries that are dirty     each file's classes, and a directory
 //! strike       (split, its deletion vector)     those vectors, end to end
@@ -12,14 +13,17 @@
 //! In between, they are rows like any others.
 
 mod classes;
+mod comparison;
 mod emitted;
 mod lists;
 mod maps;
+mod prints;
 mod reader;
 mod repeats;
 mod sinks;
 mod strike;
 mod tally;
+mod users;
 
 pub(crate) use classes::classes_of;
 pub use classes::{ClassSet, KeyTest};

@@ -8,7 +8,9 @@ use lazyjoin_model::{
     StageTotals,
 };
 
+use super::comparison::Comparison;
 use super::maps::{Lister, Mapper, mark};
+use super::prints::Printer;
 use super::repeats::Repeats;
 use super::strike::Strike;
 use super::tally::Tally;
@@ -29,6 +31,8 @@ pub(crate) struct StageReader<'a> {
     taken: RowChecksum,
     test: Option<KeyTest>,
     list: Option<Followed<'a>>,
+    /// Present if it joins the whole of a split of the big table.
+    printer: Option<Printer>,
     summary: Option<Summary<'a>>,
     /// What the summary has made of the last batch, and how many rows it has made in all.
     output: Batch,
@@ -63,6 +67,10 @@ enum Summary<'a> {
     Lists(Lister<'a>),
     Strike(Strike<'a>),
     Repeats(Repeats),
+    Print(Printer),
+    Compare(Comparison<'a>),
+    /// The rows that have a dirty key, or that use one of a lookup.
+    DirtyOrUsers(&'a ResolvedStage),
 }
 
 impl<'a> StageReader<'a> {
@@ -91,7 +99,10 @@ impl<'a> StageReader<'a> {
         let output =
             Batch::new(resolved.kinds(side, Content::Rows).get(..width).unwrap_or_default());
         let is_list_empty = test.is_none() && list.as_ref().is_some_and(|it| it.number.is_some());
+        let is_whole = test.is_none() && list.is_none() && summary.is_none();
+        let printed = resolved.stage().filter(|stage| is_whole && side == stage.big);
         Ok(StageReader {
+            printer: printed.map(|stage| Printer::new(stage.classes.seed)),
             reader: source.open(test.as_ref())?,
             source,
             class_sum: 0,
@@ -115,6 +126,9 @@ impl<'a> StageReader<'a> {
         let is_last_piece = self.list.as_ref().is_none_or(|it| it.pieces_left.is_empty());
         let Some(summary) = &mut self.summary else {
             let Some((batch, rows)) = next else { return Ok((!is_last_piece).then_some((out, 0))) };
+            if let Some(printer) = &mut self.printer {
+                printer.add(batch, rows, |_, _| {});
+            }
             if let Some(sieve) = resolved.sieve().filter(|it| it.side != self.source.split.id.side)
             {
                 let classes = matchable_classes(resolved, batch, rows, sieve.classes());
@@ -135,7 +149,9 @@ impl<'a> StageReader<'a> {
         };
         out.advance(out.rows(), 0);
         match (summary, next) {
-            (Summary::Tally(tally), Some((batch, rows))) => tally.add(batch, rows, out),
+            (Summary::Tally(tally), Some((batch, rows))) => {
+                tally.add(batch, rows, self.test.as_ref(), out)
+            }
             (Summary::Tally(tally), None) => tally.finish(out),
             (Summary::Map(mapper), Some((batch, rows))) => mapper.add(batch, rows, out),
             (Summary::Map(mapper), None) => mapper.finish(out),
@@ -144,7 +160,18 @@ impl<'a> StageReader<'a> {
             (Summary::Strike(strike), None) if is_last_piece => strike.finish(out)?,
             (Summary::Strike(strike), None) => strike.rewind(),
             (Summary::Repeats(repeats), Some((batch, rows))) => repeats.add(batch, rows, out),
-            (Summary::Lists(_) | Summary::Repeats(_), None) => {}
+            (Summary::Print(printer), Some((batch, rows))) => printer.add(batch, rows, |_, _| {}),
+            (Summary::Compare(it), Some((batch, rows))) => it.add(batch, rows, out),
+            (Summary::Compare(comparison), None) => comparison.finish(out),
+            (Summary::DirtyOrUsers(stage), Some((batch, rows))) => {
+                let test = self.test.as_ref().expect("only a split with a test has this summary");
+                let dirty = test.hits(&batch.columns[..resolved.keys()], rows);
+                let hits = test.with_users(dirty, stage, (batch, rows));
+                for (column, kept) in batch.columns.iter().zip(&mut out.columns) {
+                    hits.iter().for_each(|&row| kept.push_from(column, row));
+                }
+            }
+            (_, None) => {}
         }
         self.output_rows += out.rows() as u64;
         Ok(Some((out, out.rows())))
@@ -166,7 +193,9 @@ impl<'a> StageReader<'a> {
 
     pub fn memory_bytes(&self) -> usize {
         let summary_bytes = match &self.summary {
-            None | Some(Summary::Lists(_)) => 0,
+            None | Some(Summary::Print(_)) => Printer::MEMORY_BYTES,
+            Some(Summary::Lists(_) | Summary::DirtyOrUsers(_)) => 0,
+            Some(Summary::Compare(_)) => Comparison::MEMORY_BYTES,
             Some(Summary::Tally(_)) => Tally::MEMORY_BYTES,
             Some(Summary::Map(_)) => Mapper::MEMORY_BYTES,
             Some(Summary::Strike(strike)) => strike.memory_bytes(),
@@ -195,9 +224,14 @@ impl<'a> StageReader<'a> {
         let (earlier_rows, listed_sum) = self.list.map_or((0, 0), |it| (it.earlier_rows, it.sum));
         let tested =
             set.map(|_| StageTotals { listed_sum, struck: self.taken, ..StageTotals::default() });
+        let printed = |it: Printer| StageTotals { print: Some(it.print), ..StageTotals::default() };
         let (yielded_rows, found) = match self.summary {
-            None => (earlier_rows + count.passed, tested),
-            Some(Summary::Repeats(_)) => (self.output_rows, tested),
+            None => (earlier_rows + count.passed, tested.or(self.printer.map(printed))),
+            Some(Summary::Repeats(_) | Summary::DirtyOrUsers(_)) => (self.output_rows, tested),
+            Some(Summary::Print(printer)) => (0, Some(printed(printer))),
+            Some(Summary::Compare(Comparison { printer, compared, .. })) => {
+                (self.output_rows, Some(StageTotals { kept: compared, ..printed(printer) }))
+            }
             Some(Summary::Tally(Tally { digest_sum, .. })) => {
                 (self.output_rows, Some(StageTotals { digest_sum, ..StageTotals::default() }))
             }
@@ -215,7 +249,7 @@ impl<'a> StageReader<'a> {
 impl<'a> Source<'a> {
     fn open(&self, test: Option<&KeyTest>) -> Result<SplitReader<'a>, FileError> {
         let Source { resolved, split, memory, cancelled } = *self;
-        let (side, test) = (split.id.side, test.filter(|_| !resolved.is_strike()));
+        let (side, test) = (split.id.side, test.filter(|_| resolved.may_drop_by_key()));
         let (condition, columns) = resolved.read(&split);
         let sieve = test.and_then(|it| Some((it.sieve.as_deref()?, resolved.ranked_key(side)?)));
         let reader = SplitReader::within(sieve, condition, split, columns, memory, cancelled)?;
@@ -263,6 +297,14 @@ impl<'a> Summary<'a> {
             }
             (StageKind::Join(Emits::OnlyLoneRows), _) if side == stage.big => {
                 Some(Summary::Repeats(Repeats::new()))
+            }
+            (StageKind::Print, _) => Some(Summary::Print(Printer::new(stage.classes.seed))),
+            (StageKind::Compare, guide) => {
+                let group = if let Some(Guide::Map(group)) = guide { group } else { 0 };
+                Some(Summary::Compare(Comparison::new(stage, group)))
+            }
+            (StageKind::Join(_), _) if split.test.is_some() && !stage.lookup_keys.is_empty() => {
+                Some(Summary::DirtyOrUsers(stage))
             }
             _ => stage.digests(side).map(|it| Summary::Tally(Tally::new(stage, it))),
         })

@@ -55,7 +55,8 @@ impl<'a> Strike<'a> {
             dead.advance_to(start);
             self.totals.kept += -dead.take_while(|&it| it < end).map(row).sum::<RowChecksum>();
         }
-        for hit in test.map_or(Vec::new(), |test| test.hits_among(&classes)) {
+        let hits = test.map(|it| it.with_users(it.hits_among(&classes), self.stage, (batch, rows)));
+        for hit in hits.unwrap_or_default() {
             // A map has the dead rows too.
             let listed = self.number.map_or(0, |number| mark(classes[hit], number));
             self.totals.listed_sum = self.totals.listed_sum.wrapping_add(listed);

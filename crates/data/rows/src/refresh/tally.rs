@@ -1,5 +1,6 @@
 //! Turns a split's rows into classes and sums of digests.
 
+use super::KeyTest;
 use super::classes::{classes_of, digests_of};
 use super::maps::push_row;
 use crate::column::{Batch, Column};
@@ -24,7 +25,8 @@ impl<'a> Tally<'a> {
         Tally { stage, digests, recent: vec![(0, 0); SLOTS], digest_sum: 0 }
     }
 
-    pub fn add(&mut self, batch: &Batch, rows: usize, out: &mut Batch) {
+    /// With a `test`, only the rows that use its keys of a lookup count.
+    pub fn add(&mut self, batch: &Batch, rows: usize, test: Option<&KeyTest>, out: &mut Batch) {
         let ResolvedStage { classes, null_safe, .. } = self.stage;
         let of_keys = || classes_of(&batch.columns[..null_safe.len()], rows, *classes);
         let stored = |column: usize| batch.columns[column].values.words[..rows].to_vec();
@@ -33,7 +35,12 @@ impl<'a> Tally<'a> {
                 (of_keys(), digests_of(&batch.columns, 0..rows, !classes.seed))
             }
             Digests::Stored => (stored(0), stored(1)),
-            Digests::OfKeys => (of_keys(), vec![1; rows]),
+            Digests::OfKeys => {
+                let mut counts = vec![u64::from(test.is_none()); rows];
+                let users = test.map(|it| it.with_users(Vec::new(), self.stage, (batch, rows)));
+                users.into_iter().flatten().for_each(|row| counts[row] = 1);
+                (of_keys(), counts)
+            }
             Digests::OfResult => (self.stage.classes_in_result(batch, rows), vec![1; rows]),
         };
         if matches!(self.digests, Digests::OfKeys | Digests::OfRows { keeps_null_keys: false }) {

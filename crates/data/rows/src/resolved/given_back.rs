@@ -16,18 +16,32 @@ impl ResolvedJoin {
     pub fn is_given_back(&self, big: Side, table: &Schema, layout: Option<&Layout>) -> bool {
         let Some(columns) = self.0.given_back(big, table) else { return false };
         let Some(layout) = layout else { return true };
-        self.keys_survive(layout)
-            && columns.iter().all(|(written, Shipped { source: stored, .. })| {
-                let is_partition = is_partition(layout, stored);
-                let is_whole =
-                    matches!(stored.leaves()[0].physical, Physical::Int32 | Physical::Int64);
-                let is_same_type =
-                    written.is_annotated_like(stored) && stored.varchar_lengths()[0].is_none();
-                !stored.is_nested()
-                    && (is_same_type || schema::is_stored_unaltered(written, stored))
-                    && (!is_partition || (is_whole && schema::is_stored_unaltered(written, stored)))
-            })
+        self.keys_survive(layout) && columns.iter().all(|it| survives(it, layout))
     }
+
+    /// The same, for only the flat column that is at this position in `big`'s batches.
+    pub(super) fn is_column_given_back(
+        &self,
+        big: Side,
+        column: usize,
+        table: &Schema,
+        layout: Option<&Layout>,
+    ) -> bool {
+        let found = self.0.column_given_back(big, column, table);
+        found.is_some_and(|it| layout.is_none_or(|layout| survives(&it, layout)))
+    }
+}
+
+fn survives(
+    (written, Shipped { source: stored, .. }): &(&Field, Shipped),
+    layout: &Layout,
+) -> bool {
+    let is_partition = is_partition(layout, stored);
+    let is_whole = matches!(stored.leaves()[0].physical, Physical::Int32 | Physical::Int64);
+    let is_same_type = written.is_annotated_like(stored) && stored.varchar_lengths()[0].is_none();
+    !stored.is_nested()
+        && (is_same_type || schema::is_stored_unaltered(written, stored))
+        && (!is_partition || (is_whole && schema::is_stored_unaltered(written, stored)))
 }
 
 impl Parts {
@@ -36,6 +50,23 @@ impl Parts {
         if self.matching.is_some() || self.firsts[big].is_some() {
             return None;
         }
+        self.each_given_back(big, table)?.into_iter().collect()
+    }
+
+    /// The same, for only the flat column that is at this position in `big`'s batches.
+    pub(super) fn column_given_back(
+        &self,
+        big: Side,
+        column: usize,
+        table: &Schema,
+    ) -> Option<(&Field, Shipped)> {
+        let mut owners = self.shipped[big].iter().enumerate().flat_map(|(at, it)| {
+            it.leaves.iter().map(move |leaf| Some(at).filter(|_| !leaf.is_nested()))
+        });
+        self.each_given_back(big, table)?.swap_remove(owners.nth(column)??)
+    }
+
+    fn each_given_back(&self, big: Side, table: &Schema) -> Option<Vec<Option<(&Field, Shipped)>>> {
         let fields = schema::decode(table).ok()?;
         let names = Names::from_iter(fields.iter().map(Field::name));
         let owners =
@@ -52,8 +83,8 @@ impl Parts {
             owners.get(self.leaf_in_result(is_it)?).copied()
         };
         let find = |shipped: &Shipped| {
-            let places = leaves.by_ref().take(shipped.leaves.len()).map(place);
-            let places = places.collect::<Option<Vec<_>>>()?;
+            let places = Vec::from_iter(leaves.by_ref().take(shipped.leaves.len()).map(place));
+            let places = places.into_iter().collect::<Option<Vec<_>>>()?;
             let &(written, _) = places.first()?;
             let stored = Shipped::whole(&fields[names.resolve(written.name()).ok()?]);
             let is_whole = (places.iter().zip(0..))
@@ -68,6 +99,6 @@ impl Parts {
             (is_whole && are_alike(&shipped.leaves) && are_alike(&written.leaves()))
                 .then(|| (written, stored.clone()))
         };
-        self.shipped[big].iter().map(find).collect()
+        Some(self.shipped[big].iter().map(find).collect())
     }
 }

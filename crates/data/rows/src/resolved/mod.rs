@@ -8,6 +8,7 @@ mod joined;
 mod key_text;
 mod keys;
 mod layout;
+mod lookup_keys;
 mod matching;
 mod select;
 mod spaces;

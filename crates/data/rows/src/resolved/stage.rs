@@ -22,6 +22,7 @@ pub const CLASS_COLUMN: &str = "_lazyjoin_class";
 
 #[derive(Debug)]
 pub(crate) struct ResolvedStage {
+    /// That of a lookup's table is a `Tally` here, and the search for its users a `Keys`.
     pub kind: StageKind,
     pub big: Side,
     pub classes: Classes,
@@ -31,6 +32,9 @@ pub(crate) struct ResolvedStage {
     pub listing: Listing,
     /// A bit for each of [`Listing::numbers`].
     listed: Vec<u64>,
+    /// For each of [`StagePlan::lookups`], the column of the scanned batches that has its key, and its classes.
+    pub lookup_keys: Vec<(usize, Classes)>,
+    pub keeps_big_null_keys: bool,
     keeps_small_null_keys: bool,
     stores_classes: bool,
     /// The columns that scans decode, if those are not what they ship.
@@ -66,18 +70,50 @@ impl ResolvedJoin {
         if stores_classes && parts.result.iter().any(|it| it.name() == CLASS_COLUMN) {
             return Err(AnalysisError::Clash { columns: vec![CLASS_COLUMN.into()] });
         }
-        let (big, small, null_safe) = (stage.big, stage.big.other(), parts.null_safe.clone());
+        let (big, mut small, mut classes) = (stage.big, stage.big.other(), stage.classes);
+        if let StageKind::Lookup(nth) = stage.kind {
+            (parts, small) = (parts.lookup_as_join(nth, spec)?, Side::Right);
+            classes = classes.of_lookup(nth);
+        }
+        let null_safe = parts.null_safe.clone();
+        let unknown = || AnalysisError::Unsupported("finding the users of such a lookup");
+        let lookup_key =
+            |&nth: &u32| Some((parts.lookup_origin(nth)?.column, classes.of_lookup(nth)));
+        let lookup_keys = stage.lookups.iter().map(lookup_key).collect::<Option<Vec<_>>>();
+        let mut lookup_keys = lookup_keys.ok_or_else(unknown)?;
+        let given_back = stage.result.as_ref().map_or(Some(Vec::new()), |table| {
+            Some(parts.given_back(big, table)?.into_iter().map(|(_, stored)| stored).collect())
+        });
+        let given_back =
+            given_back.ok_or(AnalysisError::Unsupported("taking such rows from a result"))?;
         let in_result = |side: Side| match stores_classes {
             true => Ok(vec![Shipped::whole(&class_field())]),
             false => parts.stored_keys(&tables[side], side),
         };
         let (read, condition) = match stage.kind {
             StageKind::Join(_) => (None, None),
-            StageKind::Tally => {
+            StageKind::Tally | StageKind::Lookup(_) | StageKind::Users => {
                 (Some((parts.shipped[small].clone(), index_columns())), Some(small))
             }
-            StageKind::Strike => (Some((in_result(Side::Left)?, Vec::new())), None),
+            StageKind::Print | StageKind::Compare => {
+                (Some((parts.shipped[big].clone(), given_back.clone())), Some(big))
+            }
+            StageKind::Strike => {
+                let mut read = in_result(Side::Left)?;
+                for (column, _) in &mut lookup_keys {
+                    let (_, stored) =
+                        parts.column_given_back(big, *column, &tables.left).ok_or_else(unknown)?;
+                    let known = read.iter().position(|it| it.position_of(&stored).is_some());
+                    *column = known.unwrap_or(read.len());
+                    read.extend(known.is_none().then_some(stored));
+                }
+                (Some((read, Vec::new())), None)
+            }
             StageKind::Lists => (None, None),
+            StageKind::Repeated => (
+                Some((parts.shipped[small][..null_safe.len()].to_vec(), index_columns())),
+                Some(small),
+            ),
             StageKind::Keys | StageKind::Map(_) => {
                 let input = if let StageKind::Map(input) = stage.kind { input } else { big };
                 // A table with no files may have any schema.
@@ -85,11 +121,6 @@ impl ResolvedJoin {
                 (Some((parts.shipped[input][..null_safe.len()].to_vec(), right)), Some(input))
             }
         };
-        let given_back = stage.result.as_ref().map_or(Some(Vec::new()), |table| {
-            Some(parts.given_back(big, table)?.into_iter().map(|(_, stored)| stored).collect())
-        });
-        let given_back =
-            given_back.ok_or(AnalysisError::Unsupported("taking such rows from a result"))?;
         if let StageKind::Join(emits) = stage.kind {
             if emits == Emits::OnlyLoneRows {
                 parts.shipped[big].truncate(null_safe.len());
@@ -110,6 +141,9 @@ impl ResolvedJoin {
                 StageKind::Map(_) | StageKind::Lists => {
                     columns(["class", "rows", "number"].map(|name| (name, Storage::INT64)))
                 }
+                StageKind::Compare => {
+                    columns(["class", "low", "high"].map(|name| (name, Storage::INT64)))
+                }
                 _ => index_columns(),
             });
         }
@@ -120,9 +154,15 @@ impl ResolvedJoin {
         let mut listed = vec![0; numbers.clone().max().map_or(0, |last| last / 64 + 1)];
         numbers.for_each(|number| listed[number / 64] |= 1 << (number % 64));
         parts.stage = Some(ResolvedStage {
-            kind: stage.kind,
+            kind: match stage.kind {
+                StageKind::Lookup(_) => StageKind::Tally,
+                StageKind::Users => StageKind::Keys,
+                kind => kind,
+            },
             big,
-            classes: stage.classes,
+            classes,
+            lookup_keys,
+            keeps_big_null_keys: stage.how.keeps_unmatched(big),
             null_safe,
             listing,
             listed,
@@ -152,6 +192,14 @@ impl ResolvedJoin {
 
     pub(crate) fn is_strike(&self) -> bool {
         self.stage().is_some_and(|stage| stage.kind == StageKind::Strike)
+    }
+
+    /// Whether the reader of a split may drop the rows whose keys fail the split's test.
+    pub(crate) fn may_drop_by_key(&self) -> bool {
+        self.stage().is_none_or(|stage| {
+            !matches!(stage.kind, StageKind::Strike | StageKind::Print)
+                && stage.lookup_keys.is_empty()
+        })
     }
 
     /// What the rows of a split must pass, and the columns that its scan decodes.
@@ -223,11 +271,9 @@ impl ResolvedStage {
         match (self.kind, side) {
             (StageKind::Tally, Side::Left) => Some(Digests::OfRows { keeps_null_keys }),
             (StageKind::Tally, Side::Right) => Some(Digests::Stored),
-            (StageKind::Keys, Side::Left) => Some(Digests::OfKeys),
+            (StageKind::Keys | StageKind::Repeated, Side::Left) => Some(Digests::OfKeys),
             (StageKind::Keys, Side::Right) => Some(Digests::OfResult),
-            (StageKind::Strike | StageKind::Join(_) | StageKind::Map(_) | StageKind::Lists, _) => {
-                None
-            }
+            _ => None,
         }
     }
 
@@ -248,11 +294,9 @@ impl ResolvedStage {
     pub fn class_hashes(&self, batch: &Batch, rows: usize) -> Option<Vec<u64>> {
         let words = |column: usize| batch.columns[column].values.words[..rows].iter();
         match self.kind {
-            StageKind::Tally | StageKind::Keys | StageKind::Map(_) => {
-                Some(words(0).map(|&class| self.classes.hash_of(class)).collect())
-            }
             StageKind::Lists => Some(words(2).map(|&it| Listing::hash_of(it as u32)).collect()),
             StageKind::Strike | StageKind::Join(_) => None,
+            _ => Some(words(0).map(|&class| self.classes.hash_of(class)).collect()),
         }
     }
 
@@ -260,7 +304,7 @@ impl ResolvedStage {
     pub fn classes_in_result(&self, batch: &Batch, rows: usize) -> Vec<u64> {
         match self.stores_classes {
             true => batch.columns[0].values.words[..rows].to_vec(),
-            false => classes_of(&batch.columns, rows, self.classes),
+            false => classes_of(&batch.columns[..self.null_safe.len()], rows, self.classes),
         }
     }
 }

@@ -42,6 +42,7 @@ impl Refresh {
             hints,
             listing: None,
             result: None,
+            lookups: Vec::new(),
         };
         Refresh { spec, stage }
     }

@@ -75,8 +75,11 @@ impl StoredRecord {
         for (then, now) in layout.rules.identities.iter_mut().zip(&output.layout.rules.identities) {
             then.first = now.first;
         }
-        if layout != output.layout || !has_same_files(&record, table) {
+        if !has_same_files(&record, table) {
             return Err(Reason::ResultChanged);
+        }
+        if layout != output.layout {
+            return Err(Reason::LayoutChanged);
         }
         if output.folder.store() == StoreKind::Hdfs {
             return Err(Reason::ResultUnproved);

@@ -84,7 +84,9 @@ impl StageSets {
     /// `None` if the scan needs whole sets instead.
     pub async fn guidance(&self, scan: &Scan, node: &Arc<Node>) -> Result<Option<Guidance>, Fault> {
         Ok(match (self.kind, &self.ranged, scan.number) {
-            (StageKind::Map(_), _, Some(number)) => Some(Guidance::Map(number)),
+            (StageKind::Map(_) | StageKind::Compare, _, Some(number)) => {
+                Some(Guidance::Map(number))
+            }
             (_, Some(files), Some(number)) => Some(Guidance::List(files.list(number, node).await?)),
             (_, files, _) => files.clone().map(Guidance::Ranges),
         })

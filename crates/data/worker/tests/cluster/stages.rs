@@ -29,6 +29,7 @@ async fn a_scan_keeps_the_classes_of_a_set_that_another_worker_holds() {
             hints: StageHints { dirty_sum: Some(1), ..StageHints::default() },
             listing: None,
             result: None,
+            lookups: Vec::new(),
         };
         let spec = JoinSpec { how: plan.scheduled_as(), ..join.spec.clone() };
         let stage = Some(StageDescriptor { plan, dirty, wanted: Vec::new() });

@@ -160,6 +160,7 @@ impl Stage {
                 let row_bytes = if side == BIG { ROW_BYTES[BIG] } else { small_row_bytes };
                 (1.0, nanos, share, row_bytes * BLOCK_RATIO)
             }
+            kind => unreachable!("a tidy night has no {kind:?}"),
         };
         let mut shipment = Shipment {
             rows: (rows as f64 * share) as u64,
@@ -259,6 +260,7 @@ impl Stage {
                     bytes * setting.gigabytes * 1e9 / setting.table_bytes()[BIG],
                 )
             }
+            kind => unreachable!("a tidy night has no {kind:?}"),
         };
         let checksum = xxhash_rust::xxh3::xxh3_64(task.id.to_string().as_bytes());
         let stats = FileStats { rows: rows as u64, ..data::stats(bytes as u64, checksum) };

@@ -36,7 +36,7 @@ pub struct ResolvedLookup {
 }
 
 impl ResolvedLookup {
-    pub(super) fn resolve(lookup: &Lookup, input: &[Field]) -> Result<Self, AnalysisError> {
+    pub(crate) fn resolve(lookup: &Lookup, input: &[Field]) -> Result<Self, AnalysisError> {
         if lookup.how.keeps_unmatched(Side::Right) {
             return Err(AnalysisError::Unsupported("a right or full join as a lookup"));
         }
@@ -76,6 +76,24 @@ impl ResolvedLookup {
             table: OnceLock::new(),
             join,
         })
+    }
+
+    /// Its table is on the right.
+    pub(crate) fn join(&self) -> &ResolvedJoin {
+        &self.join
+    }
+
+    pub(crate) fn into_join(self) -> ResolvedJoin {
+        self.join
+    }
+
+    /// The position of each key that is a leaf of its input, and that leaf.
+    pub(crate) fn leaf_keys(&self) -> impl Iterator<Item = (usize, usize)> {
+        let leaf = |(at, key): (usize, &RowKey)| match *key {
+            RowKey::Leaf(leaf) => Some((at, leaf)),
+            RowKey::Computed(_) => None,
+        };
+        self.keys.iter().enumerate().filter_map(leaf)
     }
 
     pub fn is_loaded(&self) -> bool {

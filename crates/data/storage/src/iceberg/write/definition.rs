@@ -1,5 +1,6 @@
 //! The schema and the partition spec for a table that a job creates or redefines.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use iceberg::spec::{
@@ -33,14 +34,64 @@ pub(super) fn schema(
             None => field,
         }
     });
-    let ids = earlier.into_iter().flat_map(|it| it.schemas_iter()).map(|it| it.schema_id() + 1);
-    let schema = Schema::builder().with_schema_id(ids.max().unwrap_or(0)).with_fields(fields);
+    numbered(fields, Vec::new(), earlier)
+}
+
+/// The table's schema with the result's other columns at its end, and with the result's wider numbers. Every
+/// column keeps its id. One that the table is partitioned by keeps its type too.
+pub(super) fn extended(result: &lazyjoin_model::Schema, table: &TableMetadata) -> Result<Schema> {
+    let (present, mut last_id) = (table.current_schema(), table.last_column_id());
+    let mut fields = present.as_struct().fields().to_vec();
+    let partition_fields = || table.partition_specs_iter().flat_map(|it| it.fields());
+    // What Iceberg has no type for is refused later, unless the table has a column that takes it.
+    for node in lazyjoin_rows::self_describing_nodes(result).unwrap_or_default() {
+        match fields.iter_mut().find(|it| it.name.to_lowercase() == node.name().to_lowercase()) {
+            None => fields.extend(members(&[node], &mut last_id)?),
+            Some(field) if partition_fields().any(|it| it.source_id == field.id) => {}
+            Some(field) => {
+                let types = field.field_type.as_primitive_type().zip(primitive_type(&node));
+                let has_default = field.initial_default.is_some() || field.write_default.is_some();
+                if let Some((_, wider)) =
+                    types.filter(|(own, it)| is_wider(it, own) && !has_default)
+                {
+                    *Arc::make_mut(field).field_type = Type::Primitive(wider);
+                }
+            }
+        }
+    }
+    match fields == present.as_struct().fields() {
+        true => Ok(Schema::clone(present)),
+        false => numbered(fields, present.identifier_field_ids().collect(), Some(table)),
+    }
+}
+
+/// Whether every version of the format lets a column of the `own` type be promoted to the `other`.
+fn is_wider(other: &PrimitiveType, own: &PrimitiveType) -> bool {
+    use PrimitiveType::{Decimal, Double, Float, Int, Long};
+    match (own, other) {
+        (Int, Long) | (Float, Double) => true,
+        (Decimal { precision, scale }, Decimal { precision: more, scale: same }) => {
+            more > precision && same == scale
+        }
+        _ => false,
+    }
+}
+
+/// A catalog would give an identical schema the id that it has already.
+fn numbered(
+    fields: impl IntoIterator<Item = NestedFieldRef>,
+    identifiers: Vec<i32>,
+    earlier: Option<&TableMetadata>,
+) -> Result<Schema> {
+    let known = || earlier.into_iter().flat_map(|it| it.schemas_iter());
+    let schema =
+        Schema::builder().with_schema_id(known().map(|it| it.schema_id() + 1).max().unwrap_or(0));
+    let schema = schema.with_fields(fields).with_identifier_field_ids(identifiers);
     let schema = schema.build().map_err(|error| error.message().to_owned())?;
-    // A catalog would give an identical schema the id that it has already.
-    let mut known = earlier.into_iter().flat_map(|it| it.schemas_iter());
-    let known = known
-        .find(|it| it.as_struct() == schema.as_struct() && it.identifier_field_ids().len() == 0);
-    Ok(known.map_or(schema, |it| Schema::clone(it)))
+    let identifiers = |it: &Schema| BTreeSet::from_iter(it.identifier_field_ids());
+    let same = known()
+        .find(|it| it.as_struct() == schema.as_struct() && identifiers(it) == identifiers(&schema));
+    Ok(same.map_or(schema, |it| Schema::clone(it)))
 }
 
 pub(super) fn spec(

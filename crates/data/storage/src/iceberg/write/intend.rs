@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::conflicts::{Overlap, Replaced};
 use super::creation::is_placeholder;
 use super::deletes::describe_deletes;
-use super::lineage::{last_refresh, marked_refresh};
+use super::lineage::{last_refresh, marked_refresh, refresh_numbers};
 use super::manifests::{ManifestsWriter, describe, files_per_manifest};
 use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
@@ -192,7 +192,9 @@ pub(crate) async fn intend(
         let mut properties = json!({ LAST_REFRESH: write.job.to_string() });
         if version > FormatVersion::V1 {
             let uuid = current.map_or(base.uuid.clone(), |it| it.uuid().to_string());
-            properties[REFRESH_NUMBER] = format!("{uuid}/{sequence_number}").into();
+            let kept = current.filter(|_| !edit.kept.is_empty()).and_then(refresh_numbers);
+            let first = kept.map_or(sequence_number, |it| *it.start());
+            properties[REFRESH_NUMBER] = format!("{uuid}/{sequence_number}/{first}").into();
         }
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     } else if replaced_refresh.is_some() {
@@ -403,7 +405,11 @@ fn definition_updates(
         );
     }
     // A sort order may name columns that are gone.
-    if is_redefined && current.is_none_or(|it| it.default_sort_order_id() != 0) {
+    let is_extended = |it: &TableMetadata| {
+        it.current_schema().field_id_to_fields().keys().all(|&id| schema.field_by_id(id).is_some())
+    };
+    if is_redefined && current.is_none_or(|it| it.default_sort_order_id() != 0 && !is_extended(it))
+    {
         let add =
             json!({ "action": "add-sort-order", "sort-order": { "order-id": 0, "fields": [] } });
         let is_known = current.is_some_and(|it| it.sort_order_by_id(0).is_some());

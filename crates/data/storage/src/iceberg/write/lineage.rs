@@ -6,6 +6,7 @@
 //! a replacement inherits none.
 
 use std::iter::successors;
+use std::ops::RangeInclusive;
 
 use iceberg::spec::{Snapshot, SnapshotRef, TableMetadata};
 use lazyjoin_model::JobId;
@@ -54,17 +55,20 @@ pub(super) async fn last_refresh(buckets: &Buckets, metadata: &Metadata) -> Resu
         let Some(found) = found else { break };
         oldest = found;
     }
-    let number = refresh_number(table);
+    let numbers = refresh_numbers(table);
     let is_proved = is_refresh(&oldest)
         || oldest.parent_snapshot_id() == Some(snapshot_id(job))
-        || !begins_a_history(&oldest) && names_a_file_of(buckets, metadata, job, number).await?;
+        || !begins_a_history(&oldest) && names_a_file_of(buckets, metadata, job, numbers).await?;
     Ok(is_proved.then_some(job))
 }
 
+/// The sequence numbers that the files of the last refresh can have. One that only deletes rows writes no file.
+///
 /// A property can be copied with the table's definition, and the copy counts its commits anew.
-fn refresh_number(table: &TableMetadata) -> Option<i64> {
-    let (uuid, number) = table.properties().get(REFRESH_NUMBER)?.split_once('/')?;
-    number.parse().ok().filter(|_| uuid == table.uuid().to_string())
+pub(super) fn refresh_numbers(table: &TableMetadata) -> Option<RangeInclusive<i64>> {
+    let (uuid, numbers) = table.properties().get(REFRESH_NUMBER)?.split_once('/')?;
+    let (last, first) = numbers.split_once('/').unwrap_or((numbers, numbers));
+    Some(first.parse().ok()?..=last.parse().ok()?).filter(|_| uuid == table.uuid().to_string())
 }
 
 /// Some writers erase the id of a parent that expires, so the snapshot must also have inherited no files.

@@ -58,7 +58,8 @@ const MATCHES: &str = "lazyjoin.matches";
 const REPLACES_TABLE: &str = "lazyjoin.replaces-table";
 /// The property that has the id of the last refresh, until another job replaces its rows.
 const LAST_REFRESH: &str = "lazyjoin.refresh";
-/// The one that has the table's UUID, a slash and that refresh's sequence number, in a format version that has those.
+/// The one that has the table's UUID and the sequence numbers of that refresh and of the last full one, with slashes
+/// between them, in a format version that has those. Earlier releases left out the last.
 const REFRESH_NUMBER: &str = "lazyjoin.refresh-sequence-number";
 /// As many as Iceberg lists by default.
 const EARLIER_FILES_MAX: usize = 100;

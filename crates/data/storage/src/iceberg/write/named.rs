@@ -2,6 +2,7 @@
 //! from the files of another.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use futures::TryStreamExt;
@@ -49,22 +50,22 @@ pub(crate) async fn named_files(
     Ok(Some(named))
 }
 
-/// Whether the current snapshot's manifests name a file of the job, if only as removed. With the `sequence_number`
-/// of its commit, a file counts too that a compaction has made of that snapshot's.
+/// Whether the current snapshot's manifests name a file of the job, if only as removed. A file of one of the
+/// `sequence_numbers` counts too: the job has kept it, or a compaction has made it of that snapshot's.
 pub(super) async fn names_a_file_of(
     buckets: &Buckets,
     metadata: &Metadata,
     job: JobId,
-    sequence_number: Option<i64>,
+    sequence_numbers: Option<RangeInclusive<i64>>,
 ) -> Result<bool> {
     let manifests =
         manifest::read_list(buckets, metadata.table.current_snapshot().map(|it| &**it)).await?;
     let (folder, no_columns) = (format!("/{JOB_FOLDER_PREFIX}{job}/"), ColumnTypes::new());
     let mut manifests = pin!(manifest::read_in_parts(buckets, metadata, manifests, &no_columns));
     while let Some((_, entries)) = manifests.try_next().await? {
-        let has_number = |number| entries.iter().any(|it| it.sequence_number() == Some(number));
+        let mut numbers = entries.iter().filter_map(|it| it.sequence_number());
         if entries.iter().any(|it| it.file_path().contains(&folder))
-            || sequence_number.is_some_and(has_number)
+            || sequence_numbers.as_ref().is_some_and(|own| numbers.any(|it| own.contains(&it)))
         {
             return Ok(true);
         }

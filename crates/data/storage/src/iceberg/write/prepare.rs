@@ -70,7 +70,11 @@ pub(crate) async fn prepare(
             }
             super::check_defaults(write, &metadata.table)?;
             let own = own_inputs(buckets, write, &table, &metadata).await?;
-            let base = existing_table(write, &metadata, own)?;
+            let last_refresh = match write.refreshes {
+                Some(_) => last_refresh(buckets, &metadata).await?,
+                None => None,
+            };
+            let base = existing_table(write, &metadata, own, last_refresh.is_some())?;
             check_right_to_commit(&table).await?;
             warnings = rivals::check(buckets, write, &table, &metadata).await?;
             rivals::check_hint(buckets, write, &table).await?;
@@ -83,10 +87,7 @@ pub(crate) async fn prepare(
             let version = base.existing.as_ref().and_then(|it| it.snapshot_id).unwrap_or(0) as u64;
             standing = Some(Standing {
                 origin: Origin::bare(metadata.identity(MAIN_BRANCH), version),
-                last_refresh: match write.refreshes {
-                    Some(_) => last_refresh(buckets, &metadata).await?,
-                    None => None,
-                },
+                last_refresh,
                 takes_deletes: metadata.table.format_version() > FormatVersion::V1,
             })
             .filter(|_| !is_placeholder(&metadata.table));
@@ -242,13 +243,24 @@ async fn is_managed(buckets: &Buckets, table: &Table, metadata: &Metadata) -> Re
     Ok(!is_just_created && version_hint(buckets, folder).await?.is_none())
 }
 
-fn existing_table(write: &TableWrite, metadata: &Metadata, own_inputs: Vec<u64>) -> Result<Base> {
+/// A table that `is_refreshed` once more follows its inputs when those gain or widen a column.
+fn existing_table(
+    write: &TableWrite,
+    metadata: &Metadata,
+    own_inputs: Vec<u64>,
+    is_refreshed: bool,
+) -> Result<Base> {
     let (table, wanted) = (&metadata.table, &write.partition_by);
     let refused = |why: String| refused(write, why);
     let (mut schema, mut spec) = (
         Schema::clone(table.current_schema()),
         PartitionSpec::clone(table.default_partition_spec()),
     );
+    if is_refreshed && write.mode == WriteMode::Replace {
+        schema = definition::extended(&write.result, table).map_err(refused)?;
+        let fitting = schema.check_format_compatibility(table.format_version());
+        fitting.map_err(|it| refused(it.message().into()))?;
+    }
     match if is_placeholder(table) { WriteMode::ReplaceSchema } else { write.mode } {
         WriteMode::Create => return Err(Failure::TableExists(write.table.to_string()).into()),
         WriteMode::ReplaceSchema => {

@@ -1,0 +1,63 @@
+# Old rows in new files: prints and comparisons
+
+## The problem
+
+A group that lost a file was dropped and joined again. Upstream systems rewrite far more files than they change rows, so a compaction of a fifth of the table doubled a night.
+An erasure of one parcel in 2,000 rewrote every file, and cost 1.6 times the CPU of `--replace`. The lost files cannot be read, so only what was remembered of them, or the result, can say what they had.
+
+## The options
+
+Costs are shares of a `--replace`, for a night on which every file is rewritten. They were estimates unless marked.
+
+| Option | First night | That night, beyond an ordinary one | Why not |
+|---|--:|--:|---|
+| **A print of each file** | 0.02 | 0.13 | It proves equality, and says nothing of where files differ. |
+| **Compare the new files with the result, by class** | 0 | 0.3 | It needs the big table's columns in the result. |
+| A stored digest for each group and class | 0.15, and 6% more bytes | 0.16 | The first night is already over its bar. Making it in the join takes a second output of each task. |
+| Compare row by row, and strike single rows | 0 | 0.75 | Each row is shuffled twice and decoded four times, which is nearly a join. |
+| A sketch in the record, such as an invertible Bloom table | 0.03 | 0.13 | It must grow with the differences, and the record passes through Raft. |
+| Trust `dataChange`, or Iceberg's `replace` | 0 | 0 | It is a writer's claim, and no proof: [files do change with no commit](bug-k8-a-rewritten-data-file.md). It needs the log since the last night, and would save 0.03 on a compaction of a fifth. |
+
+The first two were built, since each covers what the other lacks.
+
+## The algebra
+
+1. **Print.** A scan that joins a whole split also sums a 128-bit hash of each row, over the columns and rows that the join uses. The record keeps that for each file, with its partition and its count of rows.
+2. **Cancel.** Gained files in a partition that has lost some are printed. Lost and gained files with equal sums replace each other, and only the record changes. If the lost ones were of several groups, those become one.
+   On the same night other files expire and arrive, so this is a search for two subsets (`refresh/equal_sums.rs`).
+3. **Compare.** For a group that still lacks files, one stage subtracts what the result has of the big table from the files that the group would now have. The classes that differ join the dirty set.
+   If a class is equal, each of its present rows made exactly one row of the result, so that is still right. A row with no partner makes its class differ, which only costs work.
+   A row with two partners would pass for one that the files now have twice. So unless the record proves that no row is repeated, one more stage makes every class dirty that has two rows in the small table.
+4. Such a group takes its dirty rows from its files that night, and its `joined_rows` is counted anew.
+
+The differing classes are dirty in *every* group, so the strike, the maps and the join needed no change. The price is that one changed row of a popular key redoes all rows of that key.
+So the comparison reports how many rows of the result its classes have, and is thrown away if joining its groups again is cheaper. A backfill that adds 2% of rows is not compared at all, for that reason.
+
+Which gained files belong to which group is a guess, from their counts of rows or from the least hashes in their prints. A wrong guess only makes more classes differ.
+Before a fifth of the table is read, about 4% is tried. Otherwise a night on which every row has changed would pay 0.13 or 0.3 before its full join.
+
+### The odds
+
+The hash is xxh3, with the seed that each full refresh draws. It is not meant to resist somebody who can read that seed.
+
+| Proof | Bits | Chances in one night at 64 TB | In 10,000 such nights |
+|---|--:|--:|--:|
+| Equal sums of two subsets | 128 | 2^28 pairs of subsets in each of 2^10 partitions | 2^-77 |
+| An equal class | 96, and the exact count | 2^32 classes that differ, at most | 2^-51 |
+
+A row that differs only in being repeated 2^k times more loses k of those bits, and a row that moves between two of 1,000 groups up to 11. The small table's digests have 64 bits, so they remain the weakest link.
+
+### The model
+
+[A model](runs/untidy-nights-model.py) did these steps and [those for lookups](a-changed-lookup.md) on 20,000 histories of eight nights, with null keys, repeated rows and 2, 5 or 2^30 classes. All equalled a nested-loop join. Each rule below was then put in, on 1,000.
+
+| Refuted rule | Histories wrong |
+|---|--:|
+| Rows are compared as sets | 538 |
+| Classes with several partners need not be dirty | 34 |
+| A result in which a lookup has repeated a row may be compared | 7 |
+| Hashes need no salt for their group | 11 |
+| Rows with a null key are never compared | 107 |
+| A group that differs may give back its rows | 517 |
+| Its count of joined rows can stay | 32 |
+| Groups whose files were compacted together can stay apart | 172 |
