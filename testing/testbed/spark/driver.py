@@ -58,6 +58,7 @@ SETTINGS = {
     "comet-evicting": TUNED | EVICTING | COMET,
     "plugin": DEFAULT | PLUGIN,
     "plugin-delta": DEFAULT | PLUGIN | DELTA,
+    "direct-read": DEFAULT,
     "plugin-unused": TUNED | PLUGIN | {"lazyjoin.minBytes": "1p"},
 }
 # What the join's physical plan must show. The other settings must show neither.
@@ -88,11 +89,29 @@ def for_s3():
     } | MAGIC_COMMITTER
 
 
+def take_go():
+    while not Path("go").exists():
+        time.sleep(0.002)
+    Path("go").unlink()
+
+
+def read(spark, table, into):
+    spark.read.format("lazyjoin").load(table).write.parquet(into)
+    Path("warm").touch()
+    while True:
+        take_go()
+        spark.read.format("lazyjoin").load(table).write.format("noop").mode("append").save()
+        Path("done").touch()
+
+
 def main(master, settings, options, tables, statements, into):
     options = ALWAYS | (for_s3() if into.startswith("s3") else {}) | SETTINGS[settings] | options
     if TUNED.items() <= options.items():
         options["sql.shuffle.partitions"] = TUNED_PARTITIONS_PER_CORE * options["cores.max"]
     spark = SparkSession.builder.master(master).config(map={f"spark.{name}": it for name, it in options.items()}).getOrCreate()
+
+    if settings == "direct-read":
+        return read(spark, tables[0][0], into)
 
     def use(stride):
         for name, path in tables:
@@ -115,9 +134,7 @@ def main(master, settings, options, tables, statements, into):
         raise Exception("the plugin has left the write to Spark")
     Path("warm").touch()
     for statement in statements:
-        while not Path("go").exists():
-            time.sleep(0.002)
-        Path("go").unlink()
+        take_go()
         spark.sql(statement).write.format(table_format).save(into)
         Path("done").touch()
     # The executors would exit with the application, before the testbed has read their CPU time and memory.

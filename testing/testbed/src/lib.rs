@@ -25,5 +25,5 @@ pub use lazyjoin_asserts::known_issue;
 pub use lazyjoin_sandbox::*;
 pub use seaweedfs::SeaweedFs;
 pub use spark::{Spark, SparkSettings, SparkSpec};
-pub use trials::{install_shared_packages, install_spark, run_trial};
+pub use trials::{install_readers, install_shared_packages, install_spark, run_trial};
 pub use wait::{HANG_TIME, wait_until};

@@ -46,12 +46,16 @@ pub enum SparkSettings {
     PluginDelta,
     /// Tuned Spark, with a plugin that leaves the join to it.
     PluginUnused,
+    /// No statement, but a read of the one table from its cluster. Only the warm-up writes its rows.
+    #[value(skip)]
+    DirectRead,
 }
 
 pub struct SparkSpec<'a> {
     pub settings: SparkSettings,
     pub workers: usize,
-    /// It has a host for each worker, and [`Spark::OTHER_HOSTS`] more.
+    pub first_host: Host,
+    /// From `first_host` on, it has a host for each worker, and [`Spark::OTHER_HOSTS`] more.
     pub network: &'a Network,
     pub rate: Rate,
     /// The name and folder of each table, as a path or an `s3a://` URL. The big one is first.
@@ -72,19 +76,21 @@ pub struct SparkSpec<'a> {
 
 /// A cluster whose JVMs are warmed up, and that is ready for its statements. Dropping it kills its processes and deletes its disks.
 pub struct Spark<'a> {
-    /// Indexed by host: the workers, the master, and the driver. Declared first, so that they are killed before the rest is dropped.
+    /// In the order of their hosts: the workers, the master, and the driver. Declared first, so that they are killed before the rest is dropped.
     nodes: Vec<Process>,
     network: &'a Network,
     /// Variables for the processes that have yet to start.
     env: Vec<(String, String)>,
     workers: usize,
+    first_host: Host,
     log_dir: PathBuf,
     dir: Workdir,
 }
 
 impl SparkSettings {
     pub fn name(self) -> String {
-        clap::ValueEnum::to_possible_value(&self).expect("none is hidden").get_name().to_owned()
+        clap::ValueEnum::to_possible_value(&self)
+            .map_or("direct-read".into(), |it| it.get_name().into())
     }
 }
 
@@ -103,7 +109,7 @@ impl SparkSpec<'_> {
             CometTuned | CometEvicting => {
                 entries.push(python::install_jars("comet", &COMET_JARS)?.join("*"))
             }
-            Plugin | PluginDelta | PluginUnused => entries.push(
+            Plugin | PluginDelta | PluginUnused | DirectRead => entries.push(
                 fs::canonicalize(self.plugin_jar)
                     .doing(format_args!("find the plugin at {}", self.plugin_jar.display()))?,
             ),
@@ -129,13 +135,14 @@ impl<'a> Spark<'a> {
         locate.args(["-c", "import pyspark; print(pyspark.__path__[0], end='')"]);
         let home = PathBuf::from(run_tool(locate, |_| Ok(String::new()))?);
 
-        let SparkSpec { workers, network, .. } = spec;
-        let (master, driver) = (workers, workers + 1);
+        let SparkSpec { workers, first_host, network, .. } = spec;
+        let (master, driver) = (first_host + workers, first_host + workers + 1);
         let dir = Workdir::new_in(spec.work_dir)?;
         let log_dir = path::absolute(spec.log_dir.unwrap_or_else(|| dir.path().join("logs")))
             .doing("find the folder of logs")?;
         create_dir(&log_dir)?;
-        let mut spark = Self { nodes: Vec::new(), network, env: Vec::new(), workers, log_dir, dir };
+        let mut spark =
+            Self { nodes: Vec::new(), network, env: Vec::new(), workers, first_host, log_dir, dir };
         // There is no name server, and the JVM would wait for one.
         let names = (0..=driver).map(|host| format!("{0} {0}\n", Network::address(host)));
         let machine =
@@ -151,7 +158,7 @@ impl<'a> Spark<'a> {
         spark.wait_until("Spark's master", START_TIMEOUT, || {
             fs::read_to_string(&master_log).is_ok_and(|log| log.contains("ALIVE"))
         })?;
-        for worker in 0..workers {
+        for worker in first_host..master {
             let logs = spark.log_dir.join(format!("executor-{worker}"));
             let (cores, logs) = (EXECUTOR_CORES.to_string(), logs.to_string_lossy());
             let args = ["org.apache.spark.deploy.worker.Worker", "-c", &cores, "-d", &logs, &url];
@@ -180,7 +187,7 @@ impl<'a> Spark<'a> {
         )?);
         let warm = spark.dir().join("warm");
         spark.wait_until("Spark to warm up", START_TIMEOUT, || warm.exists())?;
-        let hosts: Vec<Host> = (0..workers).collect();
+        let hosts: Vec<Host> = (first_host..master).collect();
         spark.network.shape(&hosts, Direction::Both, Some(spec.rate))?;
         Ok(spark)
     }
@@ -202,7 +209,7 @@ impl<'a> Spark<'a> {
 
     /// The hosts of the master and of the driver.
     pub fn coordinator_hosts(&self) -> [Host; 2] {
-        [self.workers, self.workers + 1]
+        [0, 1].map(|it| self.first_host + self.workers + it)
     }
 
     /// The workers include their executors. The master and the driver count as the coordinators.
@@ -257,7 +264,8 @@ impl<'a> Spark<'a> {
     ) -> Result<()> {
         let began = Instant::now();
         while !condition() {
-            if let Some(host) = self.nodes.iter().position(Process::is_zombie) {
+            if let Some(at) = self.nodes.iter().position(Process::is_zombie) {
+                let host = self.first_host + at;
                 let log = fs::read_to_string(self.log_path(host)).unwrap_or_default();
                 let last_error = log.lines().rfind(|line| line.contains("Exception"));
                 return Err(Error::Command {
@@ -274,7 +282,7 @@ impl<'a> Spark<'a> {
     }
 
     fn log_path(&self, host: Host) -> PathBuf {
-        self.log_dir.join(match host.checked_sub(self.workers) {
+        self.log_dir.join(match host.checked_sub(self.first_host + self.workers) {
             None => format!("worker-{host}.log"),
             Some(0) => "master.log".into(),
             Some(_) => "driver.log".into(),

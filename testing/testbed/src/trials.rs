@@ -32,7 +32,7 @@ pub fn run_trial(name: &str, binary: &Path, arguments: &[impl AsRef<str>]) -> Re
     // Spark takes every core that it can get, which would starve the tests that run beside a trial.
     let mut python = Command::new("nice");
     python.arg(match name {
-        "readers" => python::install_apart("readers", READERS_REQUIREMENTS)?,
+        "readers" => install_readers()?,
         _ => python::install("trials", REQUIREMENTS)?,
     });
     python.arg(format!("{FOLDER}/{name}.py")).arg("--binary").arg(binary);
@@ -77,6 +77,11 @@ pub fn install_shared_packages() -> Result<()> {
         ("delta", DELTA_REQUIREMENTS),
     ];
     users.into_iter().try_for_each(|(user, it)| python::install(user, it).map(drop))
+}
+
+/// Installs the programs that read tables over S3, and returns the Python interpreter that has them.
+pub fn install_readers() -> Result<PathBuf> {
+    python::install_apart("readers", READERS_REQUIREMENTS)
 }
 
 /// Installs this version of Spark, and returns the Python interpreter that has it. It needs Java 17.

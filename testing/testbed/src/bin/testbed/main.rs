@@ -20,6 +20,7 @@ mod plot;
 mod proxy;
 mod queries;
 mod query_tables;
+mod reads;
 mod report;
 mod rivals;
 mod stored;
@@ -134,6 +135,8 @@ enum Command {
     NoCluster(no_cluster::NoClusterOptions),
     /// Time the nightly statements beside the plain join. Exits with 1 if one failed or was wrong.
     Queries(Box<queries::QueryOptions>),
+    /// Time readers of a result, directly and through S3. Exits with 1 if one failed or was wrong.
+    Reads(Box<reads::ReadOptions>),
     /// Run scenarios on fresh clusters, and report. Exits with 1 if a join failed or was wrong, not if a bar was missed.
     Scenario(Box<options::Options>),
 }
@@ -205,6 +208,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Month(options) => month::run(&options)?,
         Command::NoCluster(options) => no_cluster::run(&options)?,
         Command::Queries(options) => queries::run(&options)?,
+        Command::Reads(options) => reads::run(&options)?,
         Command::Scenario(options) => return comparison::run(&options),
     }
     Ok(ExitCode::SUCCESS)

@@ -149,6 +149,7 @@ impl Bench<'_> {
         let spark = Spark::start(SparkSpec {
             settings,
             workers,
+            first_host: 0,
             network: &network,
             rate,
             tables: self

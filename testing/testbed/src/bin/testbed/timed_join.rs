@@ -190,6 +190,7 @@ impl TimedJoin<'_> {
         let mut spark = Spark::start(SparkSpec {
             settings,
             workers,
+            first_host: 0,
             network: &network,
             rate: self.size.rate,
             tables: data.tables().map(|table| (table.name.clone(), location(table))).into(),
