@@ -34,7 +34,18 @@ A continuation token is a file's name, and so keeps its version.
 **A wrong guess.** A 404 is dangerous, because Spark can be told to skip missing files. We first gave 422, which no client maps to anything. Hadoop retries every status that it does not know, and took over two minutes to report a table that cannot be served. It is now 400.
 
 **Types.** We tried 19 Arrow types with the four tools. None gave a wrong value. Polars refuses four whose files differ from the Delta type, and a column of untyped nulls has no Delta type.
-Nanoseconds are refused without a trial: the schema would have to say microseconds, and a reader that casts would drop digits.
+
+**Nanoseconds** stay refused. We declared a file's `…123456789` in three ways, and [Spark's direct read](spark-direct-read.md) serves such tables instead.
+
+| Declared as | DuckDB 1.5.5 | Polars 2.2 | `deltalake` 1.7 |
+|---|---|---|---|
+| `timestamp` | cut to `…123456`, with no error | the same | the same |
+| `long` | an error | an error | the exact integer |
+| `timestamp_nanos`, a feature that Delta has only proposed | an error | an error | exact |
+
+The last would gain one reader, and lose the error that tells the others what to do.
+
+**Trino** 434 read a full and a refreshed table of 320,000 rows exactly, over four commits with one registration, and with a holder killed. It is 750 MB, so no test installs it.
 
 ## Leases
 
