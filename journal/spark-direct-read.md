@@ -33,6 +33,20 @@ Tasks start long after the plan, and a refresh may commit in between. Gateways h
 Tasks renew the lease, and the driver does not. A frame that a notebook has forgotten would otherwise hold a version for a day.
 So a query whose tasks all wait in Spark's queue for longer than the lease fails, if its table was replaced.
 
+## A slow holder
+
+The driver gives each holder an equal share, so one slow link set the time of the whole read. That is the very problem of an even join.
+The leader's rates are no help, since it measures links only while joins fill them. So each task now takes one chunk from a file's other holder too, and stays there if that is 2.5 times as fast.
+
+`testbed reads` had five workers and five executors at 100 Mbit/s, and a result of 400 MB. These are development builds on a busy machine, over the time that the bytes take at the links' summed rate:
+
+| | Healthy links | One worker at a tenth |
+|---|--:|--:|
+| Each task stays with its holder | 1.23 | 8.70 |
+| **It leaves a slow one** | 1.19, 1.17 | 2.40, 2.34 |
+
+The links that are left would allow 1.22. The rest is the first chunk that each task takes from the slow holder, which counts for less in tasks of more than these 27 MB.
+
 ## What stands in the way
 
 The manifest has no statistics, so the driver rules files out only by their folders. A filter on another column starts a task for every file, which reads its last 64 KiB.

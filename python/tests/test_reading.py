@@ -17,6 +17,7 @@ import pytest
 from harness import Cluster, children, frozen, wait_until, write
 
 from lazyjoin import BadInputError, Client, FailedError, Table
+from lazyjoin._command import Run
 
 FILES = 2
 FILE_ROWS = 2_000_000
@@ -165,6 +166,16 @@ def test_a_killed_command_raises(cluster: Cluster, big: pa.Table) -> None:
     with pytest.raises(FailedError) as raised:
         list(batches)
     assert raised.value.kind == "died"
+
+
+def test_a_preference_that_yields_tries_both_holders(cluster: Cluster, big: pa.Table) -> None:
+    holder = cluster.client.status()["workers"][0]["address"]
+    words = ["cat", "big", "--segments=0-1", f"--prefer={holder}"]
+    words += [f"--coordinators={cluster.addresses}", f"--keys={cluster.keys}"]
+    for more, holders in [([], 1), (["--unless-slower"], 2)]:
+        with Run([*words, *more], keep_output=True) as run:
+            assert in_order(pa.ipc.open_stream(run.output)) == big
+            assert len(run.finish()["holders_asked"]) == holders
 
 
 def test_two_versions_are_never_mixed(cluster: Cluster, client: Client) -> None:

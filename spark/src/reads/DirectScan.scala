@@ -61,7 +61,8 @@ private final case class DirectScan(
     val context = SparkSession.active.sparkContext
     val taskBytes = Shares.taskBytes(held.map(_._1.bytes).sum, context, SQLConf.get)
     Shares.divide(held, Some(_), taskBytes).map[InputPartition] { case (holder, segments) =>
-      val flags = Seq("--spark-types", Segment.flag(segments)) ++ holder.map("--prefer=" + _) ++
+      val flags = Seq("--spark-types", Segment.flag(segments)) ++ holder.toSeq.flatMap(it =>
+        Seq(s"--prefer=$it", "--unless-slower")) ++
         filter.map("--where=" + _) ++ columnFlags(readSchema)
       Share(version.arguments(flags), Option.when(filter.isEmpty)(segments.map(_.rows).sum), holder)
     }.toArray

@@ -9,7 +9,7 @@ use std::time::Duration;
 use arrow_array::{Array, RecordBatch};
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{ArrowError, Schema};
-use lazyjoin_client::{Client, Excerpt, TableReader};
+use lazyjoin_client::{Client, Excerpt, Preference, TableReader};
 use lazyjoin_model::Address;
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
@@ -73,6 +73,9 @@ pub struct ReadArgs {
     /// Read from this worker whenever it has a copy, such as the one on this machine
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     prefer: Option<Address>,
+    /// Leave that worker for a holder that proves much faster
+    #[arg(long, hide = true, requires = "prefer")]
+    unless_slower: bool,
     #[command(flatten)]
     pub stall_timeout: ReadStallTimeout,
 }
@@ -104,7 +107,8 @@ impl ReadArgs {
             version: self.if_version.clone(),
             lease: self.lease,
             segments: self.segments.clone(),
-            preferred_holder: self.prefer.clone(),
+            preferred_holder: (self.prefer.clone())
+                .map(|holder| Preference { holder, yields: self.unless_slower }),
         };
         Ok(client.open(&self.table, &excerpt, self.stall_timeout.time()).await?)
     }

@@ -42,6 +42,8 @@ pub use leader::{Client, Timeouts};
 pub use load::Files;
 pub use object_inputs::temporary_table;
 pub use parts::Part;
-pub use read::{Excerpt, FileBytes, LeasedFiles, TableReader, exact_version, in_numbered_order};
+pub use read::{
+    Excerpt, FileBytes, LeasedFiles, Preference, TableReader, exact_version, in_numbered_order,
+};
 pub use recovery::{Choices, Claimant, RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};
 pub use staging::{JOBS_RECORD, Staging};

@@ -30,6 +30,18 @@ const SLOW_CHUNK_TIME: Duration = Duration::from_secs(1);
 const AVOIDANCE_TIME: Duration = Duration::from_secs(20);
 const IDLE_LINKS_MAX: usize = 8;
 const RENEWALS_PER_LEASE: u32 = 4;
+/// The time of a shorter answer says little of its holder's link.
+const PACED_BYTES_MIN: usize = 256 << 10;
+/// Flows that share a sound link often differ by less.
+const OUTPACING_FACTOR: f64 = 2.5;
+
+/// The worker to read from, for as long as it has a copy and serves it.
+#[derive(Clone, Debug)]
+pub struct Preference {
+    pub holder: Address,
+    /// Each other holder is tried for one chunk too, and takes over if it is much faster.
+    pub yields: bool,
+}
 
 /// Who holds the files of one version of a table, and how each has served this reader.
 pub(super) struct Holders<'a> {
@@ -37,7 +49,7 @@ pub(super) struct Holders<'a> {
     table: String,
     pub version: JobId,
     stall_timeout: Duration,
-    preferred: Option<Address>,
+    preferred: Option<Preference>,
     /// How to look the version up again, if it is read under a lease.
     lease: Option<LeaseRequest>,
     known: Mutex<Known>,
@@ -59,6 +71,8 @@ struct HolderStats {
     /// Under a lease, which may last for days, these take the place of `failures`.
     failed_at: Option<Instant>,
     slow_at: Option<Instant>,
+    /// Over its latest chunks, if the preference yields.
+    seconds_per_byte: Option<f64>,
     /// How often the worker has been chosen, which spreads the files over their holders.
     files: u64,
 }
@@ -70,7 +84,7 @@ impl<'a> Holders<'a> {
         stall_timeout: Duration,
         table: Table,
         roster: Vec<WorkerStatus>,
-        preferred: Option<Address>,
+        preferred: Option<Preference>,
         lease: Option<LeaseRequest>,
     ) -> Holders<'a> {
         let holders = Holders {
@@ -126,12 +140,19 @@ impl<'a> Holders<'a> {
     fn best(&self, location: &Location, tried: &[WorkerId]) -> Option<WorkerStatus> {
         let Known { roster, holders, by_worker } = &mut *self.known.lock().expect("not poisoned");
         let untried = holders.get(location)?.iter().filter(|id| !tried.contains(id));
+        // One that has not been timed passes for the fastest, and so gets its turn.
+        let pace = |id| by_worker.get(id).and_then(|it| it.seconds_per_byte).unwrap_or(0.0);
+        let fastest = untried.clone().map(pace).fold(f64::INFINITY, f64::min);
         let best = untried.filter_map(|id| roster.get(id)).min_by_key(|worker| {
-            let HolderStats { failures, failed_at, slow_at, files } =
+            let HolderStats { failures, failed_at, slow_at, files, .. } =
                 by_worker.get(&worker.id).copied().unwrap_or_default();
             let [has_failed, is_slow] =
                 [failed_at, slow_at].map(|at| at.is_some_and(|at| at.elapsed() < AVOIDANCE_TIME));
-            let is_other = self.preferred.as_ref() != Some(&worker.address);
+            let is_other = self.preferred.as_ref().is_none_or(|it| it.holder != worker.address);
+            let is_slow = match self.compares_paces() {
+                true => pace(&worker.id) > OUTPACING_FACTOR * fastest,
+                false => is_slow,
+            };
             (
                 has_failed,
                 worker.state != WorkerState::Up,
@@ -144,6 +165,19 @@ impl<'a> Holders<'a> {
         })?;
         by_worker.entry(best.id).or_default().files += 1;
         Some(best.clone())
+    }
+
+    pub fn compares_paces(&self) -> bool {
+        self.preferred.as_ref().is_some_and(|it| it.yields)
+    }
+
+    fn note_pace(&self, worker: WorkerId, bytes: usize, time: Duration) {
+        if self.compares_paces() && bytes >= PACED_BYTES_MIN {
+            let pace = time.as_secs_f64() / bytes as f64;
+            self.note(worker, |it| {
+                it.seconds_per_byte = Some(pace.midpoint(it.seconds_per_byte.unwrap_or(pace)));
+            });
+        }
     }
 
     /// The workers that have been asked for some file.
@@ -282,6 +316,7 @@ impl<'a> Source<'a> {
                     .await?
             }
         };
+        self.holders.note_pace(worker.id, chunk.len(), began.elapsed());
         if self.holders.lease.is_some() && began.elapsed() > SLOW_CHUNK_TIME {
             self.holders.note(worker.id, |stats| stats.slow_at = Some(Instant::now()));
         }

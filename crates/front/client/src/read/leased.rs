@@ -9,7 +9,7 @@ use lazyjoin_protocol::client::{Lease, LeaseRequest, Request, Response, WorkerSt
 use lazyjoin_rows::CHUNK_BYTES;
 
 use super::chunks::ChunkParts;
-use super::holders::{Holders, Source};
+use super::holders::{Holders, Preference, Source};
 use crate::leader::expect_response;
 use crate::{Client, Error, Timeouts};
 
@@ -38,7 +38,7 @@ impl Client {
         stall_timeout: Duration,
     ) -> Result<LeasedFiles<'_>, Error> {
         let (table, roster) = self.leased_table(&request).await?;
-        let preferred = Some(preferred_holder);
+        let preferred = Some(Preference { holder: preferred_holder, yields: false });
         let (name, lease) = (request.table.clone(), Some(request));
         let holders =
             Holders::new(self, &name, stall_timeout, table.clone(), roster, preferred, lease);

@@ -38,6 +38,7 @@ use tokio::task::spawn_blocking;
 use crate::{Client, Error};
 use chunks::ChunkedFile;
 pub(crate) use holders::IdleLinks;
+pub use holders::Preference;
 use holders::{Holders, Source};
 pub use leased::{FileBytes, LeasedFiles};
 pub use numbered::in_numbered_order;
@@ -63,8 +64,7 @@ pub struct Excerpt {
     /// The files to read, by their positions in the table. They are read one after another, so that
     /// a task which is run again yields the same batches. Empty means all, several at a time.
     pub segments: Vec<RangeInclusive<usize>>,
-    /// The worker to read from, for as long as it has a copy and serves it.
-    pub preferred_holder: Option<Address>,
+    pub preferred_holder: Option<Preference>,
 }
 
 /// Names a version together with its list of files, for readers that share them out by position. A
@@ -247,7 +247,11 @@ impl TableReader<'_> {
         let decoding = spawn_blocking(move || decode::rows(chunked, excerpt, &batches));
         let mut source = Source::new(&self.holders, file);
         while let Some((parts, reply)) = wanted.recv().await {
-            reply.send(source.chunk(&parts).await?).ok();
+            let chunk = match self.holders.compares_paces() {
+                true => source.lone_chunk(&parts).await?,
+                false => source.chunk(&parts).await?,
+            };
+            reply.send(chunk).ok();
         }
         let rows = decoding.await.expect("the decoder catches its panics")?;
         self.rows_read.fetch_add(rows, Ordering::Relaxed);

@@ -95,11 +95,15 @@ pub fn run(options: &ReadOptions) -> Result<()> {
     })?;
     checker.check(&spark.result_dir(), &checker.expect(&Query::of(&data, "inner"))?)?;
     network.shape(&Vec::from_iter(0..workers), Direction::Both, Some(rate))?;
-    report("whole, by Spark's direct read, over the limit", 1.2, options.runs, |_| {
+    let direct = |_| {
         let began = Instant::now();
         spark.run_next(TIMEOUT)?;
         Ok((began.elapsed().as_secs_f64(), limit))
-    })?;
+    };
+    report("whole, by Spark's direct read, over the limit (bar 1.2)", options.runs, direct)?;
+    network.shape(&[0], Direction::Both, Some(rate.times(0.1)))?;
+    report("the same with one worker's link at a tenth", options.runs, direct)?;
+    network.shape(&[0], Direction::Both, Some(rate))?;
     spark.stop();
 
     let keys = ask(&["keys", "s3", "readers"])?;
@@ -116,7 +120,7 @@ pub fn run(options: &ReadOptions) -> Result<()> {
     let mut readers = Readers::start(network, workers..2 * workers, authority)?;
     let checked = json!({ "url": spark.result_dir(), "filter": "true", "env": stored });
     let whole = readers.read(|at| (at == 0).then(|| checked.clone()))?;
-    report("whole, through S3, over the limit", 2.4, options.runs, |_| {
+    report("whole, through S3, over the limit (bar 2.4)", options.runs, |_| {
         let share = |at| json!({ "url": "s3://lazyjoin/result", "filter": "true", "env": served(at), "share": [at, workers] });
         let reading = readers.read(|at| Some(share(at)))?;
         ensure!(reading.digest == whole.digest, "the readers got other rows");
@@ -128,7 +132,7 @@ pub fn run(options: &ReadOptions) -> Result<()> {
             "SELECT {column} FROM {table} GROUP BY 1 ORDER BY md5({column}::TEXT) LIMIT 999"
         );
         let values = ask(&["sql", &values])?["values"].as_array().context("no values")?.clone();
-        report(&format!("{what}, over the same in an S3 server"), 1.5, options.runs, |run| {
+        report(&format!("{what}, over the same in an S3 server (bar 1.5)"), options.runs, |run| {
             let request = |at: usize, url: &str, env: &Value| {
                 let value = values[(run * workers + at) % values.len()][0].as_str()?;
                 Some(json!({ "url": url, "filter": format!("{column} = '{value}'"), "env": env }))
@@ -159,15 +163,10 @@ fn spec(options: &ReadOptions, size: Size) -> Result<ClusterSpec> {
 }
 
 /// `measure` gives a run's seconds, and those that it is held against.
-fn report(
-    what: &str,
-    bar: f64,
-    runs: usize,
-    measure: impl FnMut(usize) -> Result<(f64, f64)>,
-) -> Result<()> {
+fn report(what: &str, runs: usize, measure: impl FnMut(usize) -> Result<(f64, f64)>) -> Result<()> {
     let times = (0..runs).map(measure).collect::<Result<Vec<_>>>()?;
     let shown = times.iter().map(|(own, other)| format!("{:.2} ({own:.2} s)", own / other));
-    println!("{what} (bar {bar}): {}", Vec::from_iter(shown).join(", "));
+    println!("{what}: {}", Vec::from_iter(shown).join(", "));
     Ok(())
 }
 
