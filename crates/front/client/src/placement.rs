@@ -2,20 +2,35 @@
 //!
 //! Workers get equal bytes, and ties are broken at random. The second copies of one worker's files
 //! are spread over all of its [`Partners`], so if that worker is slow or lost, all of them share
-//! the scanning of its files.
+//! the scanning of its files. A worker that takes an upload far more slowly than the others is passed over
+//! for a while, as one that fails is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use lazyjoin_model::{Partners, Redundancy, WorkerId, WorkerState};
 use lazyjoin_protocol::client::WorkerStatus;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+/// An upload is overdue after this long, and so many times the usual for its size.
+const OVERDUE_MIN: Duration = Duration::from_secs(1);
+const OVERDUE_FACTOR: f64 = 4.0;
+/// The usual is the median of the last uploads, once there are a few.
+const UPLOADS_REMEMBERED: usize = 32;
+const UPLOADS_MIN: usize = 3;
+/// A worker is passed over for so many times as long as it has held up an upload.
+const REST_FACTOR: u32 = 20;
+
+/// Its times are since the load began.
 pub(crate) struct CopyPlacement {
     redundancy: Redundancy,
     partners: Partners,
     up: Vec<WorkerStatus>,
     shares: BTreeMap<WorkerId, Share>,
+    /// Of the last uploads that succeeded.
+    seconds_per_byte: VecDeque<f64>,
+    now: Duration,
     rng: StdRng,
 }
 
@@ -24,13 +39,19 @@ pub(crate) struct CopyPlacement {
 struct Share {
     bytes: u64,
     failures_in_a_row: u32,
+    rests_until: Duration,
 }
 
 impl CopyPlacement {
     pub fn new(redundancy: Redundancy, seed: u64) -> CopyPlacement {
         let rng = StdRng::seed_from_u64(seed);
         let partners = Partners::new(redundancy, []);
-        CopyPlacement { redundancy, partners, up: Vec::new(), shares: BTreeMap::new(), rng }
+        let (up, shares, seconds_per_byte, now) = Default::default();
+        CopyPlacement { redundancy, partners, up, shares, seconds_per_byte, now, rng }
+    }
+
+    pub fn set_now(&mut self, now: Duration) {
+        self.now = now;
     }
 
     pub fn update(&mut self, mut roster: Vec<WorkerStatus>) {
@@ -43,17 +64,10 @@ impl CopyPlacement {
     /// Chooses a worker for the next copy of a file. `first` holds the first copy, if there is one.
     /// Report the result of the upload with [`CopyPlacement::record_upload`].
     pub fn choose(&mut self, first: Option<&WorkerStatus>, bytes: u64) -> Option<WorkerStatus> {
-        let fits = |worker: &&WorkerStatus| match first {
-            Some(first) => {
-                first.id != worker.id && self.redundancy.are_apart(&first.site, &worker.site)
-            }
-            // A copy on a worker that names no rack would not count towards two racks.
-            None => !self.redundancy.is_across_racks() || self.partners.of(worker.id).count() > 0,
-        };
+        let mut eligible = Vec::from_iter(self.eligible(first));
+        let trouble_min = eligible.iter().map(|&worker| self.trouble(worker)).min()?;
+        eligible.retain(|&worker| self.trouble(worker) == trouble_min);
         let share = |worker: WorkerId| self.shares.get(&worker).copied().unwrap_or_default();
-        let mut eligible = Vec::from_iter(self.up.iter().filter(fits).map(|worker| worker.id));
-        let failures_min = eligible.iter().map(|&worker| share(worker).failures_in_a_row).min()?;
-        eligible.retain(|&worker| share(worker).failures_in_a_row == failures_min);
         if let Some(first) = first {
             eligible = self.partners.narrow(&[first.id], eligible);
         }
@@ -65,6 +79,51 @@ impl CopyPlacement {
         let chosen = self.up.iter().find(|worker| worker.id == chosen)?;
         self.shares.entry(chosen.id).or_default().bytes += bytes;
         Some(chosen.clone())
+    }
+
+    fn eligible(&self, first: Option<&WorkerStatus>) -> impl Iterator<Item = WorkerId> {
+        let fits = move |worker: &&WorkerStatus| match first {
+            Some(first) => {
+                first.id != worker.id && self.redundancy.are_apart(&first.site, &worker.site)
+            }
+            // A copy on a worker that names no rack would not count towards two racks.
+            None => !self.redundancy.is_across_racks() || self.partners.of(worker.id).count() > 0,
+        };
+        self.up.iter().filter(fits).map(|worker| worker.id)
+    }
+
+    /// How often the worker has just failed, and whether it is being passed over as slow.
+    fn trouble(&self, worker: WorkerId) -> (u32, bool) {
+        let share = self.shares.get(&worker).copied().unwrap_or_default();
+        (share.failures_in_a_row, self.now < share.rests_until)
+    }
+
+    /// Returns whether an upload that has taken so long should be begun again on another worker. If so, it
+    /// needs no other report.
+    pub fn give_up_if_overdue(
+        &mut self,
+        worker: WorkerId,
+        first: Option<&WorkerStatus>,
+        bytes: u64,
+        took: Duration,
+    ) -> bool {
+        let mut recent = Vec::from_iter(self.seconds_per_byte.iter().copied());
+        recent.sort_by(f64::total_cmp);
+        let is_overdue = recent.len() >= UPLOADS_MIN
+            && took > OVERDUE_MIN
+            && took.as_secs_f64() > OVERDUE_FACTOR * recent[recent.len() / 2] * bytes as f64
+            && self.eligible(first).any(|it| it != worker && self.trouble(it) == (0, false));
+        if is_overdue {
+            let share = self.shares.get_mut(&worker).expect("it was chosen");
+            (share.bytes, share.rests_until) = (share.bytes - bytes, self.now + took * REST_FACTOR);
+        }
+        is_overdue
+    }
+
+    /// Notes how long an upload took that has succeeded.
+    pub fn record_time(&mut self, bytes: u64, took: Duration) {
+        self.seconds_per_byte.push_front(took.as_secs_f64() / bytes.max(1) as f64);
+        self.seconds_per_byte.truncate(UPLOADS_REMEMBERED);
     }
 
     pub fn record_upload(&mut self, worker: WorkerId, bytes: u64, stored: bool) {
@@ -147,6 +206,27 @@ pub(crate) mod tests {
         let mut placement = placement_over(2);
         let first = placement.choose(None, 1).unwrap();
         assert_eq!(placement.choose(Some(&first), 1), None);
+    }
+
+    #[test]
+    fn a_worker_whose_upload_is_overdue_is_passed_over_for_a_while() {
+        let (mut placement, seconds) = (placement_over(4), Duration::from_secs);
+        let slow = placement.choose(None, 100).unwrap().id;
+        assert!(!placement.give_up_if_overdue(slow, None, 100, seconds(1000)), "all may be slow");
+        (0..3).for_each(|_| placement.record_time(100, seconds(1)));
+        assert!(!placement.give_up_if_overdue(slow, None, 100, seconds(3)));
+        assert!(placement.give_up_if_overdue(slow, None, 100, seconds(5)));
+        assert!((0..20).all(|_| placement.choose(None, 100).unwrap().id != slow));
+        placement.set_now(seconds(100));
+        assert_eq!(placement.choose(None, 100).unwrap().id, slow);
+    }
+
+    #[test]
+    fn a_slow_worker_keeps_a_copy_that_no_other_can_take() {
+        let mut placement = placement_over(3);
+        (0..3).for_each(|_| placement.record_time(1, Duration::ZERO));
+        let only = placement.choose(Some(&worker(0)), 1).unwrap().id;
+        assert!(!placement.give_up_if_overdue(only, Some(&worker(0)), 1, Duration::from_secs(9)));
     }
 
     #[test]

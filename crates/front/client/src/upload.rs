@@ -1,7 +1,7 @@
 //! Uploads the files of a load until each has the copies that the job requires.
 //!
-//! Several files go at once, largest first. A copy that fails is tried on another worker, and the
-//! upload fails once one file has got no further for the job's stall timeout.
+//! Several files go at once, largest first. A copy that fails or is overdue is tried on another worker, and
+//! the upload fails once one file has got no further for the job's stall timeout.
 
 use std::cmp::Reverse;
 use std::path::Path;
@@ -21,6 +21,8 @@ use crate::{Client, Error, Files};
 
 const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// A file leaves slow workers only so often, since it may be the client's own link that has slowed.
+const MOVES_MAX: u32 = 2;
 
 pub(crate) struct Upload<'a> {
     client: &'a Client,
@@ -28,6 +30,7 @@ pub(crate) struct Upload<'a> {
     files: &'a Files,
     progress: ByteProgress,
     placement: Mutex<CopyPlacement>,
+    began_at: Instant,
 }
 
 impl<'a> Upload<'a> {
@@ -35,7 +38,8 @@ impl<'a> Upload<'a> {
         let copies = if job.redundancy == Redundancy::OneCopy { 1 } else { 2 };
         let bytes: u64 = files.files.iter().map(|(_, stats)| stats.bytes).sum();
         let placement = Mutex::new(CopyPlacement::new(job.redundancy, rand::random()));
-        Upload { client, job, files, progress: ByteProgress::new(copies * bytes), placement }
+        let (progress, began_at) = (ByteProgress::new(copies * bytes), Instant::now());
+        Upload { client, job, files, progress, placement, began_at }
     }
 
     pub fn progress(&self) -> Progress {
@@ -77,7 +81,7 @@ impl<'a> Upload<'a> {
     async fn store(&self, path: &Path, serial: u64, stats: FileStats) -> Result<TableFile, Error> {
         let segment = SegmentId { job: self.job.id, serial };
         let mut holders: Vec<WorkerStatus> = Vec::new();
-        let mut failures = 0;
+        let (mut failures, mut moves) = (0, 0);
         let (mut failed_at, mut last_move) = (None, LastMove::default());
         while !self.job.redundancy.is_met(holders.iter().map(|holder| &holder.site)) {
             let chosen = self.placement().choose(holders.first(), stats.bytes);
@@ -91,10 +95,20 @@ impl<'a> Upload<'a> {
                         progress: &self.progress,
                         last_move: &last_move,
                     };
-                    let outcome = transfer.upload(path, segment, stats).await;
+                    let began_at = Instant::now();
+                    let overdue = self.until_overdue(&worker, holders.first(), stats.bytes);
+                    let outcome = tokio::select! {
+                        biased;
+                        outcome = transfer.upload(path, segment, stats) => outcome,
+                        () = overdue, if moves < MOVES_MAX => {
+                            moves += 1;
+                            continue;
+                        }
+                    };
                     self.placement().record_upload(worker.id, stats.bytes, outcome.is_ok());
                     match outcome {
                         Ok(()) => {
+                            self.placement().record_time(stats.bytes, began_at.elapsed());
                             holders.push(worker);
                             (failed_at, last_move) = Default::default();
                             continue;
@@ -123,11 +137,20 @@ impl<'a> Upload<'a> {
         })
     }
 
+    async fn until_overdue(&self, to: &WorkerStatus, first: Option<&WorkerStatus>, bytes: u64) {
+        let began_at = Instant::now();
+        while !self.placement().give_up_if_overdue(to.id, first, bytes, began_at.elapsed()) {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
     fn too_few_workers(&self) -> String {
         format!("it takes {} to be up; see `lazyjoin status`", self.job.redundancy.needs())
     }
 
     fn placement(&self) -> MutexGuard<'_, CopyPlacement> {
-        self.placement.lock().expect("not poisoned")
+        let mut placement = self.placement.lock().expect("not poisoned");
+        placement.set_now(self.began_at.elapsed());
+        placement
     }
 }

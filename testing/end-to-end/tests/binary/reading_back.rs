@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use lazyjoin_testbed::data::{Keys, Nightly};
+use lazyjoin_testbed::shim::{self, DiskSpeed, MeteredDisk};
 use lazyjoin_testbed::{Cluster, ClusterSpec, Node, Query};
 
 use crate::harness::{CHECKER, Shell, parquet_files, spec};
@@ -94,4 +95,22 @@ fn no_refresh_keeps_a_copy_that_has_read_wrongly_since_the_last() {
     attach(&shell);
     assert_eq!(commit(&cluster, &shell, "out", &refresh)["refresh"], "incremental");
     check_each_holder_alone(&cluster, &shell);
+}
+
+#[test]
+fn a_load_gives_a_slow_disk_little_of_its_share() {
+    let shell = Shell::empty();
+    Nightly { bytes: 24_000_000, files: 24, ..DATA }.generate(&shell.path("")).unwrap();
+    let shim = shim::build(&shell.path("")).unwrap();
+    let cluster = Cluster::prepare(spec(4).with_env("LD_PRELOAD", shim.display())).unwrap();
+    let disk = MeteredDisk::install(&cluster.data_dir(Node::Worker(0))).unwrap();
+    let cluster = cluster.launch().unwrap();
+    let shell = shell.on(&cluster);
+    let speed =
+        DiskSpeed { operations_per_second: 1e4, bytes_per_second: 3e5, latency_seconds: 0.0 };
+    disk.limit(Some(speed)).unwrap();
+
+    let bytes = shell.json("load scans scans")["bytes"].as_u64().unwrap();
+    let (written_bytes, share_bytes) = (disk.calls().unwrap().written_bytes, 2 * bytes / 4);
+    assert!(written_bytes < share_bytes / 2, "{written_bytes} of {share_bytes} bytes");
 }

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use lazyjoin_scenarios::DiskSpeed;
+pub use lazyjoin_scenarios::DiskSpeed;
 use serde::Serialize;
 
 use crate::Result;
