@@ -108,11 +108,16 @@ pub fn unpack(bytes: &[u8], width: u32, count: usize) -> impl Iterator<Item = u6
 /// Appends `count` values of `width` bits each. If `values` is shorter, the rest are zero.
 #[inline]
 pub fn pack(values: impl Iterator<Item = u64>, width: u32, count: usize, out: &mut Vec<u8>) {
-    write_bits(count * width as usize, out, |writer| {
-        for value in values {
-            writer.put(value, width);
-        }
-    });
+    write_bits(
+        count * width as usize,
+        out,
+        #[inline(always)]
+        |writer| {
+            for value in values {
+                writer.put(value, width);
+            }
+        },
+    );
 }
 
 /// As [`pack`], but faster for narrow values, because it stores two or four with one write.
@@ -134,16 +139,21 @@ pub fn pack_slice<T: Copy + Into<u64>>(values: &[T], width: u32, count: usize, o
             writer.step(value.into(), width);
         }
     }
-    write_bits(count * width as usize, out, |writer| match STEP_BITS.checked_div(width) {
-        None => {}
-        Some(4..) => put_groups::<4>(values, width, writer),
-        Some(2..) => put_groups::<2>(values, width, writer),
-        Some(_) => {
-            for &value in values {
-                writer.put(value.into(), width);
+    write_bits(
+        count * width as usize,
+        out,
+        #[inline(always)]
+        |writer| match STEP_BITS.checked_div(width) {
+            None => {}
+            Some(4..) => put_groups::<4>(values, width, writer),
+            Some(2..) => put_groups::<2>(values, width, writer),
+            Some(_) => {
+                for &value in values {
+                    writer.put(value.into(), width);
+                }
             }
-        }
-    });
+        },
+    );
 }
 
 /// Appends room for `bits` bits, rounded up to a whole byte, and lets `write` fill it.
@@ -152,7 +162,12 @@ pub fn write_bits(bits: usize, out: &mut Vec<u8>, write: impl FnOnce(&mut BitWri
     let start = out.len();
     let end = start + bits.div_ceil(8);
     out.resize(end + 8, 0);
-    write(&mut BitWriter { bytes: out, at: start, pending: 0, pending_bits: 0 });
+    let bytes = out.as_mut_slice();
+    // Shifts by a variable are three times as quick with the newer instructions.
+    crate::simd::vectorized(
+        #[inline(always)]
+        move || write(&mut BitWriter { bytes, at: start, pending: 0, pending_bits: 0 }),
+    );
     out.truncate(end);
 }
 

@@ -98,6 +98,19 @@ pub fn fill<T: Copy, U>(out: &mut [U], items: &[T], map: impl Fn(T) -> U + Copy)
     );
 }
 
+/// Replaces each word by what `map` makes of it, with vectors.
+#[inline(always)]
+pub fn map(words: &mut [u64], map: impl Fn(u64) -> u64 + Copy) {
+    vectorized(
+        #[inline(always)]
+        move || {
+            for word in words {
+                *word = map(*word);
+            }
+        },
+    );
+}
+
 /// A slice that is not empty, and that gives its last item for any position beyond it. So it is read with
 /// no branch, and a loop can look up a vector of positions at once.
 #[derive(Clone, Copy)]

@@ -20,6 +20,7 @@
 use crate::bits::{
     Cursor, STEP_BITS, bits_at, load, mask, pack, pack_slice, put_varint, unpack, width, write_bits,
 };
+use crate::simd::{self, WordLookup, vectorized};
 
 const CODE_BITS_MAX: u32 = 11;
 const SYMBOLS: usize = 256;
@@ -33,7 +34,10 @@ const LEADING_BITS_MAX: u32 = 6;
 pub const HUFFMAN_COUNT_MIN: usize = 48;
 
 pub fn write(numbers: &[u64], out: &mut Vec<u8>) {
-    let widest = width(numbers.iter().fold(0, |all, number| all | number));
+    let widest = width(vectorized(
+        #[inline(always)]
+        || numbers.iter().fold(0, |all, number| all | number),
+    ));
     if widest < 2 || numbers.len() < HUFFMAN_COUNT_MIN || !write_huffman(numbers, widest, out) {
         out.push(widest as u8);
         pack_slice(numbers, widest, numbers.len(), out);
@@ -45,15 +49,29 @@ pub fn read(input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
         width @ ..HUFFMAN => {
             let bytes = input.0;
             input.take((count * usize::from(width)).div_ceil(8))?;
-            Some(unpack(bytes, width.into(), count).collect())
+            Some(read_packed(bytes, width.into(), count))
         }
         tag => read_huffman(input, count, (tag - HUFFMAN).into()),
     }
 }
 
+/// As [`unpack`], but a vector at a time where a word has the whole number.
+fn read_packed(bytes: &[u8], width: u32, count: usize) -> Vec<u64> {
+    let Some(words) = WordLookup::of(bytes).filter(|_| (1..=STEP_BITS).contains(&width)) else {
+        return unpack(bytes, width, count).collect();
+    };
+    let (stride, mask) = (width as usize, mask(width));
+    let (mut numbers, inside) =
+        (Vec::with_capacity(count), count.min(8 * (bytes.len() - 8) / stride));
+    let bits = Vec::from_iter((0..inside).map(|index| index * stride));
+    simd::append(&mut numbers, &bits, move |bit| words.at(bit / 8) >> (bit % 8) & mask);
+    numbers.extend((inside..count).map(|index| bits_at(bytes, index * stride, width)));
+    numbers
+}
+
 /// Returns a number's symbol, and how many of its low bits the symbol leaves out. The symbol covers
 /// the highest set bit and the `leading` bits after it.
-#[inline]
+#[inline(always)]
 fn split(number: u64, leading: u32) -> (usize, u32) {
     let low = width(number | 1 << leading) - leading - 1;
     ((low << leading) as usize + (number >> low) as usize, low)
@@ -81,13 +99,9 @@ fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
         (_, 128..) => 1,
         _ => 0,
     };
-    let mut counts = [0u32; SYMBOLS];
-    let count = |&number: &u64| {
-        let symbol = split(number, leading).0 as u8;
-        counts[usize::from(symbol)] += 1;
-        symbol
-    };
-    let symbols: Vec<u8> = numbers.iter().map(count).collect();
+    let mut symbols = Vec::new();
+    simd::append(&mut symbols, numbers, move |number| split(number, leading).0 as u8);
+    let counts = count_symbols(&symbols);
     let end = split(mask(widest), leading).0 + 1;
     let counts = &counts[..end];
     let first = counts.iter().take_while(|&&count| count == 0).count();
@@ -136,18 +150,35 @@ fn write_huffman(numbers: &[u64], widest: u32, out: &mut Vec<u8>) -> bool {
         };
     }
     put_varint(bits.div_ceil(8) as u64, out);
-    write_bits(bits, out, |writer| {
-        for (&number, &symbol) in numbers.iter().zip(&symbols) {
-            let EncodeEntry { low_mask, code, code_bits, all_bits } = table[usize::from(symbol)];
-            if u32::from(all_bits) <= STEP_BITS {
-                writer.put((number & low_mask) << code_bits | u64::from(code), all_bits.into());
-            } else {
-                writer.put(code.into(), code_bits.into());
-                writer.put(number & low_mask, (all_bits - code_bits).into());
+    write_bits(
+        bits,
+        out,
+        #[inline(always)]
+        |writer| {
+            for (&number, &symbol) in numbers.iter().zip(&symbols) {
+                let EncodeEntry { low_mask, code, code_bits, all_bits } =
+                    table[usize::from(symbol)];
+                if u32::from(all_bits) <= STEP_BITS {
+                    writer.put((number & low_mask) << code_bits | u64::from(code), all_bits.into());
+                } else {
+                    writer.put(code.into(), code_bits.into());
+                    writer.put(number & low_mask, (all_bits - code_bits).into());
+                }
             }
-        }
-    });
+        },
+    );
     true
+}
+
+/// Neighbours are counted apart, since each would otherwise wait for the last if they are equal.
+fn count_symbols(symbols: &[u8]) -> [u32; SYMBOLS] {
+    let (mut counts, (pairs, last)) = ([[0u32; SYMBOLS]; 2], symbols.as_chunks::<2>());
+    for &[first, second] in pairs {
+        counts[0][usize::from(first)] += 1;
+        counts[1][usize::from(second)] += 1;
+    }
+    last.iter().for_each(|&symbol| counts[0][usize::from(symbol)] += 1);
+    std::array::from_fn(|symbol| counts[0][symbol] + counts[1][symbol])
 }
 
 fn read_huffman(input: &mut Cursor<'_>, count: usize, leading: u32) -> Option<Vec<u64>> {
@@ -174,12 +205,15 @@ fn read_huffman(input: &mut Cursor<'_>, count: usize, leading: u32) -> Option<Ve
     let mut numbers = vec![0; count];
     let widest =
         (0..symbols).map(|at| u32::from(lengths[at]) + low_bits(first + at, leading)).max()?;
-    let done = match STEP_BITS / widest.max(1) {
-        0 => 0,
-        1 => read_groups::<1>(&table, bytes, &mut at, &mut numbers),
-        2 | 3 => read_groups::<2>(&table, bytes, &mut at, &mut numbers),
-        _ => read_groups::<4>(&table, bytes, &mut at, &mut numbers),
-    };
+    let done = vectorized(
+        #[inline(always)]
+        || match STEP_BITS / widest.max(1) {
+            0 => 0,
+            1 => read_groups::<1>(&table, bytes, &mut at, &mut numbers),
+            2 | 3 => read_groups::<2>(&table, bytes, &mut at, &mut numbers),
+            _ => read_groups::<4>(&table, bytes, &mut at, &mut numbers),
+        },
+    );
     for number in &mut numbers[done..] {
         let entry = table[bits_at(bytes, at, CODE_BITS_MAX) as usize & (table.len() - 1)];
         let low = bits_at(bytes, at + usize::from(entry.code_bits), entry.low_bits.into());
@@ -202,6 +236,7 @@ struct DecodeEntry {
 
 /// Decodes groups of `N` numbers with one load for each group, so `N` numbers must fit in
 /// [`STEP_BITS`]. Returns how many numbers it decoded.
+#[inline(always)]
 fn read_groups<const N: usize>(
     table: &[DecodeEntry],
     bytes: &[u8],

@@ -18,7 +18,7 @@ use zstd::bulk::Decompressor;
 
 use super::{BLOCK_BYTES_MAX, Block, Subject, floats, numbers, strings};
 use crate::bits::{Cursor, put_varint};
-use crate::column::{Batch, Kind, ROW_BYTES_MAX, SLOT_BYTES, reserve};
+use crate::column::{Batch, Kind, ROW_BYTES_MAX, SLOT_BYTES, any, reserve};
 
 /// Encodes blocks. It is reused because it holds a zstd context.
 pub(crate) struct Encoder {
@@ -48,7 +48,8 @@ impl Encoder {
         out.resize(flags + batch.columns.len().div_ceil(8), 0);
         for (position, column) in batch.columns.iter().enumerate() {
             let nulls = &column.nulls[..rows];
-            let null_count = nulls.iter().filter(|&&null| null).count();
+            let null_count =
+                if any(nulls) { nulls.iter().filter(|&&null| null).count() } else { 0 };
             if null_count > 0 {
                 out[flags + position / 8] |= 1 << (position % 8);
                 put_varint(null_count as u64, &mut out);

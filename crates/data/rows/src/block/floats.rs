@@ -17,9 +17,8 @@ pub fn write(kind: Kind, words: &[u64], out: &mut Vec<u8>) {
     let (first, second): (Vec<u64>, Vec<u64>) = match Decimals::of(kind, words) {
         Some(decimals) => {
             out.push(decimals.places);
-            let own: Vec<u64> = words.iter().map(|&word| decimals.digits(word)).collect();
-            let exact = |all, (&digits, &word)| all & (decimals.float(digits) == word);
-            if own.iter().zip(words).fold(true, exact) {
+            let mut own = words.to_vec();
+            if decimals.to_digits(&mut own) {
                 numbers::write(&own, out);
                 return numbers::write_constant(0, out);
             }
@@ -50,12 +49,20 @@ pub fn write(kind: Kind, words: &[u64], out: &mut Vec<u8>) {
 pub fn read(kind: Kind, input: &mut Cursor<'_>, count: usize) -> Option<Vec<u64>> {
     let form = input.byte()?;
     let mut words = numbers::read(input, count)?;
-    let pairs = words.iter_mut().zip(numbers::read(input, count)?);
+    let second = numbers::read(input, count)?;
+    let pairs = words.iter_mut().zip(&second);
     if form == FIELDS {
         pairs.for_each(|(word, mantissa)| *word = *word << mantissa_bits(kind) | mantissa);
     } else {
         let decimals = Decimals::new(kind, form)?;
-        pairs.for_each(|(word, error)| *word = decimals.float(*word).wrapping_add(error));
+        crate::simd::vectorized(
+            #[inline(always)]
+            move || {
+                for (word, &error) in pairs {
+                    *word = decimals.float(*word).wrapping_add(error);
+                }
+            },
+        );
     }
     Some(words)
 }

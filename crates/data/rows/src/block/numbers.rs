@@ -22,6 +22,7 @@ use crate::bits::{Cursor, mask, pack, pack_slice, put_varint, unpack, unzigzag, 
 use crate::column::changes;
 use crate::column::distinct::Numbering;
 use crate::column::scale::Divisor;
+use crate::simd::{self, vectorized};
 
 const CONSTANT: u8 = 0;
 /// Frame of reference: each number's distance from the minimum, divided by their common divisor.
@@ -105,12 +106,15 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
         return write_constant(numbers[0], out);
     }
     let widen = |(least, most): (i64, i64), &it: &u64| (least.min(it as i64), most.max(it as i64));
-    let (least, most) = numbers.iter().fold((i64::MAX, i64::MIN), widen);
+    let (least, most) = vectorized(
+        #[inline(always)]
+        || numbers.iter().fold((i64::MAX, i64::MIN), widen),
+    );
     let least = least as u64;
     let divisor = Divisor::of(numbers.iter().map(|number| number.wrapping_sub(least)));
     let saved_bits = numbers.len() * divisor.value.ilog2() as usize;
     let divisor = if saved_bits > 16 + varint_bits(divisor.value) { divisor } else { Divisor::ONE };
-    let offset = |number: u64| divisor.divide(number.wrapping_sub(least));
+    let offset = move |number: u64| divisor.divide(number.wrapping_sub(least));
     let range_bits = width(offset(most as u64));
     let (form, bits) = match numbers.len() {
         ..=FEW => (OFFSETS, range_bits as f32),
@@ -137,19 +141,22 @@ fn write_at(numbers: &[u64], depth: u32, out: &mut Vec<u8>) {
     out.push(form);
     put_varint(zigzag(least), out);
     put_varint(divisor.value, out);
-    let deltas =
-        numbers.array_windows().map(|&[before, after]| offset(after).wrapping_sub(offset(before)));
     if form != OFFSETS {
         out.push(range_bits as u8);
         put_varint(offset(numbers[0]), out);
     }
-    let range = mask(range_bits);
-    let coded: Vec<u64> = match form {
-        OFFSETS if divisor.value == 1 => numbers.iter().map(|it| it.wrapping_sub(least)).collect(),
-        OFFSETS => numbers.iter().map(|&number| offset(number)).collect(),
-        DELTAS => deltas.map(zigzag).collect(),
-        _ => deltas.map(|delta| delta & range).collect(),
-    };
+    let (range, mut coded) = (mask(range_bits), Vec::new());
+    simd::append(&mut coded, &numbers[usize::from(form != OFFSETS)..], offset);
+    let pairs = coded.iter_mut().zip(if form == OFFSETS { &[] } else { numbers });
+    vectorized(
+        #[inline(always)]
+        move || {
+            for (code, &before) in pairs {
+                let delta = code.wrapping_sub(offset(before));
+                *code = if form == DELTAS { zigzag(delta) } else { delta & range };
+            }
+        },
+    );
     codes::write(&coded, out);
 }
 
@@ -276,10 +283,7 @@ fn read_at(input: &mut Cursor<'_>, count: usize, depth: u32) -> Option<Vec<u64>>
                     offsets
                 }
             };
-            if divisor != 1 {
-                offsets.iter_mut().for_each(|it| *it = it.wrapping_mul(divisor));
-            }
-            offsets.iter_mut().for_each(|it| *it = it.wrapping_add(least));
+            simd::map(&mut offsets, move |it| it.wrapping_mul(divisor).wrapping_add(least));
             Some(offsets)
         }
         RUNS if depth < DEPTH_MAX => {

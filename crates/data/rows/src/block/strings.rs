@@ -16,9 +16,10 @@ use zstd::bulk::{Compressor, Decompressor};
 use super::numbers::{self, references, resolve};
 use super::pattern::{self, LENGTH_MAX, Pattern};
 use crate::bits::{Cursor, mask, put_varint};
+use crate::column::dictionary::CodeMap;
 use crate::column::distinct::Numbering;
 use crate::column::short;
-use crate::column::{Values, length_of, map_places, place, reserve, start_of};
+use crate::column::{Values, length_of, place, reserve, start_of};
 
 const ZSTD_LEVEL: i32 = 1;
 
@@ -52,9 +53,10 @@ pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &m
     let (trial, rest) = places.split_at(places.len().min(TRIAL));
     let mut numbering = Numbering::with_capacity(trial.len());
     let mut distinct = Vec::with_capacity(trial.len());
-    let mut numbers = number_all(&values.data, trial, &mut numbering, &mut distinct);
+    let mut numbers = number_all(values, trial, &mut numbering, &mut distinct);
     if !rest.is_empty() && distinct.len() < TRIAL - TRIAL / 256 {
-        numbers.extend(number_all(&values.data, rest, &mut numbering, &mut distinct));
+        numbering.expect((distinct.len() * places.len() / TRIAL / 2).min(places.len()));
+        numbers.extend(number_all(values, rest, &mut numbering, &mut distinct));
     }
     let repeats =
         numbers.len() == places.len() && places.len() - distinct.len() > places.len() / 64;
@@ -67,23 +69,26 @@ pub fn write(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &m
 
 /// The dictionary index of each string. The places of new strings are appended to `distinct`.
 fn number_all(
-    data: &[u8],
+    values: &Values,
     places: &[u64],
     numbering: &mut Numbering,
     distinct: &mut Vec<u64>,
 ) -> Vec<u64> {
-    map_places(
-        places,
-        #[inline(always)]
-        |place| {
-            let equal = |number| short::equal(data, distinct[number], data, place);
-            let (number, new) = numbering.number(short::hash(data, place), equal);
-            if new {
-                distinct.push(place);
-            }
-            number.into()
-        },
-    )
+    let data = values.data.as_slice();
+    let mut number = |place| {
+        let equal = |number| short::equal(data, distinct[number], data, place);
+        let (number, new) = numbering.number(short::hash(data, place), equal);
+        if new {
+            distinct.push(place);
+        }
+        u64::from(number)
+    };
+    let mut numbers = places.to_vec();
+    match values.dictionary().filter(|it| it.places().len() <= places.len()) {
+        Some(coded) => CodeMap::default().map(coded, &mut numbers, coded.coder_of_many(), number),
+        None => numbers.iter_mut().for_each(|it| *it = number(*it)),
+    }
+    numbers
 }
 
 /// Appends the strings' bytes to `data` and returns their places. Their total length is subtracted
@@ -135,15 +140,16 @@ fn write_each(values: &Values, places: &[u64], zstd: &mut Compressor<'_>, out: &
     let find = |length| {
         let mut alike = Vec::with_capacity(places.len());
         let places = places.iter().filter(|&&place| length_of(place) == length);
-        alike.extend(places.map(|&place| values.bytes(place)));
-        let pattern = (alike.len() >= PATTERN_COUNT_MIN).then(|| Pattern::of(&alike))??;
+        alike.extend(places.map(|&place| start_of(place)));
+        let pattern = (alike.len() >= PATTERN_COUNT_MIN)
+            .then(|| Pattern::of(&values.data, &alike, length))??;
         Some((length, pattern, alike))
     };
     let patterns: Vec<_> =
         Patterned(if may_have_patterns { seen } else { 0 }).lengths().filter_map(find).collect();
     out.extend((places.len() >= PATTERN_COUNT_MIN).then_some(patterns.len() as u8));
     out.extend(patterns.iter().map(|&(length, ..)| length as u8));
-    patterns.iter().for_each(|(_, pattern, alike)| pattern.write(alike, out));
+    patterns.iter().for_each(|(_, pattern, alike)| pattern.write(&values.data, alike, out));
 
     let patterned = Patterned(patterns.iter().map(|(length, ..)| 1 << length).sum());
     let rest = places.iter().copied().filter(|&place| !patterned.has(length_of(place)));

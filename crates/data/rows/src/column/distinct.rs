@@ -138,6 +138,13 @@ impl Numbering {
         }
     }
 
+    /// Makes the table large enough for so many values.
+    pub fn expect(&mut self, len: usize) {
+        if len > self.len_max as usize {
+            self.grow(len);
+        }
+    }
+
     /// Makes room for `len` values.
     #[cold]
     fn grow(&mut self, len: usize) {
@@ -180,9 +187,7 @@ impl Distinct {
 
     /// Makes the table large enough for so many values.
     pub fn expect(&mut self, len: usize) {
-        if len > self.numbering.len_max as usize {
-            self.numbering.grow(len);
-        }
+        self.numbering.expect(len);
     }
 
     pub fn into_values(self) -> Values {

@@ -118,6 +118,21 @@ impl Decimals {
         (digits.wrapping_add(1 << 50) < 1 << 51) & (self.float(digits) == word)
     }
 
+    /// Replaces floats by their digits, and returns whether all of them come back from those.
+    pub fn to_digits(self, words: &mut [u64]) -> bool {
+        crate::simd::vectorized(
+            #[inline(always)]
+            move || {
+                let (mut misses, decimals) = (0, self);
+                for word in words {
+                    misses += u64::from(!decimals.is_exact(*word));
+                    *word = decimals.digits(*word);
+                }
+                misses == 0
+            },
+        )
+    }
+
     /// The bits of the float that `digits` stands for.
     #[inline]
     pub fn float(self, digits: u64) -> u64 {

@@ -16,7 +16,7 @@ use crate::column::scale::Decimals;
 use crate::column::{
     Column, Kind, SLOT_BYTES, Values, any, length_of, place, reserve, short, start_of, total_length,
 };
-use crate::simd::{self, vectorized};
+use crate::simd;
 
 const TAG_BYTES: usize = size_of::<u16>();
 
@@ -197,7 +197,7 @@ impl StagedColumn {
         }
         let mut numbers = Cow::from(words);
         if let Some(decimals) = self.decimals.flatten()
-            && !to_digits(decimals, numbers.to_mut())
+            && !decimals.to_digits(numbers.to_mut())
         {
             let tag = |&word: &u64| if decimals.is_exact(word) { PLAIN } else { SPECIAL };
             tags = Tags::of(words.iter().map(tag).collect(), nulls);
@@ -306,19 +306,4 @@ pub fn taken<'a, T: Copy>(items: &'a [T], rows: &[u32]) -> Cow<'a, [T]> {
 fn extend(words: &mut Vec<u64>, more: &[u64]) {
     reserve(words, more.len());
     words.extend_from_slice(more);
-}
-
-/// Replaces floats by their digits, and returns whether all of them come back from those.
-fn to_digits(decimals: Decimals, words: &mut [u64]) -> bool {
-    vectorized(
-        #[inline(always)]
-        move || {
-            let (mut misses, decimals) = (0, decimals);
-            for word in words {
-                misses += u64::from(!decimals.is_exact(*word));
-                *word = decimals.digits(*word);
-            }
-            misses == 0
-        },
-    )
 }

@@ -11,7 +11,7 @@ use crate::bits::{Cursor, STEP_BITS, bits_at, mask};
 use crate::column::dictionary::CodeMap;
 use crate::column::scale::Decimals;
 use crate::column::{Batch, Column, Kind, Values, VisitRows, place, reserve, short};
-use crate::simd::{self, Lookup, WordLookup, fill, for_each_where, vectorized};
+use crate::simd::{self, Lookup, WordLookup, fill, for_each_where, map, vectorized};
 
 /// Fields are read so many at a time, and the excess is overwritten by those of the next piece.
 const STEP: usize = 8;
@@ -311,18 +311,6 @@ fn prepare(forms: &[(impl Borrow<Form>, usize)], rows: usize, out: &mut Column) 
     {
         out.values.begin_with(dictionary);
     }
-}
-
-#[inline(always)]
-fn map(words: &mut [u64], map: impl Fn(u64) -> u64 + Copy) {
-    vectorized(
-        #[inline(always)]
-        move || {
-            for word in words {
-                *word = map(*word);
-            }
-        },
-    );
 }
 
 type ReadFields = for<'a> fn(&mut Tile<'_>, &mut [Unread], u32, &'a mut [u64]) -> &'a mut [u64];
