@@ -53,6 +53,8 @@ pub enum DataRequest {
     S3Endpoint,
     /// Only for the nodes' keys. Answered by the bytes that the worker offers under this number, if any, and an end.
     Posted(u64),
+    /// Only for the nodes' keys. As `Read`, but the answer may have [`Piece::Packed`].
+    ReadPacked { segment: SegmentId, stats: FileStats, credit_bytes: u64 },
 }
 
 /// Where a worker serves the tables over S3.
@@ -115,6 +117,12 @@ pub enum Piece {
     Train {
         bytes: u64,
         ready_after_micros: u32,
+    },
+    /// The next `bytes` are a packed page, which stands for so many more bytes of the file. Those that are
+    /// saved use up credit too.
+    Packed {
+        bytes: u32,
+        saved_bytes: u32,
     },
 }
 

@@ -98,7 +98,7 @@ pub use layout::{
 pub use merge::{
     BandChunk, Division, Merge, MergeError, ReadAt, RunSelection, RunSource, StoredRun,
 };
-pub use output::{is_result_file, statistics_of_result};
+pub use output::{PackablePage, is_result_file, statistics_of_result};
 pub use oversized::{
     COLUMN_BYTES, OversizedTurn, columns_bytes_max, in_turn_if_oversized, indivisible_bytes_max,
     list_bytes_max, make_room_for_metadata, metadata_bytes_max, on_oversized_turn,

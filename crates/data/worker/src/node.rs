@@ -32,7 +32,7 @@ use crate::sieve::Sieves;
 use crate::spool::Spools;
 use crate::store::{Descriptions, Store};
 use crate::sums::SumsCache;
-use crate::transfer::{Connections, Peers};
+use crate::transfer::{Connections, Packables, Peers};
 use crate::usage::Processors;
 use crate::witness::Witness;
 
@@ -66,6 +66,7 @@ pub struct Node {
     pub cluster_has_joins: AtomicBool,
     pub s3_endpoint: OnceLock<S3Endpoint>,
     pub sums: SumsCache,
+    pub packables: Packables,
     pub class_sets: ClassSets,
     pub sieves: Sieves,
     pub postings: Postings,
@@ -142,6 +143,7 @@ impl Node {
             sieves: Sieves::default(),
             postings: Postings::default(),
             sums: SumsCache::new(budget.sums_bytes),
+            packables: Packables::default(),
             runs,
             held_pages: Quota::new(lazyjoin_rows::row_bytes_max() as u64),
             connections,

@@ -34,7 +34,7 @@ use crate::node::{Node, Notice};
 use crate::reader::{CheckedReader, READ_BYTES};
 use crate::runs::Encoder;
 use crate::sieve;
-use crate::transfer::{IDLE_MAX, IncomingFile, TRAIN_BYTES_MIN};
+use crate::transfer::{IDLE_MAX, IncomingFile, Packer, TRAIN_BYTES_MIN};
 
 /// Several for each worker of the largest cluster.
 const CONNECTIONS_MAX: usize = 6144;
@@ -136,7 +136,10 @@ impl DataConnection {
                 self.read_range(location, stats, start, bytes).await
             }
             DataRequest::Read { location, stats, credit_bytes } => {
-                self.read(location, stats, credit_bytes).await
+                self.read(location, stats, credit_bytes, false).await
+            }
+            DataRequest::ReadPacked { segment, stats, credit_bytes } => {
+                self.read(Location::Store(segment), stats, credit_bytes, true).await
             }
             DataRequest::ChunkChecksums { location, stats } => {
                 self.chunk_checksums(location, stats).await
@@ -179,7 +182,10 @@ impl DataConnection {
             (_, DataRequest::Pull(_) | DataRequest::ReadRange { .. } | DataRequest::Inspect(_))
             | (
                 _,
-                DataRequest::SieveKeys { .. } | DataRequest::S3Endpoint | DataRequest::Posted(_),
+                DataRequest::SieveKeys { .. }
+                | DataRequest::S3Endpoint
+                | DataRequest::Posted(_)
+                | DataRequest::ReadPacked { .. },
             )
             | (Role::Reader, DataRequest::Write { .. }) => return Err(Fault::Forbidden),
             (Role::Client, DataRequest::Write { segment, .. }) => Access::Upload(segment.job),
@@ -281,14 +287,16 @@ impl DataConnection {
         location: Location,
         stats: FileStats,
         mut credit_bytes: u64,
+        is_packed: bool,
     ) -> Served {
         let node = self.node.clone();
+        let packer = &mut Packer::new(node.clone(), stats, is_packed);
         let mut sent_bytes = 0;
         while let (Role::Node, &Location::Store(segment)) = (self.connection.role(), &location)
             && let Some((bytes, _memory)) = node.spools.uncopied.take(segment, stats, sent_bytes)
         {
             sent_bytes += bytes.len() as u64;
-            self.queue_on_credit(bytes, &mut credit_bytes).await?;
+            self.queue_file(bytes, packer, &mut credit_bytes).await?;
             if sent_bytes == stats.bytes {
                 return Ok(());
             }
@@ -316,25 +324,47 @@ impl DataConnection {
         while let Some(reader) = next {
             let (bytes, _memory, rest) = self.await_disk(reader).await??;
             next = rest.map(|reader| step(Some(reader)));
-            self.queue_on_credit(bytes.into(), &mut credit_bytes).await?;
+            self.queue_file(bytes.into(), packer, &mut credit_bytes).await?;
         }
         Ok(())
     }
 
-    async fn queue_on_credit(&mut self, mut bytes: Bytes, credit_bytes: &mut u64) -> Served {
+    async fn queue_file(
+        &mut self,
+        mut bytes: Bytes,
+        packer: &mut Packer,
+        credit_bytes: &mut u64,
+    ) -> Served {
         while !bytes.is_empty() {
-            if *credit_bytes == 0 {
-                self.flush().await?;
-                CreditGrant(*credit_bytes) =
-                    while_bytes_move(&self.meter, self.connection.recv()).await?;
+            let mut part = packer.next(&mut bytes).await;
+            let mut saved_bytes = part.saved_bytes;
+            if saved_bytes > 0 {
+                self.connection
+                    .queue(&Piece::Packed { bytes: part.bytes.len() as u32, saved_bytes })?;
             }
-            // The receiver decides how long a file takes.
-            self.node.authorizer.await_lease().await?;
-            let allowed = bytes.split_to((*credit_bytes).min(bytes.len() as u64) as usize);
-            *credit_bytes -= allowed.len() as u64;
-            self.queue_bytes(allowed).await?;
+            while !part.bytes.is_empty() {
+                let allowed = self.spend(part.bytes.len(), credit_bytes).await?;
+                self.queue_bytes(part.bytes.split_to(allowed)).await?;
+            }
+            while saved_bytes > 0 {
+                saved_bytes -= self.spend(saved_bytes as usize, credit_bytes).await? as u32;
+            }
         }
         Ok(())
+    }
+
+    /// Uses up credit for as many of `bytes` as it can. If there is none, it first waits for a grant.
+    async fn spend(&mut self, bytes: usize, credit_bytes: &mut u64) -> Result<usize, Stop> {
+        if *credit_bytes == 0 {
+            self.flush().await?;
+            CreditGrant(*credit_bytes) =
+                while_bytes_move(&self.meter, self.connection.recv()).await?;
+        }
+        // The receiver decides how long a file takes.
+        self.node.authorizer.await_lease().await?;
+        let spent = (*credit_bytes).min(bytes as u64);
+        *credit_bytes -= spent;
+        Ok(spent as usize)
     }
 
     /// Sends empty pieces until then, by which it also finds that the receiver has hung up.
@@ -503,7 +533,8 @@ impl DataConnection {
                     Piece::Block { .. }
                     | Piece::Dropped { .. }
                     | Piece::KeyRows(_)
-                    | Piece::Train { .. },
+                    | Piece::Train { .. }
+                    | Piece::Packed { .. },
                     _,
                 ) => {
                     return Err(broken(std::io::ErrorKind::InvalidData));

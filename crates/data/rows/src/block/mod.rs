@@ -11,7 +11,7 @@
 
 mod codes;
 mod dense;
-mod floats;
+pub(crate) mod floats;
 pub(crate) mod light;
 mod numbers;
 mod pattern;

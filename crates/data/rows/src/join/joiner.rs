@@ -152,11 +152,12 @@ impl<'a, 'w> Joiner<'a, 'w> {
             start = partition.keys.right.end;
         }
         self.classes = self.writer.classes().unwrap_or(self.classes);
-        let (stats, sums, pieces) = self.writer.finish()?;
+        let (stats, sums, pieces, packable) = self.writer.finish()?;
         Ok(Joined {
             stats,
             sums,
             pieces,
+            packable,
             input_checksums: self.blocks.input_checksums,
             matched_rows,
             classes: self.classes,

@@ -32,13 +32,15 @@ use crate::output::{EncodingCache, SegmentWriter};
 use crate::oversized::{OversizedScope, SCANS_AND_JOINS};
 use crate::refresh::{write_lists, write_tally, write_vectors};
 use crate::steps::{self, Pipeline};
-use crate::{ChunkSums, Content, ExecContext, NewScratch, Piece, ResolvedJoin, ResolvedLayout};
+use crate::{
+    ChunkSums, Content, ExecContext, NewScratch, PackablePage, Piece, ResolvedJoin, ResolvedLayout,
+};
 pub(crate) use blocks::Blocks;
 pub(crate) use build_keys::{BuildKeys, NO_MATCH};
 pub(crate) use groups::Groups;
 use joiner::Joiner;
 pub(crate) use unique::UniqueCheck;
-pub(crate) use writer::ResultWriter;
+pub(crate) use writer::{Finished, ResultWriter};
 
 /// The part of the budget that is set aside for zstd's contexts, and for the one block by which
 /// each side may exceed its share.
@@ -121,6 +123,8 @@ pub struct Joined {
     pub sums: ChunkSums,
     /// What [`join_in_layout`] has written. Each piece has its own checksum, in place of `sums`.
     pub pieces: Vec<Piece>,
+    /// Of the one file, in their order there.
+    pub packable: Vec<PackablePage>,
     /// The checksum of every row of the [`Content::Rows`] blocks, whether or not its side is owned.
     /// The leader compares it with what the scans shipped.
     pub input_checksums: Sides<RowChecksum>,
@@ -257,10 +261,10 @@ fn sum_up<H: BlockHandle>(
     write: impl FnOnce(&mut Blocks<'_>) -> Result<(FileStats, ChunkSums), JoinError>,
 ) -> Result<Joined, JoinError> {
     with_blocks(resolved, input.blocks, context, |mut blocks| {
-        let ((stats, sums), (pieces, matched_rows, classes)) =
+        let ((stats, sums), (pieces, packable, matched_rows, classes)) =
             (write(&mut blocks)?, Default::default());
         let input_checksums = blocks.input_checksums;
-        Ok(Joined { stats, sums, pieces, input_checksums, matched_rows, classes })
+        Ok(Joined { stats, sums, pieces, packable, input_checksums, matched_rows, classes })
     })
 }
 

@@ -7,7 +7,10 @@ use super::JoinError;
 use crate::layout::LayoutWriter;
 use crate::output::{SegmentWriter, Selection};
 use crate::steps::{Pipeline, Rows};
-use crate::{ChunkSums, Piece};
+use crate::{ChunkSums, PackablePage, Piece};
+
+/// See [`super::Joined`].
+pub type Finished = (FileStats, ChunkSums, Vec<Piece>, Vec<PackablePage>);
 
 pub enum ResultWriter<'a> {
     Segment(Box<SegmentWriter<'a>>),
@@ -71,14 +74,14 @@ impl<'a> ResultWriter<'a> {
         if let ResultWriter::Steps(steps) = self { steps.classes() } else { None }
     }
 
-    pub fn finish(self) -> Result<(FileStats, ChunkSums, Vec<Piece>), JoinError> {
+    pub fn finish(self) -> Result<Finished, JoinError> {
         match self {
-            ResultWriter::Segment(writer) => {
-                writer.finish_file().map(|(file, _)| (file.stats, file.sums, Vec::new()))
-            }
-            ResultWriter::Layout(writer) => {
-                writer.finish().map(|(stats, pieces)| (stats, ChunkSums::default(), pieces))
-            }
+            ResultWriter::Segment(writer) => writer
+                .finish_file()
+                .map(|(file, _)| (file.stats, file.sums, Vec::new(), file.packable)),
+            ResultWriter::Layout(writer) => writer
+                .finish()
+                .map(|(stats, pieces)| (stats, ChunkSums::default(), pieces, Vec::new())),
             ResultWriter::Steps(steps) => steps.finish(),
         }
     }

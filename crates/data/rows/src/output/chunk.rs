@@ -30,11 +30,12 @@ use super::encoding_cache::{
     CacheKey, CachedEncoding, EncodingCache, PageContent, PageKind, repeats_log,
 };
 use super::footer::Chunk;
+use super::packing::{PackablePage, Recipe};
 use super::page::Page;
 use super::page_index::{PageIndex, PageSummary};
 use super::pages::{Compressed, Pages};
 use super::staged::Staged;
-use super::{Sink, encode, statistics, unwritable};
+use super::{PACKABLE_PAGES_MAX, Sink, encode, statistics, unwritable};
 use crate::JoinError;
 use crate::bits::width;
 use crate::column::distinct::Distinct;
@@ -215,8 +216,11 @@ impl<'a> ChunkWriter<'a> {
         self.decoded_bytes += length_of(word) as u64;
         self.mode = Mode::Direct { encoding: Encoding::PLAIN, pages_left: 0 };
         let uncompressed_bytes = body.bytes.len() + length_of(word);
-        let page =
-            Compressed { frame: zstd.search(&mut body, values.bytes(word)), uncompressed_bytes };
+        let page = Compressed {
+            frame: zstd.search(&mut body, values.bytes(word)),
+            uncompressed_bytes,
+            recipe: None,
+        };
         self.pages.push(page, summary, Encoding::PLAIN)
     }
 
@@ -325,26 +329,27 @@ impl<'a> ChunkWriter<'a> {
         zstd: &mut Compressor,
     ) -> Compressed {
         let uncompressed_bytes = body.len();
-        let Some(repeats_log) = repeats_log.filter(|_| uncompressed_bytes >= TRIED_PAGE_BYTES_MIN)
-        else {
-            return Compressed {
-                frame: zstd.compress(&mut body, Method::Search),
-                uncompressed_bytes,
-            };
-        };
         let (bytes_log, growth_max) =
-            (uncompressed_bytes.ilog2() as u8 / 2, zstd.growth_max.to_bits());
-        let kind = PageKind { column: self.position, content, bytes_log, repeats_log, growth_max };
+            (uncompressed_bytes.max(1).ilog2() as u8 / 2, zstd.growth_max.to_bits());
         // A chunk that bypasses the cache has long values, of which no two pages need be alike.
-        let frame = match self.key.map_or(Some(Method::Search), |_| self.cache.method(kind)) {
-            Some(method) => zstd.compress(&mut body, method),
-            None => {
-                let (method, frame) = zstd.compress_by_trial(&mut body);
-                self.cache.insert_method(kind, method);
-                frame
-            }
-        };
-        Compressed { frame, uncompressed_bytes }
+        let is_tried = uncompressed_bytes >= TRIED_PAGE_BYTES_MIN && self.key.is_some();
+        let kind = repeats_log.filter(|_| is_tried).map(|repeats_log| PageKind {
+            column: self.position,
+            content,
+            bytes_log,
+            repeats_log,
+            growth_max,
+        });
+        let (method, frame) =
+            match kind.map_or(Ok(Method::Search), |it| self.cache.method(it).ok_or(it)) {
+                Ok(method) => (method, zstd.compress(&mut body, method)),
+                Err(kind) => {
+                    let (method, frame) = zstd.compress_by_trial(&mut body);
+                    self.cache.insert_method(kind, method);
+                    (method, frame)
+                }
+            };
+        Compressed { frame, uncompressed_bytes, recipe: Recipe::of(&body, method) }
     }
 
     /// Prepares the dictionary of a new chunk, or skips it if the cache says that it will not pay.
@@ -505,6 +510,12 @@ impl<'a> ChunkWriter<'a> {
         pages.dictionary.iter().try_for_each(|page| sink.write(page))?;
         let data_start = sink.position();
         pages.data.iter().try_for_each(|page| sink.write(page))?;
+        let in_file = |PackablePage { frame, recipe }| PackablePage {
+            frame: data_start + frame.start..data_start + frame.end,
+            recipe,
+        };
+        let room = PACKABLE_PAGES_MAX - sink.packable.len();
+        sink.packable.extend(pages.packable.drain(..).take(room).map(in_file));
         let Pages { encodings, entries, uncompressed_bytes, summaries, .. } = pages;
         let mut total = ColumnStats::default();
         summaries.iter().for_each(|(_, page)| statistics::add(&mut total, &page.statistics));

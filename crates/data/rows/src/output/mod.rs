@@ -25,6 +25,7 @@ mod encode;
 mod encoding_cache;
 mod footer;
 mod leaf;
+mod packing;
 mod page;
 mod page_index;
 mod pages;
@@ -50,6 +51,7 @@ pub(crate) use footer::footer_of_result;
 pub use footer::is_result_file;
 use footer::{Chunk, Footer};
 use leaf::{LeafWriter, Source};
+pub use packing::PackablePage;
 use runs::Runs;
 use staged::Staged;
 pub use stated::statistics_of_result;
@@ -67,6 +69,8 @@ const SHORT_VALUE_BYTES_MAX: usize = 256;
 /// See [`Compressor::growth_max`].
 const GROWTH_MAX: f64 = 1.02;
 const FAST_LINK_GROWTH_MAX: f64 = 1.07;
+/// Of one file. Any further ones are copied as they are.
+const PACKABLE_PAGES_MAX: usize = 4 << 10;
 const GROUP_ROWS_MAX: usize = 1 << 20;
 /// A row group's Bloom filters take at most its size over this, and so do its column indexes.
 const INDEX_BYTES_DIVISOR: usize = 32;
@@ -103,6 +107,7 @@ pub(crate) struct WrittenFile {
     pub sums: ChunkSums,
     /// Empty if a row group was copied that had no statistics.
     pub columns: Vec<ColumnStats>,
+    pub packable: Vec<PackablePage>,
 }
 
 /// Selected rows of a column, in the order in which to write them. A row may appear many times.
@@ -127,11 +132,12 @@ impl Selection<'_> {
 struct Sink<'a> {
     out: &'a mut dyn Write,
     checksummer: Checksummer,
+    packable: Vec<PackablePage>,
 }
 
 impl<'a> Sink<'a> {
     fn new(out: &'a mut dyn Write) -> Sink<'a> {
-        Sink { out, checksummer: Checksummer::new() }
+        Sink { out, checksummer: Checksummer::new(), packable: Vec::new() }
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<(), JoinError> {
@@ -402,7 +408,7 @@ impl<'a> SegmentWriter<'a> {
         let sums = self.sink.checksummer.finish();
         let decoded_bytes = self.leaves.iter().map(|leaf| leaf.chunk.decoded_bytes).sum();
         let stats = sums.file_stats(rows, decoded_bytes, parts_max);
-        Ok((WrittenFile { stats, sums, columns }, self.sink.out))
+        Ok((WrittenFile { stats, sums, columns, packable: self.sink.packable }, self.sink.out))
     }
 
     /// Turns the staged rows into one page of each column. `is_last` says that the row group ends

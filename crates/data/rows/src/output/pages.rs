@@ -7,6 +7,7 @@
 use parquet::basic::{Encoding, PageType};
 use parquet::errors::Result;
 
+use super::packing::{PackablePage, Recipe};
 use super::page_index::PageSummary;
 use crate::column::reserve;
 use crate::thrift::Struct;
@@ -20,6 +21,7 @@ const COPIED_BYTES_MAX: usize = 64 << 10;
 pub struct Compressed {
     pub frame: Vec<u8>,
     pub uncompressed_bytes: usize,
+    pub recipe: Option<Recipe>,
 }
 
 /// The finished pages of one column chunk, each with its header, and their totals for the footer.
@@ -28,6 +30,8 @@ pub struct Pages {
     /// These two are written end to end. A page is one buffer or two.
     pub dictionary: Vec<Vec<u8>>,
     pub data: Vec<Vec<u8>>,
+    /// Their frames are counted from the start of `data`.
+    pub packable: Vec<PackablePage>,
     /// The size of each data page, and what else the index needs.
     pub summaries: Vec<(usize, PageSummary)>,
     pub summary_bytes: usize,
@@ -44,11 +48,16 @@ impl Pages {
 
     pub fn push(
         &mut self,
-        page: Compressed,
+        mut page: Compressed,
         summary: PageSummary,
         encoding: Encoding,
     ) -> Result<()> {
+        let (recipe, frame_bytes) = (page.recipe.take(), page.frame.len() as u64);
         let bytes = self.add(PageType::DATA_PAGE, page, summary.statistics.values, encoding)?;
+        let dictionary_bytes: usize = self.dictionary.iter().map(Vec::len).sum();
+        let end = (self.compressed_bytes - dictionary_bytes) as u64;
+        self.packable
+            .extend(recipe.map(|recipe| PackablePage { frame: end - frame_bytes..end, recipe }));
         self.entries += summary.statistics.values as usize;
         self.summary_bytes += summary.memory_bytes();
         reserve(&mut self.summaries, 1);
@@ -60,7 +69,7 @@ impl Pages {
     fn add(
         &mut self,
         kind: PageType,
-        Compressed { mut frame, uncompressed_bytes }: Compressed,
+        Compressed { mut frame, uncompressed_bytes, .. }: Compressed,
         entries: u64,
         encoding: Encoding,
     ) -> Result<usize> {

@@ -1,11 +1,11 @@
 //! Runs a task's steps one into another, and the last into the writer.
 
-use lazyjoin_model::{FileStats, RowChecksum};
+use lazyjoin_model::RowChecksum;
 
 use super::{Next, Operator, ResolvedStep, Rows, StepContext};
-use crate::join::ResultWriter;
+use crate::join::{Finished, ResultWriter};
 use crate::resolved::ResultLeaf;
-use crate::{ChunkSums, ExecContext, JoinError, NewScratch, Piece, ResolvedJoin, oversized};
+use crate::{ExecContext, JoinError, NewScratch, ResolvedJoin, oversized};
 
 /// The steps that work row by row share this part of a task's memory, up to a limit for each beyond which
 /// batches would be no larger. Those that hold rows share another part.
@@ -92,7 +92,7 @@ impl<'a> Pipeline<'a> {
         self.tell_each(|operator, next| operator.end_partition(next))
     }
 
-    pub fn finish(mut self) -> Result<(FileStats, ChunkSums, Vec<Piece>), JoinError> {
+    pub fn finish(mut self) -> Result<Finished, JoinError> {
         self.tell_each(|operator, next| operator.finish(next))?;
         drop(self.operators);
         self.sink.writer.finish()

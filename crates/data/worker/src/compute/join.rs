@@ -79,8 +79,10 @@ impl JoinWork {
             (queued.elapsed(), contained(|| self.write(&shared, block, cancelled)))
         });
         let (waited, written) = joining.await;
-        let (draft, Joined { stats, sums, pieces, input_checksums, matched_rows, classes }) =
-            written?;
+        let (
+            draft,
+            Joined { stats, sums, pieces, packable, input_checksums, matched_rows, classes },
+        ) = written?;
         let (took, syncing) = (queued.elapsed() - waited, Instant::now());
         match destination {
             Some(it) => upload_pieces(&node, &it, segment, draft, stats, pieces, &steps).await?,
@@ -88,6 +90,7 @@ impl JoinWork {
                 let commit = node.disk.file_ops.run(move || draft.commit(segment, &stats));
                 commit.stepping(&steps).await?;
                 node.sums.insert(sums);
+                node.packables.insert(stats, packable);
                 node.spools.uncopied.note_stored(segment, stats);
             }
         }

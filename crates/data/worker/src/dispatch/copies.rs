@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use futures::FutureExt;
@@ -52,6 +52,7 @@ struct RunningCopy {
     stats: FileStats,
     meter: Meter,
     disk_steps: Steps,
+    saved_bytes: Arc<AtomicU64>,
     spawned: Spawned,
 }
 
@@ -79,7 +80,7 @@ impl Copies {
         let (meter, received) = (Meter::default(), ReceivedBytes::new(counters));
         let turn = self.turn(need);
         let file = IncomingFile::new(context.node.clone(), segment, stats);
-        let disk_steps = file.watch.steps().clone();
+        let (disk_steps, saved_bytes) = (file.watch.steps().clone(), file.saved_bytes.clone());
         let (node, source) = (context.node.clone(), (context.peer(from), location));
         let copy = transfer::copy(file, source, twin, turn, meter.clone(), received);
         let work = async move {
@@ -89,7 +90,7 @@ impl Copies {
             copy.await
         };
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        let copy = RunningCopy { from: Some(from), stats, meter, disk_steps, spawned };
+        let copy = RunningCopy { from: Some(from), stats, meter, disk_steps, saved_bytes, spawned };
         self.running.insert(segment, copy);
     }
 
@@ -105,12 +106,12 @@ impl Copies {
         let peer = |&holder| Peer { failures: REPLICA_SOURCE_FAILURES, ..context.peer(holder) };
         let (holders, meter) = (holders.iter().map(peer).collect(), Meter::default());
         let file = IncomingFile::new(context.node.clone(), segment, stats);
-        let disk_steps = file.watch.steps().clone();
+        let (disk_steps, saved_bytes) = (file.watch.steps().clone(), file.saved_bytes.clone());
         self.replica_bytes.insert(segment, stats.bytes);
         let (all_bytes, turn) = (self.replica_bytes.values().sum(), self.turn(Need::Ordinary));
         let work = transfer::replicate(file, location, holders, all_bytes, turn, meter.clone());
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
-        let copy = RunningCopy { from: None, stats, meter, disk_steps, spawned };
+        let copy = RunningCopy { from: None, stats, meter, disk_steps, saved_bytes, spawned };
         self.running.insert(segment, copy);
     }
 
@@ -182,7 +183,7 @@ impl Copies {
     /// a long queue does not make heartbeats large.
     pub fn progress(&self) -> impl Iterator<Item = Arrival> {
         self.running.iter().filter_map(|(&segment, copy)| {
-            let bytes = copy.meter.bytes_read();
+            let bytes = copy.meter.bytes_read() + copy.saved_bytes.load(Ordering::Relaxed);
             let fraction = (bytes as f32 / copy.stats.bytes as f32).min(1.0);
             let bytes = bytes + copy.disk_steps.load(Ordering::Relaxed);
             (bytes > 0).then_some(Arrival { id: segment, fraction, bytes })

@@ -118,7 +118,9 @@ impl Connections {
         let (asked, first, connection) = monitor.wait(asking).await?;
         // A copy takes its share of the link from the pulls, so it must count too.
         let train = match request {
-            DataRequest::Read { stats, .. } => arriving(stats.bytes, asked),
+            DataRequest::Read { stats, .. } | DataRequest::ReadPacked { stats, .. } => {
+                arriving(stats.bytes, asked)
+            }
             _ => None,
         };
         Ok(Exchange {
@@ -174,6 +176,10 @@ impl Connections {
     /// The same for this worker's own link.
     pub fn is_link_fast(&self) -> bool {
         lock(&self.trains).is_link_fast()
+    }
+
+    pub fn is_short_of_processors(&self) -> bool {
+        lock(&self.trains).is_short_of_processors()
     }
 
     /// See [`Trains::note_processors`].
@@ -236,8 +242,16 @@ impl Exchange<'_> {
             self.train =
                 arriving(bytes, self.asked + Duration::from_micros(ready_after_micros.into()));
         };
-        if let (Piece::Bytes(bytes), Some((_, lacking_bytes))) = (&piece, &mut self.train) {
-            *lacking_bytes = lacking_bytes.saturating_sub(bytes.len() as u64);
+        match (&piece, &mut self.train) {
+            (Piece::Bytes(bytes), Some((_, lacking_bytes))) => {
+                *lacking_bytes = lacking_bytes.saturating_sub(bytes.len() as u64)
+            }
+            (&Piece::Packed { saved_bytes, .. }, Some((train, lacking_bytes))) => {
+                for bytes in [&mut train.bytes, lacking_bytes] {
+                    *bytes = bytes.saturating_sub(saved_bytes.into());
+                }
+            }
+            _ => {}
         }
         if let Some((mut train, _)) = self.train.take_if(|(_, lacking_bytes)| *lacking_bytes == 0) {
             train.time.end = train.time.end.max(Instant::now());

@@ -2,8 +2,10 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use bytes::Bytes;
 use lazyjoin_model::{FileStats, Location, SegmentId};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::data::{DataRequest, Piece};
@@ -12,6 +14,7 @@ use lazyjoin_wire::Meter;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::credit::Credit;
+use super::packing::Arriving;
 use super::{Peer, TransferError};
 use crate::disk::write_fault;
 use crate::node::Node;
@@ -57,26 +60,51 @@ pub async fn copy(
 
     let mut credit = Credit::new(stats.bytes, Instant::now());
     let credit_bytes = credit.grant().unwrap_or(0);
-    let request = DataRequest::Read { location, stats, credit_bytes };
-    let mut exchange = node.connections.ask(&peer, meter, &request).await?;
+    let connections = &node.connections;
+    let is_packed = !connections.is_fast_from(peer.id) && !connections.is_short_of_processors();
+    let request = match location {
+        Location::Store(segment) if is_packed => {
+            DataRequest::ReadPacked { segment, stats, credit_bytes }
+        }
+        location => DataRequest::Read { location, stats, credit_bytes },
+    };
+    let (mut exchange, mut page) = (connections.ask(&peer, meter, &request).await?, None);
+    let broken = |why: &str| TransferError::Broken(why.into());
     while let Some(piece) = exchange.next().await? {
-        let Piece::Bytes(bytes) = piece else {
-            return Err(TransferError::Broken("a block came in place of a file".into()));
+        let (bytes, file_bytes) = match piece {
+            Piece::Bytes(bytes) => (bytes.clone(), bytes.len() as u64),
+            Piece::Packed { bytes, saved_bytes } if is_packed && page.is_none() => {
+                let arriving = Arriving::new(&node, bytes, saved_bytes);
+                page = Some(arriving.ok_or_else(|| broken("a packed page is too long"))?);
+                file.saved_bytes.fetch_add(saved_bytes.into(), Ordering::Relaxed);
+                (Bytes::new(), saved_bytes.into())
+            }
+            _ => return Err(broken("a block came in place of a file")),
         };
-        received.copied(bytes.len() as u64);
-        credit.receive(bytes.len() as u64, Instant::now());
+        received.copied(file_bytes);
+        credit.receive(file_bytes, Instant::now());
         if let Some(bytes) = credit.grant() {
             exchange.grant(bytes).await?;
         }
-        file.append(&bytes).await.map_err(TransferError::of_incoming_file)?;
+        let appended = match page.as_mut().map(|it| it.append(&bytes)) {
+            None => file.append(&bytes).await,
+            Some(false) => Ok(()),
+            Some(true) => {
+                let mut whole = page.take().expect("it has just been appended to");
+                let frame = whole.unpack(&node).await;
+                file.append(&frame.ok_or_else(|| broken("a packed page is damaged"))?).await
+            }
+        };
+        appended.map_err(TransferError::of_incoming_file)?;
     }
     drop((turn, exchange));
 
+    let saved_bytes = file.saved_bytes.load(Ordering::Relaxed);
     let (took, syncing) = (queued.elapsed() - waited, Instant::now());
     file.commit().await.map_err(TransferError::of_incoming_file)?;
     received.mark_used();
     let (from, bytes, sync) = (peer.id.0, stats.bytes, syncing.elapsed());
-    tracing::debug!(%segment, from, bytes, ?waited, ?took, ?sync, "copy");
+    tracing::debug!(%segment, from, bytes, saved_bytes, ?waited, ?took, ?sync, "copy");
     Ok(())
 }
 
@@ -100,6 +128,8 @@ pub struct IncomingFile {
     pub stats: FileStats,
     /// Its steps are those that it takes while it waits for a slow disk.
     pub watch: InputWatch,
+    /// The bytes that packing has kept off the link.
+    pub saved_bytes: Arc<AtomicU64>,
     lacking_bytes: u64,
     buffer: Vec<u8>,
     /// For the buffer. It is reserved with the first bytes, since a copy may wait long for its turn.
@@ -116,6 +146,7 @@ impl IncomingFile {
             segment,
             stats,
             watch: InputWatch::default(),
+            saved_bytes: Arc::default(),
             lacking_bytes,
             buffer: Vec::new(),
             memory,

@@ -7,6 +7,7 @@
 mod connections;
 mod copy;
 mod credit;
+mod packing;
 mod peers;
 mod pull;
 mod replicate;
@@ -17,6 +18,7 @@ use lazyjoin_protocol::Fault;
 
 pub use connections::{Connections, IDLE_MAX, Peer};
 pub use copy::{IncomingFile, check_spare_room, copy};
+pub use packing::{Packables, Packer};
 pub use peers::Peers;
 pub use pull::{Delivery, pull};
 pub use replicate::{read_range, replicate};

@@ -113,7 +113,7 @@ impl Trains {
         self.patience > 0 || self.is_short_of_processors()
     }
 
-    fn is_short_of_processors(&self) -> bool {
+    pub fn is_short_of_processors(&self) -> bool {
         self.busy.is_some_and(|(share, _)| share >= BUSY_SHARE_MIN)
     }
 

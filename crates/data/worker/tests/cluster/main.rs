@@ -2,6 +2,7 @@
 
 mod harness;
 mod joins;
+mod packing;
 mod popular;
 mod sessions;
 mod sieve;

@@ -74,12 +74,7 @@ async fn answer(connection: &mut Connection) -> Result<Vec<u8>, Fault> {
         match soon(connection.recv()).await.unwrap() {
             Piece::Bytes(piece) => bytes.extend(piece),
             Piece::End(outcome) => return outcome.map(|()| bytes),
-            Piece::Block { .. }
-            | Piece::Dropped { .. }
-            | Piece::KeyRows(_)
-            | Piece::Train { .. } => {
-                panic!("a block came in place of a file")
-            }
+            other => panic!("{other:?} came in place of a file"),
         }
     }
 }

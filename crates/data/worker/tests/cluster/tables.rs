@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
-use arrow_array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
+use arrow_array::{ArrayRef, BinaryArray, Float64Array, Int64Array, RecordBatch};
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::DescribedFile;
@@ -32,7 +32,7 @@ pub struct Job {
 }
 
 impl Job {
-    /// Every row carries `padding` bytes that do not compress.
+    /// Every row carries `padding` bytes that do not compress, or without those a coordinate.
     pub async fn new(input: &Path, session: &mut Session, left_rows: i64, padding: usize) -> Job {
         let rows = Sides { left: left_rows, right: left_rows / 8 };
         let (mut scans, mut schemas) = (Vec::new(), Sides::<Schema>::default());
@@ -182,10 +182,16 @@ impl Session {
 fn write(path: &Path, side: Side, numbers: Vec<i64>, padding: usize) {
     let mut random = rand::rngs::SmallRng::seed_from_u64(numbers[0] as u64);
     let keys = numbers.iter().map(|n| if side == Side::Left { n / 2 } else { 3 * n });
-    let pads = numbers.iter().map(|_| (0..padding).map(|_| random.random()).collect::<Vec<u8>>());
+    let pads: ArrayRef = if padding > 0 {
+        let pad = |_| (0..padding).map(|_| random.random()).collect::<Vec<u8>>();
+        Arc::new(BinaryArray::from_iter_values(numbers.iter().map(pad)))
+    } else {
+        let coordinate = |_| f64::from(random.random_range(36_000_000..58_000_000)) / 1e6;
+        Arc::new(Float64Array::from_iter_values(numbers.iter().map(coordinate)))
+    };
     let columns: [(String, ArrayRef); 3] = [
         ("key".into(), Arc::new(Int64Array::from_iter_values(keys))),
-        (format!("{side}_padding"), Arc::new(BinaryArray::from_iter_values(pads))),
+        (format!("{side}_padding"), pads),
         (side.to_string(), Arc::new(Int64Array::from(numbers))),
     ];
     let batch = RecordBatch::try_from_iter(columns).unwrap();

@@ -97,6 +97,10 @@ impl PageBody<'_> {
         }
     }
 
+    pub fn section_ends(&self) -> &[usize] {
+        &self.section_ends
+    }
+
     /// Ends the current section here, unless it is too short.
     pub fn end_section(&mut self) {
         self.end_section_at(self.bytes.len());
