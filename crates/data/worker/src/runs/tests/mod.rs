@@ -44,6 +44,8 @@ struct Sender {
     shelf: Arc<Shelf>,
     partitions: u32,
     splits: Vec<(u32, Arc<SplitRuns>)>,
+    /// How many pull at once.
+    threads: u64,
     run_bytes: u64,
     counters: Counters,
 }
@@ -96,6 +98,7 @@ impl Sender {
             runs,
             partitions,
             splits: Vec::new(),
+            threads: 1,
             run_bytes: 0,
             counters: Counters::default(),
         }
@@ -155,9 +158,10 @@ impl Sender {
                 batch_bytes as usize,
                 &mut Default::default(),
             )?);
-            // Each thread of a test may add a chunk before room is made.
+            // Each other thread may have added a chunk, within its merge's memory, and not made room yet.
+            let others_bytes = (self.threads - 1) * batch_bytes;
             assert!(
-                self.runs.divisions.memory.used_bytes() <= self.runs.memory_bytes + 8 * batch_bytes
+                self.runs.divisions.memory.used_bytes() <= self.runs.memory_bytes + others_bytes
             );
         }
         Ok(blocks)

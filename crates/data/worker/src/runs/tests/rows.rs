@@ -55,7 +55,7 @@ fn any_splits_yield_the_same_rows_in_any_order() {
 fn pulls_that_race_overlap_repeat_and_give_up_get_their_own_rows() {
     let plain = plain();
     for (memory_bytes, is_scratch_full) in [(GIB, false), (2 * MIB, false), (MIB, true)] {
-        let sender = with_bands(memory_bytes, GIB);
+        let sender = Sender { threads: 4, ..with_bands(memory_bytes, GIB) };
         let quota = sender.runs.scratch_quota();
         let _taken = quota.charge(if is_scratch_full { quota.free_bytes() } else { 0 });
         let receive = |seed| {
@@ -79,7 +79,7 @@ fn pulls_that_race_overlap_repeat_and_give_up_get_their_own_rows() {
             }
         };
         std::thread::scope(|scope| {
-            (0..4).for_each(|seed| drop(scope.spawn(move || receive(seed))))
+            (0..sender.threads).for_each(|seed| drop(scope.spawn(move || receive(seed))))
         });
         sender.shelf.clear();
         assert_eq!(sender.runs.divisions.memory.used_bytes(), 0);
