@@ -13,12 +13,16 @@ use super::verified::VerifiedFile;
 use super::{Chunk, FileError, Result, check_row, corrupt};
 use crate::bits::put_varint;
 use crate::column::{Column, Values, place};
-use crate::schema::{EntryFormat, Leaf};
+use crate::schema::{EntryFormat, Leaf, Physical};
 use crate::simd::vectorized;
 
 /// Indexes into a pair of levels.
 const REPETITION: usize = 0;
 const DEFINITION: usize = 1;
+
+/// See [`LeafReader::read_ahead`]. Common writers make pages of about half of this.
+const READ_AHEAD_VALUE_BYTES_MAX: usize = 2 << 20;
+const READ_AHEAD_ENTRIES: usize = 256;
 
 /// How one leaf of a file is read.
 pub struct LeafPlan {
@@ -37,6 +41,11 @@ pub struct LeafPlan {
 }
 
 impl LeafPlan {
+    /// The type of the values that are read for it, after any conversion.
+    fn physical(&self) -> Physical {
+        if self.absent.is_none() { self.shipped.physical } else { self.stored.physical }
+    }
+
     /// The column chunks that are read for it.
     pub fn chunks(&self) -> std::ops::Range<usize> {
         self.chunk..self.chunk + self.shredded.as_ref().map_or(1, |it| it.parts.len())
@@ -67,6 +76,9 @@ pub struct LeafReader {
     /// The positions, among the values read last, of those that did not fit their cast and must
     /// become nulls. Only keys have any.
     dropped: Vec<usize>,
+    /// The values of some next entries of a nested leaf. Those from index `next_value` on have not been used yet.
+    values: Values,
+    next_value: usize,
 }
 
 impl LeafReader {
@@ -84,6 +96,8 @@ impl LeafReader {
             next: 0,
             defined: plan.stored.definition_max().into(),
             dropped: Vec::new(),
+            values: Values::new(plan.physical().kind()),
+            next_value: 0,
             unconverted: Values::new(plan.stored.physical.kind()),
         })
     }
@@ -164,6 +178,7 @@ impl LeafReader {
         self.pages.memory_bytes()
             + 8 * self.levels[REPETITION].capacity()
             + self.unconverted.memory_bytes()
+            + self.values.memory_bytes()
     }
 
     pub fn transient_bytes(&self) -> usize {
@@ -191,9 +206,9 @@ impl LeafReader {
         definitions.resize(self.defined as usize + 1, deepest);
         let repetition_max = u32::from(shared.repetition_max());
         let repetitions = u64::from(shipped.repetition_max()) + 1;
-        let physical = if is_stored { shipped.physical } else { stored.physical };
+        let physical = self.plan.physical();
         let format = EntryFormat::of(shipped);
-        let (mut value, default_physical) = (Values::new(physical.kind()), shipped.physical);
+        let default_physical = shipped.physical;
         while out.len() < rows
             && out.values.data.len() < bytes_max
             && self.has_levels(rows, decompressor)?
@@ -220,11 +235,14 @@ impl LeafReader {
                     }
                 }
                 if definition == self.defined {
-                    value.clear(usize::MAX);
-                    self.read_values(1, usize::MAX, &mut value)?;
-                    if is_stored {
-                        physical.put(&value, value.words[0], &mut out.values.data);
+                    if self.next_value == self.values.len() {
+                        self.read_ahead(bytes_max)?;
                     }
+                    if is_stored {
+                        let word = self.values.words[self.next_value];
+                        physical.put(&self.values, word, &mut out.values.data);
+                    }
+                    self.next_value += 1;
                 }
                 if repetition <= repetition_max {
                     packer.note_entry(&mut out.values.data);
@@ -239,8 +257,29 @@ impl LeafReader {
             out.values.words.push(place(start, out.values.data.len() - start));
             out.nulls.push(false);
         }
+        if self.next_value == self.values.len() {
+            self.values.clear(bytes_max);
+            self.next_value = 0;
+        }
         // The buffer has doubled as it grew, which over many columns is much.
         out.values.data.shrink_to(out.values.data.len().max(2 * bytes_max));
+        Ok(())
+    }
+
+    /// Reads the value of the entry that was just passed, and those of the later ones whose levels are at hand.
+    /// Where a value may be long, it reads only that one, since every column could come to hold another.
+    fn read_ahead(&mut self, bytes_max: usize) -> Result<()> {
+        let later = match self.pages.value_bytes_max() <= READ_AHEAD_VALUE_BYTES_MAX {
+            true => &self.levels[DEFINITION][self.next..],
+            false => &[],
+        };
+        let count =
+            1 + later.iter().take(READ_AHEAD_ENTRIES).filter(|&&it| it == self.defined).count();
+        let empty = Values::new(self.values.kind);
+        let mut values = std::mem::replace(&mut self.values, empty);
+        values.clear(usize::MAX);
+        self.read_values(count, (bytes_max / 4).max(1), &mut values)?;
+        (self.values, self.next_value) = (values, 0);
         Ok(())
     }
 

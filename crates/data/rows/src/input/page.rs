@@ -47,6 +47,8 @@ pub struct Pages {
     page: Option<Page>,
     /// The most extra memory that loading one of this chunk's pages has needed.
     transient_bytes: usize,
+    /// The largest page so far, once decompressed.
+    largest_page_bytes: usize,
     /// A longer page is refused, for a reader that has no scratch.
     pub page_bytes_max: usize,
     /// Such a reader also streams a dictionary of this size for as long as its indexes mostly ascend.
@@ -88,6 +90,7 @@ impl Pages {
             dictionary: None,
             page: None,
             transient_bytes: 0,
+            largest_page_bytes: 0,
             page_bytes_max: usize::MAX,
             streamed_bytes_min: usize::MAX,
         })
@@ -195,6 +198,15 @@ impl Pages {
         page + self.dictionary.as_ref().map_or(0, Dictionary::memory_bytes)
     }
 
+    /// No value of the current page is longer.
+    pub fn value_bytes_max(&self) -> usize {
+        if matches!(self.physical, Physical::Bytes | Physical::Fixed(_)) {
+            self.largest_page_bytes
+        } else {
+            8
+        }
+    }
+
     pub fn transient_bytes(&self) -> usize {
         self.transient_bytes
     }
@@ -212,6 +224,7 @@ impl Pages {
         if header.uncompressed_bytes > self.page_bytes_max {
             return Err(limits::too_large("a page", self.page_bytes_max));
         }
+        self.largest_page_bytes = self.largest_page_bytes.max(header.uncompressed_bytes);
         let range = input.position()..input.position() + header.compressed_bytes as u64;
         self.next_page = range.end;
         if let PageKind::Data { entries, .. } | PageKind::DataV2 { entries, .. } = header.page
