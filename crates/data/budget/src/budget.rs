@@ -38,7 +38,7 @@ const WORKSPACE_BYTES_AMPLE: u64 = 64 * MIB;
 /// A scan with this much holds the row groups of common writers whole. It uses only half of a larger
 /// workspace, and lends the rest to the write buffer, which makes better use of it.
 const SCAN_BYTES_AMPLE: u64 = 21 * MIB;
-const SCAN_BYTES_PER_LEAF: u64 = 64 * KIB;
+const SCAN_BYTES_PER_LEAF: u64 = 256 * KIB;
 /// Up to this size, buffers get a tenth of the memory, and beyond it a twentieth.
 const BUFFER_BYTES_AMPLE: u64 = 9 * MIB;
 /// Indexes that outgrow half of the runs' memory may take this much more, out of the 64 MiB.

@@ -9,7 +9,7 @@
 //! that a small read can be verified:
 //!
 //! ```text
-//! slab = 1024 x [248 bytes of the page | xxh3 of them, seeded by the piece's index: 8 bytes]
+//! slab = 1024 x [240 bytes of the page | xxh3 of them, seeded by the piece's index: 8 bytes]
 //! ```
 
 use std::cell::{Cell, RefCell};
@@ -44,8 +44,9 @@ impl<F: Fn(Vec<u8>) -> Box<dyn ReadAt>> SpillPages for F {
     }
 }
 
-/// Pieces are small, because looking up one value reads and checks a whole one.
-const PIECE_BYTES: usize = 248;
+/// Pieces are small, because looking up one value reads and checks a whole one. With any more bytes, xxh3
+/// would take a way that is slow to begin.
+const PIECE_BYTES: usize = 240;
 const SUM_BYTES: usize = 8;
 const SLAB_PIECES: usize = 1024;
 const SLAB_BYTES: usize = SLAB_PIECES * PIECE_BYTES;

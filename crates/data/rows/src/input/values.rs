@@ -96,7 +96,15 @@ impl ValueReader {
                 self.decoder = self.open(encoding, values_max)?;
                 return self.read(dictionary, count, bytes_max, out);
             }
-            Decoder::Plain => return read_plain(self.physical, source, count, bytes_max, out),
+            Decoder::Plain => {
+                return read_plain_by(
+                    short::append_with_gaps,
+                    self.physical,
+                    source,
+                    (count, bytes_max),
+                    out,
+                );
+            }
             Decoder::Bits { bytes, at } => {
                 if *at + count > 8 * bytes.len() {
                     return Err(corrupt("a page ends too soon"));
@@ -285,6 +293,19 @@ pub fn read_plain(
     bytes_max: usize,
     out: &mut Values,
 ) -> Result<usize> {
+    read_plain_by(short::append_all, physical, source, (count, bytes_max), out)
+}
+
+/// One of the ways of [`short`] to copy many strings.
+type AppendStrings = fn(&[u8], &mut [u64], &mut Vec<u8>);
+
+fn read_plain_by(
+    append: AppendStrings,
+    physical: Physical,
+    source: &mut PageSource,
+    (count, bytes_max): (usize, usize),
+    out: &mut Values,
+) -> Result<usize> {
     match physical {
         Physical::Boolean => out.words.extend(unpack(source.take(count.div_ceil(8))?, 1, count)),
         Physical::Int32 | Physical::Float => {
@@ -298,7 +319,8 @@ pub fn read_plain(
         Physical::Fixed(_) | Physical::Bytes => {
             let mut done = 0;
             while done < count && (done == 0 || out.data.len() < bytes_max) {
-                done += match read_buffered(physical, source, count - done, bytes_max, out) {
+                done += match read_buffered(append, physical, source, count - done, bytes_max, out)
+                {
                     0 => until_full(1, bytes_max, out, |data| {
                         let length = physical.plain_bytes().map_or_else(|| source.length(), Ok)?;
                         source.append_to(length, data)
@@ -324,6 +346,7 @@ fn append_numbers<const N: usize>(
 /// The fast path for `PLAIN` strings. It reads up to `count`, for as long as they are short,
 /// already in memory and within `bytes_max`, and returns how many it read.
 fn read_buffered(
+    append: AppendStrings,
     physical: Physical,
     source: &mut PageSource,
     count: usize,
@@ -349,7 +372,7 @@ fn read_buffered(
             (start + length, done + 1, room_bytes.saturating_sub(start + length - at));
     }
     let first = out.len() - done;
-    short::append_with_gaps(buffered, &mut out.words[first..], &mut out.data);
+    append(buffered, &mut out.words[first..], &mut out.data);
     source.skip_buffered(at);
     done
 }
