@@ -252,6 +252,30 @@ def glue():
     assert len(service.catalog.table("refreshed").schemas()) == 1
 
 
+def placeholders():
+    service, into = Service(), "iceberg:lake.db.t"
+    failing = "SELECT 1 // (range - 1) AS id FROM range(3)"
+
+    def rival_first(request):
+        if b"add-snapshot" in request.data and rivals:
+            service.write(rivals.pop(), into, "--append")
+        return without_staging(service, request)
+
+    service.hook, rivals = rival_first, [[7]]
+    service.run("sql", failing, f"--into={into}", code=2)
+    service.run("sql", f"FROM '{into}'", "--into=out", code=2, says="no such Iceberg table")
+
+    # Both take the placeholder for a free name, and the rival keeps its columns.
+    other = ["sql", "SELECT 1 AS other", f"--into={into}", "--append"]
+    service.run(*other, code=1, says="other columns")
+    assert service.catalog.table("t").scan().to_arrow().to_pydict() == {"id": [7]}
+    assert "lazyjoin.created-by" not in service.catalog.table("t").properties
+
+    into, rivals = "iceberg:lake.db.alike", [[7]]
+    service.write([8], into, "--append")
+    assert service.read(into) == [7, 8]
+
+
 def s3_tables():
     service, into, refused = Service("own--table-s3"), "iceberg:lake.db.t", []
 

@@ -26,6 +26,11 @@ fn a_table_is_created_once_in_a_catalog_that_cannot_stage() {
 }
 
 #[test]
+fn a_placeholder_is_no_input_and_lets_no_append_hide_a_rivals_columns() {
+    case("placeholders");
+}
+
+#[test]
 fn a_table_is_written_in_a_bucket_that_can_neither_list_nor_delete() {
     case("s3_tables");
 }

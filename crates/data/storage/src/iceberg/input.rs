@@ -24,7 +24,7 @@ use super::metadata::{Metadata, Purpose};
 use super::pruning::Pruning;
 use super::ranges::is_stored;
 use super::table::Table;
-use super::write::destination;
+use super::write::{destination, is_placeholder};
 use super::{unreadable, unsupported, url, values};
 use crate::found::Found;
 use crate::{Buckets, Result};
@@ -64,7 +64,8 @@ async fn list(
     found: &mut Found,
 ) -> Result<Listed> {
     let missing = || Fault::Unreadable("there is no such Iceberg table; check its name".into());
-    let metadata = table.load_for(Purpose::Scan, buckets).await?.ok_or_else(missing)?;
+    let metadata = table.load_for(Purpose::Scan, buckets).await?;
+    let metadata = metadata.filter(|it| !is_placeholder(&it.table)).ok_or_else(missing)?;
     let schema_id = metadata.choose(wanted)?.1.schema_id();
     let metadata = metadata.read_by(schema_id);
     let (mut snapshot, iceberg_schema) = metadata.choose(wanted)?;

@@ -2,7 +2,7 @@
 //!
 //! A *staged* table does not exist until the job's commit, so a job that fails leaves nothing. Glue and S3 Tables
 //! cannot stage. There the job first creates a *placeholder*, which has its columns and no snapshot, and then commits
-//! to that as to any table. A placeholder outlasts a failed job, and the next one takes it for a free name.
+//! to that as to any table. A placeholder outlasts a failed job, and later ones take it for a free name.
 
 use std::collections::BTreeMap;
 
@@ -17,11 +17,11 @@ use crate::iceberg::parse;
 use crate::iceberg::rest::{Response, RestCatalog};
 use crate::iceberg::table::parse_loaded;
 
-/// The property that marks a placeholder.
-const CREATED_BY: &str = "lazyjoin.created-by";
+/// The property that marks a placeholder. The first commit removes it, since users copy properties to new tables.
+pub(super) const CREATED_BY: &str = "lazyjoin.created-by";
 
 /// Whether a job has created this table, and nothing was ever committed to it.
-pub(super) fn is_placeholder(table: &TableMetadata) -> bool {
+pub(in crate::iceberg) fn is_placeholder(table: &TableMetadata) -> bool {
     table.properties().contains_key(CREATED_BY)
         && table.snapshots().len() == 0
         && table.last_sequence_number() == 0

@@ -15,7 +15,7 @@ use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
-use super::creation::is_placeholder;
+use super::creation::{CREATED_BY, is_placeholder};
 use super::deletes::describe_deletes;
 use super::lineage::{last_refresh, marked_refresh, refresh_numbers};
 use super::manifests::{ManifestsWriter, describe, files_per_manifest};
@@ -203,6 +203,9 @@ pub(crate) async fn intend(
         let removals = Vec::from_iter([LAST_REFRESH, REFRESH_NUMBER].into_iter().filter(is_set));
         updates.push(json!({ "action": "remove-properties", "removals": removals }));
     }
+    if current.is_some_and(|it| it.properties().contains_key(CREATED_BY)) {
+        updates.push(json!({ "action": "remove-properties", "removals": [CREATED_BY] }));
+    }
     let proposal = Proposal {
         requirements: requirements(current),
         updates,
@@ -238,6 +241,9 @@ fn check_definition(
         || now
             .partition_spec_by_id(base.spec.spec_id())
             .is_some_and(|it| !it.is_compatible_with(&base.spec));
+    let is_redefined =
+        **now.current_schema() != base.schema || **now.default_partition_spec() != base.spec;
+    let may_redefine = write.mode == WriteMode::ReplaceSchema || is_placeholder(now);
     let reason = match &base.existing {
         _ if write.mode == WriteMode::Create && !is_placeholder(now) => {
             "neither --append nor --replace was given"
@@ -248,14 +254,15 @@ fn check_definition(
             "it changed the table's partitioning"
         }
         Some(_) if is_id_taken => "it added a schema or a partition spec",
-        Some(_) => return Ok(()),
-        // Two jobs that both found no table can both write, if they would have created the same one.
-        None if **now.current_schema() == base.schema
-            && **now.default_partition_spec() == base.spec =>
+        Some(_) if may_redefine => return Ok(()),
+        // Two jobs that both found no table, or a placeholder, can both write if they would have created the same one.
+        Some(then)
+            if (then.schema_id, then.spec_id) == (base.schema.schema_id(), base.spec.spec_id()) =>
         {
             return Ok(());
         }
-        None => "it created the table with other columns or partitions",
+        None if !is_redefined => return Ok(()),
+        _ => "it created the table with other columns or partitions",
     };
     Err(conflict(write, now, reason))
 }

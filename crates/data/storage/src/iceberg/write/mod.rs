@@ -38,6 +38,8 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::creation::is_placeholder;
+
 pub(crate) use self::deletes::encode_deletes;
 pub(crate) use self::intend::intend;
 pub(crate) use self::named::{data_folder_of, find_commit, named_files};
