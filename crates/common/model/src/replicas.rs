@@ -22,8 +22,8 @@ impl Location {
 }
 
 /// Shows that a worker still has the file system on which an attach found its files, and no earlier
-/// image of it. It is the file that came there last: a new disk lacks it, a restore makes another
-/// inode of it, and an image that lacks any of the other files lacks this one too.
+/// image of it. It is the file that was made there last, or changed last: a new disk lacks it, a restore makes
+/// another inode of it, and an image that lacks any of the other files lacks one of those two.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Landmark {
     /// All of those files are below it. Both paths are relative to `--input`.

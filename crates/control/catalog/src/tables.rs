@@ -377,8 +377,11 @@ impl Tables {
         let found = positions.iter().filter_map(|&at| table.files.get(at as usize));
         if let Some(replicas) = replicas {
             for file in found.clone() {
-                let owners = &mut replicas.of_mut(file).owners;
-                owners.extend((!owners.contains(&worker)).then_some(worker));
+                if !replicas.of(file).owners.contains(&worker) {
+                    replicas.of_mut(file).owners.push(worker);
+                    // They are older than this file, so a disk that has them may never have had it.
+                    replicas.landmarks.remove(&worker);
+                }
             }
         }
         let found = BTreeMap::from_iter(found.map(|it| (it.location.clone(), it.stats.checksum)));

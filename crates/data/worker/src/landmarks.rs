@@ -28,35 +28,41 @@ pub struct Landmarks(Mutex<VecDeque<(Landmark, MountedFolder)>>);
 #[derive(Clone, Copy)]
 struct MountedFolder {
     identity: Inode,
-    device: u64,
-    mount: Option<u64>,
+    mount: Mount,
 }
 
+/// A device, and the id of a mount of it. A folder that is bound elsewhere can go missing by itself.
+type Mount = (u64, Option<u64>);
+
 impl Landmarks {
-    /// One for each file system that has any of these files, which were listed under `attached`. Blocks.
+    /// One or two for each mount that has any of these files, which were listed under `attached`. Blocks.
     pub fn choose(
         &self,
         input: &Input,
         attached: &str,
         files: impl Iterator<Item = String>,
     ) -> Option<Vec<Landmark>> {
-        let mut by_device = BTreeMap::<_, Landmark>::new();
+        let mut by_mount = BTreeMap::<_, [Landmark; 2]>::new();
         for path in files {
-            let metadata = input.metadata(&path).ok()?;
+            let real_path = input.real_path(&path).ok()?;
+            let metadata = real_path.metadata().ok()?;
             let own = landmark_at(path, &metadata);
-            let merged = match by_device.remove(&metadata.dev()) {
-                Some(other) => merge(own, other),
-                None => own,
-            };
-            by_device.insert(metadata.dev(), merged);
-            if by_device.len() > FILE_SYSTEMS_MAX {
+            let [changed, born] = by_mount
+                .entry((metadata.dev(), mount_id(&real_path)))
+                .or_insert_with(|| [own.clone(), own.clone()]);
+            // A `chmod` changes an old file, and may do so again on an image that lacks the newer ones.
+            *changed = merge(changed, &own, |it| it.changed_at);
+            *born = merge(born, &own, |it| it.file.born_at);
+            if by_mount.len() > FILE_SYSTEMS_MAX {
                 return None;
             }
         }
-        let chosen = Vec::from_iter(by_device.into_iter().map(|(device, landmark)| Landmark {
-            folder: top_folder(input, attached, &landmark.folder, device),
-            ..landmark
-        }));
+        let mut chosen = Vec::new();
+        for (mount, latest) in by_mount {
+            let folder = top_folder(input, attached, &latest[0].folder, mount);
+            chosen.extend(latest.map(|it| Landmark { folder: folder.clone(), ..it }));
+        }
+        chosen.dedup();
         self.recognize(input, chosen.clone());
         Some(chosen)
     }
@@ -82,9 +88,10 @@ impl Landmarks {
         let then = if is_there { now } else { earlier?.1 };
         seen.push_front((landmark.clone(), then));
         seen.truncate(SEEN_MAX);
-        match (then.device, then.mount) == (now.device, now.mount) {
-            true if then.identity == now.identity => Some(Recognition::Folder),
-            true => Some(Recognition::Mount),
+        drop(seen);
+        match then.mount == now.mount {
+            true if then.identity != now.identity => Some(Recognition::Mount),
+            true => (is_there || may_be_deleted(input, landmark)).then_some(Recognition::Folder),
             false => None,
         }
     }
@@ -107,23 +114,32 @@ fn landmark_at(path: String, metadata: &Metadata) -> Landmark {
     Landmark { folder, path, file, changed_at: changed_at(metadata), oldest_born_at: file.born_at }
 }
 
-fn merge(a: Landmark, b: Landmark) -> Landmark {
+/// Its file is the one whose `time` is later.
+fn merge(a: &Landmark, b: &Landmark, time: fn(&Landmark) -> u64) -> Landmark {
     let shared = a.folder.split('/').zip(b.folder.split('/')).take_while(|it| it.0 == it.1);
     let folder = Vec::from_iter(shared.map(|it| it.0)).join("/");
     let oldest_born_at = a.oldest_born_at.min(b.oldest_born_at);
-    let is_a_newer = (a.changed_at, &a.path) > (b.changed_at, &b.path);
-    Landmark { folder, oldest_born_at, ..if is_a_newer { a } else { b } }
+    let is_a_newer = (time(a), &a.path) > (time(b), &b.path);
+    Landmark { folder, oldest_born_at, ..if is_a_newer { a } else { b }.clone() }
 }
 
-/// The highest folder from `folder` up to the attached one that is on this device. Those below it
+/// The highest folder from `folder` up to the attached one that is on this mount. Those below it
 /// are partitions, which come and go.
-fn top_folder(input: &Input, attached: &str, folder: &str, device: u64) -> String {
+fn top_folder(input: &Input, attached: &str, folder: &str, mount: Mount) -> String {
     let attached = attached.split('/').filter(|name| !["", "."].contains(name));
     let shared = attached.zip(folder.split('/')).take_while(|it| it.0 == it.1);
     let limit = PathBuf::from_iter(shared.map(|it| it.0));
     let above = Path::new(folder).ancestors().take_while(|it| it.starts_with(&limit));
-    let is_on_device = |it: &&str| input.metadata(it).is_ok_and(|it| it.dev() == device);
-    above.filter_map(Path::to_str).take_while(is_on_device).last().unwrap_or(folder).to_owned()
+    let is_on_mount = |it: &&str| mounted_folder(input, it).is_some_and(|it| it.mount == mount);
+    above.filter_map(Path::to_str).take_while(is_on_mount).last().unwrap_or(folder).to_owned()
+}
+
+/// Whether anything on the way to the landmark has changed since it did, as a folder does when a file is deleted.
+/// Nothing has on a disk that was only rolled back.
+fn may_be_deleted(input: &Input, landmark: &Landmark) -> bool {
+    let above = Path::new(&landmark.path).ancestors();
+    let above = above.take_while(|it| it.starts_with(&landmark.folder)).filter_map(Path::to_str);
+    above.flat_map(|it| input.metadata(it)).any(|it| changed_at(&it) >= landmark.changed_at)
 }
 
 fn mounted_folder(input: &Input, folder: &str) -> Option<MountedFolder> {
@@ -131,7 +147,7 @@ fn mounted_folder(input: &Input, folder: &str) -> Option<MountedFolder> {
     let metadata = path.metadata().ok()?;
     // A folder's time of change moves with every file in it.
     let identity = Inode { number: metadata.ino(), born_at: born_at(&metadata).unwrap_or(0) };
-    Some(MountedFolder { identity, device: metadata.dev(), mount: mount_id(&path) })
+    Some(MountedFolder { identity, mount: (metadata.dev(), mount_id(&path)) })
 }
 
 fn identity(metadata: &Metadata) -> Inode {
@@ -179,5 +195,20 @@ mod tests {
         let later = Landmark { changed_at: landmark.changed_at + 1, ..landmark.clone() };
         let recognized = Landmarks::default().recognize(&input, vec![later, landmark.clone()]);
         assert_eq!(recognized, [(landmark, Recognition::Folder)]);
+    }
+
+    #[test]
+    fn a_disk_that_is_rolled_back_under_its_worker_is_not_recognized() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("t")).unwrap();
+        let (input, landmarks) = (Input(Some(root.path().into())), Landmarks::default());
+        let folder = input.metadata("t").unwrap();
+        let seen_after = |nanoseconds| {
+            let changed_at = changed_at(&folder) + nanoseconds;
+            let landmark = Landmark { changed_at, ..landmark_at("t/gone".into(), &folder) };
+            lock(&landmarks.0).push_front((landmark.clone(), mounted_folder(&input, "t").unwrap()));
+            landmarks.recognition(&input, &landmark)
+        };
+        assert_eq!([0, 1].map(seen_after), [Some(Recognition::Folder), None]);
     }
 }

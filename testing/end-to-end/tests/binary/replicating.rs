@@ -2,14 +2,18 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use lazyjoin_testbed::{Cluster, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use serde_json::{Value, json};
 
 use crate::attach_inputs::place_scans;
 use crate::choices::{accepting, assert_has_rows_of};
-use crate::harness::{JOIN, Shell, cluster, contents, entries, parquet_files, wait_until};
+use crate::harness::{
+    JOIN, Shell, cluster, cluster_from, contents, entries, parquet_files, spec, wait_until,
+};
 use crate::recovering::lose_coordinators;
 
 const ATTACH: &str = "attach scans scans --replicate --replace";
@@ -300,6 +304,13 @@ fn a_backup_does_not_replace_a_file_that_was_written_again_after_it() {
     shell.ok(&accept);
     shell.ok("export scans kept");
     assert!(contents(&shell.path("kept")) == latest);
+
+    // The restore is run again.
+    restore(&shell, &folder, 0..1);
+    let accept = format!("--accept-deletions {}", cluster.address(Node::Worker(0)));
+    shell.fails(ATTACH, 1, &["`scans/0.parquet` has changed", &accept]);
+    shell.ok(&format!("{ATTACH} {accept}"));
+    assert_has_rows_of(&shell, "scans", "scans");
 }
 
 #[test]
@@ -332,6 +343,64 @@ fn a_disk_that_returns_without_its_latest_file_may_be_an_old_image() {
     let accept = format!("--accept-deletions {}", cluster.address(Node::Worker(0)));
     shell.fails(ATTACH, 1, &["only 5 of the 6 files", &accept]);
     assert_eq!(shell.json(&format!("{ATTACH} {accept}"))["rows"], 10_000);
+}
+
+#[test]
+fn an_image_does_not_pass_for_the_disk_because_an_old_file_was_changed_on_both() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    let chmod = || fs::set_permissions(file(&folder, 0), PermissionsExt::from_mode(0o640)).unwrap();
+    chmod();
+    shell.ok(ATTACH);
+    restart_owner(&cluster, || {
+        delete(&folder, 2..6);
+        chmod();
+    });
+    shell.fails(ATTACH, 1, &["only 2 of the 6 files"]);
+}
+
+#[test]
+fn an_image_from_before_a_worker_was_given_some_files_does_not_show_their_deletion() {
+    let (cluster, shell) = replicated(4);
+    let (heir, folder) = (Node::Worker(1), cluster.input_dir(1).join("scans"));
+    let own = cluster.input_dir(0).join("scans");
+    let given = Vec::from_iter(entries(&own).iter().map(|it| folder.join(it.file_name().unwrap())));
+    entries(&own).iter().zip(&given).for_each(|(from, to)| _ = fs::copy(from, to).unwrap());
+    shell.ok("scrub");
+    wait_until(|| cluster.coordinators().any(|it| cluster.log(it).contains("files are found")));
+    shell.ok(&format!("retire {}", cluster.address(Node::Worker(0))));
+    cluster.wait_for_exit(Node::Worker(0));
+
+    cluster.kill(heir);
+    given.iter().for_each(|it| fs::remove_file(it).unwrap());
+    cluster.start_node(heir).unwrap();
+    let accept = format!("--accept-input {}", cluster.address(heir));
+    shell.fails(ATTACH, 1, &["that it had", &accept]);
+    assert_eq!(shell.json(&format!("{ATTACH} {accept}"))["rows"], 12_000);
+}
+
+/// Both folders are on one device, as two volumes of a container may be.
+#[test]
+fn files_outlive_a_bound_folder_that_is_not_mounted_again_in_namespaces() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    restore(&shell, &shell.path("volume"), 0..5);
+    restore(&shell, &shell.path("input/scans"), 5..6);
+    fs::create_dir(shell.path("input/scans/older")).unwrap();
+    let address = cluster.address(Node::Worker(2));
+    let line = format!("worker --listen {address} --data data --input input --machine own");
+    let start = |mount: &str| {
+        let (worker, mut unshare) = (shell.command(&line), Command::new("unshare"));
+        unshare.args(["-rm", "sh", "-c", &format!("{mount} && exec \"$@\""), "sh"]);
+        unshare.arg(worker.get_program()).args(worker.get_args());
+        unshare.envs(shell.env.clone()).current_dir(shell.path(""));
+        let mut worker = Shell::spawn_as(unshare, &line);
+        worker.until(|it| it.stderr().contains("following a leader"));
+        worker
+    };
+    let worker = start("mount --bind volume input/scans/older");
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+    drop(worker);
+    let _worker = start("true");
+    shell.fails(ATTACH, 1, &["only 1 of the 6 files"]);
 }
 
 #[test]

@@ -146,11 +146,16 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
                 continue;
             }
             if let Some(now) = now {
-                let writers = with(Absence::Gone).chain(with(Absence::Replaced));
-                let writers = Vec::from_iter(writers.filter(|it| now.holders.contains(it)));
-                if !writers.is_empty() && !writers.iter().any(|&it| owners.has_rewritten(it, path))
-                {
-                    return Err(doubt_of_rewrite(&self.roster[writers[0]].address, path));
+                let present = with(Absence::Gone).chain(with(Absence::Replaced));
+                let writers = Vec::from_iter(present.filter(|it| now.holders.contains(it)));
+                // A file that has lost its owners may have been put back from a backup.
+                let is_believed = match writers.is_empty() {
+                    true => with(Absence::Gone).any(|it| owners.has_deleted(it, path)),
+                    false => writers.iter().any(|&it| owners.has_rewritten(it, path)),
+                };
+                let is_accepted = |&it: &WorkerId| (self.absence_at)(it) == Absence::Deleted;
+                if !is_believed && !now.holders.iter().any(is_accepted) {
+                    return Err(doubt_of_rewrite(&self.roster[now.holders[0]].address, path));
                 }
             } else if !(with(Absence::Gone).any(|it| owners.has_deleted(it, path))
                 || self.gives_up_lost_files && replica.stores.is_empty())

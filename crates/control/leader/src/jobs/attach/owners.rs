@@ -23,8 +23,10 @@ pub(super) struct Share {
 }
 
 /// What has become of one on which a worker had files.
+#[derive(Default)]
 struct FileSystem<'a> {
-    landmark: &'a Landmark,
+    /// A worker that has none counts as one file system, which is never recognized.
+    landmark: Option<&'a Landmark>,
     recognition: Option<Recognition>,
     /// Whether some file is as old as the landmark, and so was not put there since.
     has_survivor: bool,
@@ -42,7 +44,9 @@ impl<'a> Owners<'a> {
     ) -> Owners<'a> {
         let mut owners = BTreeMap::from_iter(sightings.iter().map(|(&worker, sighting)| {
             let landmarks = replicas.landmarks.get(&worker).into_iter().flatten();
-            let file_systems = Vec::from_iter(landmarks.map(|it| FileSystem::new(it, sighting)));
+            let mut file_systems =
+                Vec::from_iter(landmarks.map(|it| FileSystem::new(it, sighting)));
+            file_systems.extend(file_systems.is_empty().then(FileSystem::default));
             (worker, (Share::default(), file_systems))
         }));
         for file in &earlier.files {
@@ -55,7 +59,7 @@ impl<'a> Owners<'a> {
                 };
                 share.has += 1;
                 let is_same = now.stats.checksum == file.stats.checksum;
-                for file_system in file_systems.iter_mut().filter(|it| it.landmark.covers(path)) {
+                for file_system in file_systems.iter_mut().filter(|it| it.covers(path)) {
                     file_system.has_same_file |= is_same;
                     file_system.has_changed_file |= !is_same;
                 }
@@ -85,7 +89,7 @@ impl<'a> Owners<'a> {
 
     /// Those that may have had the file.
     fn file_systems(&self, owner: WorkerId, path: &str) -> impl Iterator<Item = &FileSystem<'a>> {
-        self.0[&owner].1.iter().filter(move |it| it.landmark.covers(path))
+        self.0[&owner].1.iter().filter(move |it| it.covers(path))
     }
 }
 
@@ -97,12 +101,10 @@ impl<'a> FileSystem<'a> {
             .iter()
             .filter(|now| landmark.covers(&now.path) || now.covers(&landmark.path));
         let has_survivor = here.any(|now| now.oldest_born_at <= landmark.changed_at);
-        FileSystem {
-            landmark,
-            recognition,
-            has_survivor,
-            has_same_file: false,
-            has_changed_file: false,
-        }
+        FileSystem { landmark: Some(landmark), recognition, has_survivor, ..FileSystem::default() }
+    }
+
+    fn covers(&self, path: &str) -> bool {
+        self.landmark.is_none_or(|it| it.covers(path))
     }
 }
