@@ -79,6 +79,10 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Second copies of attached files](managed-copies.md)
 - [B365 to B369: a new disk was taken for a deletion](bug-b365-a-new-disk-is-taken-for-a-deletion.md)
 - [B373 to B376: a half-restored disk was believed](bug-b373-a-half-restored-disk.md)
+- [B377 to B380: what a landmark did not show](bug-b377-what-a-landmark-did-not-show.md)
+- [B381: a worker that missed a move no longer objected](bug-b381-a-worker-that-missed-a-move.md)
+- [B382 to B384: a placeholder passed for a table](bug-b382-a-placeholder-was-a-table.md)
+- [An attempt to break landmarks, stray disks, and the stores' new paths](review-of-landmarks-and-stores.md)
 - [Moving files to new workers](rebalancing.md)
 - [Attaching an unchanged table again](attaching-again.md)
 - [Patience, sharing short scratch, and remembering cuts](patience.md)

@@ -7,6 +7,8 @@ So one worker with a stray disk could sit unnoticed for months, and then stop th
 
 The objection means one thing: *my cluster may have had these coordinators since yours last ran*. It can be dropped wherever that is known to be false.
 
+The second option below was [taken back](bug-b381-a-worker-that-missed-a-move.md), with its test.
+
 ## Options
 
 | An objection does not count if | Verdict |

@@ -41,13 +41,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<(),
                     _ => {}
                 };
                 let roll_calls = is_stable.then(|| node.quorum.roll_calls());
-                let welcome = HelloReply::Welcome {
-                    worker: session.id.worker,
-                    cluster: term.cluster,
-                    term: term.number,
-                    coordinators: node.quorum.membership().addresses().cloned().collect(),
-                };
-                return carry(connection, &term, session, welcome, roll_calls, overhear).await;
+                return carry(connection, &term, session, roll_calls, overhear).await;
             }
             Outcome::Refused(reply) => connection.send(&reply).await?,
             Outcome::Deposed => break,
@@ -82,11 +76,6 @@ async fn admit(
         true => node.quorum.hear_ephemeral(hello.address.clone(), report),
         false => node.quorum.witness(hello.address.clone(), report),
     }
-    let stable_position = position.filter(|_| !hello.site.is_ephemeral());
-    if let Some(position) = stable_position.filter(|_| !hello.home.is_empty()) {
-        let home = [&hello.home[..], &hello.coordinators].concat();
-        node.quorum.hear_of_home(&hello.address, position, &home);
-    }
     position.inspect(|&it| node.quorum.hear_of_coordinators(it, &hello.coordinators));
     let term = node.term.borrow().clone();
     // The lead is confirmed after the hello has arrived, so that a worker never joins a leader that
@@ -103,7 +92,7 @@ async fn admit(
     };
     let witnessed = hello.witnessed_position;
     if witnessed.is_some_and(|position| position.cluster != term.cluster) {
-        if let Some(position) = stable_position {
+        if let Some(position) = position.filter(|_| !hello.site.is_ephemeral()) {
             let _closed_if_deposed = term.calls.send(Call::Stray(hello.address, position)).await;
         }
         return Outcome::Refused(match node.is_hosted {
@@ -144,11 +133,12 @@ async fn carry(
     connection: Connection,
     term: &Term,
     session: Session,
-    welcome: HelloReply,
     roll_calls: Option<watch::Receiver<u64>>,
     overhear: impl Fn(&Event),
 ) -> Result<(), WireError> {
     let Session { id, orders, ended, enrolment } = session;
+    let welcome =
+        HelloReply::Welcome { worker: id.worker, cluster: term.cluster, term: term.number };
     if let Some(key) = connection.key() {
         let _closed_if_deposed = term.calls.send(Call::KeyInUse(key.clone())).await;
     }

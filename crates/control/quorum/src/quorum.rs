@@ -396,11 +396,6 @@ impl<M: StateMachine> Quorum<M> {
         self.supervisor.witness(worker, report, true);
     }
 
-    /// Takes the coordinators that the cluster of this stable worker's disk has had, as far as it knows.
-    pub fn hear_of_home(&self, worker: &Address, position: WitnessedPosition, home: &[Address]) {
-        self.supervisor.note_home(worker, position, home);
-    }
-
     /// Records the coordinators that were last named to a worker with this position.
     pub fn hear_of_coordinators(&self, position: WitnessedPosition, named: &[Address]) {
         self.supervisor.hearsay.hear(position, named);

@@ -125,8 +125,6 @@ struct ProcessMemory {
     witnessed: BTreeMap<Address, WorkerReport>,
     /// The ephemeral ones among them, the last to call last.
     ephemeral: Vec<Address>,
-    /// The stable ones whose clusters have had none of these coordinators, with the positions that they had.
-    strangers: BTreeMap<Address, WitnessedPosition>,
     /// When each of those workers last called.
     called_at: BTreeMap<Address, Instant>,
     /// The workers that have answered this coordinator in their sessions, with the time of the question.
@@ -147,7 +145,6 @@ impl ProcessMemory {
             witnessed,
             called_at,
             ephemeral: Vec::new(),
-            strangers: BTreeMap::new(),
             followers,
             applied,
             listened: Duration::ZERO,
@@ -278,12 +275,7 @@ impl<M: StateMachine> Supervisor<M> {
                     open_work: pending.open_work.clone(),
                     witnesses: pending.witnesses.clone(),
                     roster: pending.roster.clone(),
-                    strays: pending
-                        .strays
-                        .clone()
-                        .into_iter()
-                        .chain(memory.strangers.clone())
-                        .collect(),
+                    strays: pending.strays.clone(),
                     places: pending.places.clone(),
                     voters: pending.voters.clone(),
                     earlier_ids: memory.earlier_ids.clone(),
@@ -443,19 +435,6 @@ impl<M: StateMachine> Supervisor<M> {
         if memory.witnessed.len() < WITNESSES_MAX || memory.witnessed.contains_key(&worker) {
             memory.called_at.insert(worker.clone(), clock::now());
             memory.witnessed.entry(worker).or_insert(report).update(report);
-        }
-    }
-
-    pub fn note_home(&self, worker: &Address, position: WitnessedPosition, home: &[Address]) {
-        let members = self.members();
-        let is_ours = |it| {
-            [&members.membership, &self.membership.given]
-                .iter()
-                .any(|own| own.index_of(it).is_some())
-        };
-        let memory = &mut *self.memory.lock();
-        if !home.is_empty() && !home.iter().any(is_ours) && memory.witnessed.contains_key(worker) {
-            memory.strangers.insert(worker.clone(), position);
         }
     }
 

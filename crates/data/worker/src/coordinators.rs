@@ -1,4 +1,5 @@
-//! Lists of coordinators that a worker keeps in `--data`.
+//! The coordinators that a leader last named, kept in `--data`. A worker calls them as well as
+//! those on its command line, which may all have been replaced since.
 
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
@@ -8,16 +9,11 @@ use lazyjoin_model::Address;
 use crate::disk::{Disk, unless_absent};
 use crate::pool::lock;
 
-/// Those that a leader last named after a replacement. A worker calls them as well as the ones on its
-/// command line, which may all have been replaced since.
-pub const NAMED: &str = "coordinators";
-/// Those of the cluster that last welcomed it. Any others can tell by them that this disk is a stray one.
-pub const HOME: &str = "home.lazyjoin";
+const FILE_NAME: &str = "coordinators";
 
 #[derive(Clone)]
 pub struct Coordinators {
     disk: Arc<Disk>,
-    file_name: &'static str,
     named: Arc<Mutex<Vec<Address>>>,
     /// Held across a write, so that an older list never overwrites a newer one.
     writing: Arc<Mutex<()>>,
@@ -26,17 +22,17 @@ pub struct Coordinators {
 impl Coordinators {
     /// The file has no checksum. A wrong address does no harm, since every coordinator must
     /// authenticate itself. Blocks.
-    pub fn load(disk: Arc<Disk>, file_name: &'static str) -> io::Result<Coordinators> {
-        let bytes = unless_absent(fs::read(disk.data.join(file_name)))?.unwrap_or_default();
+    pub fn load(disk: Arc<Disk>) -> io::Result<Coordinators> {
+        let bytes = unless_absent(fs::read(disk.data.join(FILE_NAME)))?.unwrap_or_default();
         let mut text = String::from_utf8_lossy(&bytes);
         let has_port =
             |line: &str| line.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
         if !text.lines().all(has_port) {
-            disk.set_aside(file_name);
+            disk.set_aside(FILE_NAME);
             text = "".into();
         }
         let named = Mutex::new(text.lines().map(|line| Address(line.into())).collect());
-        Ok(Coordinators { disk, file_name, named: named.into(), writing: Arc::default() })
+        Ok(Coordinators { disk, named: named.into(), writing: Arc::default() })
     }
 
     pub fn named(&self) -> Vec<Address> {
@@ -50,7 +46,7 @@ impl Coordinators {
         let write = move || {
             let _writing = lock(&this.writing);
             let text: String = this.named().iter().map(|it| format!("{it}\n")).collect();
-            this.disk.replace(&this.disk.data.join(this.file_name), text.as_bytes())
+            this.disk.replace(&this.disk.data.join(FILE_NAME), text.as_bytes())
         };
         async move {
             if has_changed && let Err(error) = disk.file_ops.run(write).await {

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::authorization::Authorizer;
 use crate::blank::Blankness;
 use crate::compute::ClassSets;
-use crate::coordinators::{self, Coordinators};
+use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::{Input, InputThreads};
 use crate::landmarks::Landmarks;
@@ -78,7 +78,6 @@ pub struct Node {
     pub outflow: Outflow,
     pub metrics: Metrics,
     pub coordinators: Coordinators,
-    pub home: Coordinators,
     /// Cancelled when the worker is to hand over its work and stop.
     pub drain: CancellationToken,
     /// See [`Config`](crate::Config).
@@ -150,8 +149,7 @@ impl Node {
             peers: Peers::default(),
             outflow: Outflow::default(),
             metrics: Metrics::default(),
-            coordinators: Coordinators::load(disk.clone(), coordinators::NAMED)?,
-            home: Coordinators::load(disk.clone(), coordinators::HOME)?,
+            coordinators: Coordinators::load(disk.clone())?,
             drain: CancellationToken::new(),
             objects: Objects::new(&budget, spools.memory.clone(), runtime),
             spools,

@@ -110,12 +110,11 @@ impl Worker {
             site: Site { machine, rack: config.rack, tenure: config.tenure },
             build: config.build,
             incarnation: Incarnation::at(place_of(&listener), rand::random()),
-            // `session` fills these six in for each connection.
+            // `session` fills these five in for each connection.
             witnessed_position: None,
             promise: None,
             has_witnessed: false,
             coordinators: Vec::new(),
-            home: Vec::new(),
             revoked: Vec::new(),
             capacity: node.budget.capacity(),
             input_path: node.mount.path(),

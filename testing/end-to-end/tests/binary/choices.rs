@@ -292,8 +292,9 @@ fn a_stray_worker_that_the_cluster_has_refused_is_named_and_stops_no_restart() {
     assert_eq!(parquet_files(&cluster.data_dir(stray)), files);
 }
 
+/// Its cluster may have moved to these addresses without it, and these may be an earlier cluster's disks.
 #[test]
-fn a_disk_that_comes_from_other_coordinators_during_an_outage_stops_no_restart() {
+fn a_disk_that_comes_from_other_coordinators_during_an_outage_stops_the_restart_once() {
     let ((other, its_shell), (cluster, shell)) = (cluster(2), cluster(3));
     its_shell.ok("load t scans");
     shell.ok("load t parcels");
@@ -303,7 +304,18 @@ fn a_disk_that_comes_from_other_coordinators_during_an_outage_stops_no_restart()
     cluster.nodes().for_each(|node| cluster.kill(node));
     cluster.wipe(stray).unwrap();
     fs::rename(disk_aside(&other, stray), cluster.data_dir(stray)).unwrap();
-    start(&cluster, cluster.nodes());
+    start(&cluster, cluster.coordinators().chain([stray]));
+    wait_until(|| cluster.log(Node::Coordinator(0)).contains("must hear from more nodes"));
+    start(&cluster, cluster.workers().filter(|&it| it != stray));
+    shell.fails("tables", 1, &[&format!("{} belongs to another cluster", cluster.address(stray))]);
+
+    // The operator follows the message. Once the cluster runs, the disk stops nothing.
+    unmount(&cluster, stray);
+    start(&cluster, [stray]);
+    cluster.wait_until_up().unwrap();
+    cluster.wipe(stray).unwrap();
+    fs::rename(disk_aside(&cluster, stray), cluster.data_dir(stray)).unwrap();
+    start(&cluster, [stray]);
     let warning = format!("{} has the --data of cluster", cluster.address(stray));
     wait_until(|| warnings(&shell).contains(&warning));
     assert_has_rows_of(&shell, "t", "parcels");

@@ -197,7 +197,6 @@ pub fn hello(setting: &Setting, number: usize) -> Hello {
         build: Default::default(),
         input_path: None,
         coordinators: Vec::new(),
-        home: Vec::new(),
         address: Address(format!("worker-{number:04}.joins.example:7400")),
         site: setting.site(number),
         incarnation: Incarnation(number as u64),

@@ -218,7 +218,6 @@ impl Process {
         let hello = Hello {
             build: Default::default(),
             input_path: None,
-            home: Vec::new(),
             coordinators: Vec::new(),
             address: address(spec.number),
             site: spec.site.clone(),

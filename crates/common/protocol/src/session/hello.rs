@@ -24,8 +24,6 @@ pub struct Hello {
     pub input_path: Option<String>,
     /// The coordinators that a leader last named to it. There are none until one has been replaced.
     pub coordinators: Vec<Address>,
-    /// The coordinators of the cluster that last welcomed it, if its disk says.
-    pub home: Vec<Address>,
     /// The keys that it knows to be revoked.
     pub revoked: Vec<KeyId>,
 }
@@ -55,7 +53,7 @@ pub struct Capacity {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HelloReply {
     /// The session begins. A worker hangs up if it has seen another cluster, or a later term.
-    Welcome { worker: WorkerId, cluster: ClusterId, term: u64, coordinators: Vec<Address> },
+    Welcome { worker: WorkerId, cluster: ClusterId, term: u64 },
     /// This coordinator does not lead, or cannot welcome the worker yet. It has still recorded the
     /// worker's witnessed position.
     NotLeader { leader: Option<Address> },

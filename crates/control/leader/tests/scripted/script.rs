@@ -136,7 +136,6 @@ impl Script {
         let hello = Hello {
             build: Default::default(),
             input_path: None,
-            home: Vec::new(),
             coordinators: Vec::new(),
             address: Address(format!("m{worker}:1")),
             site: Site { machine: format!("m{worker}"), rack: None, ..Site::default() },

@@ -55,8 +55,7 @@ pub struct LogReport {
     pub witnesses: WitnessSets<Address>,
     /// Its stable workers. One that is down stops being a witness within seconds, but stays among these.
     pub roster: BTreeSet<Address>,
-    /// The workers whose disks, at these positions, are known to be stray ones. A leader of this log has refused
-    /// them, or their cluster has had none of these coordinators.
+    /// The workers that a leader of this log has refused, with the positions in other clusters that they had then.
     pub strays: BTreeMap<Address, WitnessedPosition>,
     /// The place that this log has confirmed for each witness, unless it has moved since.
     pub places: BTreeMap<Address, Place>,
@@ -380,7 +379,8 @@ impl Evidence {
         })
     }
 
-    /// A stable worker whose cluster may have had these coordinators since this one last ran.
+    /// A stable worker whose cluster may have had these coordinators since this one last ran. It may have moved
+    /// here while that worker was down, so the addresses on the worker's disk show nothing.
     fn dissenter(&self, cluster: ClusterId) -> Option<&Address> {
         let has_run_on = self.has_run_on(cluster);
         let is_stable = |worker| !self.reports.iter().any(|it| it.ephemeral.contains(worker));

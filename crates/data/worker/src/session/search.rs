@@ -153,7 +153,6 @@ impl Search {
                 promise,
                 has_witnessed,
                 coordinators,
-                home: self.node.home.named(),
                 revoked: self.security.revoked(),
                 ..self.hello.clone()
             };
@@ -192,7 +191,7 @@ impl Search {
                 probe.connection = Some(connection);
                 leader.map_or(Reply::Nothing, Reply::Hint)
             }
-            HelloReply::Welcome { worker: me, cluster, term, coordinators }
+            HelloReply::Welcome { worker: me, cluster, term }
                 if known().all(|(ours, _)| ours == cluster) =>
             {
                 if known().any(|(_, newest)| term < newest)
@@ -200,8 +199,6 @@ impl Search {
                 {
                     return Reply::Nothing;
                 }
-                // It is small, and written only when it changes, so the task ends with the write.
-                tokio::spawn(self.node.home.learn(coordinators));
                 let leader = probe.address.clone();
                 let welcome = Welcome { connection, leader, me, cluster, term };
                 Reply::Found(Found::Leader(welcome.into()))

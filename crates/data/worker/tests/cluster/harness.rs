@@ -117,12 +117,7 @@ impl Harness {
     }
 
     pub async fn welcome(&mut self, coordinator: usize, worker: u32, term: u64) -> Session {
-        let welcome = HelloReply::Welcome {
-            worker: WorkerId(worker),
-            cluster: CLUSTER,
-            term,
-            coordinators: Vec::new(),
-        };
+        let welcome = HelloReply::Welcome { worker: WorkerId(worker), cluster: CLUSTER, term };
         // A search that has ended may have left hellos that nobody waits on.
         loop {
             if let Some(mut session) = self.greet(coordinator, welcome.clone()).await {

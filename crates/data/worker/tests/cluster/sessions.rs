@@ -8,7 +8,7 @@ use crate::harness::{CLUSTER, Harness, soon};
 use crate::tables::{JOB, Job};
 
 fn welcome(cluster: ClusterId, term: u64) -> HelloReply {
-    HelloReply::Welcome { worker: WorkerId(0), cluster, term, coordinators: Vec::new() }
+    HelloReply::Welcome { worker: WorkerId(0), cluster, term }
 }
 
 #[tokio::test]

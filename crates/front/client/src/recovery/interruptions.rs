@@ -90,7 +90,6 @@ fn hello() -> Hello {
     Hello {
         build: Default::default(),
         input_path: None,
-        home: Vec::new(),
         coordinators: Vec::new(),
         address: Address("w:1".into()),
         site: Default::default(),
