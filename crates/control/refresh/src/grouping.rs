@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{Contents, FileIdentity, Files, Group, MIB, PartitionValues, Print, Side};
+use lazyjoin_model::{
+    Contents, FileIdentity, Files, Group, MIB, PartitionValues, Print, Side, TableFile,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Inputs, JoinedRows, Member};
@@ -10,6 +12,10 @@ use crate::{Inputs, JoinedRows, Member};
 /// Each group costs a file and a pass over the small table. So a table with more partitions than this
 /// has neighbouring ones in one group.
 const GROUPS_WANTED: u64 = 100;
+/// Such a group has up to so many times the bytes that lie between it and the nearer end of the table, but no
+/// more than about one such part of all.
+const GROUP_GROWTH: u64 = 3;
+const LARGEST_GROUPS_MIN: u64 = 3;
 /// Files with no partition values cost over half as much again in groups of their own, so only this share of
 /// the table gets such groups in a full join. The rest share one, which is split further if it loses a file.
 const OWN_GROUPS_SHARE: f64 = 0.1;
@@ -109,19 +115,19 @@ impl Sorting {
             all.iter().filter(is_partitioned).map(|it| (partition(it.0.file), it.1)),
         );
 
-        let (first_new, mut newest_bytes) = (placed.groups.len() as u32, u64::MAX);
-        let bytes_min = group_bytes_min(big, inputs);
+        let (first_new, mut room) = (placed.groups.len() as u32, 0);
+        let bytes_min = group_bytes_min(first_new == 0, big, inputs);
         others.sort_by_key(|it| partition(it.file));
         for other in others {
             let group = *homes.entry(partition(other.file)).or_insert_with(|| {
-                if newest_bytes >= bytes_min {
+                if room == 0 {
                     placed.groups.push(Group::default());
-                    newest_bytes = 0;
+                    room = bytes_min[values(other.file)];
                 }
                 placed.groups.len() as u32 - 1
             });
             if group >= first_new {
-                newest_bytes += inputs.file(big, other.file).stats.bytes;
+                room = room.saturating_sub(inputs.file(big, other.file).stats.bytes);
             }
             all.push((other, group, JoinedRows::New));
         }
@@ -136,13 +142,34 @@ impl Sorting {
     }
 }
 
-fn group_bytes_min(big: Side, inputs: &Inputs) -> u64 {
-    let partition = |&file: &u32| {
-        let values = &inputs.file(big, file).partition_values;
-        (values, (values == PartitionValues::NONE).then_some(file))
-    };
-    let partitions = BTreeSet::from_iter(inputs.files[big].iter().map(partition));
-    if partitions.len() as u64 > GROUPS_WANTED { inputs.bytes(big) / GROUPS_WANTED } else { 0 }
+/// For each partition, the bytes that a new group which begins with it must have before another begins.
+///
+/// Rows expire at one end of a long history and are corrected at the other, so groups grow towards its middle.
+/// One that is formed while others are kept may well lose rows again, and stays small.
+fn group_bytes_min<'a>(
+    is_full: bool,
+    big: Side,
+    inputs: &'a Inputs,
+) -> BTreeMap<&'a PartitionValues, u64> {
+    let (mut partitions, mut count, total) = (BTreeMap::new(), 0, inputs.bytes(big));
+    for &position in &inputs.files[big] {
+        let TableFile { partition_values: values, stats, .. } = inputs.file(big, position);
+        count += u64::from(values == PartitionValues::NONE || !partitions.contains_key(values));
+        *partitions.entry(values).or_default() += stats.bytes;
+    }
+    let (even, mut before) = (total / GROUPS_WANTED, 0);
+    let most = if is_full { total / LARGEST_GROUPS_MIN } else { even };
+    for (&values, bytes) in &mut partitions {
+        let graded =
+            (before * GROUP_GROWTH).min((total - before) / (GROUP_GROWTH + 1) * GROUP_GROWTH);
+        before += *bytes;
+        *bytes = match count > GROUPS_WANTED {
+            true if values == PartitionValues::NONE || total <= OWN_GROUPS_BYTES_MIN => even,
+            true => graded.min(most),
+            false => 0,
+        };
+    }
+    partitions
 }
 
 /// The position from which those of `others` that have no partition values share a group. Names mostly

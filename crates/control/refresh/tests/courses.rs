@@ -107,6 +107,19 @@ fn neighbouring_partitions_share_a_group_if_there_are_many() {
 }
 
 #[test]
+fn the_groups_of_a_long_history_grow_towards_its_middle_until_they_lose_rows() {
+    let days =
+        |first| table(&String::from_iter((first..2000).map(|it| format!("{it}a "))), 1 << 30);
+    let sizes = |first| {
+        let course = second(&days(1000), &days(first)).unwrap();
+        let files = Vec::from_iter(course.split(' '));
+        Vec::from_iter(files.chunk_by(|a, b| a == b).map(<[_]>::len))
+    };
+    assert_eq!(sizes(1000), [1, 3, 12, 48, 192, 334, 308, 77, 19, 5, 1]);
+    assert_eq!(sizes(1017)[..9], [1, 3, 10, 10, 10, 10, 3, 192, 334]);
+}
+
+#[test]
 fn large_files_with_no_partitions_share_a_group_until_it_loses_one() {
     let (all, large) = ("a b c d e f g h i j k l m n o p q r s t", |files| table(files, 1 << 30));
     let shared = ["2"; 18].join(" ");

@@ -72,6 +72,20 @@ fn a_join_of_two_tables_or_of_small_ones_needs_no_probe() {
 }
 
 #[test]
+fn a_left_join_with_a_small_table_becomes_a_lookup_after_the_next_join_unless_that_reads_it() {
+    let stages = |how, on| {
+        sampled_plan(&format!("SELECT x, a FROM x LEFT JOIN a ON x.few = a.k {how} JOIN y ON {on}"))
+    };
+    for how in [JoinType::Inner, JoinType::Left, JoinType::Semi, JoinType::Anti] {
+        let [stage] = &stages(how, "x.k = y.k")[..] else { panic!("{how} has several stages") };
+        assert_eq!((&stage.tables.right[..], &stage.lookups[..]), ("y", &["a".to_owned()][..]));
+    }
+    assert!(stages(JoinType::Left, "a.a = y.k").len() > 1);
+    assert!(stages(JoinType::Left, "x.k = y.k AND a.a < y.y").len() > 1);
+    assert!(stages(JoinType::Full, "x.k = y.k").len() > 1);
+}
+
+#[test]
 fn an_or_gives_keys_to_every_kind_of_join() {
     let null_safe = "x.k = y.k OR (y.k IS NULL AND x.k IS NULL)";
     for how in JoinType::ALL {

@@ -19,6 +19,9 @@ from .history import CONDITIONS, JOINS, KEYS, ORDINARY_NIGHT, History, Query
 from .inputs import File
 
 DEPOTS = pa.schema({"depot": pa.int32(), "region": pa.string()})
+BY_BIG = "LEFT JOIN depots ON v = depot"
+# The depots fit, and the small table does not.
+LOOKUP_SIZE = "--lookup-size=12KiB"
 WORKERS = 3
 Row = tuple[Any, ...]
 
@@ -118,7 +121,9 @@ OTHER_ROWS = [
 class Lookup(Query):
     """Its rows look up a depot."""
 
-    lookup: str = "LEFT JOIN depots ON v = depot"
+    lookup: str = BY_BIG
+    # Whether the statement names the depots before the small table.
+    is_first: bool = False
 
     def columns(self) -> dict[str, str]:
         names = ["k", "tag", "v", "note", "day", "key", "w", "memo"]
@@ -128,7 +133,8 @@ class Lookup(Query):
 
     def sql(self) -> str:
         left, right = self.sides("big", "small")
-        return f"SELECT {', '.join(self.columns())} FROM {left} {self.how} JOIN {right} ON k = key {self.lookup}"
+        joins = [f"{self.how} JOIN {right} ON k = key", self.lookup]
+        return f"SELECT {', '.join(self.columns())} FROM {left} {' '.join(joins[:: -1 if self.is_first else 1])}"
 
 
 class LookingUp(Rewriting):
@@ -150,7 +156,7 @@ class LookingUp(Rewriting):
             f"--table={name}={table.offer(files)}"
             for name, (table, files) in zip(["big", "small", "depots"], offers, strict=True)
         ]
-        return self.engine.start("sql", self.query.sql(), *tables, *self.result.flags, *flags)
+        return self.engine.start("sql", self.query.sql(), *tables, LOOKUP_SIZE, *self.result.flags, *flags)
 
     def shuffle_depots(self) -> None:
         self.depots.reverse()
@@ -165,14 +171,14 @@ class LookingUp(Rewriting):
 
 # With each, whether a change of its table can be followed, and what the result leaves out.
 LOOKUPS = [
-    ("LEFT JOIN depots ON v = depot", True, ()),
+    (BY_BIG, True, ()),
     ("LEFT JOIN depots ON w = depot", True, ()),
     ("JOIN depots ON v = depot AND (region <> tag OR w > 500)", True, ("note",)),
     ("LEFT JOIN depots ON k IS NOT DISTINCT FROM depot", True, ()),
     ("ANTI JOIN depots ON v = depot", True, ("k", "key")),
     ("SEMI JOIN depots ON w = depot", True, ("v",)),
     ("LEFT JOIN depots ON v // 2 = depot", False, ()),
-    ("LEFT JOIN depots ON v = depot", False, ("v",)),
+    (BY_BIG, False, ("v",)),
     ("LEFT JOIN depots ON w IS NOT DISTINCT FROM depot", False, ()),
 ]
 
@@ -239,6 +245,8 @@ def changed_lookup(seed: int, nights: int, trial: SimpleNamespace) -> None:
     draw, name = random.Random(seed), f"lookup{seed}"
     lookup, is_followed, left_out = LOOKUPS[seed % len(LOOKUPS)]
     query = Lookup(draw.choice(JOINS[:4]), draw.random() < 0.7, left_out=left_out, lookup=lookup)
+    if seed % (2 * len(LOOKUPS)) == 0:
+        query = Lookup(draw.choice(JOINS[:2]), is_first=True)
     result = draw.choice([results.OnCluster, results.Delta, results.Iceberg])
     with own_cluster(trial, name) as trial:
         history = LookingUp(trial, name, result, query, trial.on_cluster, (inputs.Attached, inputs.Loaded))

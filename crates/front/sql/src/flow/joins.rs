@@ -64,6 +64,9 @@ impl Planner<'_> {
                 is_alike: true,
             });
         }
+        if self.can_look_up_later(&flows, &on) {
+            return self.look_up_later(flows, on);
+        }
         let (Sides { left, right }, on) = match self.rotate(flows, on) {
             ControlFlow::Break(flow) => return flow,
             ControlFlow::Continue(unchanged) => unchanged,
@@ -85,6 +88,36 @@ impl Planner<'_> {
             columns,
             ..Exchange { left, right: Some(right), on, keeps_keys_whole }.into_flow()
         }
+    }
+
+    /// Whether the left flow is a left join with a table that fits a lookup, and of which `on` reads nothing.
+    fn can_look_up_later(&self, flows: &Sides<Flow>, on: &On) -> bool {
+        let Start::Exchange(exchange) = &flows.left.start else { return false };
+        let Exchange { left, right: Some(table), on: first, keeps_keys_whole: false } = &**exchange
+        else {
+            return false;
+        };
+        let room = self.lookup_bytes_max.saturating_sub(flows.left.lookup_bytes());
+        let is_plain = |on: &On| on.nearest.is_none() && !on.has_one_key() && !self.can_fail(on);
+        !(self.is_cautious || self.is_checked)
+            && (first.how == JoinType::Left && !on.how.keeps_unmatched(Side::Right))
+            && (is_plain(first) && is_plain(on) && !first.keys.iter().any(Key::is_nested))
+            && table.scan.size.is_below(room)
+            // A filter may leave far fewer rows to shuffle.
+            && flows.left.after.iter().all(|it| matches!(it, Operation::Compute(..)))
+            && on.keys.iter().all(|it| left.scan.has(&it.sides.left))
+            && on.columns().is_subset(&(&left.scan.columns | &flows.right.columns))
+    }
+
+    /// Turns `(a ⟕ table) ⋈ b` into `(a ⋈ b) ⟕ table`, which is one stage, and which a refresh can follow.
+    fn look_up_later(&mut self, Sides { left: chain, right }: Sides<Flow>, on: On) -> Flow {
+        let Start::Exchange(first) = chain.start else { unreachable!("it is a join") };
+        let table = first.right.expect("it has two tables").scan;
+        let mut flow =
+            self.join_by_keys(Sides { left: first.left.scan, right }, on).look_up(table, first.on);
+        flow.columns.extend(chain.columns);
+        flow.after.extend(chain.after);
+        flow
     }
 
     pub(super) fn can_fail(&self, on: &On) -> bool {
