@@ -17,6 +17,9 @@ What follows depends on where the key comes from (`rows/resolved/lookup_keys.rs`
 
 In the second case the small table is shipped whole, since nothing has listed the partners of those rows. Rows come from the big table's files, and lone rows are all found again.
 
+A statement that named its lookup first, as in `scans LEFT JOIN depots ... LEFT JOIN parcels`, was planned as two stages, so every night was full. The planner now makes that table a lookup after the next join, if that join reads nothing of it (`sql/flow/joins.rs`).
+An inner join before an outer one is still two stages, since it may leave far fewer rows to shuffle.
+
 ## Options not chosen
 
 | Option | Why |

@@ -61,3 +61,34 @@ A row that differs only in being repeated 2^k times more loses k of those bits, 
 | A group that differs may give back its rows | 517 |
 | Its count of joined rows can stay | 32 |
 | Groups whose files were compacted together can stay apart | 172 |
+
+## Measured
+
+These are local runs of `testbed month --size nights --input-per-worker 40MB --nights 14 --untidy --beside-replace`, in CPU time over the same night's `--replace`. The machine had a load of 110 to 220 on 32 cores, and one `--replace` varied by a third.
+The two runs of the new code differ in their builds, and the first had 50 MB for each worker and was checked against DuckDB on every other night. "Before" is 28c7fe00 on a quieter machine.
+
+| Night | Before | Now | Bar | What gains it |
+|---|--:|--:|--:|---|
+| The first, with 60 days | 1.28 | 1.26; 1.23 | 1.15 | [nothing](cost-of-a-full-refresh.md) |
+| The first, with 1,000 days | 1.70, with prints | 1.08 | 1.15 | fewer groups |
+| Tidy | 0.22 | 0.27; 0.26 | | |
+| Compaction | | 0.32; 0.22 | 0.3 | prints |
+| Backfill | | 0.59; 0.37 | 0.3 | nothing: the week is joined again |
+| One depot | 1.38 | 0.32; 0.31 | 0.3 | [the lookup's index](a-changed-lookup.md) |
+| Recompression | | 0.36 | 0.5 | prints |
+| Erasure | 1.60 | 0.70; 0.69 | 0.5 | the comparison |
+| A replaced worker; an added one | | 0.30, 0.25; 0.28 | twice a tidy night | nothing was needed on the workers' disks |
+| 0.1% new rows | 0.20, with prints | 0.17 | 0.12 | fewer groups |
+| The mean of 14, half of them untidy | | 0.30 | 0.35 | |
+
+The estimate for a comparison was too low: it costs 0.43. In the erasure's profile, zstd and the hashing of rows take 11% each, and copying rows to add their partition's value 4%.
+Hashing takes about 100 ns a row on that machine, which is 3 to 4% of a first night. A print and its file's description add about 45 bytes to the record.
+
+## What stands in the way
+
+- **Every untidy night includes a tidy one,** whose 0.22 to 0.26 is most of each bar. It reads every page of the big table, the result's keys, and all of the small table twice.
+- **An erasure** decodes the new files twice and the result once. Stored digests would spare the result, and rows [taken from it](rows-from-the-result.md) the second reading.
+- **A backfill** adds rows of popular keys, so it can only be cancelled row by row, which costs what joining does.
+- **A comparison that is thrown away** makes its night dearer than a rebuild, if the sample did not warn of it. Files with no partitions are nearly all in one group, which cannot be sampled.
+- **The latest row of each key, and aggregates,** are still run in full. Redoing whole keys would take over half of the rows, since popular keys have new ones every night, and nothing remembers the keys of an expired file.
+  Totals by day have a changed key in nearly every day, and `max` cannot be subtracted. Both need hidden partial results, whose making would break the first night's bar.
