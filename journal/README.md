@@ -143,6 +143,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [A refreshed table on the cluster: links, hidden files and vectors](refreshed-tables.md)
 - [A refreshed Delta or Iceberg table](refreshed-lakes.md)
 - [Appends and partitions on the cluster: a stage, a recut and an adoption](cluster-edits.md)
+- [`DELETE`, `UPDATE` and `MERGE` are queries over rows with ids](statements-that-write.md)
 - [A review of refresh: faults, odd tables and lost files](refresh-review.md)
 - [Where a night's time goes](a-faster-night.md)
 - [Scattered rows in a store: kept objects, or the result's pages](kept-objects.md)

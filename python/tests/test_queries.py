@@ -161,6 +161,17 @@ def test_a_statement_runs_with_and_without_a_cluster(client: Client, tmp_path: P
         client.sql("WITH RECURSIVE r AS (FROM sql_input) FROM r", into="sql_refused")
 
 
+def test_a_statement_changes_its_own_table(client: Client, tmp_path: Path) -> None:
+    table = tmp_path / "t.parquet"
+    write(table, pa.table({"k": [1, 2, 3]}))
+    client.load("changed", table)
+    assert client.sql("INSERT INTO changed VALUES (4)").rows == 1
+    for _ in range(2):
+        assert client.sql("UPDATE changed SET k = -k WHERE k > 2", job_id="once").changed_rows == 2
+    assert client.query("FROM changed ORDER BY k").to_pydict() == {"k": [-4, -3, 1, 2]}
+    client.drop("changed")
+
+
 def test_a_query_returns_its_rows_in_order(client: Client, tmp_path: Path) -> None:
     table = tmp_path / "t.parquet"
     write(table, pa.table({"k": [2, None, 3, 2]}))

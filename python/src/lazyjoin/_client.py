@@ -150,8 +150,11 @@ def join(
     return _run_job(["join"], [os.fspath(left), os.fspath(right)], flags, _job_id(flags))
 
 
-def sql(statement: str, *, into: Path, **options: Unpack[LocalSqlOptions]) -> Summary:
-    """Runs a `SELECT` in DuckDB's dialect into the folder `into`, as `join` runs a join."""
+def sql(statement: str, *, into: Path | None = None, **options: Unpack[LocalSqlOptions]) -> Summary:
+    """Runs a `SELECT` in DuckDB's dialect into the folder `into`, as `join` runs a join.
+
+    An `INSERT`, `DELETE`, `UPDATE` or `MERGE` names its own table, and takes no `into`.
+    """
     flags = {"coordinators": "", "into": into, **options}
     return _run_job(["sql"], [statement], flags, _job_id(flags))
 
@@ -206,8 +209,13 @@ class Client:
         flags = {"on": on, "into": into, **options, "progress": None, "dry_run": True}
         return self._ask("join", [left, right], flags)
 
-    def sql(self, statement: str, *, into: str, **options: Unpack[SqlOptions]) -> Summary:
-        """Runs a `SELECT` in DuckDB's dialect into a table, as `join` runs a join."""
+    def sql(
+        self, statement: str, *, into: str | None = None, **options: Unpack[SqlOptions]
+    ) -> Summary:
+        """Runs a `SELECT` in DuckDB's dialect into a table, as `join` runs a join.
+
+        An `INSERT`, `DELETE`, `UPDATE` or `MERGE` names its own table, and takes no `into`.
+        """
         return self._run_job("sql", [statement], {"into": into, **options})
 
     def query(self, statement: str, **options: Unpack[RowsOptions]) -> pa.Table:
@@ -218,7 +226,7 @@ class Client:
         return _query(["sql", *self._cluster], statement, options)
 
     def dry_run_sql(
-        self, statement: str, *, into: str, **options: Unpack[SqlOptions]
+        self, statement: str, *, into: str | None = None, **options: Unpack[SqlOptions]
     ) -> dict[str, Any]:
         """Checks a statement, and returns its stages and its result's columns. Nothing is run."""
         flags = {"into": into, **options, "progress": None, "dry_run": True}

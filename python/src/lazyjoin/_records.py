@@ -35,6 +35,11 @@ class Summary:
         )
 
     @property
+    def changed_rows(self) -> int | None:
+        """How many rows a `DELETE`, `UPDATE` or `MERGE` has deleted, updated or inserted."""
+        return self.details.get("changed_rows")
+
+    @property
     def refresh(self) -> Literal["full", "incremental", "unchanged", "written"] | None:
         """What a join with `refresh` did."""
         return self.details.get("refresh")

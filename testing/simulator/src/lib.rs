@@ -54,7 +54,7 @@ use std::time::Duration;
 
 pub use check::{Bounds, Checked, Counterexample, check, check_refreshes};
 pub use departure::DEPARTURE_SEEDS;
-pub use edits::EDIT_SEEDS;
+pub use edits::{EDIT_SEEDS, STATEMENT_SEEDS_FROM};
 pub use full_disks::FULL_DISK_SEEDS;
 pub use groups::GROUP_SEEDS;
 pub use interruption::run_interrupted;

@@ -158,6 +158,7 @@ impl<'a> Fields<'a> {
                 Work::Join(JoinRequest {
                     query: Box::default(),
                     other_plan: Vec::new(),
+                    target: None,
                     tables: Sides { left: self.get("left")?, right: self.get("right")? },
                     spec: JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], join_type),
                     policy: named(self.text("policy")?, &Policy::ALL)?,

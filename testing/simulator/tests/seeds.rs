@@ -3,8 +3,8 @@
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, EDIT_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
     ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS,
-    REPLICA_SEEDS, REWRITE_SEEDS, SLOW_CPU_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS,
-    in_parallel, run, run_interrupted, sweep,
+    REPLICA_SEEDS, REWRITE_SEEDS, SLOW_CPU_SEEDS_FROM, STATEMENT_SEEDS_FROM, Sweep, TABLE_SEEDS,
+    TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -152,6 +152,11 @@ fn every_kind_of_refresh_succeeds_only_with_two_sound_copies_while_workers_die()
 #[test]
 fn an_append_keeps_every_row_in_two_sound_copies_while_workers_die_and_rivals_commit() {
     keeps_every_promise(EDIT_SEEDS.start, 200, &["segments were recut", "followed its rival's"]);
+}
+
+#[test]
+fn a_rewrite_removes_exactly_its_marked_rows_or_fails_while_workers_die_and_rivals_commit() {
+    keeps_every_promise(STATEMENT_SEEDS_FROM, 200, &["a rewrite struck rows", "InputReplaced"]);
 }
 
 #[test]

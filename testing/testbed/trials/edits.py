@@ -7,7 +7,7 @@ import time
 import traceback
 from pathlib import Path
 
-from changes import appends
+from changes import appends, statements
 from changes.bench import Case
 
 
@@ -30,7 +30,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--steps", type=int, default=12, help="of each random history")
     options = parser.parse_args()
-    cases = {name: it for name, it in appends.CASES.items() if options.only in name}
+    cases = {name: it for name, it in (appends.CASES | statements.CASES).items() if options.only in name}
     outcomes = [passes(options, name, case) for name, case in cases.items()]
     sys.exit(not (outcomes and all(outcomes)))
 

@@ -46,6 +46,8 @@ pub enum WriteMode {
     ReplacePartitions,
     /// Replaces the table's columns and partitioning too.
     ReplaceSchema,
+    /// Removes the rows that a statement has [marked](crate::Marked). The table must exist, and be as it was read.
+    Rewrite,
 }
 
 /// Where and how a job writes its files. An adapter states it before any work.

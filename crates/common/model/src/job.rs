@@ -233,6 +233,9 @@ pub struct JoinRequest {
     /// with it if a lookup's table proves too large, or a key fails on a row.
     #[serde(default)]
     pub other_plan: Vec<crate::QueryStage>,
+    /// The table that it [rewrites](crate::Rewrite).
+    #[serde(default)]
+    pub target: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -256,7 +259,14 @@ impl Outcome {
 impl JoinRequest {
     /// A join that reads nothing but its two tables.
     pub fn new(tables: Sides<String>, spec: JoinSpec, policy: Policy) -> JoinRequest {
-        JoinRequest { tables, spec, policy, query: Box::default(), other_plan: Vec::new() }
+        JoinRequest {
+            tables,
+            spec,
+            policy,
+            query: Box::default(),
+            other_plan: Vec::new(),
+            target: None,
+        }
     }
 
     /// How to attach a folder for this join alone, under the names for which `is_it` holds.

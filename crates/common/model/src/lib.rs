@@ -43,6 +43,7 @@ mod refresh;
 mod region;
 mod replicas;
 mod resource_use;
+mod rewrite;
 mod roster;
 mod row_checksum;
 mod rules;
@@ -120,6 +121,7 @@ pub use refresh::{
 pub use region::Region;
 pub use replicas::{Inode, Landmark, Replicated, managed_serial};
 pub use resource_use::{Bottleneck, ResourceUse, StoreRates, UplinkUse, WorkerUse};
+pub use rewrite::{Fate, Marked, Rewrite};
 pub use roster::{
     DataLoss, LARGE_CLUSTER_WORKERS_MIN, Roster, TINY_PULL_BYTES, WorkerRecord, are_pulls_tiny,
 };

@@ -86,6 +86,16 @@ impl PartitionValues {
         PartitionValues(format!("{}{FIELD_PREFIX}{id}={value}/", self.0))
     }
 
+    /// Adds a column that has `first` in the file's first row, and one more in each that follows.
+    pub fn counting(self, column: &str, first: u64) -> PartitionValues {
+        PartitionValues(format!("{}{column}={first}+/", self.0))
+    }
+
+    /// The `first` in the value of such a column.
+    pub fn first_of_count(value: &str) -> Option<u64> {
+        value.strip_suffix('+')?.parse().ok()
+    }
+
     /// What [`PartitionValues::with_field`] has added.
     pub fn fields(&self) -> impl Iterator<Item = (i32, Option<Vec<u8>>)> {
         self.iter().filter_map(|(name, hex)| {

@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checks, JoinRequest, JoinSpec, JoinType, KeyPair, Schema, Side, Sides, UniqueKeys, Window,
+    Checks, JoinRequest, JoinSpec, JoinType, KeyPair, Rewrite, Schema, Side, Sides, UniqueKeys,
+    Window,
 };
 
 /// What a job reads and does before its own join. For `lazyjoin join` it has only checks.
@@ -209,24 +210,31 @@ impl JoinRequest {
 
     /// Every place where it names one of the user's tables.
     pub fn inputs(&self) -> impl Iterator<Item = &String> {
-        let sides = self.reads().take(2).filter(|name| !self.query.has_stage(name));
+        let sides = self.reads().take(2).filter(|name| !self.views().any(|it| it == *name));
         sides.chain(self.other_inputs())
     }
 
     /// The same, without the two sides of the last join.
     pub fn other_inputs(&self) -> impl Iterator<Item = &String> {
         let earlier = self.query.earlier.iter().flat_map(QueryStage::reads);
-        self.query.lookups.iter().chain(earlier).filter(|name| !self.query.has_stage(name))
+        let names = self.query.lookups.iter().chain(earlier);
+        names.filter(|name| !self.views().any(|it| it == *name)).chain(&self.target)
+    }
+
+    /// The names that stand for no table of the user's.
+    fn views(&self) -> impl Iterator<Item = &str> {
+        let of_target = self.target.iter().flat_map(|_| [Rewrite::TARGET, Rewrite::TOUCHED]);
+        self.query.earlier.iter().map(|stage| &*stage.name).chain(of_target)
     }
 
     pub fn inputs_mut(&mut self) -> impl Iterator<Item = &mut String> {
+        let views = Vec::from_iter(self.views().map(str::to_owned));
         let Query { lookups, earlier, .. } = &mut *self.query;
-        let stages = Vec::from_iter(earlier.iter().map(|stage| stage.name.clone()));
         let earlier = earlier.iter_mut().map(|stage| (&mut stage.tables, &mut stage.lookups));
         let joins = [(&mut self.tables, lookups)].into_iter().chain(earlier);
         let names = joins
             .flat_map(|(Sides { left, right }, lookups)| [left, right].into_iter().chain(lookups));
-        names.filter(move |name| !stages.contains(name))
+        names.filter(move |name| !views.contains(name)).chain(&mut self.target)
     }
 
     /// One of its earlier stages, as a join of its own.
@@ -240,7 +248,7 @@ impl JoinRequest {
     pub fn fallback(&self) -> Option<JoinRequest> {
         let (last, earlier) = self.other_plan.split_last()?;
         let mut plan = self.of_stage(last);
-        plan.query.earlier = earlier.into();
+        (plan.query.earlier, plan.target) = (earlier.into(), self.target.clone());
         Some(self.with_plan(plan))
     }
 

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
-use crate::{JobRequest, JoinRequest, JoinSpec, JoinType, Query, Side, Work};
+use crate::{JobRequest, JoinRequest, JoinSpec, JoinType, Query, Rewrite, Side, Work};
 
 impl JobRequest {
     /// Whether the two agree in all that a repeat must share with its job.
@@ -41,6 +41,7 @@ impl JoinRequest {
             query: Box::new(Query { lookups, earlier, ..*self.query.clone() }),
             policy: self.policy,
             other_plan: plan.other_plan,
+            target: plan.target,
         }
     }
 
@@ -63,6 +64,10 @@ impl JoinRequest {
 
     /// What is true of every row that it wants of a table, whose names are those for which `is_it` holds.
     pub fn filter_of(&self, is_it: impl Fn(&String) -> bool) -> Option<String> {
+        // A rewrite reads its target again, but only files that have such rows.
+        let is_it = |name: &String| {
+            is_it(self.target.as_ref().filter(|_| name == Rewrite::TARGET).unwrap_or(name))
+        };
         let (last, mut each) = (self.last_stage(), BTreeSet::new());
         for stage in self.query.earlier.iter().chain([&last]) {
             let spec = &stage.spec;

@@ -206,6 +206,8 @@ pub struct TableWrite {
     pub is_dry_run: bool,
     /// Present if the job is a refresh.
     pub refreshes: Option<Refreshable>,
+    /// The data files that a [rewrite](WriteMode::Rewrite) removes, once those are known.
+    pub removed: Option<Vec<Url>>,
 }
 
 /// A refreshed table's record, checked against its files, and those files under the id of the last refresh.

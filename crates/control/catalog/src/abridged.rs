@@ -49,7 +49,7 @@ pub(crate) fn request_bytes(request: &JobRequest) -> usize {
 /// name, and only if it has another value than stored requests get by default.
 fn arguments(request: &JobRequest) -> Vec<u8> {
     let work = match &*request.written_work() {
-        Work::Join(JoinRequest { tables, spec, policy, query, other_plan: _ }) => {
+        Work::Join(JoinRequest { tables, spec, policy, query, other_plan: _, target: _ }) => {
             let JoinSpec { on, how, predicates, suffixes, select, encodings, steps } = spec;
             let mut work =
                 bytes(&(0u8, tables, on, how, predicates, suffixes, select, encodings, policy));

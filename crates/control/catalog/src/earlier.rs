@@ -7,14 +7,14 @@
 //! The own join of an [edit](lazyjoin_model::JobRequest::is_edit) runs as a stage too, since its files are only
 //! some of the table's.
 //!
-//! A stage is *wanted* if it is a check, or if the last join or a wanted stage that has no result reads it.
+//! A stage is *wanted* if it is a check or has a rewrite's marks, or if the last join or a wanted stage that has no result reads it.
 //! That one rule says what to run, what to delete, and what to run again after a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Checks, JobId, JoinRequest, QueryStage, Schema, StageSummary, Summary, Table,
+    Checks, JobId, JoinRequest, Marked, QueryStage, Rewrite, Schema, StageSummary, Summary, Table,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,12 @@ pub struct Earlier {
     pub losses: u32,
     /// That of all stages so far.
     summary: Summary,
+    /// The version that a rewrite reads and changes.
+    #[serde(default)]
+    pub target: Option<JobId>,
+    /// What it does to that version's files, in their order, once its marks have been counted.
+    #[serde(default)]
+    pub marked: Option<Arc<[Marked]>>,
 }
 
 impl Earlier {
@@ -58,7 +64,8 @@ impl Earlier {
         let mut stages = join.stages_before().expect("it has been analyzed");
         stages.push(join.last_stage());
         let (results, (is_over, losses, summary)) = (vec![None; stages.len()], Default::default());
-        Earlier { stages: stages.into(), tables, results, is_over, losses, summary }
+        let (target, marked) = (join.target.as_ref().map(|name| tables[name]), None);
+        Earlier { stages: stages.into(), tables, results, is_over, losses, summary, target, marked }
     }
 
     /// The position of the job's own join.
@@ -71,7 +78,7 @@ impl Earlier {
         let missing = self.missing();
         let names = BTreeSet::from_iter(missing.iter().map(|&at| &self.stages[at as usize].name));
         let is_ready = |&at: &u32| match at == self.last() {
-            true => missing.len() == 1,
+            true => missing.len() == 1 && !self.awaits_count(),
             false => !self.stages[at as usize].reads().any(|name| names.contains(name)),
         };
         missing.iter().copied().filter(is_ready).collect()
@@ -86,6 +93,16 @@ impl Earlier {
     pub fn results(&self) -> impl Iterator<Item = (u32, JobId)> {
         let kept = (0..).zip(&self.results).filter_map(|(at, result)| Some((at, (*result)?)));
         kept.filter(|&(at, _)| !Checks::is_stage(&self.stages[at as usize].name))
+    }
+
+    /// The result that has a rewrite's marks.
+    pub fn marks(&self) -> Option<JobId> {
+        self.results[self.stages.iter().position(|it| it.name == Rewrite::MARKS)?]
+    }
+
+    /// Whether those are there, and have yet to be counted.
+    pub fn awaits_count(&self) -> bool {
+        self.target.is_some() && self.marks().is_some() && self.marked.is_none()
     }
 
     /// The result of an edit's own join.
@@ -134,6 +151,9 @@ impl Earlier {
         while let Some(at) = self.first_outdated() {
             self.results[at] = None;
         }
+        if self.marks().is_none() {
+            self.marked = None;
+        }
     }
 
     /// A result that comes, directly or not, from a stage that is to run again.
@@ -160,6 +180,7 @@ impl Earlier {
         for (at, stage) in self.stages.iter().enumerate().rev() {
             wanted[at] = at as u32 == self.last()
                 || Checks::is_stage(&stage.name)
+                || stage.name == Rewrite::MARKS
                 || read.contains(&stage.name);
             if wanted[at] && self.results[at].is_none() {
                 read.extend(stage.reads());

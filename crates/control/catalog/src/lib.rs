@@ -29,7 +29,7 @@ use lazyjoin_history::HistoryStore;
 use lazyjoin_model::{
     Address, Fact, Failure, Inputs, JobId, JobRequest, Membership, Moves, OrphanObjects, Outcome,
     Place, RecoveryState, Redundancy, Roster, SegmentId, Summary, TableFile, WitnessSets,
-    WitnessedPosition, WorkerId,
+    WitnessedPosition, WorkerId, WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -178,8 +178,19 @@ impl Catalog {
         self.tables.named(&request.into).filter(|_| request.mode().keeps_rows())
     }
 
-    /// Fails if the job reads the table that it makes, and another job has replaced that table since.
+    /// Fails if the job reads the table that it makes, and another job has replaced that table since. An append
+    /// removes nothing, so what it has read does not matter.
     pub fn check_own_input(&self, job: &Job) -> Result<(), Failure> {
+        let (name, mode) = (&job.request.into, job.request.mode());
+        if mode == WriteMode::Append {
+            return Ok(());
+        } else if mode == WriteMode::Rewrite && job.request.is_edit() {
+            let (target, present) =
+                (job.earlier.as_ref().and_then(|it| it.target), self.tables.named(name));
+            if target.is_none() || target != present.map(|it| it.table.job) {
+                return Err(Failure::InputReplaced(name.clone()));
+            }
+        }
         let read = job.join.iter().flat_map(|it| it.plan.reads());
         let read = read.chain(job.earlier.iter().flat_map(|it| it.tables.values().copied()));
         match self.tables.has_replaced_any(&job.request.into, read) {

@@ -5,7 +5,7 @@
 
 use lazyjoin_model::{
     Deletes, Failure, FileStats, JobRequest, Location, OutputFormat, PartitionField, Query,
-    QueryStage, Schema, TableFile, Work, refuse_secrets,
+    QueryStage, Rewrite, Schema, TableFile, Work, WriteMode, refuse_secrets,
 };
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -93,6 +93,14 @@ fn check_job(job: &JobRequest) -> Result<(), Failure> {
         Work::Load { .. } => return Ok(()),
     };
     let (earlier, others) = (&join.query.earlier, &join.other_plan);
+    let has_marks =
+        |stages: &[QueryStage]| stages.iter().filter(|it| it.name == Rewrite::MARKS).count() == 1;
+    let is_rewrite = job.mode() == WriteMode::Rewrite && !job.refresh;
+    if join.target.is_some()
+        && !(is_rewrite && has_marks(earlier) && (others.is_empty() || has_marks(others)))
+    {
+        return Err(Failure::BadRequest("it has a target, and is no rewrite".into()));
+    }
     at_most(earlier.len().max(others.len()), Query::STAGES_MAX, "stages in a query")?;
     at_most(others.iter().map(|it| it.lookups.len()).sum(), 0, "lookups in a fallback")?;
     at_most(job.statement_tables.len(), Query::STAGES_MAX * STEPS_MAX, "tables in a statement")?;

@@ -113,8 +113,9 @@ pub use resolved::{
 };
 pub use run::{Bands, Run, combine_runs};
 pub use scan::{
-    ChosenDeletes, DeleteError, DeleteSearch, DeleteSet, Keep, RowFilter, ScanError, Scanned,
-    Split, check_values_fit, prefetch, rewrite_file, sample, scan, size_estimate,
+    ChosenDeletes, DeleteError, DeleteSearch, DeleteSet, Keep, MarkList, RowFilter, ScanError,
+    Scanned, Split, check_values_fit, prefetch, rewrite_file, sample, scan, size_estimate,
+    with_row_ids,
 };
 pub use schema::{
     DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError, SchemaError,

@@ -354,6 +354,7 @@ mod tests {
                 partition_by: Vec::new(),
                 is_sole_writer: false,
                 is_dry_run: false,
+                removed: None,
                 refreshes: None,
             });
             let (schema, partition_by, base, warnings) = Default::default();

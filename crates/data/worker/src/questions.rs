@@ -17,7 +17,10 @@ use lazyjoin_rows::{
 use tokio::time::timeout;
 
 use crate::compute::isolation::{Input, Work, try_isolated};
-use crate::compute::{file_fault, for_question, page_spiller, recut, sample, size_estimate};
+use crate::compute::{
+    count_marks, file_fault, for_question, page_spiller, recut, sample, size_estimate,
+    strike_marked,
+};
 use crate::disk::{read_fault, write_fault};
 use crate::input::OpenFile;
 use crate::node::Node;
@@ -82,6 +85,8 @@ pub async fn answer(
             store::adopt(&node, links, &watch).await.map(Answer::MissingCopies)
         }
         Question::Recut(task) => recut(&node, *task, &watch).await.map(Answer::Recut),
+        Question::CountMarks(list) => count_marks(&node, *list, &watch).await,
+        Question::StrikeMarked(task) => strike_marked(&node, *task, &watch).await,
         Question::VerifyInputs(files) => {
             Ok(Answer::InputsVerified(verify(&node, files, &watch).await))
         }

@@ -498,7 +498,7 @@ pub struct JoinArgs {
 
 #[derive(clap::Args)]
 pub struct SqlArgs {
-    /// One SELECT, in DuckDB's dialect. With no --into its rows are printed, in the order of its ORDER BY
+    /// One SELECT, INSERT, DELETE, UPDATE or MERGE, in DuckDB's dialect. With no --into, a SELECT prints its rows
     #[arg(required_unless_present = "file", conflicts_with = "file")]
     pub statement: Option<String>,
     /// Read the statement from this file

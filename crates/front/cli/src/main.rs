@@ -142,9 +142,10 @@ fn run(command: Command, cluster: &Cluster) -> CliResult {
             lazyjoin_rows::check_syntax(&args.spec()).map_err(CliError::bad_input)?;
             join(args.request(), None, &args.run, cluster)
         }
-        Command::Sql(args) => {
+        Command::Sql(mut args) => {
+            let request = sql::request(&mut args)?;
             printing::check(&args)?;
-            join(sql::request(&args)?, args.lookup_size, &args.run, cluster).map_err(sql::reword)
+            join(request, args.lookup_size, &args.run, cluster).map_err(sql::reword)
         }
         Command::Export(args) => cluster.run_read(args.stall_timeout.given, async |client| {
             catalog::export(client, &args).await

@@ -7,8 +7,8 @@ use std::time::SystemTime;
 use futures::future::join_all;
 use lazyjoin_client::{Client, Error, Timeouts};
 use lazyjoin_model::{
-    AttachOptions, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, KeyCounts, Marks,
-    Origin, Work,
+    AttachOptions, Checks, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, KeyCounts,
+    Marks, Origin, OutputFormat, Work,
 };
 use lazyjoin_sql::{Compiled, Setting, SqlError, Table, TableName};
 
@@ -58,8 +58,8 @@ struct Input {
     pruned_by: Option<String>,
 }
 
-/// The request with its statement, and no plan yet.
-pub fn request(args: &SqlArgs) -> CliResult<JoinRequest> {
+/// The request with its statement, and no plan yet. One that writes to a table sets the flags that say so.
+pub fn request(args: &mut SqlArgs) -> CliResult<JoinRequest> {
     let mut join = args.run.request(Default::default(), JoinSpec::new(Vec::new(), JoinType::Inner));
     join.query.sql = match &args.file {
         Some(path) => crate::saved_text::read(path).map_err(|error| {
@@ -68,11 +68,34 @@ pub fn request(args: &SqlArgs) -> CliResult<JoinRequest> {
         None => args.statement.clone().unwrap_or_default(),
     };
     lazyjoin_model::refuse_secrets_within(&join.query.sql).map_err(Error::from)?;
-    lazyjoin_sql::check_syntax(&join.query.sql).map_err(CliError::bad_input)?;
+    let written = lazyjoin_sql::check_syntax(&join.query.sql).map_err(CliError::bad_input)?;
     for (name, location) in &args.table {
         if join.query.locations.insert(name.to_lowercase(), location.clone()).is_some() {
             return Err(CliError::bad_input(format!("--table names `{name}` twice")));
         }
+    }
+    if let Some((table, mode)) = written {
+        let run = &mut args.run;
+        if run.into.is_some()
+            || run.arrow
+            || run.refresh
+            || run.job.replace
+            || run.write.has_mode()
+            || join.query.checks != Checks::default()
+        {
+            return Err(CliError::bad_input(
+                "the statement says which table it changes, and how; leave out --into, --replace, --refresh, \
+                 --append, the flags for partitions, and the checks",
+            ));
+        }
+        let location = match &table {
+            TableName::Identifier(name) => {
+                join.query.locations.get(&name.to_lowercase()).unwrap_or(name)
+            }
+            TableName::Location(location) => location,
+            TableName::Empty => unreachable!("a statement names its target"),
+        };
+        (run.into, run.write.of_statement) = (Some(location.clone()), Some(mode));
     }
     Ok(join)
 }
@@ -158,6 +181,9 @@ impl<'a> Compilation<'a> {
                     self.add(name, source?).await.map_err(&explain)?;
                 }
                 Err(error) => return Err(CliError::bad_input(error)),
+                Ok(_) if let Some(advice) = self.advice_on_target() => {
+                    return Err(CliError::bad_input(advice));
+                }
                 Ok(it) if self.attach_for(&it.request).await.map_err(&explain)? => {}
                 Ok(Compiled { request, probes })
                     if probes.is_empty() || probe_rounds == PROBE_ROUNDS_MAX =>
@@ -171,6 +197,25 @@ impl<'a> Compilation<'a> {
                 }
             }
         }
+    }
+
+    /// The job's table and its format are fixed before the cluster is asked, so one that is read too may prove them wrong.
+    fn advice_on_target(&self) -> Option<String> {
+        let JobRequest { into, write, .. } = self.job;
+        write.mode.filter(|it| it.keeps_rows())?;
+        self.inputs.iter().find_map(|Input { source, table, origin, .. }| match source {
+            Source::Table(it) if it == into && table.name != *into => {
+                Some(format!("the cluster spells `{into}` as `{}`; write it so", table.name))
+            }
+            Source::Folder(it)
+                if it.trim_end_matches('/') == into.trim_end_matches('/')
+                    && origin.is_some_and(|it| it.name.is_some())
+                    && write.format != OutputFormat::Iceberg =>
+            {
+                Some(format!("`{into}` is an Iceberg table; pass --format iceberg"))
+            }
+            _ => None,
+        })
     }
 
     /// Counts only improve the plan. Whatever keeps them from being made is reported by the job.

@@ -38,6 +38,9 @@ pub struct WriteArgs {
     /// nothing. It is for programs that commit files themselves
     #[arg(long, value_name = "FILE", conflicts_with_all = ["format", "partition_by", "append", "replace", "replace_partitions"])]
     layout: Option<PathBuf>,
+    /// What a statement that writes to a table does to it.
+    #[arg(skip)]
+    pub of_statement: Option<WriteMode>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -58,6 +61,14 @@ pub enum LocalOutput {
 }
 
 impl WriteArgs {
+    /// Whether some flag says what becomes of the table's rows.
+    pub fn has_mode(&self) -> bool {
+        self.append
+            || self.replace_partitions
+            || !self.partition_by.is_empty()
+            || self.layout.is_some()
+    }
+
     /// The options of a join on a cluster.
     pub fn on_cluster(&self, into: &str) -> CliResult<WriteOptions> {
         let is_of_files =
@@ -86,7 +97,7 @@ impl WriteArgs {
             let url = Url::parse(into).map_err(lazyjoin_client::Error::from)?;
             return Ok(LocalOutput::Table(url, self.on_cluster(into)?));
         }
-        let changes_part = self.append || self.replace_partitions;
+        let changes_part = self.append || self.replace_partitions || self.of_statement.is_some();
         if self.format.is_none() && find_local_iceberg(into).is_some() {
             let iceberg = WriteArgs { format: Some(Format::Iceberg), ..self.clone() };
             return iceberg.with_no_cluster(into, is_refresh);
@@ -132,7 +143,10 @@ impl WriteArgs {
                 None if self.format == Some(Format::Iceberg) => OutputFormat::Iceberg,
                 None => OutputFormat::Delta,
             },
-            mode: modes.into_iter().find_map(|(is_given, mode)| is_given.then_some(mode)),
+            mode: modes
+                .into_iter()
+                .find_map(|(is_given, mode)| is_given.then_some(mode))
+                .or(self.of_statement),
             partition_by: self.partition_by.iter().flat_map(|fields| fields.0.clone()).collect(),
             file_bytes: self.target_file_size,
         })

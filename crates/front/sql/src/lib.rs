@@ -1,4 +1,4 @@
-//! Compiles a `SELECT` in DuckDB's dialect into the joins that compute it. It does no I/O.
+//! Compiles a statement in DuckDB's dialect into the joins that compute it. It does no I/O.
 //!
 //! ```text
 //!  parse    bounds the text, and parses it
@@ -15,12 +15,17 @@ mod logical;
 mod parse;
 mod resolve;
 mod template;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
-use lazyjoin_model::{Checks, JoinRequest, KeyCounts, Query, QueryStage, Schema};
-use lazyjoin_predicate::excerpt;
+use lazyjoin_model::{
+    Checks, JoinRequest, KeyCounts, Named, Query, QueryStage, Rewrite, Schema, WriteMode,
+};
+use lazyjoin_predicate::{AS_STORED, excerpt};
+
+use crate::writes::{Change, Write};
 
 /// Parsers and planners recurse. The limits in `parse` keep them within this.
 const STACK_BYTES: usize = 256 << 20;
@@ -87,7 +92,8 @@ type Result<T, E = SqlError> = std::result::Result<T, E>;
 
 pub fn compile(sql: &str, setting: &Setting) -> Result<Compiled> {
     on_large_stack(|| {
-        let resolved = resolve::resolve(&*parse::parse(sql)?, setting)?;
+        let statement = parse::parse(sql)?;
+        let resolved = resolve::resolve(&statement, setting)?;
         let (plan, shared) = logical::plan(&resolved, setting.checks.counted_sides())?;
         let mut compiled = flow::compile(&plan, &shared, &resolved, setting, false)?;
         let request = &mut compiled.request;
@@ -101,18 +107,47 @@ pub fn compile(sql: &str, setting: &Setting) -> Result<Compiled> {
                 other.map(|it| stages(&it.request)).filter(|it| it.len() <= Query::STAGES_MAX);
             request.other_plan = other.filter(|it| *it != first).unwrap_or_default();
         }
+        if let Some((table, WriteMode::Rewrite)) = written(&statement)? {
+            let has_values = resolved.names.iter().any(|it| it == Rewrite::STAYS);
+            *request = rewrite(request, &setting.tables[&table], has_values);
+        }
         request.query.sql = sql.to_owned();
         Ok(compiled)
     })
+}
+
+/// Adds the stages that follow those of a rewrite's changes.
+fn rewrite(changes: &JoinRequest, target: &Table, has_values: bool) -> JoinRequest {
+    let columns = lazyjoin_rows::columns(&target.schema).expect("it has been resolved").into_iter();
+    let columns = columns.map(|(name, _)| Named { expression: template::identifier(&name), name });
+    let following = Rewrite::stages(&Vec::from_iter(columns), has_values, AS_STORED);
+    let [mut first, other_plan] = [stages(changes), changes.other_plan.clone()].map(|mut all| {
+        if let Some(last) = all.last_mut() {
+            last.name = Rewrite::CHANGES.into();
+            all.extend(following.clone());
+        }
+        all
+    });
+    let mut request = changes.of_stage(&first.pop().expect("it has just been added"));
+    (request.query.earlier, request.other_plan, request.target) =
+        (first, other_plan, Some(target.name.clone()));
+    request
 }
 
 fn stages(plan: &JoinRequest) -> Vec<QueryStage> {
     plan.query.earlier.iter().cloned().chain([plan.last_stage()]).collect()
 }
 
-/// Finds the errors that need no table.
-pub fn check_syntax(sql: &str) -> Result<()> {
-    on_large_stack(|| parse::parse(sql).map(drop))
+/// Finds the errors that need no table. Returns the table that the statement writes to, and how, unless it is a `SELECT`.
+pub fn check_syntax(sql: &str) -> Result<Option<(TableName, WriteMode)>> {
+    on_large_stack(|| written(&*parse::parse(sql)?))
+}
+
+fn written(statement: &sqlparser::ast::Query) -> Result<Option<(TableName, WriteMode)>> {
+    Ok(Write::of(statement)?.map(|Write { table, change, .. }| match change {
+        Change::Insert(..) => (table, WriteMode::Append),
+        _ => (table, WriteMode::Rewrite),
+    }))
 }
 
 fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {

@@ -74,9 +74,12 @@ fn check_is_one_query(tokens: &[TokenWithSpan]) -> Result<()> {
     }
     match tokens.first().map_or(Keyword::NoKeyword, keyword) {
         Keyword::SELECT | Keyword::WITH | Keyword::FROM | Keyword::NoKeyword => Ok(()),
+        Keyword::INSERT | Keyword::DELETE | Keyword::UPDATE | Keyword::MERGE => Ok(()),
         _ => {
             let start = quote(joined(tokens.iter().take(2), " "));
-            Err(SqlError::Unsupported(format!("{start}, or any statement but SELECT,")))
+            Err(SqlError::Unsupported(format!(
+                "{start}, or any statement but SELECT, INSERT, DELETE, UPDATE and MERGE,"
+            )))
         }
     }
 }
@@ -104,7 +107,7 @@ fn replace_keywords(tokens: &mut [TokenWithSpan]) {
 
 /// Puts `SELECT *` before each query that has only a `FROM`, after which the parser would take no `WHERE`.
 fn with_select_lists(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
-    use Keyword::{EXCEPT, FROM, INTERSECT, SELECT, UNION, WITH};
+    use Keyword::{DELETE, EXCEPT, FROM, INTERSECT, MERGE, SELECT, UNION, UPDATE, WITH};
     // For each open bracket: whether a query's body may begin, and the `FROM` that has begun one.
     let (mut levels, mut bare) = (vec![(true, None)], BTreeSet::new());
     for (at, token) in tokens.iter().enumerate() {
@@ -118,6 +121,12 @@ fn with_select_lists(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
             (Token::RParen, _) if depth > 1 => _ = levels.pop(),
             (_, UNION | EXCEPT | INTERSECT) => (*may_begin, *from) = (true, None),
             (_, FROM) if std::mem::take(may_begin) => _ = bare.insert(*from.insert(at)),
+            // A column may have such a name, but a statement begins at the start, or after the `)` of a `WITH`.
+            (_, DELETE | UPDATE | MERGE)
+                if depth == 1 && (at == 0 || tokens[at - 1].token == Token::RParen) =>
+            {
+                *may_begin = false
+            }
             (_, SELECT) => {
                 *may_begin = false;
                 from.take().map(|at| bare.remove(&at));

@@ -125,7 +125,7 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
     let lookups = format!("FROM a{}", String::from_iter((0..50).map(lookup)));
     let cases = [
         (&*lookups, "too large together"),
-        ("MERGE INTO a USING b ON true", "`MERGE INTO`"),
+        ("TRUNCATE TABLE a", "`TRUNCATE TABLE`"),
         ("FROM a; FROM b", "more than one statement"),
         ("SELECT FROM WHERE", "SQL"),
         ("SELECT k ISNULL FROM a", "write IS NULL"),

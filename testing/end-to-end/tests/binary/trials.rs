@@ -69,6 +69,26 @@ fn cluster_tables_agree_with_duckdb_after_appends_and_replaced_partitions() {
 }
 
 #[test]
+fn random_statements_that_write_leave_the_rows_that_duckdb_has() {
+    passes("edits", "--only statements-history");
+}
+
+#[test]
+fn a_statement_touches_only_the_files_of_its_rows() {
+    passes("edits", "--only statements-few_files");
+}
+
+#[test]
+fn statements_that_race_lose_no_update_and_take_effect_once() {
+    passes("edits", "--only statements-rivals");
+}
+
+#[test]
+fn a_statement_that_is_refused_changes_nothing() {
+    passes("edits", "--only statements-refusals");
+}
+
+#[test]
 fn duckdb_polars_deltalake_and_spark_read_served_tables_exactly_across_commits_and_crashes() {
     passes("readers", "--only tools");
 }

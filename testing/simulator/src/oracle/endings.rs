@@ -4,6 +4,7 @@ use lazyjoin_catalog::Job;
 use lazyjoin_model::{Failure, Location, Redundancy, TableFile, Work};
 use lazyjoin_protocol::client::Request;
 
+use super::edits::is_attach;
 use super::liveness::UNLOGGED_PROGRESS_MAX;
 use super::{Promise, shortages};
 use crate::host::{Host, address, host_at};
@@ -26,6 +27,15 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
         }
         (Failure::TableExists(table), _) => {
             !job.request.replace && world.quorum.catalog.tables().named(table).is_some()
+        }
+        (Failure::BadJoin(_), _) => world
+            .quorum
+            .catalog
+            .kept_by(&job.request)
+            .is_some_and(|it| is_attach(world, it.table.job)),
+        (Failure::InputReplaced(table), _) => {
+            let present = world.quorum.catalog.tables().named(table).map(|it| it.table.job);
+            job.earlier.as_ref().and_then(|it| it.target).is_some_and(|it| Some(it) != present)
         }
         (Failure::CommitConflict { .. }, _) => world.env.table.conflicts.contains(&job.id),
         (Failure::Mismatch(_), _) => history.corruptions.get(&job.id) >= Some(&2),

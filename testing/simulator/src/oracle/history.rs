@@ -97,6 +97,8 @@ pub struct History {
     pub refreshes: BTreeMap<String, Duration>,
     /// For each file that was recut, by its checksum, those that it was made from.
     pub recut_from: BTreeMap<Checksum, Vec<Checksum>>,
+    /// For each stage of a rewrite, the files of its target.
+    pub targets: BTreeMap<JobId, Vec<FileStats>>,
     /// The copies, as segment and host, whose trim is logged and which may therefore be deleted.
     pub(super) trimmed: BTreeSet<(SegmentId, usize)>,
     /// Jobs whose client died.

@@ -8,6 +8,7 @@ use lazyjoin_model::{Failure, FailureDomain, JobId, JobRequest, Outcome, Redunda
 use lazyjoin_protocol::client::{JobState, JobStatus, Refusal, Reply, Request, Response};
 
 use super::copies::survives;
+use super::edits::is_attach;
 use super::history::Timed;
 use super::{Promise, retirements, shortages};
 use crate::env::trace;
@@ -48,6 +49,14 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
         (_, Err(Refusal::Failed(Failure::NoSuchTable(table)))) => was(table, None),
         (Request::Submit(_), Err(Refusal::Failed(Failure::TableExists(table)))) => {
             world.env.history.versions.contains_key(table)
+        }
+        (Request::Submit(request), Err(Refusal::Failed(Failure::BadJoin(_))))
+            if request.is_edit() =>
+        {
+            let versions = world.env.history.versions.get(&request.into).into_iter().flatten();
+            versions
+                .filter_map(|it| it.job)
+                .any(|it| is_attach(world, it) && was(&request.into, Some(it)))
         }
         // The roster that the leader saw may since have changed, but only by a fault.
         (Request::Submit(request), Err(Refusal::Failed(Failure::TooFewRacks))) => {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Job, StageCommand};
-use lazyjoin_model::{FileStats, JobId, SegmentId, Sides, Table, TableFile, Work};
+use lazyjoin_model::{Fate, FileStats, JobId, Rewrite, SegmentId, Sides, Table, TableFile, Work};
 use lazyjoin_refresh::Purpose;
 
 use super::history::Timed;
@@ -98,8 +98,23 @@ fn record_start(world: &mut World, id: JobId) {
     let job = jobs.running(id).expect("it has started").clone();
     let parent = &jobs.running(job.owner()).expect("it outlasts its stages").request;
     let (Work::Join(own), Work::Join(query)) = (&job.request.work, &parent.work) else { return };
+    let target =
+        query.target.as_ref().map(|it| known.tables[&(parent.name.clone(), it.clone())].clone());
+    let marked = jobs.running(job.owner()).and_then(|it| it.earlier.as_ref()?.marked.clone());
     let inputs = Sides::try_from_fn(|side| {
         let name = &own.tables[side];
+        match (&target, &**name) {
+            (Some(files), Rewrite::TARGET) if own.spec.steps.reads(side) => {
+                return Ok(files.clone());
+            }
+            // The commit is checked against the marks themselves.
+            (Some(files), Rewrite::TOUCHED) => {
+                let rewritten =
+                    marked.as_ref().ok_or(name)?.iter().filter(|it| it.fate == Fate::Rewritten);
+                return Ok(rewritten.map(|it| files[it.file as usize]).collect());
+            }
+            _ => {}
+        }
         let mut all =
             known.tables.get(&(parent.name.clone(), name.clone())).cloned().unwrap_or_default();
         for (at, _) in (0..).zip(&query.query.earlier).filter(|(_, it)| it.name == *name) {
@@ -107,6 +122,7 @@ fn record_start(world: &mut World, id: JobId) {
         }
         Ok::<_, &String>(if own.spec.steps.reads(side) { all } else { Vec::new() })
     });
+    world.env.history.targets.extend(target.map(|files| (id, files)));
     match planned_inputs(world, &job).map_or(inputs, Ok) {
         Ok(inputs) => _ = world.env.history.inputs.insert(id, inputs),
         Err(name) => {

@@ -79,6 +79,8 @@ pub fn answer(
         Question::Recut(task) => {
             store.recut(&task, hardware, env).map(|it| Answer::Recut(vec![it]))
         }
+        Question::CountMarks(list) => store.marks(&list, hardware, env).map(Answer::MarksCounted),
+        Question::StrikeMarked(task) => store.strike(&task, hardware, env),
         Question::VerifyInputs(files) => {
             let is_sound = |(path, stats): (String, _)| {
                 let is_sound =

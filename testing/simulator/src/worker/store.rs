@@ -1,16 +1,17 @@
 //! What a simulated worker's process knows about the files on its disk. It is lost when the process
 //! dies, while the files stay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use lazyjoin_model::{Checksum, FileStats, JobId, Location, SegmentId, TableFile};
+use lazyjoin_model::{Checksum, DeletionVector, FileStats, JobId, Location, SegmentId, TableFile};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Link, Recut};
+use lazyjoin_protocol::session::{Answer, Link, Recut, StrikeMarked};
 use rand::Rng;
 
 use crate::data::{self, BYTES_PER_ROW, Content};
 use crate::disk::File;
+use crate::edits::marks_in;
 use crate::env::Environment;
 use crate::host::Hardware;
 
@@ -99,19 +100,68 @@ impl Store {
         for &(id, stats) in segments {
             self.read(&Location::Store(id), stats, hardware, env)?;
         }
-        if self.deleted_jobs.contains(&first.job) {
-            return Err(Fault::Missing);
-        }
         let rows: u64 = segments.iter().map(|it| it.1.rows).sum();
         let stats = data::stats(rows * BYTES_PER_ROW, env.random.random());
-        let content = Rc::new(Content { stats, skew: Default::default(), origin: None });
         env.count("path: segments were recut".into());
-        env.history.record_written(*first, content.clone(), env.now);
         env.history
             .recut_from
             .insert(stats.checksum, segments.iter().map(|it| it.1.checksum).collect());
-        hardware.disk.store.insert(*first, File { is_synced: false, ..File::synced(content) });
-        self.sync(*first, hardware, env).map(|()| TableFile::at(Location::Store(*first), stats))
+        self.write(*first, stats, hardware, env)
+    }
+
+    pub fn marks(
+        &mut self,
+        list: &TableFile,
+        hardware: &mut Hardware,
+        env: &mut Environment,
+    ) -> Result<Vec<(u32, u64)>, Fault> {
+        let content = self.read(&list.location, list.stats, hardware, env)?;
+        let stage = list.location.segment().expect("it is stored").job;
+        Ok(marks_in(&content, &env.history.targets[&stage]))
+    }
+
+    pub fn strike(
+        &mut self,
+        StrikeMarked { list, files, to }: &StrikeMarked,
+        hardware: &mut Hardware,
+        env: &mut Environment,
+    ) -> Result<Answer, Fault> {
+        hardware.try_write(env)?;
+        let marks = BTreeMap::from_iter(self.marks(list, hardware, env)?);
+        let stats = data::stats(files.len() as u64 * BYTES_PER_ROW, env.random.random());
+        let vector = |(at, old): &(u32, Option<(DeletionVector, TableFile)>)| {
+            let rows = marks[at] + old.as_ref().map_or(0, |it| it.0.rows);
+            (
+                *at,
+                DeletionVector {
+                    rows,
+                    file: Location::Store(*to),
+                    file_bytes: stats.bytes,
+                    offset: 1,
+                    bytes: 1,
+                },
+            )
+        };
+        Ok(Answer::Struck(
+            self.write(*to, stats, hardware, env)?.into(),
+            files.iter().map(vector).collect(),
+        ))
+    }
+
+    fn write(
+        &mut self,
+        id: SegmentId,
+        stats: FileStats,
+        hardware: &mut Hardware,
+        env: &mut Environment,
+    ) -> Result<TableFile, Fault> {
+        if self.deleted_jobs.contains(&id.job) {
+            return Err(Fault::Missing);
+        }
+        let content = Rc::new(Content { stats, skew: Default::default(), origin: None });
+        env.history.record_written(id, content.clone(), env.now);
+        hardware.disk.store.insert(id, File { is_synced: false, ..File::synced(content) });
+        self.sync(id, hardware, env).map(|()| TableFile::at(Location::Store(id), stats))
     }
 
     /// Returns whether the worker can confirm that it has this segment, and syncs it if so. As in a

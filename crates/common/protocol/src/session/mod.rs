@@ -41,7 +41,7 @@ pub use popular::PopularPart;
 pub use questions::{Answer, ManifestPiece, Question};
 pub use records::{RecordsCursor, RecordsMark, RecordsPage};
 pub use scans::{Census, NarrowKeys, Sample, Scan, Scanned};
-pub use stored::{ALLOWED_FILES_MAX, Access, Link, Need, Recut, StoredCopy};
+pub use stored::{ALLOWED_FILES_MAX, Access, Link, Need, Recut, StoredCopy, StrikeMarked};
 pub use tasks::{SIFTED_KEYS_MAX, Slice, Task, Twin, Written};
 
 pub use crate::sources::{RackPreference, SourceList, Sources};

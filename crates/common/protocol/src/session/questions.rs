@@ -1,12 +1,12 @@
 //! What a leader asks a worker, and the answers, grouped by subject.
 
 use lazyjoin_model::{
-    Address, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks, SegmentId, TableFile,
-    WitnessedPosition, WorkerId,
+    Address, DeletionVector, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks,
+    SegmentId, TableFile, WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Described, Link, Recut, Sample, StoredCopy};
+use super::{Described, Link, Recut, Sample, StoredCopy, StrikeMarked};
 use crate::Fault;
 use crate::objects::StorageRequest;
 use crate::objects::StorageResponse;
@@ -32,7 +32,10 @@ pub enum Question {
         landmarks: Option<Vec<Landmark>>,
     },
     /// Lists the same files with their sizes, and reads none.
-    List { folder: String, marks: Marks },
+    List {
+        folder: String,
+        marks: Marks,
+    },
     /// Reads these files under `--input` against their checksums.
     VerifyInputs(Vec<(String, FileStats)>),
 
@@ -56,13 +59,19 @@ pub enum Question {
     Adopt(Vec<Link>),
     /// Writes and syncs one file for each partition in these segments.
     Recut(Box<Recut>),
+    /// Counts the ids of each file in this list of a [rewrite](lazyjoin_model::Rewrite). It fails the job if one repeats.
+    CountMarks(Box<TableFile>),
+    StrikeMarked(Box<StrikeMarked>),
 
     // Witnesses and manifests
     /// Syncs a record of these facts, and then this log position, unless the worker has a newer one.
     Witness(WitnessedPosition, Vec<Fact>),
     /// Takes a piece of a committed job's manifest, and with the last one syncs the whole beside the
     /// job's segments. Each other piece gets [`Answer::Appended`], which the next one waits for.
-    StoreManifest { job: JobId, piece: ManifestPiece },
+    StoreManifest {
+        job: JobId,
+        piece: ManifestPiece,
+    },
     /// Reads the manifests that are kept here, and lists their jobs.
     Manifests,
 
@@ -108,6 +117,10 @@ pub enum Answer {
     MissingCopies(Vec<SegmentId>),
     /// The new files, and the segments that can stay, with their partition values and no holders.
     Recut(Vec<TableFile>),
+    /// Positions among the target's files, each with its number of ids.
+    MarksCounted(Vec<(u32, u64)>),
+    /// The file that was stored, and the vectors in it, each with its file's position in the target.
+    Struck(Box<TableFile>, Vec<(u32, DeletionVector)>),
 
     // Witnesses and manifests
     Synced,

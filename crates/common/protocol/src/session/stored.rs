@@ -1,6 +1,9 @@
 //! The files in a worker's store, and who may read or add to them.
 
-use lazyjoin_model::{Checksum, Encodings, FileStats, JobId, Layout, Location, Schema, SegmentId};
+use lazyjoin_model::{
+    Checksum, DeletionVector, Encodings, FileStats, JobId, Layout, Location, Schema, SegmentId,
+    TableFile,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most files of all [`Order::AllowReads`](super::Order::AllowReads) that a worker remembers.
@@ -51,6 +54,15 @@ pub struct Recut {
     pub encodings: Encodings,
     /// The name of the first file to write. The others have the next serials.
     pub first: SegmentId,
+}
+
+/// To store new deletion vectors for some files of a rewrite's target, which have their marks in one list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StrikeMarked {
+    pub list: TableFile,
+    /// Each with its position in the target, and with the file that has its present vector.
+    pub files: Vec<(u32, Option<(DeletionVector, TableFile)>)>,
+    pub to: SegmentId,
 }
 
 impl Recut {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
-    Checks, Failure, JobId, JobRequest, JoinSpec, Outcome, Plan, Side, Sides, Table, Work,
+    Checks, Failure, Fate, JobId, JobRequest, JoinSpec, Marked, Outcome, Plan, Rewrite, Side,
+    Sides, Table, Work,
 };
 use lazyjoin_refresh::Purpose;
 
@@ -121,7 +122,16 @@ impl Catalog {
         job.other_digests = join.other_inputs().map(digest).collect();
         job.earlier = Some(Earlier::new(&join, tables).into());
         Arc::make_mut(&mut job.request).work = Work::Join(join);
-        output.map_or(Ok(()), |output| intents::prepare(job, output))
+        let prepared = output.map_or(Ok(()), |output| intents::prepare(job, output));
+        self.fill_views(new_id);
+        prepared
+    }
+
+    pub(super) fn mark(&mut self, job: JobId, marked: Arc<[Marked]>) -> Result<(), Denial> {
+        let earlier = Some(self.earlier_mut(job)?).filter(|it| it.awaits_count());
+        earlier.ok_or(Denial::WrongStage)?.marked = Some(marked);
+        self.fill_views(job);
+        Ok(())
     }
 
     /// Lets go of all that the job has stored under its id, as a failure would, and gives it another.
@@ -142,6 +152,18 @@ impl Catalog {
         let Some(earlier) = self.jobs.running(job).and_then(|it| it.earlier.as_ref()) else {
             return;
         };
+        if let Some(target) = earlier.target {
+            let target = self.tables.table(target).expect("it is pinned").clone();
+            let marked = earlier.marked.iter().flat_map(|it| it.iter());
+            let rewritten = marked.filter(|it| it.fate == Fate::Rewritten).map(|it| it.file);
+            let all = 0..target.files.len() as u32;
+            Rewrite::fill(self.tables.view_mut(earlier.tables[Rewrite::TARGET]), &target, all);
+            Rewrite::fill(
+                self.tables.view_mut(earlier.tables[Rewrite::TOUCHED]),
+                &target,
+                rewritten,
+            );
+        }
         let view_of = |at: u32| earlier.tables[&earlier.stages[at as usize].name];
         (0..earlier.last()).for_each(|at| self.tables.view_mut(view_of(at)).files.clear());
         for (at, result) in earlier.results().filter(|&(at, _)| at < earlier.last()) {

@@ -191,8 +191,10 @@ impl Catalog {
             job.other_digests =
                 self.other_inputs(&job, plan).into_iter().map(Table::digest).collect();
         }
+        let id = job.id;
         self.jobs.start(job, plan)?;
         views.into_iter().for_each(|view| self.tables.add_view(view));
+        self.fill_views(id);
         Ok(())
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lazyjoin_ledger::{Confirmations, Rejection};
 use lazyjoin_model::{
-    Change, CommitOrder, JobId, Outcome, Plan, Reason, Record, Redundancy, SegmentId, Summary,
-    Table, TableFile,
+    Change, CommitOrder, JobId, Marked, Outcome, Plan, Reason, Record, Redundancy, SegmentId,
+    Summary, Table, TableFile,
 };
 use lazyjoin_refresh::{Course, Finished, Purpose};
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub enum StageCommand {
     /// Gives up the result of a query's earlier stage, so that it is made again, and stops all that runs. The
     /// job goes on under a new id, since workers must never see two plans under one.
     LoseResult { job: JobId, stage: u32, new_id: JobId },
+    /// Fixes what a rewrite does to each file that has marked rows.
+    Mark { job: JobId, marked: Arc<[Marked]> },
 }
 
 impl Subject for StageCommand {
@@ -85,6 +87,7 @@ impl Catalog {
             LeaveUnchanged { job, summary, confirmations } => {
                 self.leave_unchanged(job, *summary, confirmations)?
             }
+            Mark { job, marked } => self.mark(job, marked)?,
             PlanLast { job, plan } => self.plan_last(job, *plan)?,
             LoseResult { job, stage, new_id } => self.lose_result(job, stage, new_id)?,
         }

@@ -2,19 +2,21 @@
 //! files the table's next version has. [`Adoption`](super::adoption::Adoption) then commits those.
 //!
 //! A segment that has the table's columns, and rows of one partition, is taken as it is, unless it is one of
-//! many small ones. A holder *recuts* the others.
+//! many small ones. A holder *recuts* the others. For a rewrite, the holders of its marks then make the new
+//! deletion vectors.
 //!
 //! Nothing is logged before the commit, which is of the table as it is by then. So if another job
 //! commits first, this begins again, and the two take effect one after the other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lazyjoin_catalog::{Catalog, Job};
 use lazyjoin_model::{
-    Encodings, Failure, JobId, JobRequest, MIB, Schema, SegmentId, Summary, Table, TableFile, Work,
-    WorkerId, WriteMode,
+    Deletes, DeletionVector, Encodings, Failure, Fate, JobId, JobRequest, MIB, Marked, Schema,
+    SegmentId, Summary, Table, TableFile, Work, WorkerId, WriteMode,
 };
-use lazyjoin_protocol::session::{Answer, Question, Recut};
+use lazyjoin_protocol::session::{Answer, Question, Recut, StrikeMarked};
 use lazyjoin_rows::{Fitting, InPlace};
 
 use super::errands::Errands;
@@ -37,6 +39,12 @@ pub(crate) struct Editing {
     kept_bytes_min: u64,
     first_serial: u64,
     pub(super) errands: Errands,
+    marked: Arc<[Marked]>,
+    /// Whether the errands have gone on from the result to the lists of marks.
+    is_striking: bool,
+    /// By the positions of the base's files, with the files that they are in.
+    vectors: BTreeMap<u32, DeletionVector>,
+    vector_files: Vec<TableFile>,
     /// A file that a worker has written has the job's own name, and that worker as its holder.
     added: Vec<TableFile>,
 }
@@ -95,7 +103,13 @@ impl Editing {
         };
         let with_rows = result.files.iter().filter(|file| file.stats.rows > 0);
         let added = with_rows.filter(|file| is_taken_unread(file)).cloned().collect();
-        let errands = Errands::new(job.id, result, |it| !is_taken_unread(it), BATCH_BYTES, timer);
+        let errands = Errands::new(
+            job.id,
+            result,
+            |at| !is_taken_unread(&result.files[at]),
+            BATCH_BYTES,
+            timer,
+        );
         Ok(Editing {
             job: job.id,
             base: catalog.kept_by(&job.request).map(|it| it.table.job),
@@ -104,28 +118,67 @@ impl Editing {
             kept_bytes_min,
             first_serial: random >> 1,
             errands,
+            marked: job.earlier.as_ref().and_then(|it| it.marked.clone()).unwrap_or_default(),
+            is_striking: false,
+            vectors: BTreeMap::new(),
+            vector_files: Vec::new(),
             added,
         })
     }
 
+    pub fn is_done(&self) -> bool {
+        self.errands.is_done() && (self.is_striking || self.struck().next().is_none())
+    }
+
+    /// Whether another job has changed the table, so that this must begin again.
+    pub fn is_outdated(&self, catalog: &Catalog) -> bool {
+        let job = catalog.jobs().running(self.job);
+        job.and_then(|job| catalog.kept_by(&job.request)).map(|it| it.table.job) != self.base
+    }
+
     pub fn review(&mut self, cluster: &mut Decider) {
         let catalog = cluster.catalog();
-        let Some((job, result)) =
-            catalog.jobs().running(self.job).zip(catalog.tables().table(self.result))
+        let Some(job) = catalog.jobs().running(self.job).filter(|_| !self.is_outdated(catalog))
         else {
             return;
         };
-        let (result, encodings) = (result.schema.clone(), encodings(&job.request));
-        let question = |number, files: Vec<&TableFile>| {
-            let stored = |it: &TableFile| Some((it.location.segment()?, it.stats));
-            let serial = self.first_serial + u64::from(number) * Recut::FILES_MAX;
+        if self.errands.is_done() && !self.is_done() {
+            let lists = job.earlier.as_ref().and_then(|it| catalog.tables().table(it.marks()?));
+            let wanted = BTreeSet::from_iter(self.struck().map(|it| it.list as usize));
+            self.errands.go_on_with(lists.expect("they are pinned"), |at| wanted.contains(&at), 0);
+            self.is_striking = true;
+        }
+        let (first, encodings) =
+            (SegmentId { job: self.job, serial: self.first_serial }, encodings(&job.request));
+        let name = |number| SegmentId {
+            serial: first.serial + u64::from(number) * Recut::FILES_MAX,
+            ..first
+        };
+        if self.is_striking {
+            let (base, mut by_list) = (catalog.kept_by(&job.request), BTreeMap::<_, Vec<_>>::new());
+            for &Marked { file: at, list, .. } in self.struck() {
+                let table = &base.expect("a rewrite has its base").table;
+                let file = &table.files[at as usize];
+                let old = file.vector().cloned().zip(table.vector_file_of(file).cloned());
+                by_list.entry(list as usize).or_default().push((at, old));
+            }
+            let question = |number, lists: &Table, at: &[usize]| {
+                let (list, files) =
+                    (lists.files[at[0]].clone(), by_list.get(&at[0]).cloned().unwrap_or_default());
+                Question::StrikeMarked(StrikeMarked { list, files, to: name(number) }.into())
+            };
+            return self.errands.review(question, cluster);
+        }
+        let question = |number, result: &Table, files: &[usize]| {
+            let stored =
+                |&at: &usize| Some((result.files[at].location.segment()?, result.files[at].stats));
             Question::Recut(Box::new(Recut {
-                segments: files.into_iter().filter_map(stored).collect(),
-                result: result.clone(),
+                segments: files.iter().filter_map(stored).collect(),
+                result: result.schema.clone(),
                 layout: self.fitting.layout.clone(),
                 kept_bytes_min: self.kept_bytes_min,
                 encodings,
-                first: SegmentId { job: self.job, serial },
+                first: name(number),
             }))
         };
         self.errands.review(question, cluster);
@@ -138,19 +191,23 @@ impl Editing {
         answer: Answer,
         cluster: &mut Proposer,
     ) {
+        let held = |file| TableFile { holders: vec![worker], ..file };
         match self.errands.answer(number, answer, cluster) {
-            None => {}
-            Some((Answer::Recut(files), rows))
-                if rows == files.iter().map(|it| it.stats.rows).sum::<u64>() =>
-            {
-                self.added
-                    .extend(files.into_iter().map(|it| TableFile { holders: vec![worker], ..it }));
+            Some((Answer::Recut(files), _)) => self.added.extend(files.into_iter().map(held)),
+            Some((Answer::Struck(file, vectors), _)) => {
+                self.vector_files.push(held(*file));
+                self.vectors.extend(vectors);
             }
-            Some(_) => cluster.log.fail(self.job, Failure::Mismatch("its files were recut".into())),
+            // Its rows will be found to be missing.
+            _ => {}
         }
     }
 
-    /// The next version, with its files under their present names. Call it once the errands are done, and
+    fn struck(&self) -> impl Iterator<Item = &Marked> {
+        self.marked.iter().filter(|it| it.fate == Fate::Struck)
+    }
+
+    /// The next version, with its files under their present names. Call it once this is done, and
     /// while the base is current.
     pub fn finish(self, cluster: Observer) -> Result<(Table, Summary), Failure> {
         let job = cluster.catalog().jobs().running(self.job).expect("it is running");
@@ -161,10 +218,13 @@ impl Editing {
         let (history, now) = (cluster.catalog().history_store().get(job.id), cluster.timestamp());
         summary.note_time(history.map_or(0, |it| it.millis_at(now)), now, job.request.deadline);
 
-        let mut table = Table::new(self.job, self.fitting.table, Vec::new());
+        let mismatch = || Failure::Mismatch("its files do not add up to its rows".into());
+        let result = cluster.catalog().tables().table(self.result);
+        result.filter(|it| it.rows() == summary.rows).ok_or_else(mismatch)?;
+        let mut table = Table::new(self.job, self.fitting.table.clone(), Vec::new());
         if let Some(base) = cluster.catalog().kept_by(&job.request).map(|it| &it.table) {
-            table.files = kept(job, base, &self.added);
-            table.hidden.clone_from(&base.hidden);
+            table.files = self.kept(base, job.request.mode()).ok_or_else(mismatch)?;
+            table.hidden = [&base.hidden[..], &self.vector_files].concat();
             table.hidden = table.vector_files().cloned().collect();
         }
         table.files.extend(self.added);
@@ -173,19 +233,29 @@ impl Editing {
             _ => Ok((table, summary)),
         }
     }
-}
 
-fn kept(job: &Job, base: &Table, added: &[TableFile]) -> Vec<TableFile> {
-    let mut files = base.files.clone();
-    files.retain(|file| file.stats.rows > 0);
-    if job.request.mode() == WriteMode::ReplacePartitions {
-        // A loaded file's folders may spell a value in another way.
-        let columns = InPlace::of(&base.schema).expect("it has been fitted");
-        let partition = |file: &TableFile| columns.partition_of(&file.partition_values);
-        let written = BTreeSet::from_iter(added.iter().filter_map(partition));
-        files.retain(|file| partition(file).is_none_or(|it| !written.contains(&it)));
+    /// It is `None` if a vector does not have exactly the rows that were dead or marked.
+    fn kept(&self, base: &Table, mode: WriteMode) -> Option<Vec<TableFile>> {
+        let mut files = base.files.clone();
+        for &Marked { file: at, rows, fate, .. } in &*self.marked {
+            let file = &mut files[at as usize];
+            if fate == Fate::Struck {
+                let vector =
+                    self.vectors.get(&at).filter(|it| it.rows == file.deleted_rows() + rows)?;
+                file.deletes = vec![Deletes::Vector(vector.clone())];
+            }
+            file.stats.rows -= if fate == Fate::Struck { rows } else { file.stats.rows };
+        }
+        files.retain(|file| file.stats.rows > 0);
+        if mode == WriteMode::ReplacePartitions {
+            // A loaded file's folders may spell a value in another way.
+            let columns = InPlace::of(&base.schema).expect("it has been fitted");
+            let partition = |file: &TableFile| columns.partition_of(&file.partition_values);
+            let written = BTreeSet::from_iter(self.added.iter().filter_map(partition));
+            files.retain(|file| partition(file).is_none_or(|it| !written.contains(&it)));
+        }
+        Some(files)
     }
-    files
 }
 
 fn encodings(request: &JobRequest) -> Encodings {

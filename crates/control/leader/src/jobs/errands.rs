@@ -21,6 +21,7 @@ pub(super) struct Errands {
     job: JobId,
     /// A version that the job pins.
     result: JobId,
+    /// With zero, each file is a batch.
     batch_bytes: u64,
     pub timer: StallTimer,
     /// They are asked only where no other that has yet to fail can be.
@@ -42,15 +43,12 @@ impl Errands {
     pub fn new(
         job: JobId,
         result: &Table,
-        is_wanted: impl Fn(&TableFile) -> bool,
+        is_wanted: impl Fn(usize) -> bool,
         batch_bytes: u64,
         timer: StallTimer,
     ) -> Errands {
-        let files = result.files.iter().enumerate();
-        let waiting = files.filter(|(_, it)| it.stats.rows > 0 && is_wanted(it)).map(|it| it.0);
-        let (waiting, (shunned, asked, batches, failures)) =
-            (waiting.collect(), Default::default());
-        Errands {
+        let (shunned, waiting, asked, batches, failures) = Default::default();
+        let mut errands = Errands {
             job,
             result: result.job,
             batch_bytes,
@@ -60,17 +58,31 @@ impl Errands {
             asked,
             batches,
             failures,
-        }
+        };
+        errands.go_on_with(result, is_wanted, batch_bytes);
+        errands
+    }
+
+    /// Call it once the earlier files are done.
+    pub fn go_on_with(
+        &mut self,
+        result: &Table,
+        is_wanted: impl Fn(usize) -> bool,
+        batch_bytes: u64,
+    ) {
+        let is_due = |&at: &usize| result.files[at].stats.rows > 0 && is_wanted(at);
+        self.waiting = (0..result.files.len()).filter(is_due).collect();
+        (self.result, self.batch_bytes) = (result.job, batch_bytes);
     }
 
     pub fn is_done(&self) -> bool {
         self.waiting.is_empty() && self.asked.is_empty()
     }
 
-    /// `question` is told the batch's number, which no other has.
+    /// `question` is told the batch's number, which no other has, and the positions of its files.
     pub fn review(
         &mut self,
-        question: impl Fn(u32, Vec<&TableFile>) -> Question,
+        question: impl Fn(u32, &Table, &[usize]) -> Question,
         cluster: &mut Decider,
     ) {
         if cluster.catalog().jobs().running(self.job).is_none() || self.is_done() {
@@ -87,25 +99,27 @@ impl Errands {
         self.take_back(cluster);
         let Some(table) = cluster.log.catalog().tables().table(self.result) else { return };
         for (worker, files) in self.share_out(table, cluster.observer()) {
-            let read = files.iter().map(|&at| &table.files[at]).collect();
-            cluster.outbox.ask(worker, question(self.batches, read), self.topic(self.batches));
+            cluster.outbox.ask(
+                worker,
+                question(self.batches, table, &files),
+                self.topic(self.batches),
+            );
             self.asked.insert(self.batches, Batch { worker, asked_at: cluster.fleet.now(), files });
             self.batches += 1;
         }
     }
 
-    /// Returns the answer with the rows that it is about, unless it is a failure.
+    /// Returns the answer with the positions of its files, unless it is a failure.
     pub fn answer(
         &mut self,
         number: u32,
         answer: Answer,
         cluster: &mut Proposer,
-    ) -> Option<(Answer, u64)> {
+    ) -> Option<(Answer, Vec<usize>)> {
         let (batch, now) = (self.asked.remove(&number)?, cluster.fleet.now());
         let Answer::Failed { fault, .. } = answer else {
             self.timer.advance(now);
-            let files = &cluster.catalog().tables().table(self.result)?.files;
-            return Some((answer, batch.files.iter().map(|&at| files[at].stats.rows).sum()));
+            return Some((answer, batch.files));
         };
         match &fault {
             Fault::Unreadable(why) => cluster.log.fail(self.job, Failure::BadJoin(why.clone())),

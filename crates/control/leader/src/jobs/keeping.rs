@@ -76,7 +76,10 @@ impl Keeping {
         unneeded.into_iter().for_each(|id| copies.end(id, None, &mut steps));
         self.recopying.review(steps, cluster);
         // Nothing forecasts the stages that have yet to be planned, so until the last the disks are only measured.
-        let is_last = |it: &Job| it.stage.is_some_and(|of| of.purpose == Purpose::Join);
+        let job = cluster.catalog().jobs().running(self.job).filter(|it| it.request.is_edit());
+        let last = job.and_then(|it| Some(Purpose::Earlier(it.earlier.as_ref()?.last())));
+        let is_last =
+            |it: &Job| it.stage.is_some_and(|of| of.purpose == last.unwrap_or(Purpose::Join));
         let is_ending = cluster.catalog().jobs().stages_of(self.job).any(is_last);
         let seconds_left = if is_ending { seconds_left } else { f64::INFINITY };
         let outlook = Outlook { seconds_left, ..outlook };

@@ -5,6 +5,7 @@
 //!    |-------> Join                                (it waits while four others run, or see `heavy`)
 //!    |-------> Staging --> Adoption or Unchanged   (a refresh, whose stages are Joins of their own)
 //!    |-------> Staging --> Editing <--> Adoption   (an edit, whose own join is a stage too)
+//!    |-------> Staging <--> Marking                (a rewrite, before its own join)
 //!    |-------> Staging --> Join                    (a query with earlier stages)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
 //! ```
@@ -23,6 +24,7 @@ mod heavy;
 mod keeping;
 mod kept_work;
 mod load;
+mod marking;
 mod patience;
 mod precedence;
 mod recopying;
@@ -54,6 +56,7 @@ use self::editing::Editing;
 use self::keeping::Keeping;
 use self::kept_work::KeptWork;
 use self::load::Load;
+use self::marking::Marking;
 use self::refresh::Step;
 use self::repeats::Repeats;
 use self::runner::Contention;
@@ -286,7 +289,8 @@ impl Jobs {
                 }
                 Runner::Finishing(finishing) => !finishing.is_current(cluster.catalog()),
                 Runner::Publishing(publishing) => !publishing.is_current(cluster.catalog()),
-                _ if runner.is_abandoned() => {
+                Runner::Marking(marking) => marking.is_over(cluster.catalog()),
+                _ if runner.is_abandoned(cluster.catalog()) => {
                     cluster
                         .outbox
                         .cancel_questions(|it| matches!(it, Topic::Job(of, _) if *of == job));
@@ -323,7 +327,7 @@ impl Jobs {
             match *self.runners.entry(job).or_insert(Runner::Queued) {
                 Runner::Unlogged { sequence } if cluster.log.is_logged(sequence) => {}
                 Runner::Queued => {}
-                Runner::Editing(ref it) if it.errands.is_done() => {}
+                Runner::Editing(ref it) if it.is_done() => {}
                 _ => continue,
             }
             if let Some(mut runner) = self.start(job, cluster) {
@@ -380,6 +384,9 @@ impl Jobs {
         Some(match &request.work {
             Work::Attach { folder, options } if let Ok(folder) = Url::parse(folder) => {
                 Runner::Listing(Listing::new(job, folder, options, timer).into())
+            }
+            _ if let Some(it) = Marking::of(running, timer, cluster.catalog()) => {
+                Runner::Marking(it.into())
             }
             Work::Join(_) if request.is_edit() && running.stage.is_none() => {
                 self.advance_edit(job, timer, cluster)?
@@ -459,7 +466,7 @@ impl Jobs {
             _ => Editing::new(job, random, timer, catalog),
         };
         let finished = match editing {
-            Ok(mut it) if !it.errands.is_done() => {
+            Ok(mut it) if !it.is_done() => {
                 it.errands.shunned.clone_from(&keeping.shunned);
                 return Some(Runner::Editing(it.into()));
             }

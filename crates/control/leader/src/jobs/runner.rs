@@ -3,6 +3,7 @@
 //! The matches for events have no wildcards, so a new runner does not compile until it says what it does
 //! when a worker is heard, gains or loses a copy, or leaves.
 
+use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 
@@ -10,6 +11,7 @@ use super::adoption::Adoption;
 use super::attach::Attach;
 use super::editing::Editing;
 use super::load::Load;
+use super::marking::Marking;
 use super::recopying::EndedCopy;
 use super::securing::Securing;
 use super::sharing::Sharing;
@@ -48,6 +50,8 @@ pub(crate) enum Runner {
     Load(Box<Load>),
     /// A parent that waits for one of its stages to end or to lose a file, and is then `Queued` again.
     Staging,
+    /// A rewrite whose marks are being counted.
+    Marking(Box<Marking>),
     /// An edit whose stages have ended.
     Editing(Box<Editing>),
     /// A refresh on the cluster whose stages have ended, or an edit that has its files.
@@ -75,6 +79,7 @@ macro_rules! without_holders {
             | Runner::Queued
             | Runner::Unclaimed(_)
             | Runner::Staging
+            | Runner::Marking(_)
             | Runner::Editing(_)
             | Runner::Listing(_)
             | Runner::Preflight(_)
@@ -107,6 +112,12 @@ impl Runner {
             }
             (Runner::Attach(attach), Subject::Replicas) => attach.shown(worker, answer, cluster),
             (Runner::Adoption(it), Subject::Files) => it.linked(worker, answer, cluster),
+            (Runner::Marking(it), Subject::Errand(number)) => {
+                it.answer(number, answer, &mut cluster.proposer());
+                if it.errands.is_done() {
+                    it.review(&mut cluster.decider());
+                }
+            }
             (Runner::Editing(it), Subject::Errand(number)) => {
                 it.answer(worker, number, answer, &mut cluster.proposer())
             }
@@ -163,8 +174,11 @@ impl Runner {
         matches!(self, Runner::Rechecking(_) | Runner::Unclaimed(_))
     }
 
-    /// Whether a refresh must decide again what to do.
-    pub(super) fn is_abandoned(&self) -> bool {
+    /// Whether a refresh or an edit must decide again what to do.
+    pub(super) fn is_abandoned(&self, catalog: &Catalog) -> bool {
+        if let Runner::Editing(it) = self {
+            return it.is_outdated(catalog);
+        }
         match self {
             Runner::Adoption(it) => it.is_abandoned,
             Runner::Unchanged(it) => it.is_abandoned,
@@ -253,6 +267,7 @@ impl Runner {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Join(_) | Runner::Load(_) => None,
             Runner::Staging | Runner::Adoption(_) | Runner::Unchanged(_) => None,
             Runner::Unclaimed(_) => None,
+            Runner::Marking(it) => Some(&mut it.errands.timer),
             Runner::Editing(it) => Some(&mut it.errands.timer),
             Runner::Attach(it) => Some(&mut it.timer),
             Runner::Listing(it) => Some(&mut it.timer),
@@ -294,6 +309,7 @@ impl Runner {
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
             Runner::Attach(attach) => attach.review(cluster),
             Runner::Load(load) => load.review(cluster),
+            Runner::Marking(marking) => marking.review(&mut cluster.decider()),
             Runner::Editing(editing) => editing.review(&mut cluster.decider()),
             Runner::Adoption(adoption) => adoption.review(cluster),
             Runner::Unchanged(unchanged) => unchanged.review(cluster),

@@ -82,7 +82,17 @@ pub(super) fn running_write(id: JobId, catalog: &Catalog) -> Arc<TableWrite> {
     let others = catalog.other_inputs(job, &join.plan);
     let sides = Catalog::sides(job, &join.plan);
     let inputs = Sides::from_fn(|side| (digests[side], sides[side]));
-    table_write(id, &job.request, &join.plan.result, inputs, &others, catalog)
+    let write = table_write(id, &job.request, &join.plan.result, inputs, &others, catalog);
+    let removed = job.earlier.as_ref().and_then(|earlier| {
+        let files = &catalog.tables().table(earlier.target?)?.files;
+        earlier
+            .marked
+            .as_ref()?
+            .iter()
+            .map(|it| files[it.file as usize].location.url().cloned())
+            .collect()
+    });
+    Arc::new(TableWrite { removed, ..Arc::unwrap_or_clone(write) })
 }
 
 pub(super) fn table_write(
@@ -120,6 +130,7 @@ pub(super) fn table_write(
         partition_by,
         is_sole_writer: request.is_sole_writer,
         is_dry_run: false,
+        removed: None,
         refreshes: request.is_refresh().then_some(
             match request.replace || request.write.mode.is_some() {
                 true => Refreshable::AnyTable,

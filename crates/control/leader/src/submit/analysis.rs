@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use lazyjoin_model::{
-    Failure, JobId, JoinRequest, JoinSpec, PartitionValues, QueryStage, Schema, Sides, Table,
+    Failure, JobId, JoinRequest, JoinSpec, PartitionValues, QueryStage, Rewrite, Schema, Sides,
+    Table,
 };
 use lazyjoin_rows::{ResolvedJoin, guarded};
 
@@ -123,6 +124,14 @@ impl Analysis {
         first_id: u64,
     ) -> Result<BTreeMap<String, Table>, Failure> {
         let (mut views, stages) = (BTreeMap::<String, Table>::new(), join.stages_before()?);
+        if let Some(target) = &join.target {
+            let schema = lazyjoin_rows::with_row_ids(&self.schemas[target]);
+            let schema = schema.map_err(|error| Failure::BadJoin(error.to_string()))?;
+            for (name, before) in [(Rewrite::TARGET, 1), (Rewrite::TOUCHED, 2)] {
+                let id = JobId(first_id.wrapping_sub(before));
+                views.insert(name.into(), Table::new(id, schema.clone(), Vec::new()));
+            }
+        }
         for (at, stage) in stages.iter().enumerate() {
             let is_later = |&name: &&String| stages[at..].iter().any(|it| it.name == *name);
             if let Some(name) = stage.reads().find(is_later) {

@@ -77,7 +77,7 @@ pub use disk_file::DiskFile;
 pub use header::next_page_size;
 use leaf::{Absent, LeafPlan};
 pub(crate) use limits::check_row;
-use limits::check_size;
+pub(crate) use limits::check_size;
 pub(crate) use limits::too_large;
 pub use page_spill::{PageSpiller, SpillPages, page_spiller_in_memory};
 pub(crate) use parts::GroupRows;

@@ -54,6 +54,8 @@ pub(crate) struct Reader {
     given: Range<usize>,
     given_rows: usize,
     is_released: bool,
+    /// If present, it is added to each row's position in the file, which gives the batch one more column.
+    first_id: Option<u64>,
     /// Where the wanted rows of that row group end.
     group_rows: usize,
     rows_max: usize,
@@ -121,6 +123,7 @@ impl Reader {
             given: 0..0,
             given_rows: 0,
             is_released: false,
+            first_id: None,
             group_rows: 0,
             rows_max,
             rows_wanted: rows_max,
@@ -133,6 +136,11 @@ impl Reader {
 
     pub fn without(self, deleted: DeletedRows) -> Reader {
         Reader { deleted, ..self }
+    }
+
+    /// Such a reader must test no keys.
+    pub fn numbering(self, first_id: Option<u64>) -> Reader {
+        Reader { first_id, ..self }
     }
 
     /// Has it yield only the rows whose first `keys` leaves pass `test`.
@@ -182,6 +190,12 @@ impl Reader {
             self.given.end += rows;
             self.given_rows = self.deleted.remove(self.group, self.given.clone(), &mut self.batch);
         }
+        if let Some(first) = self.first_id {
+            let mut ids = Column::new(Kind::Integer);
+            ids.values.words.extend(self.positions().into_iter().map(|position| first + position));
+            ids.nulls.resize(self.given_rows, false);
+            self.batch.columns.push(ids);
+        }
         Ok(Some((&self.batch, self.given_rows)))
     }
 
@@ -227,6 +241,7 @@ impl Reader {
     /// Frees the rows that were returned last.
     pub fn release(&mut self) {
         if !std::mem::replace(&mut self.is_released, true) {
+            self.batch.columns.truncate(self.plans.len());
             self.batch.advance(std::mem::take(&mut self.given_rows), 2 * self.column_bytes);
         }
     }

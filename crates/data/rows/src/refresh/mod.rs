@@ -34,3 +34,4 @@ pub(crate) use reader::StageReader;
 pub use reader::read_classes;
 pub(crate) use sinks::{write_lists, write_tally, write_vectors};
 pub use strike::VECTOR_MAGIC;
+pub(crate) use strike::framed_vector;

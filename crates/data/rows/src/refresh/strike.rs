@@ -72,18 +72,13 @@ impl<'a> Strike<'a> {
 
     /// Ships one row, with the split's number and its vector, unless no row of the file is dead.
     pub fn finish(&mut self, out: &mut Batch) -> Result<(), FileError> {
-        let mut dead = std::mem::take(&mut self.dead) | std::mem::take(&mut self.struck);
+        let dead = std::mem::take(&mut self.dead) | std::mem::take(&mut self.struck);
         let Some(last) = dead.max() else { return Ok(()) };
         if last >= self.position {
             return Err(corrupt("it lacks a row that its table deletes"));
         }
-        dead.optimize();
-        check_row(dead.serialized_size())?;
-        let mut body = VECTOR_MAGIC.to_vec();
-        dead.serialize_into(&mut body)?;
-        let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
-        let vector = [&length.to_be_bytes()[..], &body, &checksum.to_be_bytes()].concat();
-        (self.totals.dead_rows, self.totals.vector_bytes) = (dead.len(), vector.len() as u64);
+        let (rows, vector) = (dead.len(), framed_vector(dead)?);
+        (self.totals.dead_rows, self.totals.vector_bytes) = (rows, vector.len() as u64);
         out.columns[0].values.words.push(self.split.into());
         out.columns[1].values.push_bytes(&vector);
         out.columns.iter_mut().for_each(|column| column.nulls.push(false));
@@ -93,4 +88,14 @@ impl<'a> Strike<'a> {
     pub fn memory_bytes(&self) -> usize {
         self.dead.serialized_size() + self.struck.serialized_size()
     }
+}
+
+/// The bitmap between its length and its checksum.
+pub(crate) fn framed_vector(mut dead: RoaringTreemap) -> Result<Vec<u8>, FileError> {
+    dead.optimize();
+    check_row(dead.serialized_size())?;
+    let mut body = VECTOR_MAGIC.to_vec();
+    dead.serialize_into(&mut body)?;
+    let (length, checksum) = (body.len() as u32, crc32fast::hash(&body));
+    Ok([&length.to_be_bytes()[..], &body, &checksum.to_be_bytes()].concat())
 }

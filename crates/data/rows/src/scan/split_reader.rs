@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow_array::ArrayRef;
 use arrow_buffer::BooleanBuffer;
-use lazyjoin_model::PartitionValues;
+use lazyjoin_model::{PartitionValues, Rewrite};
 use roaring::RoaringTreemap;
 
 use super::coded::Coded;
@@ -51,6 +51,7 @@ pub(crate) struct SplitReader<'a> {
     batch_bytes: usize,
     /// How many rows fit in a batch once their constants and keys have been added.
     rows_max: usize,
+    has_ids: bool,
     /// The position in its file of the split's first row.
     pub first_row: u64,
     pub count: RowCounts,
@@ -82,6 +83,8 @@ enum LeafSource {
     /// A column of one row, with the file's value of a partition column, or with the null or the
     /// default of a column that the file lacks.
     Constant(Column),
+    /// The ids of a rewrite's rows, from this one on. They are the last column in the reader's batches.
+    Ids(u64),
 }
 
 impl<'a> SplitReader<'a> {
@@ -166,9 +169,18 @@ impl<'a> SplitReader<'a> {
         let kinds = Vec::from_iter(columns.iter().flat_map(|it| &it.leaves).map(Leaf::kind));
         let (added_bytes, copies) = growth(&outputs, &operands);
         let rows_max = (batch_bytes / added_bytes.max(1)).max(1);
+        let read_by_outputs = outputs.iter().flat_map(|it| match it {
+            OutputSource::Read(source) => std::slice::from_ref(source),
+            OutputSource::Computed(_, sources) => sources,
+        });
+        let first_id = read_by_outputs.chain(&operands).find_map(|source| match *source {
+            LeafSource::Ids(first) => Some(first),
+            _ => None,
+        });
         let reader =
             Reader::of_rows(input, &read, groups, split.page_spiller, page_bytes, batch_bytes)?
                 .without(deleted)
+                .numbering(first_id)
                 .leaving_room(rows_max, copies.div_ceil(KEY_COPIES));
         let output = Batch::new(&kinds);
         Ok(SplitReader {
@@ -181,6 +193,7 @@ impl<'a> SplitReader<'a> {
             output,
             batch_bytes,
             rows_max,
+            has_ids: first_id.is_some(),
             first_row,
             count,
             passed: None,
@@ -191,7 +204,7 @@ impl<'a> SplitReader<'a> {
     pub fn testing(self, test: Option<&KeyTest>, keys: usize) -> SplitReader<'a> {
         let Some(test) = test else { return self };
         let is_stored = |at| matches!(self.outputs[at], OutputSource::Read(LeafSource::Leaf(leaf)) if leaf == at);
-        match (0..keys).all(is_stored) {
+        match (0..keys).all(is_stored) && !self.has_ids {
             true => SplitReader { reader: self.reader.testing(test.clone(), keys), ..self },
             // A computed key may fail on the rows that the predicate drops.
             false => SplitReader { test: Some((test.clone(), keys)), ..self },
@@ -353,6 +366,7 @@ fn key_needs(outputs: &[OutputSource], batch: &Batch, wanted: &BooleanBuffer) ->
 fn growth(outputs: &[OutputSource], operands: &[LeafSource]) -> (usize, usize) {
     let constant_bytes = |source: &LeafSource| match source {
         LeafSource::Leaf(_) => 0,
+        LeafSource::Ids(_) => SLOT_BYTES,
         LeafSource::Constant(value) => SLOT_BYTES + value.values.data.len(),
     };
     let (mut bytes, mut copies) = (operands.iter().map(constant_bytes).sum(), 0);
@@ -387,6 +401,11 @@ fn leaf_sources(
             Conversion::between(stored, stored, shipped, None, Widening::None, column.cast);
         converted(value, conversion.as_ref(), shipped)
     };
+    if let Some(first) =
+        in_folder.filter(|_| name == Rewrite::ROW).and_then(PartitionValues::first_of_count)
+    {
+        return Ok(vec![LeafSource::Ids(first)]);
+    }
     if let Some(text) = in_folder {
         let value = partition_values::value(&column.source, text).and_then(as_shipped);
         let unfit = || FileError::Corrupt(format!("its folder `{name}={text}` is out of range"));
@@ -466,6 +485,7 @@ fn operand_arrays(
 ) -> Result<Vec<ArrayRef>> {
     let array = |(operand, source): (&Operand, &LeafSource)| {
         let array = match source {
+            LeafSource::Ids(_) => operand.array(&batch.columns[batch.columns.len() - 1], rows),
             LeafSource::Leaf(at) => operand.array(&batch.columns[*at], rows),
             LeafSource::Constant(value) => {
                 let mut column = Column::new(value.values.kind);
@@ -486,6 +506,9 @@ impl LeafSource {
                 rows.iter().for_each(|&row| out.push_from(&batch.columns[*at], row))
             }
             LeafSource::Constant(value) => repeat(value, rows.len(), out),
+            LeafSource::Ids(_) => {
+                LeafSource::Leaf(batch.columns.len() - 1).append(batch, rows, out)
+            }
         }
     }
 }

@@ -112,6 +112,8 @@ pub enum SchemaError {
     NotForDelta { column: String, kind: String },
     #[error("a Delta table cannot hold `{column}` beside a name that differs only in case")]
     DeltaDuplicateName { column: String },
+    #[error("column `{column}` has a name that lazyjoin needs for itself; rename it")]
+    Reserved { column: String },
 }
 
 /// Adds a file's schema to the distinct ones found so far, and returns its index among them.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{DataFile, Intent, JobId, TableIdentity, WriteMode};
+use lazyjoin_model::{DataFile, Failure, Intent, JobId, TableIdentity, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 use lazyjoin_rows::ResolvedLayout;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -21,7 +21,7 @@ use super::statistics::{
 };
 use super::vectors::descriptor;
 use crate::Result;
-use crate::output::{DataFiles, Edit, Matches, Receipt, Run, unfit};
+use crate::output::{DataFiles, Edit, Matches, Receipt, Run, removed_by, unfit};
 
 pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
@@ -128,9 +128,11 @@ pub(super) fn build(
     }
 
     let replaced = Replaced::by(write.mode, &definition, &layout, edit)?;
+    let mut named = removed_by(write)?;
     if let Some(log) = earlier.filter(|_| !matches!(replaced, Replaced::Nothing)) {
         log.visit_files(!edit.kept.is_empty(), |file| {
             let url = resolve(&write.table, file["path"].as_str().unwrap_or_default());
+            let is_named = url.as_ref().is_ok_and(|it| named.remove(it));
             match url.ok().and_then(|it| edit.kept.get(&it)) {
                 Some(Some(vector)) => {
                     append(json!({ "remove": removal(&file, time) }))?;
@@ -138,13 +140,20 @@ pub(super) fn build(
                         json!({ "add": with_vector(&file, descriptor(vector, &write.table))? }),
                     )?;
                 }
-                None if replaced.has(&file["fileConstantValues"]["partitionValues"])? => {
+                None if is_named
+                    || replaced.has(&file["fileConstantValues"]["partitionValues"])? =>
+                {
                     append(json!({ "remove": removal(&file, time) }))?
                 }
                 _ => {}
             }
             Ok(())
         })?;
+    }
+    if let Some(file) = named.into_iter().min() {
+        let (table, version) = (write.table.clone(), intent.version.saturating_sub(1));
+        let reason = format!("the table no longer has `{file}`");
+        return Err(Failure::CommitConflict { table, version, reason }.into());
     }
 
     let tracks_rows =
@@ -209,8 +218,8 @@ fn commit_info(write: &TableWrite, definition: &Definition, added: &DataFiles, t
     }
     json!({
         "timestamp": time,
-        "operation": "WRITE",
-        "operationParameters": parameters,
+        "operation": if write.mode == WriteMode::Rewrite { "MERGE" } else { "WRITE" },
+        "operationParameters": if write.mode == WriteMode::Rewrite { json!({}) } else { parameters },
         "operationMetrics": {
             "numFiles": files,
             "numOutputRows": rows,

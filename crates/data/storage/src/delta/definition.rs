@@ -51,6 +51,13 @@ impl Target {
         let mut takes_columns = true;
         if let Some(existing) = existing {
             existing.protocol.check(&existing.metadata, mode)?;
+            if let Some(what) =
+                existing.obstacle_to_rewrite().filter(|_| mode == WriteMode::Rewrite)
+            {
+                return Err(refusal(format!(
+                    "DELETE, UPDATE and MERGE are not supported in a Delta table with {what}"
+                )));
+            }
             let columns = DeltaColumns::parse(existing.schema_string()).map_err(unreadable)?;
             let difference = columns.difference(&result, "the result");
             takes_columns = match mode {
@@ -64,6 +71,8 @@ impl Target {
                 _ => false,
             };
             definition = existing.clone();
+        } else if mode == WriteMode::Rewrite {
+            return Err(refusal(format!("`{}` is no Delta table", write.table)));
         } else if write.refreshes.is_some() {
             definition.enable_vectors();
             warning = Some(format!(
@@ -125,6 +134,18 @@ impl Target {
 }
 
 impl Definition {
+    /// A rewrite writes no change files, gives the rows that it moves new ids, and fills no column itself.
+    fn obstacle_to_rewrite(&self) -> Option<&'static str> {
+        let has = |key: &str| self.schema_string().contains(&format!("\"{key}\""));
+        let obstacles = [
+            (is_enabled(&self.metadata, "delta.enableChangeDataFeed"), "a change data feed"),
+            (is_enabled(&self.metadata, "delta.enableRowTracking"), "row tracking"),
+            (has("CURRENT_DEFAULT"), "column defaults"),
+            (has("delta.identity.start"), "an identity column"),
+        ];
+        obstacles.into_iter().find_map(|(is_there, what)| is_there.then_some(what))
+    }
+
     /// A new table, which has no columns yet.
     pub fn new(job: JobId, time_millis: u64) -> Definition {
         // In the form of a UUID. A job's id is random already.

@@ -267,7 +267,7 @@ impl Log {
             while !changes && let Some(batch) = guarded(|| batches.next().transpose())? {
                 for file in json_rows(batch)?.iter().flat_map(|row| [&row["add"], &row["remove"]]) {
                     changes |= match replaced {
-                        Replaced::AllButKept => file.is_object(),
+                        Replaced::AllButKept | Replaced::Named => file.is_object(),
                         _ => {
                             file["dataChange"] == true && replaced.has(&file["partitionValues"])?
                         }

@@ -19,6 +19,8 @@ pub(super) enum Replaced {
     Everything,
     /// Every file but those of [`Edit::kept`].
     AllButKept,
+    /// Those that a rewrite names.
+    Named,
     Partitions(Partitioning, HashSet<Partition>),
 }
 
@@ -48,6 +50,8 @@ impl Replaced {
     ) -> Result<Replaced> {
         if !edit.kept.is_empty() {
             return Ok(Replaced::AllButKept);
+        } else if mode == WriteMode::Rewrite {
+            return Ok(Replaced::Named);
         } else if mode != WriteMode::ReplacePartitions {
             return Ok(if mode.replaces_all() { Replaced::Everything } else { Replaced::Nothing });
         }
@@ -75,7 +79,7 @@ impl Replaced {
     /// Whether a file with these `partitionValues` is replaced. One that states none may be.
     pub fn has(&self, values: &Value) -> Result<bool> {
         match self {
-            Replaced::Nothing => Ok(false),
+            Replaced::Nothing | Replaced::Named => Ok(false),
             Replaced::Partitions(partitioning, written) if values.is_object() => {
                 let text =
                     |at: usize| values[&partitioning.columns[at].key].as_str().map(str::to_owned);

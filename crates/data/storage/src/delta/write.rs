@@ -2,7 +2,7 @@
 //!
 //! An append conflicts only with a change of the table's columns or partitioning. An overwrite also
 //! conflicts with any commit since the job began that changed rows which it would remove, because
-//! nobody who asked for the overwrite has seen those. A refresh that keeps files conflicts with every change
+//! nobody who asked for the overwrite has seen those. A rewrite, or a refresh that keeps files, conflicts with every change
 //! of files or vectors, since even a compaction would bring struck rows back. Whatever does not conflict is committed on top
 //! of the other writers' versions.
 
@@ -72,6 +72,9 @@ impl Base {
                 return Err(conflict(write, latest, &reason));
             }
         };
+        if write.mode == WriteMode::Rewrite && read.is_none() {
+            return Err(conflict(write, latest, "it is not the table that the statement has read"));
+        }
         let table =
             opened.read(|write, log| Ok(log.map(|it| it.incarnation(&write.table)))).await?;
         Ok(Base { table, first: read.unwrap_or(latest) + 1, is_input: read.is_some() })

@@ -25,11 +25,14 @@ mod unchanged;
 mod unnamed;
 mod vectors;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::join_all;
-use lazyjoin_model::{Commit, DELTA_LOG_FOLDER, Failure, Intent, JobId, Output, OutputFormat, Url};
+use lazyjoin_model::{
+    Commit, DELTA_LOG_FOLDER, Failure, Intent, JobId, Output, OutputFormat, Url, WriteMode,
+};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Publication, Refreshable, StorageResponse, TableWrite};
 use lazyjoin_rows::{LayoutError, ResolvedLayout};
@@ -276,6 +279,16 @@ pub(crate) fn check_refreshable(
             Err("no refresh made those rows, and --replace was not given")
         }
         _ => Ok(()),
+    }
+}
+
+/// The data files that a rewrite removes, and none for any other job.
+pub(crate) fn removed_by(write: &TableWrite) -> Result<HashSet<&Url>> {
+    match (&write.removed, write.mode) {
+        (None, WriteMode::Rewrite) => {
+            Err(Failure::Bug("a rewrite has no list of files".into()).into())
+        }
+        (removed, _) => Ok(removed.iter().flatten().collect()),
     }
 }
 

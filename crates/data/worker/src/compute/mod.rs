@@ -6,6 +6,7 @@ mod class_sets;
 pub mod isolation;
 mod join;
 mod lookups;
+mod marks;
 mod recut;
 mod scan;
 mod scan_file;
@@ -18,6 +19,7 @@ pub use class_sets::{ClassSets, StageSets};
 pub use isolation::{ISOLATED_COMMAND, read_isolated};
 pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 pub use lookups::Lookups;
+pub use marks::{count_marks, strike_marked};
 pub use recut::recut;
 pub use scan::{
     KeptKeys, ScanOutcome, ScanWork, for_question, read_for_planner, resolve, sample, size_estimate,

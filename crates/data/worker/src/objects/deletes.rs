@@ -69,7 +69,7 @@ fn read_held(node: &Arc<Node>, file: &TableFile, vector: DeletionVector) -> held
     held::read(node, file, range, move |it| decode_deletion_vector(&vector, &it).ok())
 }
 
-fn resolve_vector(
+pub fn resolve_vector(
     node: &Arc<Node>,
     vector: &DeletionVector,
     stored_in: Option<&TableFile>,

@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 
 pub use self::delete_cache::DeleteCache;
 use self::delete_cache::SampledDeletes;
-pub use self::deletes::{prefetch_vector, read_object, resolve_deletes};
+pub use self::deletes::{prefetch_vector, read_object, resolve_deletes, resolve_vector};
 pub use self::download::Download;
 use self::kept::{Kept, Shelves};
 pub use self::kept::{KeptObject, give_way};

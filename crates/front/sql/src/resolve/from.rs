@@ -18,7 +18,7 @@ use super::stars::parts;
 use super::term::{Term, common_type, equal};
 use super::{Context, Relation, Resolver, Scan, Unique, With, invalid};
 use crate::template::{AsOf, Kind, Template, hole};
-use crate::{Result, SqlError, TableName, joined, quote, unsupported};
+use crate::{Result, SqlError, Table, TableName, joined, quote, unsupported};
 
 const READERS: [&str; 4] = ["read_parquet", "parquet_scan", "delta_scan", "iceberg_scan"];
 
@@ -62,7 +62,7 @@ impl Resolver<'_> {
         Ok(all.unwrap_or_default())
     }
 
-    fn factor(&mut self, factor: &TableFactor, context: &Context) -> Result<Tables> {
+    pub(super) fn factor(&mut self, factor: &TableFactor, context: &Context) -> Result<Tables> {
         match factor {
             _ if let Some(call) = Generator::of(factor, &["generate_series", "range"]) => {
                 self.series(&call, context)
@@ -81,13 +81,7 @@ impl Resolver<'_> {
                 inheritance: None,
             } if with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty() => {
                 let table = table_name(name, args.as_ref()).ok_or_else(|| unsupported(factor))?;
-                let own_name = match &table {
-                    TableName::Location(path) if args.is_none() => {
-                        let last = path.trim_end_matches('/').rsplit('/').next();
-                        last.and_then(|it| it.split('.').next()).map(str::to_owned)
-                    }
-                    _ => parts(name).pop().map(|it| it.value),
-                };
+                let own_name = own_name(&table, name, args.is_some());
                 named(self.table(table, parts(name)[0].span, context)?, own_name, alias.as_ref())
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
@@ -128,8 +122,12 @@ impl Resolver<'_> {
     }
 
     pub(super) fn scan(&mut self, name: TableName) -> Result<Relation> {
-        self.count_relation()?;
         let table = self.setting.tables.get(&name).ok_or(SqlError::MissingTable(name.clone()))?;
+        self.scan_of(table.clone(), &name)
+    }
+
+    pub(super) fn scan_of(&mut self, table: Table, name: &TableName) -> Result<Relation> {
+        self.count_relation()?;
         let types = lazyjoin_rows::column_types(&table.schema);
         let types = types.map_err(|error| SqlError::Invalid(format!("`{name}`: {error}")))?;
         let (mut columns, mut ids) = (Vec::new(), Vec::new());
@@ -139,7 +137,7 @@ impl Resolver<'_> {
             columns.push((name, term));
         }
         let sql = format!("t{}", self.resolved.scans.len());
-        self.resolved.scans.push(Scan { table: table.clone(), columns: ids });
+        self.resolved.scans.push(Scan { table, columns: ids });
         Ok(Relation { sql, columns, is_ordered: false })
     }
 
@@ -350,7 +348,18 @@ fn ignores_earlier_tables(join: &Join) -> bool {
         if *on != JoinConstraint::Natural)
 }
 
-fn table_name(name: &ObjectName, call: Option<&TableFunctionArgs>) -> Option<TableName> {
+/// What a table is called if it has no alias.
+pub fn own_name(table: &TableName, written: &ObjectName, is_call: bool) -> Option<String> {
+    match table {
+        TableName::Location(path) if !is_call => {
+            let last = path.trim_end_matches('/').rsplit('/').next();
+            last.and_then(|it| it.split('.').next()).map(str::to_owned)
+        }
+        _ => parts(written).pop().map(|it| it.value),
+    }
+}
+
+pub fn table_name(name: &ObjectName, call: Option<&TableFunctionArgs>) -> Option<TableName> {
     match (&parts(name)[..], call.map(|it| &it.args[..])) {
         ([path], None) if path.quote_style == Some('\'') => {
             Some(TableName::Location(path.value.clone()))

@@ -19,6 +19,7 @@ mod sorted;
 mod stars;
 mod term;
 mod windows;
+mod writing;
 
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -27,7 +28,9 @@ use arrow_schema::DataType;
 use sqlparser::ast::{Cte, Query, SetExpr};
 
 use crate::template::{Kind, Template};
+use crate::writes::Write;
 use crate::{Result, Setting, SqlError, Table, TableName};
+pub use from::{own_name, table_name};
 use groups::Groups;
 pub use naming::Unique;
 use repeats::Repeats;
@@ -95,6 +98,16 @@ struct Context<'a> {
 /// The innermost `WITH`, and the context in which it was written.
 struct With<'a>(&'a Cte, Context<'a>);
 
+impl<'a> Context<'a> {
+    fn with_tables_of(mut self, with: Option<&'a sqlparser::ast::With>) -> Result<Context<'a>> {
+        refuse([("WITH RECURSIVE", with.is_some_and(|it| it.recursive))])?;
+        for table in with.iter().flat_map(|it| &it.cte_tables) {
+            self.with = Some(Rc::new(With(table, self.clone())));
+        }
+        Ok(self)
+    }
+}
+
 pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
     let (resolved, spellings, window_calls) = Default::default();
     let mut resolver = Resolver {
@@ -106,7 +119,10 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
         spellings,
         window_calls,
     };
-    let Relation { sql, columns, .. } = resolver.query(query, &Context::default())?;
+    let Relation { sql, columns, .. } = match Write::of(query)? {
+        Some(write) => resolver.write(&write)?,
+        None => resolver.query(query, &Context::default())?,
+    };
     if resolver.resolved.scans.is_empty() {
         resolver.scan(TableName::Empty)?;
     }
@@ -180,7 +196,7 @@ fn inherited_order(part: &str) -> SqlError {
 }
 
 /// Refuses the first of these clauses that is present.
-fn refuse<const N: usize>(clauses: [(&str, bool); N]) -> Result<()> {
+pub fn refuse<const N: usize>(clauses: [(&str, bool); N]) -> Result<()> {
     let present = clauses.into_iter().find(|&(_, is_present)| is_present);
     present.map_or(Ok(()), |(name, _)| Err(crate::unsupported(name)))
 }

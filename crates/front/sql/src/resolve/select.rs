@@ -3,8 +3,6 @@
 //! `DISTINCT` becomes `GROUP BY`, and `DISTINCT ON` and `LIMIT` become tests of `row_number()`. So planning
 //! has only those two to deal with.
 
-use std::rc::Rc;
-
 use lazyjoin_model::WindowFunction;
 use sqlparser::ast::{
     Distinct, Expr, Fetch, GroupByExpr, LimitClause, OrderByKind, Query, Select, SelectItem,
@@ -16,7 +14,7 @@ use super::functions::direction;
 use super::naming::printed;
 use super::scope::Scope;
 use super::term::Term;
-use super::{Context, Relation, Resolver, With, invalid, refuse};
+use super::{Context, Relation, Resolver, invalid, refuse};
 use crate::template::{Ceiling, Kind, Template};
 use crate::{Result, quote, unsupported};
 
@@ -50,16 +48,12 @@ impl Resolver<'_> {
             fetch: _,
         } = query;
         refuse([
-            ("WITH RECURSIVE", with.as_ref().is_some_and(|it| it.recursive)),
             ("FOR", !locks.is_empty() || for_clause.is_some()),
             ("SETTINGS", settings.is_some()),
             ("FORMAT", format_clause.is_some()),
             ("|>", !pipe_operators.is_empty()),
         ])?;
-        let mut context = context.clone();
-        for table in with.iter().flat_map(|it| &it.cte_tables) {
-            context.with = Some(Rc::new(With(table, context.clone())));
-        }
+        let context = context.clone().with_tables_of(with.as_ref())?;
         if let SetExpr::Select(select) = &**body {
             return self.select(select, Some(query), &context);
         }

@@ -28,6 +28,8 @@ pub(super) enum Replaced<'a> {
     Everything,
     /// Every data file but these, and the delete files of those that go or get new ones.
     AllBut(&'a Kept),
+    /// These data files, and the delete files that serve only them.
+    Named(HashSet<&'a Url>),
     /// Those that the job has written rows to.
     Partitions {
         spec: &'a PartitionSpec,
@@ -117,6 +119,18 @@ impl<'a> Replaced<'a> {
                 };
                 if stays { Overlap::None } else { Overlap::Whole }
             }
+            Replaced::Named(named) => {
+                let path = match file.content_type() {
+                    DataContentType::Data => Some(file.file_path().into()),
+                    _ => sole_path(file),
+                };
+                let url = path.and_then(|it| Url::in_metadata(&it).ok());
+                if url.is_some_and(|it| named.contains(&it)) {
+                    Overlap::Whole
+                } else {
+                    Overlap::None
+                }
+            }
             Replaced::Partitions { spec: ours, values, rounded_values, sources } => {
                 if ours.spec_id() == spec.spec_id() {
                     if may_be_rounded(file, spec)
@@ -192,7 +206,7 @@ impl<'a> Replaced<'a> {
     /// Whether any snapshot after `base` has added or removed rows that this would remove. One that
     /// cannot be examined any more is taken to have done so. A compaction changes no rows, and of two
     /// joins that replace the whole table the later one simply wins, unless it `reads_table`.
-    /// A refresh that keeps files relies on all of them, so for it every snapshot counts.
+    /// A rewrite, or a refresh that keeps files, relies on all of them, so for it every snapshot counts.
     pub async fn is_changed_since(
         &self,
         base: Option<i64>,
@@ -202,7 +216,9 @@ impl<'a> Replaced<'a> {
     ) -> Result<bool> {
         let columns = match self {
             Replaced::Nothing => return Ok(false),
-            Replaced::AllBut(_) => return Ok(metadata.table.current_snapshot_id() != base),
+            Replaced::AllBut(_) | Replaced::Named(_) => {
+                return Ok(metadata.table.current_snapshot_id() != base);
+            }
             Replaced::Everything => ColumnTypes::new(),
             Replaced::Partitions { sources, .. } => {
                 sources.iter().map(|it| (it.id, it.kind.clone())).collect()

@@ -29,7 +29,7 @@ use super::{
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::unreadable;
-use crate::output::{Edit, Found, Matches, Notes, Receipt, Run, check_refreshable};
+use crate::output::{Edit, Found, Matches, Notes, Receipt, Run, check_refreshable, removed_by};
 use crate::{Buckets, Result};
 
 /// A long manifest is written again as several, each of so many of the parts in which it is read.
@@ -91,6 +91,7 @@ pub(crate) async fn intend(
         _ if !edit.kept.is_empty() => Replaced::AllBut(&edit.kept),
         WriteMode::Create | WriteMode::Append => Replaced::Nothing,
         WriteMode::Replace | WriteMode::ReplaceSchema => Replaced::Everything,
+        WriteMode::Rewrite => Replaced::Named(removed_by(write)?),
         WriteMode::ReplacePartitions => {
             Replaced::partitions_of(&partitions, &base.spec, &base.schema)
         }
@@ -141,6 +142,14 @@ pub(crate) async fn intend(
                 (writer.manifests, writer.counts, inherited) = Default::default();
             }
             outcome => outcome?,
+        }
+        let removed = writer.counts.get("deleted-data-files").copied().unwrap_or(0);
+        if matches!(&replaced, Replaced::Named(named) if named.len() as u64 != removed) {
+            return Err(conflict(
+                write,
+                &metadata.table,
+                "it no longer has the files that were read",
+            ));
         }
         let deletes = describe_deletes(buckets, metadata, &edit.kept, &base).await?;
         if !deletes.is_empty() && base.takes_vectors != (version >= FormatVersion::V3) {
@@ -228,6 +237,9 @@ fn check_definition(
     base: &Base,
     current: Option<&TableMetadata>,
 ) -> Result<()> {
+    if write.mode == WriteMode::Rewrite && !base.existing.as_ref().is_some_and(|it| it.is_input) {
+        return Err(refused(write, "it is not the table that the statement has read"));
+    }
     let Some(now) = current else {
         return base
             .existing
@@ -362,6 +374,7 @@ fn summarise(
     let (operation, flag) = match write.mode {
         WriteMode::Create | WriteMode::Append => ("append", None),
         WriteMode::Replace | WriteMode::ReplaceSchema => ("overwrite", Some(REPLACES_TABLE)),
+        WriteMode::Rewrite => ("overwrite", None),
         WriteMode::ReplacePartitions => ("overwrite", Some("replace-partitions")),
     };
     entries.extend(flag.map(|it| (it, "true".into())));

@@ -263,6 +263,12 @@ fn existing_table(
     }
     match if is_placeholder(table) { WriteMode::ReplaceSchema } else { write.mode } {
         WriteMode::Create => return Err(Failure::TableExists(write.table.to_string()).into()),
+        // The rows that it moves would get new ids.
+        WriteMode::Rewrite if table.format_version() >= FormatVersion::V3 => {
+            return Err(refused(
+                "DELETE, UPDATE and MERGE are not supported in format version 3".into(),
+            ));
+        }
         WriteMode::ReplaceSchema => {
             schema = definition::schema(&write.result, Some(table)).map_err(refused)?;
             spec = definition::spec(wanted, &schema, Some(table)).map_err(refused)?;

@@ -1,0 +1,22 @@
+# `DELETE`, `UPDATE` and `MERGE` are queries over rows with ids
+
+**Problem.** They must be exact, touch only the files that have changed rows, and commit once to three kinds of table.
+
+**What did not fit.** A refresh strikes rows by the class of their key, and so also strikes innocent rows, which it then joins again. A statement has no key, and its condition may be any join or subquery.
+
+**Decision.** The statement reads a view of its table in which each row has an id: its file's position, and its own in the file. It compiles to an ordinary query with one row for each change.
+So it has the planner's pruning, lookups, hot keys and spilling, and a lost stage is made again as in any query.
+
+1. A stage brings the ids of each file together. A worker counts them in a bitmap. Fewer bits than ids is the standard's error for a row that is matched twice.
+2. The leader logs each file's fate from that count: dropped, struck, or written again.
+3. The last stage joins the files that are written again with the changes, on the id. The statement is evaluated once, so a `LIMIT` or a tie cannot choose other rows the second time.
+
+A struck file gets the refresh's kind of deletion vector, which every reader of the cluster already applies. The commit checks that the vector has exactly the dead and the marked rows.
+
+**Delta and Iceberg tables are written again, and get no vectors.** That is both formats' default, and every reader takes it. It costs most for a few rows in many large files.
+
+**A rival's commit is an error, and no retry.** The ids belong to one version, so all work would be done again, and the caller may not want its statement applied to rows that it has not seen. An `INSERT` has no ids, and goes after its rival.
+
+**`*` needs the same columns in the same order,** since DuckDB fills by position and Spark by name.
+
+**Cost.** Three stages at least, and the changed rows are stored once before they are written.
