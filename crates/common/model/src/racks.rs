@@ -29,12 +29,4 @@ impl Racks {
     pub fn of(&self, worker: WorkerId) -> Option<RackId> {
         *self.0.get(worker.0 as usize)?
     }
-
-    /// The racks that these workers are in, in order and once each.
-    pub fn of_all(&self, workers: &[WorkerId]) -> Vec<RackId> {
-        let mut racks = Vec::from_iter(workers.iter().filter_map(|&worker| self.of(worker)));
-        racks.sort_unstable();
-        racks.dedup();
-        racks
-    }
 }

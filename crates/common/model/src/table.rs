@@ -69,6 +69,16 @@ impl Table {
         Table { job, schema, files, delete_files: Vec::new(), origin: None, hidden: Vec::new() }
     }
 
+    /// The workers that hold any of its files.
+    pub fn holders(&self) -> BTreeSet<WorkerId> {
+        let mut holds = Vec::new();
+        for &WorkerId(holder) in self.files.iter().flat_map(|file| &file.holders) {
+            holds.resize(holds.len().max(holder as usize + 1), false);
+            holds[holder as usize] = true;
+        }
+        (0..).map(WorkerId).zip(holds).filter(|it| it.1).map(|it| it.0).collect()
+    }
+
     /// The table that a refresh's record describes. `find` gives a file as some other table has it.
     pub fn of_record<'a>(
         job: JobId,

@@ -1,6 +1,7 @@
 //! The sizes and costs on which both the plan and the running join rest.
 
-use lazyjoin_model::{KIB, MIB, Split, Table};
+use lazyjoin_model::{KIB, MIB, RackId, Racks, Split, Table};
+use smallvec::SmallVec;
 
 /// What a pull costs a link however few rows it has, with its part of a connection.
 pub(crate) const PULL_OVERHEAD_BYTES: f64 = KIB as f64;
@@ -18,6 +19,17 @@ pub(crate) const LONE_TASK_BYTES_MIN: u64 = 2 * MIB;
 
 pub(crate) fn split_bytes(table: &Table, split: Split) -> u64 {
     (table.files[split.file as usize].stats.bytes / u64::from(split.part.count)).max(1)
+}
+
+pub(crate) type FewRacks = SmallVec<[RackId; 4]>;
+
+/// The racks in which the split's file is held, in order and once each.
+pub(crate) fn racks_holding(racks: &Racks, table: &Table, split: Split) -> FewRacks {
+    let holders = &table.files[split.file as usize].holders;
+    let mut holding = FewRacks::from_iter(holders.iter().filter_map(|&worker| racks.of(worker)));
+    holding.sort_unstable();
+    holding.dedup();
+    holding
 }
 
 /// The size of a task whose segment is uploaded, at the start of a join whose result is no larger than its input.

@@ -51,7 +51,7 @@ pub(crate) fn ask_keepers(
         return None;
     }
     let pieces = pieces_of(&manifest);
-    let holders = BTreeSet::from_iter(version.table.files.iter().flat_map(|file| &file.holders));
+    let holders = version.table.holders();
     while keepers.len() < KEEPERS {
         let penalty = |worker: &WorkerId| {
             let site = &roster[*worker].site;

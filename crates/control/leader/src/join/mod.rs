@@ -447,7 +447,7 @@ fn scans_min(tables: Sides<&Table>, extent: Extent, roster: &Roster) -> u32 {
     let scanners = tables.map(|table| match table.files.iter().any(|it| it.holders.is_empty()) {
         // Any worker can scan a file in object storage.
         true => BTreeSet::from_iter(roster.iter().map(|(worker, _)| worker)),
-        false => table.files.iter().flat_map(|it| it.holders.iter().copied()).collect(),
+        false => table.holders(),
     });
     let share = |splits: u32, workers: usize| splits.div_ceil(workers.max(1) as u32);
     let Sides { left, right } = extent.splits;

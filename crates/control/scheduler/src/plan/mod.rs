@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 
 use lazyjoin_model::{
     Estimate, Fingerprint, Groups, JoinType, KIB, LARGE_CLUSTER_WORKERS_MIN, LocalHotPartitions,
-    Location, MIB, Part, Partitioning, Plan, Policy, RackId, Racks, Schema, Side, Sides, Sieve,
-    Span, Split, SplitId, StagePlan, Table, TableFile, WorkerId,
+    Location, MIB, Part, Partitioning, Plan, Policy, Racks, Schema, Side, Sides, Sieve, Span,
+    Split, SplitId, StagePlan, Table, TableFile, WorkerId,
 };
 use lazyjoin_protocol::session::{Capacity, Scan};
 
@@ -23,8 +23,8 @@ pub use self::sieve::Survey;
 use self::steps::StepNeeds;
 use crate::by_worker::ByWorker;
 use crate::costs::{
-    LONE_TASK_BYTES_MIN, LONE_TASKS_PER_THREAD_MAX, RUN_BYTES_PER_INPUT_BYTE, cheapest,
-    is_worth_cutting, split_bytes,
+    FewRacks, LONE_TASK_BYTES_MIN, LONE_TASKS_PER_THREAD_MAX, RUN_BYTES_PER_INPUT_BYTE, cheapest,
+    is_worth_cutting, racks_holding, split_bytes,
 };
 use crate::fleet::Fleet;
 use crate::senders::FewWorkers;
@@ -32,6 +32,9 @@ use crate::senders::FewWorkers;
 /// Enough that scanning can be shared out evenly, and few enough that runs are large.
 const SPLITS_PER_SCANNER: u64 = 16;
 const SPLIT_BYTES_MIN: u64 = MIB;
+/// So many splits are shared out evenly at the first try.
+const FINE_SPLITS_PER_WORKER: usize = 256;
+const ASKED_SPLITS_MAX: usize = 1 << 15;
 /// Every part of a row group reads the bytes before its own, though it does not decode them.
 const CUT_GROUP_PARTS_MAX: u64 = 16;
 const CUT_GROUP_ROWS_MIN: u64 = 1 << 19;
@@ -266,6 +269,13 @@ impl<'a> Draft<'a> {
             .collect()
     }
 
+    /// Enough of the splits to choose a few from, for a question.
+    fn some_splits(&self, side: Side) -> Vec<Split> {
+        let splits = self.splits(side);
+        let gap = splits.len().div_ceil(ASKED_SPLITS_MAX).max(1);
+        splits.into_iter().step_by(gap).collect()
+    }
+
     /// Gives each split to one of its holders, evenly, and puts each holder's splits together.
     fn share_out(&self, side: Side, splits: &mut Vec<Split>) -> Vec<(WorkerId, Span)> {
         let (table, mut loads) = (self.tables[side], ByWorker::<f64>::default());
@@ -281,22 +291,28 @@ impl<'a> Draft<'a> {
             (split_bytes(table, *split) as f64, holders)
         }));
         // The first pass chooses blindly. Later ones choose knowing the others' choices.
-        for _ in 0..8 {
+        let is_fine = splits.len() > FINE_SPLITS_PER_WORKER * live.len();
+        for _ in 0..if is_fine { 2 } else { 8 } {
             for ((owner, _), (bytes, holders)) in owned.iter_mut().zip(&choices) {
                 owner.iter().for_each(|&old| loads[old] -= bytes);
                 *owner = cheapest(holders.iter().copied(), |&w| loads[w]);
                 owner.iter().for_each(|&new| loads[new] += bytes);
             }
         }
-        owned.sort_by_cached_key(|&(owner, split)| (owner, self.racks_holding(side, split)));
-        *splits = owned.iter().map(|&(_, split)| split).collect();
-
-        let mut start = 0;
-        let local_hot_sets = owned.chunk_by(|a, b| a.0 == b.0).map(|own| {
-            let span = Span::new(start, start + own.len() as u32);
-            start = span.end;
-            // What no live worker holds is anyone's to take, once a holder is back.
-            (own[0].0.unwrap_or(WorkerId(0)), span)
+        // The files are visited in their own order, since a million of them are far larger than the cache.
+        let (mut unowned, mut by_owner) = (Vec::new(), ByWorker::<Vec<_>>::default());
+        for (owner, split) in owned {
+            let own = owner.map_or(&mut unowned, |it| &mut by_owner[it]);
+            own.push((self.racks_holding(side, split), split));
+        }
+        splits.clear();
+        // What no live worker holds is anyone's to take, once a holder is back.
+        let sets = [(WorkerId(0), &mut unowned)].into_iter().chain(by_owner.iter_mut());
+        let local_hot_sets = sets.filter(|(_, own)| !own.is_empty()).map(|(owner, own)| {
+            own.sort_by(|a, b| a.0.cmp(&b.0));
+            let start = splits.len() as u32;
+            splits.extend(own.iter().map(|&(_, split)| split));
+            (owner, Span::new(start, splits.len() as u32))
         });
         local_hot_sets.collect()
     }
@@ -304,15 +320,16 @@ impl<'a> Draft<'a> {
     /// Puts the splits that are held in the same racks together, if the racks are so few that tasks
     /// could follow them should the uplinks prove scarce.
     fn group_by_racks(&self, side: Side, splits: &mut [Split]) {
-        let groups = BTreeSet::from_iter(splits.iter().map(|&it| self.racks_holding(side, it)));
+        let mut groups = BTreeSet::new();
+        groups.extend(splits.iter().map(|&it| self.racks_holding(side, it)));
         let bytes = self.estimates.map(|estimate| estimate.bytes() as f64);
         if is_worth_cutting(groups.len(), bytes[side.other()], bytes[side]) {
             splits.sort_by_cached_key(|&split| self.racks_holding(side, split));
         }
     }
 
-    fn racks_holding(&self, side: Side, split: Split) -> Vec<RackId> {
-        self.racks.of_all(&self.tables[side].files[split.file as usize].holders)
+    fn racks_holding(&self, side: Side, split: Split) -> FewRacks {
+        racks_holding(&self.racks, self.tables[side], split)
     }
 
     fn allows_local_hot_sets(&self) -> bool {

@@ -146,7 +146,7 @@ impl Draft<'_> {
     }
 
     fn splits_to_sample(&self, count_max: usize) -> Vec<(WorkerId, Scan)> {
-        let (side, mut splits) = (self.big_side(), self.splits(self.big_side()));
+        let (side, mut splits) = (self.big_side(), self.some_splits(self.big_side()));
         let owners = self.share_out(side, &mut splits);
         let count = owners.len().min(count_max);
         let sample = |at: usize| {

@@ -21,7 +21,7 @@ impl Draft<'_> {
 
     /// Splits from all over the side, each with a worker who can read it.
     pub fn size_estimates_wanted(&self, side: Side) -> Vec<(WorkerId, Scan)> {
-        let mut splits = self.splits(side);
+        let mut splits = self.some_splits(side);
         let owners = self.share_out(side, &mut splits);
         let owned = owners.iter().flat_map(|&(owner, own)| own.iter().map(move |at| (owner, at)));
         let chosen = owned.step_by(splits.len().div_ceil(SAMPLES_MAX).max(1));

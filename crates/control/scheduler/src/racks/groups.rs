@@ -10,7 +10,7 @@
 
 use lazyjoin_model::{Cover, Plan, RackId, Racks, Side, Span, WorkerId};
 
-use crate::costs::{is_worth_cutting, split_bytes};
+use crate::costs::{FewRacks, is_worth_cutting, racks_holding, split_bytes};
 use crate::forecast::Forecast;
 use crate::interface::View;
 use crate::sizes::Sizes;
@@ -29,7 +29,7 @@ pub(crate) struct Groups {
 #[derive(Clone, Debug)]
 struct Group {
     splits: Span,
-    racks: Vec<RackId>,
+    racks: FewRacks,
 }
 
 impl Groups {
@@ -38,7 +38,7 @@ impl Groups {
         let (mut groups, mut held_bytes, mut total_bytes) = (Vec::<Group>::new(), Vec::new(), 0.0);
         for side in Side::BOTH {
             for (index, &split) in (0..).zip(&plan.splits[side]) {
-                let holding = racks.of_all(&view.tables[side].files[split.file as usize].holders);
+                let holding = racks_holding(&racks, view.tables[side], split);
                 let bytes = split_bytes(view.tables[side], split) as f64;
                 total_bytes += bytes;
                 for &RackId(rack) in &holding {

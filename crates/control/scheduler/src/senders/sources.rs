@@ -12,6 +12,10 @@ use crate::interface::{Step, View};
 use crate::resources::{CRAWLING, SLOW};
 use crate::shares::Shares;
 
+/// Sizes are most of a packed list, which a new leader sends to every worker. A pull takes hundreds of the splits of
+/// a list that is longer than this, so their mean size serves as well.
+const EXACT_SIZES_MAX: usize = 1 << 16;
+
 impl Senders {
     pub(super) fn list_sources(&mut self, at: usize, view: View, shares: &Shares) {
         let is_withheld =
@@ -64,9 +68,13 @@ impl Senders {
     }
 
     fn listing<'a>(&self, splits: impl Iterator<Item = &'a SplitState>) -> Order {
-        let sources = splits.map(|state| {
-            let kib = (state.bytes as u64).div_ceil(KIB).min(u32::MAX.into()) as u32;
-            Sources { split: state.id, workers: state.sources.to_vec(), kib }
+        let splits = Vec::from_iter(splits);
+        let is_long = splits.len() > EXACT_SIZES_MAX;
+        let runs = splits.chunk_by(|a, b| is_long && a.id.side == b.id.side && a.owner == b.owner);
+        let sources = runs.flat_map(|run| {
+            let bytes = run.iter().map(|state| state.bytes).sum::<f64>() / run.len() as f64;
+            let kib = (bytes as u64).div_ceil(KIB).min(u32::MAX.into()) as u32;
+            run.iter().map(move |it| Sources { split: it.id, workers: it.sources.to_vec(), kib })
         });
         Order::Job(self.job, JobOrder::Sources(sources.collect()))
     }
