@@ -16,7 +16,7 @@ import subprocess
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import dataset
 import digest
@@ -29,6 +29,7 @@ SAMPLE_SECONDS = 1.0
 # The join starts this long after its start time is posted, so that every machine has read it.
 NOTICE_SECONDS = 2.0
 # The segments of tasks that another attempt beat are deleted just after the commit. Until then they look like doubled rows.
+# Soon after this, rebalancing begins to move files, so every worker takes note of its segments at this one moment.
 SETTLE_SECONDS = 5.0
 UP_SECONDS_MAX = 120
 
@@ -104,7 +105,7 @@ def run_as_client(machine, scenario, run, placement):
     options = ["--placement", placement] + (["--copies-across", "machines"] if plan["setup"]["copies_across_machines"] else [])
     summary = machine.run_client("join", *dataset.TABLES, "--on", dataset.KEY, "--into", "result", *options, log=run)
     seconds = time.time() - start
-    board.post(f"{run}/end", True)
+    board.post(f"{run}/end", start + seconds)
     versions = {table["name"]: table["version"] for table in machine.run_client_or_exit("tables")["tables"]}
     board.post(f"{run}/version", versions.get("result"))
     reports = dict(zip(machine.options.hosts[1:], board.gather(machine.options.hosts[1:], f"{run}/report")))
@@ -137,12 +138,12 @@ def run_as_node(machine, scenario, run):
             samples.append({"second": len(samples), "seconds": time.time() - timing["start"], **machine.counters()})
     machine.set_health()
     report = {"samples": samples, "peak_memory_bytes": machine.peak_memory_bytes(), "cores": os.cpu_count(), "speed": speed, "segments": {}}
-    report["worker"] = events.convert(machine.logs / f"{run}.log", timing["start"], machine.work / "events.parquet")
-    board.post_file(f"{run}/events", machine.work / "events.parquet")
     version = board.read(machine.client, f"{run}/version")
     if machine.is_worker and version:
-        time.sleep(SETTLE_SECONDS)
+        time.sleep(max(0, end.result() + SETTLE_SECONDS - time.time()))
         report |= check_store(machine, version, run)
+    report["worker"] = events.convert(machine.logs / f"{run}.log", timing["start"], machine.work / "events.parquet")
+    board.post_file(f"{run}/events", machine.work / "events.parquet")
     return report
 
 
@@ -156,7 +157,12 @@ def own_steps(machine, plan, leader):
 
 def check_store(machine, version, run):
     """Digests each segment of the result that this worker stores, and estimates the size of the reference result from them."""
-    paths, digester = sorted((machine.data / "store" / version).glob("*.parquet")), dataset.digester(machine)
+    links = machine.data / "checked"
+    links.mkdir()
+    for path in (machine.data / "store" / version).glob("*.parquet"):
+        with suppress(FileNotFoundError):
+            os.link(path, links / path.name)
+    paths, digester = sorted(links.iterdir()), dataset.digester(machine)
     if not paths:
         return {}
     try:

@@ -36,6 +36,8 @@ pub(crate) struct AcceptedSegments {
     /// the `unsettled` segments need a look: those that lacked a copy then, and those that have changed.
     checked_without: Option<BTreeSet<WorkerId>>,
     unsettled: BTreeSet<SegmentId>,
+    /// Those for which the last review wanted a copy, by their holders.
+    pub owed: ByWorker<Vec<SegmentId>>,
     /// Since when every input file has had a live holder.
     could_redo_since: Option<Duration>,
 }
@@ -89,6 +91,7 @@ impl AcceptedSegments {
         }
 
         let (redundancy, mut owed_bytes) = (view.ledger.redundancy(), ByWorker::<f64>::default());
+        self.owed = ByWorker::default();
         for accepted in due.into_iter().filter_map(|id| view.ledger.segment(id)) {
             let segment = accepted.segment;
             let is_present = |it: &WorkerId| !absent.contains(it) && view.roster.get(*it).is_some();
@@ -100,6 +103,7 @@ impl AcceptedSegments {
                     join.copies.end(segment.id, None, out);
                 } else {
                     self.unsettled.insert(segment.id);
+                    accepted.holders().for_each(|it| self.owed[it].push(segment.id));
                     join.copies.want(segment.id, segment.stats, redundancy, in_time);
                     join.copies.avoid(segment.id, accepted.holders().collect());
                 }
@@ -126,6 +130,7 @@ impl AcceptedSegments {
                 out.push(Step::Enter(Entry::Retire(segment.id)));
             } else {
                 self.unsettled.insert(segment.id);
+                accepted.holders().for_each(|it| self.owed[it].push(segment.id));
                 let leaving = || accepted.holders().filter(|&it| fleet.is_leaving(it)).collect();
                 let sources = if present.is_empty() { leaving() } else { present };
                 join.copies.want(segment.id, segment.stats, redundancy, sources);

@@ -485,8 +485,7 @@ impl Schedule {
         // Accepted segments go first. New ones would take each turn before any review saw it free, and a
         // worker that is leaving would wait for its segments until the join ended.
         if join.forecast.repair_bytes[writer] > 0.0 {
-            let is_owed = |&id: &_| view.ledger.segment(id).is_some_and(|it| it.is_held_by(writer));
-            for id in Vec::from_iter(join.copies.wanted().filter(is_owed)) {
+            for &id in &self.accepted.owed[writer] {
                 join.copies.place(id, view.fleet, view.roster, &join.shares, out);
             }
         }
