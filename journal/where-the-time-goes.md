@@ -134,3 +134,9 @@ Four hundred workers on one machine share 32 cores, so they measure that machine
 1. How far from its hardware's limit is the full join on 400 workers, calm and with 20 links at a tenth? In which phase is the time lost, and what do workers wait for then?
 2. [An earlier run](four-hundred-machines.md) left a minute unexplained, in which sound links were called slow and 4.5% of the input was sent again. Which verdicts cause that, and what were those workers really doing?
 3. What do 20 workers with the same share and the same build do differently?
+
+With [the census of popular keys](popular-keys.md), the cheaper receiver and the read-back beside the join:
+
+4. How many bytes and seconds does the census save on 400 and on 20, beside the engine before it on the same machines? Do its exchange and the passing on of its list delay the scan?
+5. What is the time on 400 over that on 20, in three runs of each?
+6. How long does a failover of 2,000 modelled workers with 640 TB take, on a machine that runs nothing else? Ours is shared, and starves the model.
