@@ -4,6 +4,7 @@
 //! term ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use lazyjoin_catalog::Batch;
@@ -218,17 +219,21 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
 
 /// Proposes a batch until it is logged. A batch names its place in the sequence, so proposing it
 /// twice does no harm.
+///
+/// It runs on the thread of Raft's heartbeats, where to copy or to free a million files would cost the term.
 async fn log(
     quorum: Quorum<Replica>,
     term: u64,
     batch: Batch,
     logged: watch::Sender<u64>,
 ) -> Input {
+    let batch = Arc::new(batch);
     loop {
         match quorum.propose(term, batch.clone()).await {
             Ok((is_in_effect, witnessed_position)) => {
                 assert!(is_in_effect, "the leader's catalog has parted from the quorum's");
                 logged.send_replace(batch.end());
+                tokio::task::spawn_blocking(|| drop(batch));
                 return Input::Logged(witnessed_position);
             }
             Err(error @ ProposeError::TooLarge { .. }) => panic!("batches are bounded: {error}"),

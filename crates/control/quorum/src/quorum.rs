@@ -1,5 +1,6 @@
 //! The handle through which a coordinator uses the quorum.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::io;
@@ -308,11 +309,11 @@ impl<M: StateMachine> Quorum<M> {
     pub async fn propose(
         &self,
         term: u64,
-        command: M::Command,
+        command: impl Borrow<M::Command> + Send + 'static,
     ) -> Result<(M::Outcome, WitnessedPosition), ProposeError> {
         let raft_node = self.leader_of(term).ok_or(ProposeError::NotLeading)?;
         // A table of a million files takes most of a second.
-        let encoding = off_runtime(move || Ok(lazyjoin_stored::encode(&command)));
+        let encoding = off_runtime(move || Ok(lazyjoin_stored::encode(command.borrow())));
         let command = encoding.await.map_err(|_| ProposeError::NotLeading)?.into();
         let proposal = Proposal { term, command };
         let bytes = proposal.command.len();
