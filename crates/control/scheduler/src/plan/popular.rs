@@ -21,9 +21,9 @@ const SAMPLE_KEYS_MAX: u64 = 1 << 18;
 /// The list is in the log entry that starts the job.
 const CENSUS_KEYS_MAX: u64 = 1 << 21;
 const CENSUS_MEMBERS_MAX: usize = 128;
-/// A census reaches the keys that only just pay. The repeat of a row takes about five times its bytes in the
-/// input, since it compresses badly both on the link and in the result. See journal/popular-keys.md.
-const CENSUS_GAIN_MIN: u64 = 2 * LOCAL_HOT_GAIN_MIN;
+/// A census reaches the keys that only just pay. A repeat takes about five times its row's bytes in the input, on
+/// the link and in the result, and a popular key's row saves only half of its own. See journal/popular-keys.md.
+const CENSUS_GAIN_MIN: u64 = 4 * LOCAL_HOT_GAIN_MIN;
 /// With fewer members or less input, a census finds too little for its time.
 const CENSUS_MEMBERS_MIN: usize = 8;
 const CENSUS_SHARE_BYTES_MIN: u64 = 32 * MIB;
