@@ -19,6 +19,8 @@ STATEMENTS = [
     "SELECT id, scan_note AS note FROM scans UNION SELECT id, parcel_note FROM parcels UNION ALL SELECT route, name FROM routes",
     "SELECT scan, parcel FROM scans JOIN parcels USING (id) ORDER BY scan, parcel LIMIT 500 OFFSET 7",
     "SELECT count(*) AS n, count(DISTINCT parcel) AS parcels, bit_xor(scan) AS bits FROM scans {how} JOIN parcels USING (id)",
+    "SELECT scan, rank() OVER w AS place, lag(scan) OVER w AS earlier, (sum(scan % 100) OVER w)::BIGINT AS total FROM scans WINDOW w AS (PARTITION BY id ORDER BY scan)",
+    "SELECT day, id % 7 AS seventh, count(*) AS n, max(parcel) AS most FROM scans {how} JOIN parcels USING (id) GROUP BY ROLLUP (day, id % 7)",
     "SELECT route, count(*) AS n FROM parcels JOIN routes ON id >= route * 30 AND id < route * 30 + 45 GROUP BY route",
 ]
 

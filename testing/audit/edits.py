@@ -1,0 +1,128 @@
+"""Tables that change in part: by one client, whose model DuckDB keeps, and by several that race."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any
+
+from data import digest
+from errands import CutShort, Errand
+from nemesis import Nemesis, a_round
+from nights import glance
+from places import Place, an_input
+
+APPEND, STATEMENT, NO_LOST_UPDATE = "P191", "P192", "P193"
+STEPS = 8
+# `scan` is unique, so no `MERGE` changes a row twice.
+STATEMENTS = [
+    "INSERT INTO {t} BY NAME SELECT id, scan + {n} AS scan, day FROM s WHERE id % 3 = 0",
+    "DELETE FROM {t} WHERE id % 7 = {n} % 7",
+    "DELETE FROM {t} WHERE id IN (SELECT id FROM s WHERE day = {n} % 5)",
+    "UPDATE {t} SET scan_note = 'step {n}', day = (day + 1) % 5 WHERE id % 11 = {n} % 11",
+    "MERGE INTO {t} AS x USING s ON x.scan = s.scan WHEN MATCHED AND s.id % 4 = 0 THEN DELETE"
+    " WHEN MATCHED THEN UPDATE SET scan_note = 'merged {n}' WHEN NOT MATCHED THEN INSERT *",
+]
+FLAGS = ["--append", "--replace-partitions"]
+
+
+def submit(it: Errand, promise: str, words: list[str], may_fail: bool = False) -> int:
+    """Runs a job until its outcome is known. One that has committed is repeated at times."""
+    words = [*words, "--job-id", f"{it.name}-{next(it.load.numbers)}", *it.client.patience]
+    expected = (promise, [0, 1, 3]) if may_fail else None
+    for _ in range(3):
+        code: int = it.client.ask(words, errand=it.name, promise=promise, expected=expected)[0]
+        if code != 3:
+            break
+    if code == 0 and it.rng.random() < 0.4:
+        it.client.ask(words, errand=it.name, promise=promise)
+    return code
+
+
+def statement(it: Errand, place: Place, text: str, *flags: str) -> list[str]:
+    """The command for a statement that changes the table `t`."""
+    _, table, *writing = place.words
+    return ["sql", text, f"--table=t={table}", *flags, *writing]
+
+
+def watched(look: Callable[[], None], work: Callable[[], None]) -> None:
+    over = threading.Event()
+
+    def watch() -> None:
+        while not over.wait(0.7):
+            look()
+
+    with ThreadPoolExecutor() as pool:
+        watching = pool.submit(watch)
+        try:
+            work()
+        finally:
+            over.set()
+    watching.result()
+
+
+def one_editor(it: Errand) -> None:
+    """`check.refreshes` judges the readers, for which each step is a night."""
+    place = Place(it, it.rng.choice(["cluster", None]))
+    source = it.sql("FROM scans WHERE scan % 4 = 0 UNION ALL FROM n", n=it.rows("scan", 4_000))
+    names = {"s": source, "first": it.scans}
+    tables = [f"--table={name}={an_input(it, name, rows)}" for name, rows in names.items()]
+    it.db.register("s", source)
+    it.db.execute("CREATE TABLE model AS FROM scans")
+
+    def step(promise: str, words: list[str]) -> None:
+        began, truth = it.load.record.now(), it.db.sql("FROM model").to_arrow_table()
+        code = submit(it, promise, words)
+        facts = {"code": code, "truth": digest(it.db.from_arrow(truth)), "refresh": "edits"}
+        it.load.record.add("night", errand=it.name, began=began, **facts)
+        if code != 0:
+            raise CutShort
+        it.claim(promise, f"the table after {words[1]}", place.read(promise), truth)
+
+    def steps() -> None:
+        for n in range(1, STEPS + 1):
+            choice = it.rng.choice(FLAGS + STATEMENTS)
+            if choice in FLAGS:
+                rows = f"SELECT * REPLACE (scan - {n} AS scan) FROM s WHERE day % 3 = {n % 3}"
+                if choice == "--replace-partitions":
+                    it.db.execute(f"DELETE FROM model WHERE day % 3 = {n % 3}")
+                it.db.execute(f"INSERT INTO model {rows}")
+                step(APPEND, ["sql", rows, tables[0], *place.words, choice])
+            else:
+                it.db.execute(choice.format(t="model", n=n))
+                step(STATEMENT, statement(it, place, choice.format(t="t", n=n), tables[0]))
+
+    step(APPEND, ["sql", "FROM first", tables[1], *place.words, "--partition-by=day"])
+    watched(partial(glance, it, place), steps)
+
+
+def rival_editors(it: Errand) -> None:
+    """Two clients add one to every counter, and two append batches of rows."""
+    place, outcomes = Place(it, it.rng.choice(["cluster", None])), dict[int, int]()
+    table = f"--table=s={an_input(it, 's', it.scans)}"
+    rows = "SELECT scan, {} AS batch, 0::BIGINT AS n FROM s"
+    it.ask(APPEND, "sql", rows.format(0), table, *place.words)
+    update = statement(it, place, "UPDATE t SET n = n + 1 WHERE batch = 0")
+
+    def client(first: int) -> None:
+        """Updates have negative numbers."""
+        for number in range(first, first + 4):
+            append = ["sql", rows.format(number), table, *place.words, "--append"]
+            promise, words = (NO_LOST_UPDATE, update) if number < 0 else (APPEND, append)
+            outcomes[number] = submit(it, promise, words, may_fail=number < 0)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(client, [-8, -4, 1, 5]))
+    if set(outcomes.values()) - {0, 1}:
+        raise CutShort
+    committed = [number for number, code in outcomes.items() if code == 0]
+    batches: list[Any] = [(0, sum(number < 0 for number in committed))]
+    batches += [(number, 0) for number in committed if number > 0]
+    values = ", ".join(map(str, batches))
+    truth = it.sql(f"SELECT scan, batch, n::BIGINT AS n FROM scans, (VALUES {values}) v(batch, n)")
+    it.claim(NO_LOST_UPDATE, f"the table after {outcomes}", place.read(NO_LOST_UPDATE), truth)
+
+
+@a_round(2)
+def edits(it: Nemesis) -> None:
+    it.under_any_faults([one_editor, one_editor, rival_editors])
