@@ -248,6 +248,7 @@ pub(crate) async fn await_start<M: StateMachine>(
     let (mut ticked_at, mut borrower) = (began, Borrower::default());
     let mut together = ((Vec::new(), false), began);
     let mut wanted: Option<(Round, Instant)> = None;
+    let began = Instant::now();
     loop {
         let since_last = std::mem::replace(&mut ticked_at, Instant::now()).elapsed();
         supervisor.note_listening(since_last.min(LISTENING_PER_TICK_MAX));
@@ -357,7 +358,8 @@ pub(crate) async fn await_start<M: StateMachine>(
             return plan_bootstrap(membership, epoch, &pending_nodes, basis, borrowed, decided_at);
         }
         borrower.fetch_if_due(&members, node_id).await;
-        sleep(TICK).await;
+        // A join with no cluster waits for this, and its worker calls at once.
+        sleep(if is_lone { TICK.min(began.elapsed() / 4) } else { TICK }).await;
     }
 }
 

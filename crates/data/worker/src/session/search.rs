@@ -88,6 +88,9 @@ impl Search {
             refusals.keys().map(|address| probe(address.clone(), Duration::ZERO)).collect();
         while let Some((asked, reply)) = probes.next().await {
             let pause = (PAUSE_MIN + began.elapsed() / 50).min(PAUSE_MAX);
+            // A coordinator that was started together with this worker is about to lead.
+            let pause =
+                if self.followed.is_none() { pause.min(began.elapsed() / 2) } else { pause };
             let pause = pause.mul_f64(rand::random_range(0.5..1.5));
             match reply {
                 Reply::Found(found) => return Ok(found),
