@@ -8,6 +8,9 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Coverage: one box for every kind of join](coverage.md)
 - [Blocks are made when they are asked for](merge-at-send-time.md)
 - [Partitioning in two levels](two-levels.md)
+- [The passes of a scan, and the floor of the full join](passes-of-a-scan.md)
+- [Light blocks while the processors are the limit](light-blocks-when-busy.md)
+- [A denser second copy](packed-copies.md)
 - [Rows travel as Parquet leaves, not as Arrow arrays](leaves-not-arrow.md)
 - [Predicates, selections and hive-style folders](predicates.md)
 - [SQL: the client compiles a statement into joins](queries.md)
