@@ -11,9 +11,6 @@ use crate::state::JoinState;
 /// So many tasks are open for each thread, and what is left is cut for as many.
 const TASKS_PER_THREAD: f64 = 1.5;
 
-/// A round begins when so many times its bytes are left. One task too many in the round before would end long after the rest.
-const ROUND_MARGIN: f64 = 1.15;
-
 /// A task that is opened before the scan has ended only copies rows that are here already, and is cut before the
 /// hot partitions are known. One that queues long for a thread holds memory that the next could have used again.
 pub(crate) fn is_due_task(worker: WorkerId, join: &JoinState, view: View) -> bool {
@@ -26,8 +23,7 @@ pub(crate) fn is_due_task(worker: WorkerId, join: &JoinState, view: View) -> boo
     join.senders.is_scanned() && (is_uploaded || unwritten as f64 <= tasks(capacity) + 1.0)
 }
 
-/// Tasks come in rounds of one for each thread, and each round takes the same part of the `bytes_left`. So most
-/// of the result is in the first round's files, which are seldom so small that they must be merged.
+/// Tasks shrink with each thread's share of the `bytes_left`.
 pub(crate) fn task_bytes_max(
     bytes_left: f64,
     capacity: Capacity,
@@ -36,13 +32,8 @@ pub(crate) fn task_bytes_max(
 ) -> f64 {
     let finest =
         join.forecast.input_bytes / (LONE_TASKS_PER_THREAD_MAX as f64 * f64::from(capacity.scans));
-    let after = |bytes: &f64| Some(bytes * (1.0 - 1.0 / TASKS_PER_THREAD));
-    let rounds = std::iter::successors(Some(join.forecast.input_bytes), after);
-    let before_round = rounds.take_while(|&it| it * ROUND_MARGIN >= bytes_left.max(1.0)).last();
     match is_alone(join, view) {
-        true => (before_round.unwrap_or(bytes_left) / tasks(capacity))
-            .max(finest)
-            .max(LONE_TASK_BYTES_MIN as f64),
+        true => (bytes_left / tasks(capacity)).max(finest).max(LONE_TASK_BYTES_MIN as f64),
         false => f64::INFINITY,
     }
 }
