@@ -22,7 +22,7 @@ Meanwhile a peer is slow only if its trains take four times as long as the usual
 ## What it gains and costs
 
 In two local profiles of 2 GB at the real shape's memory, the dense coder's four largest functions fell from 4.9 to 2.4 s. The rest is mostly from tasks that are opened during the scan, which are a quarter of so small a join.
-Links carried 8% more. The writer also takes such a link for fast, so results can be up to 7% larger than zstd's own search would make them. On a starved machine the nightly data's was 3% larger.
+Links carried 6 to 9% more. The writer also takes such a link for fast, so results can be up to 7% larger than zstd's own search would make them. On a starved machine the nightly data's was 3% larger.
 
 ## The dense coder itself
 

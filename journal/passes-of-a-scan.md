@@ -5,7 +5,7 @@ One build varied by a fifth from run to run, so small gains were timed with both
 
 ## Where a row's time goes
 
-One profile of 28c7fe00, with the memory and the threads of `fast`, in ns a row. The floors are estimates.
+One profile of 28c7fe00, with the memory and the threads of `fast`, in ns a row. Functions were grouped by hand, and the floors are estimates.
 
 | Part | Took | Floor | What holds it there |
 |---|--:|--:|---|
@@ -22,8 +22,8 @@ One profile of 28c7fe00, with the memory and the threads of `fast`, in ns a row.
 
 So **the bar of 0.65 of c19fc0fc at `fast` would need nearly every part at its floor,** and is missed. The scan never passed through Arrow, and dictionary codes already survive from page to page, so there was no such detour to remove.
 
-**Columnar cells would still gain only about 20 ns.** The prototype's 160 ns against our 536 is not a matter of layout. From decoding to encoding we now take about 440, with copies. It does without row hashes (35),
-frames of bits, and so sends 2.5 times the bytes (about 70), a bound on memory, which makes us stage rows and divide partitions (about 80), and trials of encodings, statistics, indexes and joins of many to many (about 70).
+**Columnar cells would still gain only about 20 ns.** The prototype's 160 ns against our 536 is not a matter of layout. From decoding to encoding we now take about 440, with copies. By estimate, it saves what it does without: row hashes (35),
+frames of bits, for which it sends 2.5 times the bytes (about 70), a bound on memory, which makes us stage rows and divide partitions (about 80), and trials of encodings, statistics, indexes and joins of many to many (about 70).
 
 ## Each page is decompressed once
 
