@@ -458,10 +458,7 @@ impl Dispatcher {
         let capacity = node.current_budget().capacity();
         pulling.set_block_bytes_max(capacity.block_bytes_max);
         let processors = node.processors.take_usage(node.budget.workspaces);
-        // One thread that waits for a processor does not show that more blocks would have to wait too.
-        let taken = node.compute.busy() as f64 / node.compute.threads_max() as f64;
-        let busy = processors.busy.min((now - clock.sent_at).mul_f64(taken));
-        node.connections.note_processors((node.runs.scans() == 0).then_some(busy), now);
+        node.connections.note_processors((node.runs.scans() == 0).then_some(processors.busy), now);
         let heartbeat = Heartbeat {
             interval: now - std::mem::replace(&mut clock.sent_at, now),
             times: clock
