@@ -71,6 +71,8 @@ class QueryOptions(JobOptions, total=False):
     """Replace only the partitions in which the result has rows."""
     overwrite_schema: bool
     """With `replace`, give the table the result's columns."""
+    trust_reads_within: Duration
+    """With `refresh`, read a kept file back only if its holder has not read it within so long."""
     sole_writer: bool
     """Vouch that no other program commits to the table while the join runs."""
     partition_by: str | Sequence[str]

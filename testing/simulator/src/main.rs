@@ -9,8 +9,8 @@ use std::sync::Mutex;
 use clap::{Parser, Subcommand};
 use lazyjoin_model::Outcome;
 use lazyjoin_simulator::scale::{
-    Night, Nights, Projection, Rehearsal, Rehearsed, Scenario, Setting, calibrate, project,
-    rehearse,
+    Night, NightOptions, Nights, Projection, Rehearsal, Rehearsed, Scenario, Setting, calibrate,
+    project, rehearse,
 };
 use lazyjoin_simulator::{Bounds, check, check_refreshes, in_parallel, run, run_script, sweep};
 
@@ -67,9 +67,8 @@ enum Command {
         /// How many follow the first, which joins in full
         #[arg(default_value_t = 3)]
         count: usize,
-        /// As the coordinator's flag, by which a small table behaves as a large one does
-        #[arg(long)]
-        changed_keys_max: Option<u64>,
+        #[command(flatten)]
+        options: NightOptions,
         #[command(flatten)]
         setting: Setting,
     },
@@ -112,10 +111,9 @@ fn main() -> ExitCode {
         Command::Scale { scenarios, at, setting } => {
             return exit_code(scale(setting, &scenarios, at, threads));
         }
-        Command::Nights { count, changed_keys_max, setting } => {
+        Command::Nights { count, options, setting } => {
             print(Night::HEADER);
-            let mut nights =
-                Nights::new(setting, changed_keys_max).take(1 + count).inspect(|it| print(it));
+            let mut nights = Nights::new(setting, options).take(1 + count).inspect(|it| print(it));
             return exit_code(nights.all(|night| night.kind().is_some()));
         }
         Command::Calibrate { size } => match calibrate(&size, threads) {

@@ -168,6 +168,7 @@ impl<'a> Fields<'a> {
         };
         let request = JobRequest {
             is_sole_writer: false,
+            trusts_reads_within: None,
             refresh: false,
             priority: Default::default(),
             cuts: Default::default(),

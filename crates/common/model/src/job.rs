@@ -53,6 +53,14 @@ pub struct JobRequest {
     /// A statement's tables in the order in which its text first reads them, which no plan changes.
     #[serde(default)]
     pub statement_tables: Vec<String>,
+    /// The user's `--trust-reads-within`, which a repeat need not share. A refresh on the cluster then reads back
+    /// only those of its kept files that their holders have not read within so long.
+    ///
+    /// That saves over half of a night's disk traffic. It is off by default, because a copy that has rotted since
+    /// its last reading would count at the commit. Turn it on if disks limit the night, with a time that is
+    /// longer than a pass of the scrub. See journal/a-night-at-full-size.md.
+    #[serde(default)]
+    pub trusts_reads_within: Option<Duration>,
 }
 
 impl JobRequest {
@@ -77,6 +85,7 @@ impl JobRequest {
             cuts: Cuts::Forgotten,
             input_versions: BTreeMap::new(),
             statement_tables: Vec::new(),
+            trusts_reads_within: None,
         }
     }
 

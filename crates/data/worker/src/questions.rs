@@ -81,6 +81,9 @@ pub async fn answer(
         Question::Verify(segments) => {
             store::verify(&node, segments, &watch).await.map(Answer::MissingCopies)
         }
+        Question::VerifyOlder(segments, age) => {
+            store::verify_older(&node, segments, age, &watch).await.map(Answer::MissingCopies)
+        }
         Question::Adopt(links) => {
             store::adopt(&node, links, &watch).await.map(Answer::MissingCopies)
         }

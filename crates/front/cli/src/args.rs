@@ -310,7 +310,8 @@ pub struct CoordinatorArgs {
     /// Every coordinator of the quorum [default: --coordinators]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = parse_address)]
     pub peers: Vec<Address>,
-    /// For benchmarks: the most changed keys that a refresh may send to every worker, or have one scan of a table hold
+    /// For benchmarks: the most changed keys that a refresh may send to every worker, or have one scan of a table hold.
+    /// Small tables then go by maps, as those of 64 TB do. It gains users nothing. See journal/maps-and-lists.md
     #[arg(long, hide = true, value_name = "N")]
     pub changed_keys_max: Option<u64>,
 }
@@ -531,6 +532,9 @@ pub struct RunArgs {
     /// Give the table the rows that --replace would, joining only what has changed since the last refresh
     #[arg(long, conflicts_with_all = ["append", "replace_partitions", "layout"])]
     pub refresh: bool,
+    /// With --refresh on a cluster, read a kept file back only if its holder has not read it within so long
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, requires = "refresh")]
+    pub trust_reads_within: Option<Duration>,
     /// Check the join, and print its plan, sizes and expected time. Nothing is run or published
     #[arg(long)]
     pub dry_run: bool,

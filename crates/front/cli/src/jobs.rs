@@ -50,6 +50,7 @@ pub fn join(
         write,
         is_sole_writer: args.sole_writer,
         refresh: args.refresh,
+        trusts_reads_within: args.trust_reads_within,
         cuts: args
             .cut_like
             .map_or(if args.keep_cuts { Cuts::Kept } else { Cuts::Forgotten }, Cuts::Like),

@@ -1,7 +1,7 @@
 //! A refresh succeeds only if its table has sound copies on live workers, whether or not it has changed.
 #![cfg(target_os = "linux")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -58,6 +58,12 @@ impl Site {
             let workers = self.shell.json("status")["workers"].take();
             workers.as_array().unwrap().iter().filter(|it| it["state"] == state).count() == count
         });
+    }
+
+    /// A worker's first pass comes early, and would find any damage.
+    fn wait_for_first_scrubs(&self) {
+        let passes = |it| metric(&self.cluster, it, "lazyjoin_worker_scrub_passes_total");
+        wait_until(|| self.cluster.workers().all(|it| passes(it) == Some(1.0)));
     }
 
     fn stored_on(&self, worker: Node) -> Vec<PathBuf> {
@@ -178,6 +184,32 @@ fn no_refresh_keeps_a_copy_that_has_rotted() {
 }
 
 #[test]
+fn a_refresh_trusts_only_readings_that_are_recent_and_of_the_present_process() {
+    let site = Site::adapted("ab", |spec, _| spec.http = true);
+    site.shell.ok(&refresh(""));
+    let holder = Node::Worker(0);
+    let read = || Vec::from_iter(site.copies_on(holder).iter().map(|it| fs::read(it).unwrap()));
+    let night = |age: &str, rule: &str| {
+        site.shell.ok(&refresh(&format!("--trust-reads-within {age} --copies-across {rule}")))
+    };
+    site.wait_for_first_scrubs();
+    site.rot(holder);
+    let rotten = BTreeSet::from_iter(read());
+    // The new rule takes a new version, to whose links the readings must pass.
+    night("1h", "machines");
+    night("1h", "machines");
+    assert_eq!(BTreeSet::from_iter(read()), rotten);
+    night("1ms", "machines");
+    site.assert_two_copies();
+
+    site.rot(holder);
+    site.cluster.restart(holder).unwrap();
+    night("1h", "machines");
+    site.assert_two_copies();
+    site.shell.check_table("out", "inner");
+}
+
+#[test]
 fn a_refresh_joins_again_what_has_rotted_on_both_holders() {
     let site = Site::refreshed("ab");
     for flags in ["", "--copies-across machines"] {
@@ -194,9 +226,7 @@ fn a_refresh_joins_again_what_it_would_keep_if_neither_holder_can_read_it() {
         spec.http = true;
     });
     let workers = || site.cluster.workers();
-    // A worker's first pass comes early, and would find the bad sectors.
-    let passes = |it| metric(&site.cluster, it, "lazyjoin_worker_scrub_passes_total");
-    wait_until(|| workers().all(|it| passes(it) == Some(1.0)));
+    site.wait_for_first_scrubs();
     site.shell.ok(&refresh(""));
     for copy in workers().flat_map(|it| site.copies_on(it)) {
         fs::set_permissions(copy, fs::Permissions::from_mode(0o1600)).unwrap();

@@ -23,7 +23,7 @@ mod transfers;
 pub use calibration::{Calibration, calibrate};
 pub use crew::Planned;
 pub use lazyjoin_scenarios::Scenario;
-pub use nights::{Night, Nights};
+pub use nights::{Night, NightOptions, Nights};
 pub use projection::{Projection, plan, project};
 pub use rehearsal::{Rehearsal, Rehearsed, rehearse};
 pub use setting::{Keys, Setting};

@@ -51,7 +51,7 @@ pub fn answer(
             let stats = stored.map(|(&id, file)| (id, file.content.stats));
             Answer::Inventory(stats.map(|(id, it)| StoredCopy::new(id, &it)).collect())
         }),
-        Question::Confirm(mut segments) => {
+        Question::Confirm(mut segments) | Question::VerifyOlder(mut segments, _) => {
             segments.retain(|&(id, stats)| !store.confirm(id, stats, hardware, env));
             Ok(Answer::MissingCopies(segments.into_iter().map(|(id, _)| id).collect()))
         }

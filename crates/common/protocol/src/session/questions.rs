@@ -1,5 +1,7 @@
 //! What a leader asks a worker, and the answers, grouped by subject.
 
+use std::time::Duration;
+
 use lazyjoin_model::{
     Address, DeletionVector, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks,
     SegmentId, TableFile, WitnessedPosition, WorkerId,
@@ -55,6 +57,9 @@ pub enum Question {
     /// Like [`Question::Confirm`], but reads every copy from the disk against its checksum, whoever
     /// wrote it.
     Verify(Vec<(SegmentId, FileStats)>),
+    /// Like [`Question::Verify`], but does not read a copy that this incarnation has read from the disk
+    /// within so long, under any name, unless something has touched it since.
+    VerifyOlder(Vec<(SegmentId, FileStats)>, Duration),
     /// Makes and syncs these links, and then answers as [`Question::Confirm`] does for their new names.
     Adopt(Vec<Link>),
     /// Writes and syncs one file for each partition in these segments.

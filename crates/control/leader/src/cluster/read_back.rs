@@ -123,7 +123,7 @@ impl ReadBack {
     pub(super) fn asked(&mut self, holder: WorkerId, number: u64, question: &Question) {
         let files = match question {
             Question::Verify(files) => &files[..],
-            Question::Confirm(_) => &[],
+            Question::Confirm(_) | Question::VerifyOlder(..) => &[],
             _ => return,
         };
         let (bytes, files) = (total_bytes(files), files.iter().map(|&it| (it.0, it)).collect());

@@ -134,6 +134,13 @@ impl<T> Showing<T> {
         Showing { job, subject, rule, since, confirmers, late, holders, rounds, slowest_answer }
     }
 
+    /// Present if the holders themselves are to tell which readings are recent enough. That is so only
+    /// for the commit of a refresh with `--trust-reads-within`, and never for its stages.
+    fn trusted_age(&self, cluster: Observer) -> Option<Duration> {
+        let job = cluster.catalog().jobs().running(self.job)?;
+        job.refresh.as_ref().and(job.request.trusts_reads_within)
+    }
+
     /// Drops the confirmations that are too old to commit on, or whose readings are, and returns whether
     /// there were any. Call it when there are enough, and commit if there still are.
     pub fn drop_stale(&mut self, cluster: Observer) -> bool {
@@ -143,7 +150,8 @@ impl<T> Showing<T> {
             let files = Vec::from_iter(shown.copies.iter().map(|(&id, &stats)| (id, stats)));
             !read_back.is_fresh(*id, &files, self.since, grace)
         };
-        let counted = self.confirmers.all_counted(cluster);
+        let is_judged_here = self.trusted_age(cluster).is_none();
+        let counted = self.confirmers.all_counted(cluster).filter(|_| is_judged_here);
         let lapsed = Vec::from_iter(counted.filter(has_lapsed).map(|(id, _)| id));
         let is_put_off = self.confirmers.drop_stale(cluster) || !lapsed.is_empty();
         lapsed.into_iter().for_each(|id| self.confirmers.withdraw(id));
@@ -176,7 +184,7 @@ impl<T> Showing<T> {
         cluster: Observer,
     ) -> BTreeSet<(WorkerId, SegmentId)> {
         let read_back = &cluster.outbox.read_back;
-        if !held.keys().any(|&it| read_back.is_slow(it)) {
+        if !held.keys().any(|&it| read_back.is_slow(it)) || self.trusted_age(cluster).is_some() {
             self.late = LateCopies::default();
             return BTreeSet::new();
         }
@@ -240,6 +248,9 @@ impl<T> Showing<T> {
         outlook: Outlook,
         cluster: &mut Asker,
     ) {
+        if self.trusted_age(cluster.observer()).is_some() {
+            return;
+        }
         let (read_back, fleet) = (&cluster.outbox.read_back, cluster.fleet);
         let mut due = self.due(id, files, outlook, read_back);
         let holder = self.holders.entry(id).or_default();
@@ -271,6 +282,7 @@ impl<T> Showing<T> {
 
     /// Has the holder read those of `files` that it must, and then confirm them all.
     pub fn show(&mut self, id: WorkerId, files: Vec<Stored>, note: T, cluster: &mut Asker) {
+        let trusted_age = self.trusted_age(cluster.observer());
         let outbox = &mut *cluster.outbox;
         let confirmation = Topic::Job(self.job, Subject::Confirmation);
         if outbox.is_asking(id, |it| *it == confirmation) {
@@ -284,12 +296,16 @@ impl<T> Showing<T> {
 
         let holder = self.holders.entry(id).or_default();
         holder.held_bytes = total_bytes(&files);
-        if is_read || is_one_batch {
+        if is_read || is_one_batch || trusted_age.is_some() {
             let copies = files.iter().copied().collect();
             (holder.queue, holder.goal) = (Vec::new(), None);
             holder.confirming = Some(Shown { copies, note });
             holder.readings += 1.0;
-            let question = if is_read { Question::Confirm(files) } else { Question::Verify(files) };
+            let question = match trusted_age {
+                Some(age) => Question::VerifyOlder(files, age),
+                None if is_read => Question::Confirm(files),
+                None => Question::Verify(files),
+            };
             return outbox.ask(id, question, confirmation);
         }
         (holder.queue, holder.goal) = (unread, Some((files, note)));

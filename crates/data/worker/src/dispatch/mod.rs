@@ -289,7 +289,10 @@ impl Dispatcher {
             }
             Order::Ask(number, question) => {
                 // A commit follows, and its summary should have the final traffic.
-                if matches!(question, Question::Confirm(_) | Question::Verify(_)) {
+                if matches!(
+                    question,
+                    Question::Confirm(_) | Question::Verify(_) | Question::VerifyOlder(..)
+                ) {
                     self.send_heartbeat();
                 }
                 let watch = InputWatch::default();

@@ -7,7 +7,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use lazyjoin_model::{FileStats, SegmentId};
@@ -47,6 +47,19 @@ pub async fn verify(
     find_missing(node, segments, watch, |_, _| false).await
 }
 
+/// Like [`verify`], but does not read an untouched file that this process has read within `age`.
+pub async fn verify_older(
+    node: &Arc<Node>,
+    segments: Vec<(SegmentId, FileStats)>,
+    age: Duration,
+    watch: &InputWatch,
+) -> Result<Vec<SegmentId>, Fault> {
+    find_missing(node, segments, watch, move |copy, Store { inventory, .. }| {
+        inventory.is_verified(copy.segment) && inventory.was_read_within(copy, age)
+    })
+    .await
+}
+
 /// Whether a segment is known to be here, whole and synced, so that it need not be fetched.
 pub async fn has(
     node: &Arc<Node>,
@@ -65,7 +78,7 @@ async fn find_missing(
     node: &Arc<Node>,
     segments: Vec<(SegmentId, FileStats)>,
     watch: &InputWatch,
-    is_trusted: fn(StoredCopy, &Store) -> bool,
+    is_trusted: impl Fn(StoredCopy, &Store) -> bool + Send + 'static,
 ) -> Result<Vec<SegmentId>, Fault> {
     let (store, steps) = (node.store.clone(), watch.clone());
     let to_read = node.disk.file_ops.run(move || {

@@ -56,6 +56,8 @@ struct State {
     /// The serials that this process has written or read in full, and has synced. A job has an
     /// entry only once its folder, and every folder above it, has been synced.
     verified: HashMap<JobId, HashSet<u64>>,
+    /// When each of the copies was last read from the disk and found sound, with the stamp that it had then.
+    readings: HashMap<StoredCopy, (Instant, FileStamp)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -116,6 +118,7 @@ impl Inventory {
         fs::rename(draft, self.path_of(copy))?;
         let mut state = lock(&self.state);
         state.unverify(copy.segment);
+        state.readings.remove(&copy);
         state.entry(copy).insert_entry(Condition::Healthy(stamp));
         Ok(())
     }
@@ -127,7 +130,11 @@ impl Inventory {
         fs::hard_link(self.path_of(from), &path)?;
         let healthy = Condition::Healthy(FileStamp::of(&path.metadata()?));
         self.unverify(to.segment);
-        lock(&self.state).entry(to).insert_entry(healthy);
+        let mut state = lock(&self.state);
+        state.entry(to).insert_entry(healthy);
+        let reading = state.readings.get(&from).map(|&it| (to, it));
+        state.readings.extend(reading);
+        drop(state);
         Ok(self.condition(from) == Some(healthy) && self.is_verified(from.segment))
     }
 
@@ -135,6 +142,7 @@ impl Inventory {
     pub(super) fn remove<T>(&self, copy: StoredCopy, delete: impl FnOnce() -> T) -> T {
         let _naming = self.naming(copy);
         lock(&self.state).copies.remove(&copy);
+        lock(&self.state).readings.remove(&copy);
         delete()
     }
 
@@ -143,6 +151,7 @@ impl Inventory {
         state.verified.remove(&job);
         state.jobs.remove(&job);
         state.copies.retain(|copy, _| copy.segment.job != job);
+        state.readings.retain(|copy, _| copy.segment.job != job);
     }
 
     /// Syncs the directory entries of a job's segments whose bytes are known to be right and synced.
@@ -157,6 +166,14 @@ impl Inventory {
     pub(super) fn is_verified(&self, segment: SegmentId) -> bool {
         let state = lock(&self.state);
         state.verified.get(&segment.job).is_some_and(|serials| serials.contains(&segment.serial))
+    }
+
+    /// Whether the file was read within `age`, and nothing has touched it since.
+    pub(super) fn was_read_within(&self, copy: StoredCopy, age: Duration) -> bool {
+        let state = lock(&self.state);
+        state.readings.get(&copy).is_some_and(|&(at, stamp)| {
+            at.elapsed() <= age && state.copies.get(&copy) == Some(&Condition::Healthy(stamp))
+        })
     }
 
     /// Has the segment read again before it is next confirmed. Does not block.
@@ -220,6 +237,7 @@ impl Inventory {
             tracing::info!(segment = %copy.segment, "a stored segment can be read again");
             self.notices.send(Notice::Uploaded(copy.segment.job)).ok();
         }
+        state.readings.insert(copy, (Instant::now(), stamp));
     }
 
     /// The file could not be read, for a reason that concerns the file or its disk.
@@ -289,6 +307,7 @@ impl Inventory {
     fn report_lost(&self, copy: StoredCopy, condition: Option<Condition>) {
         let mut state = lock(&self.state);
         state.unverify(copy.segment);
+        state.readings.remove(&copy);
         let earlier = match condition {
             Some(condition) => state.copies.insert(copy, condition),
             None => state.copies.remove(&copy),

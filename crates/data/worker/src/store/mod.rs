@@ -41,7 +41,7 @@ use lazyjoin_protocol::Fault;
 use tokio::sync::{Notify, mpsc};
 
 pub use adoption::adopt;
-pub use confirmation::{confirm, has, verify};
+pub use confirmation::{confirm, has, verify, verify_older};
 pub use descriptions::{Descriptions, Records};
 pub use draft::Draft;
 pub use earlier_records::follow_earlier_records;

@@ -27,9 +27,20 @@ const REST: Duration = Duration::from_secs(40);
 /// The first night only makes the table, so its machines are so many times as fast.
 const FIRST_NIGHT_SPEED: f64 = 8.0;
 
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct NightOptions {
+    /// As the coordinator's flag, by which a small table behaves as a large one does
+    #[arg(long)]
+    pub changed_keys_max: Option<u64>,
+    /// Refresh with `--trust-reads-within 24h`
+    #[arg(long)]
+    pub trust_reads: bool,
+}
+
 /// One cluster, whose every item is the next night. The first joins in full, and its times mean nothing.
 pub struct Nights {
     setting: Setting,
+    options: NightOptions,
     common: Common,
     workers: Vec<Worker>,
     leader: Leader,
@@ -61,13 +72,13 @@ pub struct Night {
 }
 
 impl Nights {
-    pub fn new(setting: Setting, changed_keys_max: Option<u64>) -> Nights {
+    pub fn new(setting: Setting, options: NightOptions) -> Nights {
         let settings = Settings {
             address: address(0),
             cluster: ClusterId(1),
             one_copy: false,
             is_hosted: false,
-            changed_keys_max,
+            changed_keys_max: options.changed_keys_max,
             seed: setting.seed,
             began_at: Timestamp(0),
         };
@@ -79,7 +90,7 @@ impl Nights {
         let common = Common { setting, stages: BTreeMap::new(), ranges: Default::default() };
         let workers = (0..setting.workers).map(Worker::new).collect();
         let (catalog, now, tick_at, night) = Default::default();
-        Nights { setting, common, workers, leader, catalog, inbox, now, tick_at, night }
+        Nights { setting, options, common, workers, leader, catalog, inbox, now, tick_at, night }
     }
 
     fn run(&mut self, request: JobRequest, began_at: Duration) -> Outcome {
@@ -201,7 +212,9 @@ impl Iterator for Nights {
             assert!(matches!(outcome, Outcome::Committed(_)), "{outcome:?}");
         }
         self.night.attach_time = self.now - began_at;
-        self.night.outcome = Some(self.run(JobRequest { refresh: true, ..join }, began_at));
+        let trusts_reads_within = self.options.trust_reads.then_some(Duration::from_hours(24));
+        let refresh = JobRequest { refresh: true, trusts_reads_within, ..join };
+        self.night.outcome = Some(self.run(refresh, began_at));
         self.night.time = self.now - began_at;
         self.common.stages.clear();
 

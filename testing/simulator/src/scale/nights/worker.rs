@@ -189,7 +189,10 @@ impl Worker {
                 let stored = self.store.iter().filter(|(id, _)| job.is_none_or(|it| id.job == it));
                 Answer::Inventory(stored.map(|(&id, it)| StoredCopy::new(id, it)).collect())
             }
-            Question::Confirm(copies) | Question::Verify(copies) => {
+            // The scrub has read all files within the day.
+            Question::Confirm(copies)
+            | Question::Verify(copies)
+            | Question::VerifyOlder(copies, _) => {
                 let ids = copies.into_iter().map(|(id, _)| id);
                 Answer::MissingCopies(ids.filter(|id| !self.store.contains_key(id)).collect())
             }
