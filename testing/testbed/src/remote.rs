@@ -32,8 +32,13 @@ struct Request {
 #[serde(rename_all = "snake_case")]
 enum Step {
     Usage,
-    /// These two name a worker by its number.
+    RestartCoordinator,
+    /// These name a worker by its number.
     Kill(usize),
+    /// Also empties its disk.
+    Wipe(usize),
+    Pause(usize),
+    Resume(usize),
     Start(usize),
 }
 
@@ -70,6 +75,13 @@ fn serve(mut trial: &UnixStream) -> Result<()> {
         match serde_json::from_str(&line).expect("cluster.py sends a valid step") {
             Step::Usage => {}
             Step::Kill(worker) => cluster.kill(Node::Worker(worker)),
+            Step::Wipe(worker) => cluster.wipe(Node::Worker(worker))?,
+            Step::Pause(worker) => cluster.pause(Node::Worker(worker)),
+            Step::Resume(worker) => cluster.resume(Node::Worker(worker)),
+            Step::RestartCoordinator => {
+                cluster.restart(Node::Coordinator(0))?;
+                cluster.wait_until_up()?;
+            }
             Step::Start(worker) => {
                 cluster.start_node(Node::Worker(worker))?;
                 cluster.wait_until_up()?;

@@ -1,6 +1,7 @@
 """Refreshes results through seeded random histories of changes, and compares them with DuckDB's join after every night."""
 
 import argparse
+import contextlib
 import functools
 import sys
 import tempfile
@@ -14,7 +15,10 @@ from iceberg import CASES_AT_ONCE, passes
 from lake.engine import Engine
 from lake.servers import Lake
 from nights import formats, mishaps, untidy
+from nights.faults import faults
 from nights.history import random_history
+
+WORKERS = 3
 
 
 def main():
@@ -39,6 +43,11 @@ def main():
         action="store_true",
         help="on most nights no key of the small table repeats, so that outer joins give back their rows",
     )
+    parser.add_argument(
+        "--faults",
+        action="store_true",
+        help="run every history on a cluster whose nodes are killed, paused and wiped meanwhile",
+    )
     options = parser.parse_args()
     warnings.simplefilter("ignore")
 
@@ -61,8 +70,9 @@ def main():
         shared, limits = f"--shared={home}/shared", [f"--changed-keys-max={room}"] * bool(room)
         with (
             Cluster(
-                options.binary, home, 3, 256, shared, env=env, coordinator_args=limits
+                options.binary, home, WORKERS, 256, shared, env=env, coordinator_args=limits
             ) as cluster,
+            faults(cluster, WORKERS, options.seed) if options.faults else contextlib.nullcontext(),
             ThreadPoolExecutor(CASES_AT_ONCE) as pool,
         ):
             engine = Engine(Path(options.binary).resolve(), home, env)
@@ -75,6 +85,7 @@ def main():
                 engine=engine,
                 on_cluster=engine.using(env | nodes),
                 changed_keys_max=room,
+                needs_cluster=bool(room) or options.faults,
                 unique_keys=options.unique_keys,
                 reasons=[],
             )

@@ -44,6 +44,11 @@ fn refreshes_by_maps_agree_with_duckdb_after_every_night_of_random_histories() {
 }
 
 #[test]
+fn refreshes_agree_with_duckdb_while_nodes_are_killed_paused_and_wiped() {
+    passes("refresh", "--only history --seed 300 --histories 6 --changed-keys-max 3 --faults");
+}
+
+#[test]
 fn refreshes_that_take_rows_from_their_results_agree_with_duckdb_after_every_night() {
     passes("refresh", "--only history --seed 200 --unique-keys");
 }

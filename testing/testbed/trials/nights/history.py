@@ -336,7 +336,7 @@ def random_history(seed, nights, trial):
         results.DeltaInS3,
         results.IcebergInCatalog,
     ][seed % 5]
-    has_cluster = result is results.OnCluster or bool(trial.changed_keys_max) or draw.random() < 0.5
+    has_cluster = result is results.OnCluster or trial.needs_cluster or draw.random() < 0.5
     kinds = [
         inputs.InS3,
         inputs.Delta,
