@@ -56,6 +56,11 @@ impl Request<'_> {
     fn tiny_groups(&self) -> Vec<Offer> {
         let (join, is_scanned) = (self.join, self.join.senders.is_scanned());
         let is_ready = |size: &GroupSize| is_tiny(size, join) && (size.is_scanned() || is_scanned);
+        // A large join has a free cover for each group and range, which is too many to go through in vain.
+        let has_splits = |size: &&GroupSize| size.stored_bytes > 0.0;
+        if !join.sizes.groups().is_some_and(|it| it.all().iter().filter(has_splits).any(is_ready)) {
+            return Vec::new();
+        }
         let speed = join.shares.task_speed(self.view.fleet, self.worker);
         // The batches that are left after the scan are all that the join still waits for.
         let bytes_max = tiny_bytes_max(join) * speed / if is_scanned { 2.0 } else { 1.0 };

@@ -77,6 +77,8 @@ struct Holder {
     advanced_at: Duration,
     /// How long the last of them took that it has answered.
     last_wait: Duration,
+    /// What its disk has read and written for other work, in all.
+    other_bytes: u64,
     pace: Option<Pace>,
     is_slow: bool,
 }
@@ -94,6 +96,8 @@ struct Check {
     asked_at: Duration,
     /// Zero for a `Confirm`, which need not read anything.
     bytes: u64,
+    /// Its holder's when it was asked.
+    other_bytes: u64,
     /// Under each name that the reading will count for, the file as it was asked about.
     files: BTreeMap<SegmentId, Stored>,
 }
@@ -102,6 +106,8 @@ struct Check {
 #[derive(Clone, Copy, Default)]
 struct Pace {
     bytes: f64,
+    /// What its disk has done for other work meanwhile.
+    other_bytes: f64,
     seconds: f64,
     measured_at: Duration,
 }
@@ -127,8 +133,9 @@ impl ReadBack {
             _ => return,
         };
         let (bytes, files) = (total_bytes(files), files.iter().map(|&it| (it.0, it)).collect());
-        let check = Check { asked_at: self.now, bytes, files };
-        self.holders.entry(holder).or_default().open.insert(number, check);
+        let holder = self.holders.entry(holder).or_default();
+        let check = Check { asked_at: self.now, bytes, other_bytes: holder.other_bytes, files };
+        holder.open.insert(number, check);
     }
 
     pub(super) fn retain_open(&mut self, is_open: impl Fn(WorkerId, u64) -> bool) {
@@ -143,7 +150,7 @@ impl ReadBack {
         let check = holder.open.remove(&number);
         check.iter().for_each(|check| holder.last_wait = self.now - check.asked_at);
         let check = check.filter(|check| check.bytes > 0);
-        let (Some(Check { asked_at, bytes, files }), Answer::MissingCopies(missing)) =
+        let (Some(Check { asked_at, bytes, other_bytes, files }), Answer::MissingCopies(missing)) =
             (check, answer)
         else {
             return;
@@ -152,7 +159,7 @@ impl ReadBack {
         holder.advanced_at = ended_at;
         // A file that is gone takes no time to read.
         if missing.is_empty() {
-            holder.pace = Some(holder.pace.unwrap_or_default().with(bytes, took, ended_at));
+            holder.pace = Some(holder.pace_with(bytes, other_bytes, took, ended_at));
         }
         for (name, (_, stats)) in files.into_iter().filter(|(_, it)| !missing.contains(&it.0)) {
             let took = took.mul_f64(cost_bytes(&stats) as f64 / bytes as f64);
@@ -162,9 +169,9 @@ impl ReadBack {
     }
 
     pub fn hear(&mut self, holder: WorkerId, heartbeat: &Heartbeat) {
-        if let Some(holder) = self.holders.get_mut(&holder)
-            && heartbeat.advancing_questions.iter().any(|it| holder.open.contains_key(it))
-        {
+        let Some(holder) = self.holders.get_mut(&holder) else { return };
+        holder.other_bytes = holder.other_bytes.saturating_add(heartbeat.disk_bytes);
+        if heartbeat.advancing_questions.iter().any(|it| holder.open.contains_key(it)) {
             holder.advanced_at = self.now;
         }
     }
@@ -199,17 +206,23 @@ impl ReadBack {
             holder.pace.take_if(|pace| pace.part_aged(now) > 1.0);
         }
         let measured = self.holders.values().filter(|it| it.pace.is_some());
-        let measured = measured.filter_map(|it| Some(it.pace_at_best(now)?.rate()));
-        let mut rates = Vec::from_iter(measured);
-        rates.sort_by(f64::total_cmp);
-        self.typical_rate = rates.get(rates.len() / 2).copied();
+        let paces = Vec::from_iter(measured.filter_map(|it| it.pace_at_best(now)));
+        let median = |rate: fn(Pace) -> f64| {
+            let mut rates = Vec::from_iter(paces.iter().copied().map(rate));
+            rates.sort_by(f64::total_cmp);
+            rates.get(rates.len() / 2).copied()
+        };
+        self.typical_rate = median(Pace::rate);
+        let typical = self.typical_rate.zip(median(Pace::whole_rate));
         for holder in self.holders.values_mut() {
             let part = if holder.is_slow { SOUND_ABOVE } else { SLOW_BELOW };
             let pace = holder
                 .pace_at_best(now)
                 .filter(|it| holder.is_slow || it.seconds >= VERDICT_SECONDS_MIN);
-            let rates = pace.map(Pace::rate).zip(self.typical_rate);
-            holder.is_slow = rates.is_some_and(|(own, typical)| own < part * typical);
+            // A disk that eight scans share gives the reading a ninth of what an idle one does.
+            holder.is_slow = pace.zip(typical).is_some_and(|(own, (rate, whole_rate))| {
+                own.rate() < part * rate && own.whole_rate() < part * whole_rate
+            });
         }
     }
 }
@@ -370,21 +383,24 @@ impl Holder {
         let oldest = self.open.values().find(|check| check.bytes > 0);
         let open_bytes = self.open.values().map(|it| it.bytes).fold(0, u64::saturating_add);
         let at_best =
-            oldest.map(|it| self.pace.unwrap_or_default().with(open_bytes, now - it.asked_at, now));
+            oldest.map(|it| self.pace_with(open_bytes, it.other_bytes, now - it.asked_at, now));
         self.pace.into_iter().chain(at_best).min_by(|a, b| a.rate().total_cmp(&b.rate()))
+    }
+
+    /// Its pace after a batch of so many `bytes`, which was asked for when it had done these `other_bytes`.
+    fn pace_with(&self, bytes: u64, other_bytes: u64, took: Duration, now: Duration) -> Pace {
+        let pace = self.pace.unwrap_or_default();
+        let memory = if now - took > pace.measured_at + MEMORY_LASTS { 0.0 } else { MEMORY };
+        Pace {
+            bytes: pace.bytes * memory + bytes as f64,
+            other_bytes: pace.other_bytes * memory + (self.other_bytes - other_bytes) as f64,
+            seconds: pace.seconds * memory + took.as_secs_f64(),
+            measured_at: now,
+        }
     }
 }
 
 impl Pace {
-    fn with(self, bytes: u64, took: Duration, now: Duration) -> Pace {
-        let memory = if now - took > self.measured_at + MEMORY_LASTS { 0.0 } else { MEMORY };
-        Pace {
-            bytes: self.bytes * memory + bytes as f64,
-            seconds: self.seconds * memory + took.as_secs_f64(),
-            measured_at: now,
-        }
-    }
-
     fn part_aged(self, now: Duration) -> f64 {
         let (least, most) = RATE_KEPT_SECONDS;
         (now - self.measured_at).as_secs_f64() / (RATE_KEPT_FOR * self.seconds).clamp(least, most)
@@ -392,6 +408,10 @@ impl Pace {
 
     fn rate(self) -> f64 {
         self.bytes / self.seconds.max(1e-3)
+    }
+
+    fn whole_rate(self) -> f64 {
+        (self.bytes + self.other_bytes) / self.seconds.max(1e-3)
     }
 }
 
@@ -546,6 +566,19 @@ mod tests {
         (1..3).for_each(|peer| record.answered(WorkerId(peer), 0, &SOUND));
         record.pass(25);
         assert!(record.is_slow(HOLDER));
+    }
+
+    #[test]
+    fn a_disk_that_reads_back_slowly_is_sound_if_it_does_as_much_else() {
+        for (other_files, is_slow) in [(9, false), (1, true)] {
+            let mut record = ReadBack::default();
+            (1..3).for_each(|peer| record.read(WorkerId(peer), file(0), 1));
+            record.asked(HOLDER, 0, &Question::Verify(vec![file(0)]));
+            let disk_bytes = other_files * file(0).1.bytes;
+            record.hear(HOLDER, &Heartbeat { disk_bytes, ..Heartbeat::default() });
+            record.pass(10);
+            assert_eq!(record.is_slow(HOLDER), is_slow);
+        }
     }
 
     #[test]

@@ -15,6 +15,10 @@ use crate::cluster::outbox::Subject;
 use crate::cluster::views::Director;
 use crate::tables::showing::{Outlook, Showing, by_holder, review_gap};
 
+/// Nothing forecasts the stages that have yet to be planned. They take about so many times as long as the
+/// first ones, so a pass that is longer than all of them begins while the tally leaves the disks idle.
+const UNPLANNED_OVER_PLANNED: f64 = 2.0;
+
 /// It lasts from a refresh's first step in this term to its end.
 pub(super) struct Keeping {
     job: JobId,
@@ -75,14 +79,15 @@ impl Keeping {
         }
         unneeded.into_iter().for_each(|id| copies.end(id, None, &mut steps));
         self.recopying.review(steps, cluster);
-        // Nothing forecasts the stages that have yet to be planned, so until the last the disks are only measured.
         let job = cluster.catalog().jobs().running(self.job).filter(|it| it.request.is_edit());
         let last = job.and_then(|it| Some(Purpose::Earlier(it.earlier.as_ref()?.last())));
         let is_last =
             |it: &Job| it.stage.is_some_and(|of| of.purpose == last.unwrap_or(Purpose::Join));
         let is_ending = cluster.catalog().jobs().stages_of(self.job).any(is_last);
-        let seconds_left = if is_ending { seconds_left } else { f64::INFINITY };
-        let outlook = Outlook { seconds_left, ..outlook };
+        let planned_seconds = (now - self.since).as_secs_f64() + seconds_left;
+        let unplanned_seconds =
+            if is_ending { 0.0 } else { UNPLANNED_OVER_PLANNED * planned_seconds };
+        let outlook = Outlook { seconds_left: seconds_left + unplanned_seconds, ..outlook };
         for (holder, files) in held {
             self.showing.read_ahead(holder, &files, outlook, &mut cluster.asker());
         }

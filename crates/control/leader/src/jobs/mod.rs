@@ -554,7 +554,7 @@ impl Jobs {
                 if parent.is_some_and(|it| refresh::waits_in_vain(it, cluster.observer())) {
                     *runner = Runner::Queued;
                 }
-                runner.review(&mut self.contention, cluster);
+                runner.tick(&mut self.contention, cluster);
                 log_standstill(job, runner, &mut cluster.proposer());
                 self.repeats.review(job, runner, &mut cluster.proposer());
             }

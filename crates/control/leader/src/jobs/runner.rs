@@ -302,6 +302,12 @@ impl Runner {
         }
     }
 
+    pub(super) fn tick(&mut self, contention: &mut Contention, cluster: &mut Director) {
+        if self.securing().is_none_or(|it| it.is_review_due(cluster.fleet.now())) {
+            self.review(contention, cluster);
+        }
+    }
+
     pub(super) fn review(&mut self, contention: &mut Contention, cluster: &mut Director) {
         match self {
             Runner::Unlogged { .. } | Runner::Queued | Runner::Staging => {}

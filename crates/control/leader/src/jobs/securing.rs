@@ -18,9 +18,9 @@ use crate::cluster::views::{Director, Observer, Proposer};
 use crate::progress::stall_timer::StallTimer;
 use crate::progress::watermark::ATTEMPTS_MAX;
 use crate::tables::late_copies::Held;
-use crate::tables::showing::{Outlook, Showing, by_holder};
+use crate::tables::showing::{Outlook, REVIEW_GAP_PER_FILE, Showing, by_holder};
 
-/// Its runner reviews it at every tick, and commits on the [`Standing`] that it returns.
+/// Its runner reviews it at the ticks, and commits on the [`Standing`] that it returns.
 pub(crate) struct Securing {
     pub rule: Redundancy,
     pub timer: StallTimer,
@@ -29,6 +29,7 @@ pub(crate) struct Securing {
     recopying: Recopying,
     /// The most copies that have been confirmed at once.
     confirmed_max: usize,
+    reviewed_at: Duration,
 }
 
 pub(super) enum Standing {
@@ -51,8 +52,8 @@ impl Securing {
     /// Only readings that were asked for `since` count.
     pub fn new(job: JobId, rule: Redundancy, timer: StallTimer, since: Duration) -> Securing {
         let showing = Showing::new(job, Subject::ReadBack, rule, since);
-        let (files, recopying, confirmed_max) = Default::default();
-        Securing { rule, timer, files, showing, recopying, confirmed_max }
+        let (files, recopying, confirmed_max, reviewed_at) = Default::default();
+        Securing { rule, timer, files, showing, recopying, confirmed_max, reviewed_at }
     }
 
     /// Goes on with these copies of the same files.
@@ -117,6 +118,11 @@ impl Securing {
         table
     }
 
+    /// Whether a tick is worth a review. Each goes through all files, which may be a million.
+    pub fn is_review_due(&self, now: Duration) -> bool {
+        now >= self.reviewed_at + REVIEW_GAP_PER_FILE * self.files.len() as u32
+    }
+
     /// Asks for the confirmations and the copies that are lacking. `promised` names the workers that
     /// are about to get a file by other means.
     pub(super) fn review(
@@ -124,6 +130,7 @@ impl Securing {
         promised: impl Fn(SegmentId, Observer) -> Vec<WorkerId>,
         cluster: &mut Director,
     ) -> Standing {
+        self.reviewed_at = cluster.fleet.now();
         let mut awaited = self.scarcest_short_file(cluster.observer());
         let is_held_up = awaited.is_none() && self.timer.awaits_witnesses(&mut cluster.proposer());
         if awaited.is_none() && !is_held_up && self.showing.drop_stale(cluster.observer()) {
@@ -194,6 +201,9 @@ impl Securing {
             let is_in_time = |it: &WorkerId| !self.showing.late.contains(*it, segment);
             if sources.iter().any(is_in_time) {
                 sources.retain(is_in_time);
+            }
+            if roster.spreads(self.rule, sources.iter().copied()) {
+                continue;
             }
             let promised = promised(segment, view).into_iter().filter(|it| !holders.contains(it));
             let expected = sources.iter().copied().chain(promised);

@@ -18,7 +18,7 @@ pub(crate) struct GroupSizes {
 pub(crate) struct GroupSize {
     /// What it ships, and what it would if every row passed.
     pub bytes: f64,
-    pub(super) stored_bytes: f64,
+    pub stored_bytes: f64,
     unscanned: u32,
     unknown: u32,
     /// The partitions of its tasks that would have yielded too many rows.
@@ -66,6 +66,10 @@ impl GroupSizes {
     /// The group in which the cover lies, if it lies in one.
     pub fn of(&self, cover: Cover) -> Option<&GroupSize> {
         Some(&self.sizes[self.edges.of(cover).filter(|_| self.edges.admits(cover))? as usize])
+    }
+
+    pub fn all(&self) -> &[GroupSize] {
+        &self.sizes
     }
 
     pub fn count(&self) -> usize {

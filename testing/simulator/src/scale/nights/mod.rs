@@ -226,6 +226,7 @@ impl Iterator for Nights {
             cpu_seconds: highest(|it| it.cpu_seconds),
             disk_seconds: highest(|it| it.disk_seconds),
             received_bytes: highest(|it| it.received_bytes),
+            recopied_bytes: highest(|it| it.recopied_bytes),
         };
         Some(std::mem::replace(&mut self.night, Night { number: number + 1, ..Night::default() }))
     }
@@ -235,7 +236,7 @@ impl Night {
     /// That of a table with a row for each night.
     pub const HEADER: &str = "\
         | Night | Refresh | Seconds | Attach | Stages, from and to | Files, hidden \
-        | CPU s | Disk s | Received GB | Leader CPU s, longest call |\n\
+        | CPU s | Disk s | Received GB, of kept files | Leader CPU s, longest call |\n\
         |--:|---|--:|--:|---|--:|--:|--:|--:|--:|";
 
     /// `None` unless it has committed.
@@ -259,7 +260,7 @@ impl fmt::Display for Night {
         };
         write!(
             f,
-            "| {} | {refresh} | {} | {} | {} | {}, {} | {:.0} | {:.0} | {:.1} | {:.0}, {:.2} |",
+            "| {} | {refresh} | {} | {} | {} | {}, {} | {:.0} | {:.0} | {:.1}, {:.1} | {:.0}, {:.2} |",
             self.number,
             self.time.as_secs(),
             self.attach_time.as_secs(),
@@ -269,6 +270,7 @@ impl fmt::Display for Night {
             self.used.cpu_seconds,
             self.used.disk_seconds,
             self.used.received_bytes / 1e9,
+            self.used.recopied_bytes / 1e9,
             self.leader_time.as_secs_f64(),
             self.leader_call_max.as_secs_f64(),
         )

@@ -26,16 +26,17 @@ const DIRTY_ROWS: f64 = 0.005;
 /// Of the big table's rows, those that have a partner.
 const MATCHED_ROWS: f64 = 0.96;
 /// The classes in a file, for each of its rows.
-const CLASSES_PER_INPUT_ROW: f64 = 0.5;
-const CLASSES_PER_RESULT_ROW: f64 = 0.25;
+const CLASSES_PER_INPUT_ROW: f64 = 0.35;
+const CLASSES_PER_RESULT_ROW: f64 = 0.2;
 /// Of those in the new files, the share that are distinct.
-const WANTED_PER_NEW_CLASS: f64 = 0.27;
-/// The part of a file that a scan of its keys reads.
-const KEY_PART: f64 = 0.2;
+const WANTED_PER_NEW_CLASS: f64 = 0.39;
+/// The part of a file that a scan of its keys reads. A result has the rows of a key together.
+const INPUT_KEY_PART: f64 = 0.25;
+const RESULT_KEY_PART: f64 = 0.08;
 
 /// Bytes of a row on a link, and in a file.
 const TALLY_BYTES: (f64, f64) = (11.5, 9.9);
-const MAP_BYTES: (f64, f64) = (6.0, 3.0);
+const MAP_BYTES: (f64, f64) = (6.0, 2.5);
 const VECTOR_BYTES: f64 = 4.0;
 
 /// Nanoseconds for each row that is read.
@@ -138,18 +139,21 @@ impl Stage {
         let struck_rows = (scan.stats.rows as f64 * DIRTY_ROWS) as u64;
         let (mut totals, small_row_bytes) = (StageTotals::default(), ROW_BYTES[BIG.other()]);
         let is_result = side == Side::Right;
-        let classes = if is_result { CLASSES_PER_RESULT_ROW } else { CLASSES_PER_INPUT_ROW };
+        let (classes, key_part) = match is_result {
+            true => (CLASSES_PER_RESULT_ROW, RESULT_KEY_PART),
+            false => (CLASSES_PER_INPUT_ROW, INPUT_KEY_PART),
+        };
         let (read_part, nanos, share, row_bytes) = match self.kind {
             StageKind::Tally if side == Side::Left => (1.0, TALLY_SCAN_NANOS, 1.0, TALLY_BYTES.0),
             StageKind::Tally => (1.0, ENTRY_SCAN_NANOS, 1.0, TALLY_BYTES.0),
-            StageKind::Keys => (KEY_PART, KEY_SCAN_NANOS, classes, TALLY_BYTES.0),
-            StageKind::Map(BIG) => (KEY_PART, KEY_SCAN_NANOS, classes, MAP_BYTES.0),
-            StageKind::Map(_) => (KEY_PART, KEY_SCAN_NANOS, 1.0, MAP_BYTES.0),
+            StageKind::Keys => (key_part, KEY_SCAN_NANOS, classes, TALLY_BYTES.0),
+            StageKind::Map(BIG) => (key_part, KEY_SCAN_NANOS, classes, MAP_BYTES.0),
+            StageKind::Map(_) => (key_part, KEY_SCAN_NANOS, 1.0, MAP_BYTES.0),
             StageKind::Lists => {
                 let share = if side == Side::Left { DIRTY_ROWS } else { LISTED_KEYS };
                 (1.0, ENTRY_SCAN_NANOS, share, MAP_BYTES.0)
             }
-            StageKind::Strike => (KEY_PART, STRIKE_NANOS, 0.0, 0.0),
+            StageKind::Strike => (RESULT_KEY_PART, STRIKE_NANOS, 0.0, 0.0),
             StageKind::Join(_) => {
                 let whole_nanos = setting.cpu_seconds_for(ROW_BYTES[side], SCAN_PART) * 1e9;
                 let (nanos, share) = match (scan.only_dirty, side) {

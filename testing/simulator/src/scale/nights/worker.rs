@@ -62,6 +62,8 @@ pub struct Used {
     pub cpu_seconds: f64,
     pub disk_seconds: f64,
     pub received_bytes: f64,
+    /// The part of those that are copies of files which the night has not written.
+    pub recopied_bytes: f64,
 }
 
 #[derive(Default)]
@@ -114,11 +116,10 @@ impl Worker {
                 self.release(|it| it.job == job);
                 self.queue.retain(|(it, _)| it.computation().job() != job);
             }
-            Order::Copy { segment, stats, .. } => {
+            Order::Copy { segment, stats, .. } | Order::Replicate { copy: segment, stats, .. } => {
                 let bytes = if self.store.contains_key(&segment) { 0 } else { stats.bytes };
                 self.copies.push((segment, stats, bytes as f64));
             }
-            Order::Replicate { .. } => unreachable!("no link is slow, and no disk is full"),
             Order::AbandonCopy(segment) => self.copies.retain(|it| it.0 != segment),
             Order::DeleteJob(job) => self.store.retain(|segment, _| segment.job != job),
             Order::DeleteSegments(ids) => ids.iter().for_each(|id| _ = self.store.remove(id)),
@@ -244,7 +245,10 @@ impl Worker {
         for (segment, _, bytes_left) in &mut self.copies {
             let bytes = bytes_left.min(left);
             (*bytes_left, left) = (*bytes_left - bytes, left - bytes);
-            self.jobs.entry(segment.job).and_modify(|it| it.traffic.copied_bytes += bytes as u64);
+            match self.jobs.get_mut(&segment.job) {
+                Some(open) => open.traffic.copied_bytes += bytes as u64,
+                None => self.used.recopied_bytes += bytes,
+            }
         }
         let received = pulled + copies_room - left;
         self.used.received_bytes += received;
@@ -337,7 +341,8 @@ impl Worker {
         }
         self.used.cpu_seconds += used.processors;
         self.used.disk_seconds += used.disk + spent_disk;
-        let Heartbeat { processors, disk, .. } = &mut self.unreported;
+        let Heartbeat { processors, disk, disk_bytes, .. } = &mut self.unreported;
+        *disk_bytes += ((used.disk + spent_disk) / setting.disk_seconds_for(1.0)) as u64;
         for (usage, work, capacity) in
             [(processors, used.processors, setting.cores), (disk, used.disk + spent_disk, 1.0)]
         {
