@@ -153,6 +153,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The rows of a refresh: tallies, strikes and the dirty set](refresh-rows.md)
 - [Maps and lists: a refresh whose changed keys fit in no worker](maps-and-lists.md)
 - [Taking a refresh's dirty rows from its result, and what is left](rows-from-the-result.md)
+- [A night at full size, and where its CPU goes](a-night-at-full-size.md)
+- [A second try after a lost file, and histories under faults](a-second-try.md)
 - [Old rows in new files: prints and comparisons](old-rows-in-new-files.md)
 - [A changed lookup redoes only the rows that use it](a-changed-lookup.md)
 - [The layout of a result, a design](result-layout.md)

@@ -65,9 +65,7 @@ Each step is whole by itself. The first is what the month's inner join needs, si
 3. **Short pages** in a refreshed result. A prototype hit 24% of pages of 1,024 rows, against 98% today, and took rows in a quarter of the CPU, for 9% more bytes. Only this step reads less from the disks.
 4. **The small table's map from the tally's own scan,** which saves one reading of its keys. Keep it for files that have not changed.
 5. **Lone rows through lists.** They are all found again once their classes fit in no worker. The maps already have what is needed, under a second set of lists.
-6. **A map that is found lost** during the night makes it full, as a lost index does. The course should drop that map and run `Map` and `Lists` again, which needs a command that discards only some stages.
-7. **A projection of a night** in the simulator. None has been made. With 160,000 files, each call of `refresh::next` took up to 4.4 s at a load of 150, and a night six calls, so the leader needs measuring there.
-8. **One patch file for all old groups,** if the leader proves slow with a month's files.
+6. **One patch file for all old groups.** [The projection](a-night-at-full-size.md) adds 24,000 files a night without it.
 
 ## Rewritten files
 

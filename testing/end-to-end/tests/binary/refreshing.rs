@@ -17,6 +17,8 @@ struct Nights {
     /// The join's tables, kind and flags, and the same as SQL. With no `join`, the SQL is run.
     join: String,
     sql: String,
+    /// Whether scans are long and none of their keys is frequent, so that a few nights call for no compaction.
+    stays_compact: bool,
 }
 
 impl Nights {
@@ -35,9 +37,15 @@ impl Nights {
         let shell = Shell::empty().on(&cluster);
         let join = format!("{left} {right} --on id --how {how}");
         let sql = format!("FROM {left} {how} JOIN {right} USING (id)");
-        let nights = Nights { cluster, shell, join, sql };
+        let nights = Nights { cluster, shell, join, sql, stays_compact: false };
         nights.add_scans(&[(0, 0), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
         nights.set_parcels(0);
+        nights
+    }
+
+    fn staying_compact(self) -> Nights {
+        let nights = Nights { stays_compact: true, ..self };
+        nights.add_scans(&[(0, 0), (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
         nights
     }
 
@@ -56,12 +64,15 @@ impl Nights {
 
     /// Adds a file for each day and night of its arrival.
     fn add_scans(&self, files: &[(u32, u32)]) {
+        let (rows_per_seven, hashes) = if self.stays_compact { (200, 8) } else { (5, 1) };
+        let hash = |at| format!("md5(concat(i, ' ', day, ' ', night{}))", ", '+'".repeat(at));
+        let scan = Vec::from_iter((0..hashes).map(hash)).join(" || ");
         let copy = |&(day, night): &(u32, u32)| {
             fs::create_dir_all(self.shell.path(&format!("scans/day={day}"))).unwrap();
             format!(
-                "COPY (SELECT CASE WHEN i % 97 = 0 THEN NULL WHEN i % 5 = 0 THEN 7
+                "COPY (SELECT CASE WHEN i % 97 = 0 THEN NULL WHEN i % {rows_per_seven} = 0 THEN 7
                        ELSE 150 * {night} + (i * i + {day}) % 401 END AS id,
-                       md5(concat(i, ' ', {day}, ' ', {night})) AS scan FROM range(2000) t(i))
+                       {scan} AS scan FROM range(2000) t(i), (SELECT {day} AS day, {night} AS night))
                  TO 'scans/day={day}/{night}.parquet';"
             )
         };
@@ -90,24 +101,20 @@ impl Nights {
     /// Every key of the scans has one parcel, but for those that are `repeated` and those that are `missing`.
     fn set_unique_parcels(&self, version: u32, repeated: &str, missing: &str) {
         self.shell.sql(&format!(
-            "COPY (SELECT i AS id, concat('city ', i % 9, if(i % 50 = {version}, ' moved', '')) AS city
+            "COPY (SELECT i AS id, concat('city ', i % 9, if(i % 200 = {version}, ' moved', '')) AS city
                    FROM range(2000) t(i), range(2) c(copy)
                    WHERE (copy = 0 OR {repeated}) AND NOT ({missing})) TO 'parcels/all.parquet'"
         ));
         self.shell.ok("load parcels parcels --replace");
     }
 
-    /// Returns for how many files of the big table the result gave back rows, and how many were searched.
-    /// The others were joined whole.
+    /// Returns how many files of the big table the result has stood in for.
     #[track_caller]
-    fn refresh_from_result(&self) -> (u32, u32) {
-        let summary = self.refresh("incremental");
-        let count = |after: &str| -> u32 {
-            let before = summary["refresh_reason"].as_str().unwrap().split_once(after);
-            before.map_or(0, |(it, _)| it.rsplit(' ').next().unwrap().parse().unwrap())
-        };
-        let given = count(" whose rows the result gives back");
-        (given, count(" files to join") - count(" of the ") - count(" to compact") - given)
+    fn refresh_from_result(&self) -> u32 {
+        let reason = self.refresh("incremental")["refresh_reason"].to_string();
+        assert!(!reason.contains("to compact"), "{reason}");
+        let before = reason.split_once(" whose rows the result gives back");
+        before.map_or(0, |(it, _)| it.rsplit(' ').next().unwrap().parse().unwrap())
     }
 
     fn command(&self) -> String {
@@ -247,56 +254,57 @@ fn an_outer_join_gives_back_its_rows_unless_a_key_has_two_partners() {
     for nights in
         [Nights::start("scans", "left", "parcels"), Nights::by_maps("parcels", "full", "scans")]
     {
-        nights.set_unique_parcels(0, "false", "i % 10 = 1");
+        let nights = nights.staying_compact();
+        nights.set_unique_parcels(0, "false", "i % 100 = 1");
         nights.refresh("full");
-        nights.set_unique_parcels(7, "false", "i % 20 = 1");
+        nights.set_unique_parcels(7, "false", "i % 200 = 1");
         nights.add_scans(&[(6, 6), (4, 6)]);
-        assert!(matches!(nights.refresh_from_result(), (1.., 0)));
+        assert_eq!(nights.refresh_from_result(), 6);
         // Only the first day has this key.
-        nights.set_unique_parcels(8, "i = 1", "i % 20 = 11");
-        assert!(matches!(nights.refresh_from_result(), (1.., 0)));
+        nights.set_unique_parcels(8, "i = 1", "i % 200 = 101");
+        assert_eq!(nights.refresh_from_result(), 8);
         nights.set_unique_parcels(9, "false", "false");
-        assert!(matches!(nights.refresh_from_result(), (1.., 0..=1)));
+        assert_eq!(nights.refresh_from_result(), 7);
         nights.set_unique_parcels(10, "false", "false");
-        assert!(matches!(nights.refresh_from_result(), (1.., 0)));
+        assert_eq!(nights.refresh_from_result(), 8);
     }
 }
 
 #[test]
 fn an_inner_join_gives_back_its_rows_only_while_each_has_one_partner() {
-    let nights = Nights::start("scans", "inner", "parcels");
+    let nights = Nights::start("scans", "inner", "parcels").staying_compact();
     nights.set_unique_parcels(0, "false", "false");
     nights.refresh("full");
     // The first day has as many rows of the one key as of the other, so its count stays as it was.
     let counts =
         "SELECT min(id), max(id) FROM (SELECT id, count(*) AS n FROM 'scans/day=0/*.parquet'
-                  WHERE id < 150 GROUP BY id) WHERE n = 8";
+                  WHERE id < 150 GROUP BY id) WHERE n = 10";
     let keys = nights.shell.sql(counts).remove(0);
     assert_ne!(keys[0], keys[1]);
     nights.set_unique_parcels(1, &format!("i = {}", keys[0]), &format!("i = {}", keys[1]));
-    assert!(matches!(nights.refresh_from_result(), (1.., 0)));
+    assert_eq!(nights.refresh_from_result(), 6);
     nights.set_unique_parcels(2, "false", "i = 7");
-    assert!(matches!(nights.refresh_from_result(), (1.., 0..=1)));
+    assert_eq!(nights.refresh_from_result(), 5);
     nights.set_unique_parcels(3, "false", "false");
-    assert!(matches!(nights.refresh_from_result(), (0, 1..)));
+    assert_eq!(nights.refresh_from_result(), 0);
     nights.set_unique_parcels(4, "false", "false");
-    assert!(matches!(nights.refresh_from_result(), (1.., 0..=1)));
+    assert_eq!(nights.refresh_from_result(), 5);
 }
 
 #[test]
 fn a_result_gives_back_only_columns_that_it_has_as_they_were() {
-    for (select, gives_back) in [
-        ("id,scan AS renamed,upper(scan) || city AS both", true),
-        ("id,upper(scan) || city AS both", false),
-        ("scan,city", false),
+    for (select, files) in [
+        ("id,scan AS renamed,upper(scan) || city AS both", 6),
+        ("id,upper(scan) || city AS both", 0),
+        ("scan,city", 0),
     ] {
-        let mut nights = Nights::start("scans", "left", "parcels");
+        let mut nights = Nights::start("scans", "left", "parcels").staying_compact();
         nights.join += &format!(" --select `{select}` --left-where `day <> 9 AND scan > '1'`");
         nights.sql = format!("SELECT {select} {} WHERE scan > '1'", nights.sql);
-        nights.set_unique_parcels(0, "false", "i % 10 = 1");
+        nights.set_unique_parcels(0, "false", "i % 100 = 1");
         nights.refresh("full");
-        nights.set_unique_parcels(7, "false", "i % 20 = 1");
-        assert_eq!(nights.refresh_from_result().0 > 0, gives_back, "{select}");
+        nights.set_unique_parcels(7, "false", "i % 200 = 1");
+        assert_eq!(nights.refresh_from_result(), files, "{select}");
     }
 }
 
@@ -319,12 +327,12 @@ fn a_result_gives_back_every_type_and_the_big_table_is_not_read() {
     let inputs = [0, 1, 2].map(|worker| cluster.input_dir(worker).join("scans"));
     inputs.iter().for_each(|input| copy_folder(&shell.path("scans"), input));
     shell.ok("attach scans scans");
-    nights.set_unique_parcels(0, "false", "i % 10 = 1");
+    nights.set_unique_parcels(0, "false", "i % 100 = 1");
     nights.refresh("full");
     inputs.iter().for_each(|input| fs::remove_dir_all(input).unwrap());
     for version in 1..3 {
-        nights.set_unique_parcels(version, "false", "i % 20 = 1");
-        assert!(matches!(nights.refresh_from_result(), (1, 0)));
+        nights.set_unique_parcels(version, "false", "i % 200 = 1");
+        assert_eq!(nights.refresh_from_result(), 1);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::cluster::views::{Director, Observer, Proposer};
 use crate::progress::stall_timer::StallTimer;
 use crate::progress::watermark::ATTEMPTS_MAX;
 use crate::tables::late_copies::Held;
-use crate::tables::showing::{Outlook, REVIEW_GAP_PER_FILE, Showing, by_holder};
+use crate::tables::showing::{Outlook, Showing, by_holder, review_gap};
 
 /// Its runner reviews it at the ticks, and commits on the [`Standing`] that it returns.
 pub(crate) struct Securing {
@@ -118,9 +118,10 @@ impl Securing {
         table
     }
 
-    /// Whether a tick is worth a review. Each goes through all files, which may be a million.
+    /// Whether a tick is worth a review. Each goes through all files, which may be a million. For a few
+    /// thousand, every tick is.
     pub fn is_review_due(&self, now: Duration) -> bool {
-        now >= self.reviewed_at + REVIEW_GAP_PER_FILE * self.files.len() as u32
+        now >= self.reviewed_at + (review_gap(self.files.len()) - review_gap(0))
     }
 
     /// Asks for the confirmations and the copies that are lacking. `promised` names the workers that

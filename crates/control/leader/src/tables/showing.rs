@@ -42,7 +42,7 @@ const MEASURE_SUSPECT_AFTER: f64 = 0.05;
 /// The least time between two reviews, because going through the files for every answer would be
 /// quadratic in a large cluster.
 const REVIEW_GAP: Duration = Duration::from_millis(50);
-pub(crate) const REVIEW_GAP_PER_FILE: Duration = Duration::from_micros(10);
+const REVIEW_GAP_PER_FILE: Duration = Duration::from_micros(10);
 
 /// `T` is what the job notes with each confirmation.
 pub(crate) struct Showing<T> {
