@@ -1,10 +1,11 @@
 //! Finds the classes in which some files of the big table differ from the rows that a result has of them.
 //!
 //! Both sides ship (class, low, high). `low` sums 64 bits of the rows' hashes. `high` sums 32 more in its
-//! upper half, and counts the rows in its lower half. Each hash is first multiplied by an odd number that
-//! stands for its group, so a row that has moved to another group does not cancel.
+//! upper half, and counts the rows in its lower half. Each hash is first multiplied by an odd hash of its
+//! group, so rows that have moved between groups do not cancel.
 
 use lazyjoin_model::{RowChecksum, Side};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::classes::classes_of;
 use super::maps::push_row;
@@ -29,7 +30,8 @@ impl<'a> Comparison<'a> {
     pub const MEMORY_BYTES: usize = SLOTS * size_of::<[u64; 3]>() + Printer::MEMORY_BYTES;
 
     pub fn new(stage: &'a ResolvedStage, group: u32) -> Comparison<'a> {
-        let (factor, printer) = (2 * u128::from(group) + 1, Printer::new(stage.classes.seed));
+        let factor = xxh3_128_with_seed(&group.to_le_bytes(), stage.classes.seed) | 1;
+        let printer = Printer::new(stage.classes.seed);
         let (recent, compared) = (vec![[0; 3]; SLOTS], RowChecksum::default());
         Comparison { stage, factor, printer, recent, compared }
     }
