@@ -155,6 +155,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Taking a refresh's dirty rows from its result, and what is left](rows-from-the-result.md)
 - [A night at full size, and where its CPU goes](a-night-at-full-size.md)
 - [A second try after a lost file, and histories under faults](a-second-try.md)
+- [B385: equal rows that moved between groups cancelled](bug-b385-moved-rows-cancel.md)
 - [Old rows in new files: prints and comparisons](old-rows-in-new-files.md)
 - [A changed lookup redoes only the rows that use it](a-changed-lookup.md)
 - [The layout of a result, a design](result-layout.md)

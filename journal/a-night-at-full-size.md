@@ -24,7 +24,7 @@ These rows have a worker's full share, on ten workers: `simulate nights 5 --work
 
 | Build | Seconds | A disk's seconds | Received GB |
 |---|--:|--:|--:|
-| Kept files are read beside the last stage, or from the start, with the model's first guesses at sizes | 347; 499 | 336; 452 | 14; 34 |
+| Reading from the start, with the model's first guesses at sizes | 347; 499 | 336; 452 | 14; 34 |
 | With the changes below, and fitted sizes | 304; 315; 311; 311 | 291; 301; 294; 297 | 11 to 12 |
 | The same with `--trust-reads-within` | 204; 258 | 145; 146 | 11 |
 
@@ -34,6 +34,17 @@ The changes were not projected apart.
 - **Sound disks were judged slow.** A disk that eight scans share gives the reading a ninth of what an idle one does. Once half of the workers had ended their scans, the others' kept files were copied, 37 GB a worker on one calm night. A disk that moves as many bytes in all as its peers is now sound.
 - **The reading began with the last stage,** and left the disks idle for the first minute. Stages that are not yet planned are now taken to last twice as long as those before them.
 - **The leader went through every file at every tick** of the commit, and through every group's every range for each task of a cut join. Ticks now leave 10 µs for each file, and the second search ends at once if no group is tiny.
+
+## On 400 workers
+
+`simulate nights 3` has 64 TB, 8 GiB a worker and disks of 2 GB/s. This is one run, on a busy machine.
+
+| Night | Seconds | Files, and hidden ones | The leader's CPU seconds | Its longest call |
+|---|--:|--:|--:|--:|
+| The one that makes the maps | 564 | 97,751; 40,843 | 115 | 2.5 s |
+| The next | 325 | 121,855; 64,614 | 96 | 2.3 s |
+
+Each night adds 24,000 files of rows, one for each old group and worker, and as many hidden ones. The leader's work grows with those, and after a month would exceed the night. That is the next limit.
 
 ## The switch
 

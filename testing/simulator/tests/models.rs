@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::Outcome;
-use lazyjoin_simulator::scale::{Scenario, Setting, calibrate, project};
+use lazyjoin_model::{Outcome, RefreshKind};
+use lazyjoin_simulator::scale::{NightOptions, Nights, Scenario, Setting, calibrate, project};
 use lazyjoin_simulator::{Bounds, check, check_refreshes};
 
 #[test]
@@ -197,4 +197,16 @@ fn uneven_machines_keep_their_links_full_and_are_reported_truly() {
 
     let late = project(setting, &Scenario::load("late").unwrap(), 0.4, calm.time);
     assert!(late.time < calm.time.mul_f64(1.5) && late.forecast_error() < 0.5, "{late}");
+}
+
+#[test]
+fn nights_by_maps_are_incremental_and_read_less_if_they_trust_recent_readings() {
+    let setting = Setting::parse("--workers 4 --gigabytes 8 --disk-megabytes 200").unwrap();
+    let [reading, trusting] = [false, true].map(|trust_reads| {
+        let options = NightOptions { changed_keys_max: Some(100_000), trust_reads };
+        let nights = Vec::from_iter(Nights::new(setting, options).skip(1).take(2));
+        assert!(nights.iter().all(|it| it.kind() == Some(RefreshKind::Incremental)), "{nights:?}");
+        nights[1].time
+    });
+    assert!(trusting < reading, "{trusting:?} {reading:?}");
 }

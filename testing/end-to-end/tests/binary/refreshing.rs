@@ -336,6 +336,35 @@ fn a_result_gives_back_every_type_and_the_big_table_is_not_read() {
     }
 }
 
+/// B385
+#[test]
+fn equal_rows_that_move_between_partitions_expire_with_their_new_ones() {
+    let mut nights = Nights::start("scans", "inner", "parcels");
+    nights.join += " --select id,scan,city";
+    nights.sql = format!("SELECT id, scan, city {}", nights.sql);
+    let shell = &nights.shell;
+    let write = |day: u32, copies: u32| {
+        fs::create_dir_all(shell.path(&format!("scans/day={day}"))).unwrap();
+        shell.sql(&format!(
+            "COPY (SELECT 10 + i % 900 AS id, md5(concat(i, ' ', {day})) AS scan FROM range(2000) t(i)
+                   UNION ALL SELECT i, 'seen' FROM range(8) t(i), range({copies}))
+             TO 'scans/day={day}/0.parquet'"
+        ));
+    };
+    fs::remove_dir_all(shell.path("scans")).unwrap();
+    (10..30).for_each(|day| write(day, 2));
+    shell.ok("load scans scans --replace");
+    nights.set_unique_parcels(0, "false", "false");
+    nights.refresh("full");
+    [(10, 3), (11, 0), (12, 3)].into_iter().for_each(|(day, copies)| write(day, copies));
+    shell.ok("load scans scans --replace");
+    assert!(
+        nights.refresh("incremental")["refresh_reason"].to_string().contains("3 that have old")
+    );
+    nights.remove_scans("day=11/0.parquet");
+    nights.refresh("incremental");
+}
+
 #[test]
 fn a_result_without_its_key_follows_every_change() {
     let mut nights = Nights::start("scans", "full", "parcels");
