@@ -43,6 +43,7 @@ The changes were not projected apart.
 |---|--:|--:|--:|--:|
 | The one that makes the maps | 564 | 97,751; 40,843 | 115 | 2.5 s |
 | The next | 325 | 121,855; 64,614 | 96 | 2.3 s |
+| The third | 331 | 145,535; 88,539 | 117 | 2.9 s |
 
 Each night adds 24,000 files of rows, one for each old group and worker, and as many hidden ones. The leader's work grows with those, and after a month would exceed the night. That is the next limit.
 
