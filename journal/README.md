@@ -130,6 +130,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [What a repeat is told, and what a commit must assume](repeats-and-assumptions.md)
 - [The Spark plugin](spark.md)
 - [Spark reads a table from its holders](spark-direct-read.md)
+- [A dbt adapter](dbt.md)
 - [A cluster for one job](hosted-clusters.md)
 - [Iceberg: deletes, pruning, and a commit that happens once](iceberg.md)
 - [What statistics prove](what-statistics-prove.md)
