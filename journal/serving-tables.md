@@ -86,7 +86,19 @@ And a version that had been idle for a minute was refused if the leader took ove
 ## Numbers
 
 With a development build on a very busy machine, one connection read a 60 MB file in 0.3 s. `deltalake` opened a table of 6,000 stored files in 3.3 s the first time, and in 0.04 s after that.
-Throughput on shaped links, a join's time beside readers, and larger tables were not measured.
+A join's time beside readers, and larger tables, were not measured.
+
+`testbed reads` had four or five workers and as many DuckDBs at 100 Mbit/s, with results of 170 to 400 MB, also in a development build on a busy machine:
+
+| Read | Over | Runs | Bar |
+|---|---|--:|--:|
+| the whole result | its bytes at the links' summed rate | 1.91 to 2.33 | 2.4 |
+| one day of 24 | the same from SeaweedFS, whose link has no limit | 1.29 to 1.83 | 1.5 |
+| one key | the same | 4.1 to 6.3 | 1.5 |
+
+**One key misses its bar because of the files, and not the gateway.** The result had 397 segments of 430 KB, which a Delta write merges into one file of 161 MB.
+DuckDB made 800 requests in place of 141, and spent 2.4 s of CPU in place of 0.15, with a new TLS connection for each file. A `GET` took 9 ms from the gateway and 17 ms from SeaweedFS.
+Merging a cluster's small segments would mend that, and was not built. One day is bound by links: a gateway fetches the bytes that it lacks, so most cross a worker's link twice.
 
 ## A filter for `cat`
 
