@@ -35,6 +35,7 @@ So the comparison reports how many rows of the result its classes have, and is t
 
 Which gained files belong to which group is a guess, from their counts of rows or from the least hashes in their prints. A wrong guess only makes more classes differ.
 Before a fifth of the table is read, about 4% is tried. Otherwise a night on which every row has changed would pay 0.13 or 0.3 before its full join.
+The first version sampled single files. A seeded history then went full because that one file had a third of a day, and none of its marks. A sample now has at least four whole partitions.
 
 ### The odds
 

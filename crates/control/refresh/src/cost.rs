@@ -8,7 +8,7 @@ pub(crate) const SEARCH: f64 = 0.2;
 /// For a dirty row, which is written in a small file.
 pub(crate) const REDO: f64 = 1.3;
 /// For a file that is compared with the result.
-pub(crate) const COMPARE: f64 = 0.35;
+pub(crate) const COMPARE: f64 = 0.43;
 /// For the small table, when it is tallied.
 pub(crate) const TALLY: f64 = 0.5;
 

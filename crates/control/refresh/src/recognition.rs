@@ -21,6 +21,8 @@ const UNTRIED_SHARE_MAX: f64 = 0.2;
 const SAMPLE_SHARE: f64 = 0.04;
 /// At least this part of a sample of gained files must have rows of lost ones.
 const RELATED_PART_MIN: f64 = 0.25;
+/// A file that has only some of the rows of lost ones may share no mark with them.
+const PRINTED_LOTS_MIN: usize = 4;
 /// How many rows a rewrite may have lost or gained to be worth comparing. A row that is added or dropped at
 /// random is likely to have a popular key, but an erasure takes whole keys, and some from every file.
 const GROWTH_MAX: f64 = 0.001;
@@ -110,7 +112,9 @@ impl Recognition {
                 let is_related = |file: &u32| {
                     prints.get(file).is_some_and(|it| it.marks().any(|it| marks.contains_key(&it)))
                 };
-                let related = inputs.share(big, files.iter().copied().filter(is_related));
+                let lots = lots(files.clone(), big, inputs).into_iter();
+                let related =
+                    inputs.share(big, lots.filter(|it| it.iter().any(is_related)).flatten());
                 self.is_hopeless = related < RELATED_PART_MIN * inputs.share(big, files);
             }
             Reading::Print(_) => {}
@@ -125,9 +129,9 @@ impl Recognition {
         let all_bytes = inputs.bytes(big) as f64;
         let unprinted = self.unprinted(big, inputs);
         if !unprinted.is_empty() && !self.is_hopeless {
-            let files = sample(unprinted, self.round > 0, |&it| {
-                inputs.bytes_of(big, [it]) as f64 / all_bytes
-            });
+            let share = |it: &Vec<u32>| inputs.bytes_of(big, it.iter().copied()) as f64 / all_bytes;
+            let lots = lots(unprinted, big, inputs);
+            let files = sample(lots, PRINTED_LOTS_MIN, self.round > 0, share).concat();
             return Recognition { reading: Some(Reading::Print(files)), ..self };
         }
         self.cancel_equal_sums(big, inputs);
@@ -135,7 +139,7 @@ impl Recognition {
         if !revisions.is_empty() && !self.is_hopeless {
             let share =
                 |it: &Revision| inputs.bytes_of(big, it.files(&self.sorting)) as f64 / all_bytes;
-            let revisions = sample(revisions, !self.comparisons.rounds.is_empty(), share);
+            let revisions = sample(revisions, 1, !self.comparisons.rounds.is_empty(), share);
             self.reading = Some(Reading::Compare(revisions));
         }
         self
@@ -345,13 +349,25 @@ fn pair_by_marks(remains: &Remains, related: &[(u32, Contents)]) -> Option<Vec<u
         .then(|| related.iter().map(|&(file, _)| file).collect())
 }
 
+/// The files of each partition, and each other file alone. Those of one partition must be neighbours in `files`.
+fn lots(files: Vec<u32>, big: Side, inputs: &Inputs) -> Vec<Vec<u32>> {
+    let partition = |&file: &u32| inputs.contents(big, file).partition;
+    let lots = files.chunk_by(|one, next| partition(one) != 0 && partition(one) == partition(next));
+    lots.map(Vec::from).collect()
+}
+
 /// What to read next: all of the `items`, or some from all over if that would be much and none `is_tried`.
-fn sample<T: Clone>(items: Vec<T>, is_tried: bool, share: impl Fn(&T) -> f64) -> Vec<T> {
+fn sample<T: Clone>(
+    items: Vec<T>,
+    count_min: usize,
+    is_tried: bool,
+    share: impl Fn(&T) -> f64,
+) -> Vec<T> {
     let small = Vec::from_iter(items.iter().filter(|it| share(it) < UNTRIED_SHARE_MAX));
     if is_tried || small.is_empty() || items.iter().map(&share).sum::<f64>() <= UNTRIED_SHARE_MAX {
         return items;
     }
     let step = (small.iter().map(|it| share(it)).sum::<f64>() / SAMPLE_SHARE) as usize;
-    let step = step.clamp(1, small.len());
+    let step = step.min(small.len() / count_min).max(1);
     small.into_iter().skip(step / 2).step_by(step).cloned().collect()
 }

@@ -66,6 +66,10 @@ class Rewriting(History):
     def split(self) -> None:
         self.regroup(*self.some_days(1), 3)
 
+    def split_every_day(self) -> None:
+        for day in sorted({it.day for it in self.big}):
+            self.regroup(day, 5)
+
     def erase(self) -> None:
         keys = self.random.sample(range(10, KEYS), 3)
         self.rewrite(list(self.big), lambda rows: [it for it in rows if it[0] not in keys])
@@ -227,6 +231,8 @@ def rewritten_files(seed: int, nights: int, trial: SimpleNamespace) -> None:
         history = Rewriting(trial, name, result, query, trial.on_cluster, kinds)
         history.night(*unique, expect=["full"])
         history.night(draw.choice(SAME_ROWS), expect=["unchanged"])
+        if kinds[0] is not Unpartitioned:
+            history.night(Rewriting.split_every_day, expect=["unchanged"])
         history.night(Rewriting.recompress, History.new_day, because="1 of the")
         if is_comparable:
             history.night(Rewriting.erase, because="old rows")
