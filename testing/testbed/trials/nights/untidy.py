@@ -15,7 +15,7 @@ from cluster import Cluster
 from lake.engine import Engine
 
 from . import inputs, results
-from .history import CONDITIONS, JOINS, KEYS, ORDINARY_NIGHT, History, Query
+from .history import CONDITIONS, HOT_KEY, JOINS, KEYS, ORDINARY_NIGHT, History, Query
 from .inputs import File
 
 DEPOTS = pa.schema({"depot": pa.int32(), "region": pa.string()})
@@ -102,6 +102,11 @@ class Rewriting(History):
         counts = Counter(row[0] for it in files for row in it.live_rows())
         keys = [it for it in counts if it is not None and partners[it] == 2 and counts[it] < 3][:1]
         self.rewrite(files, lambda rows: rows + [it for it in rows if it[0] in keys])
+
+    def repeat_few_keys(self) -> None:
+        """With half of them repeated, as at first, a comparison would cost more than a full join."""
+        self.drop_repeated_keys()
+        self.edit(self.small, lambda rows: rows + [it for it in rows if it[0] != HOT_KEY][:30])
 
     def backfill(self) -> None:
         for day in self.some_days(2):
@@ -229,7 +234,7 @@ def rewritten_files(seed: int, nights: int, trial: SimpleNamespace) -> None:
     has_big_rows = query.is_big_left or query.how not in ("semi", "anti")
     with own_cluster(trial, name) as trial:
         history = Rewriting(trial, name, result, query, trial.on_cluster, kinds)
-        history.night(*unique, expect=["full"])
+        history.night(*unique or [Rewriting.repeat_few_keys], expect=["full"])
         history.night(draw.choice(SAME_ROWS), expect=["unchanged"])
         if kinds[0] is not Unpartitioned:
             history.night(Rewriting.split_every_day, expect=["unchanged"])
@@ -253,6 +258,9 @@ def changed_lookup(seed: int, nights: int, trial: SimpleNamespace) -> None:
     query = Lookup(draw.choice(JOINS[:4]), draw.random() < 0.7, left_out=left_out, lookup=lookup)
     if seed % (2 * len(LOOKUPS)) == 0:
         query = Lookup(draw.choice(JOINS[:2]), is_first=True)
+    elif seed == 3:
+        # Only there does the result have the big table's key with nulls for the lone rows.
+        query.how = "full"
     result = draw.choice([results.OnCluster, results.Delta, results.Iceberg])
     with own_cluster(trial, name) as trial:
         history = LookingUp(trial, name, result, query, trial.on_cluster, (inputs.Attached, inputs.Loaded))

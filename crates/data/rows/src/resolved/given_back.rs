@@ -50,7 +50,7 @@ impl Parts {
         if self.matching.is_some() || self.firsts[big].is_some() {
             return None;
         }
-        self.each_given_back(big, table)?.into_iter().collect()
+        self.each_given_back(big, table, self.null_safe.len())?.into_iter().collect()
     }
 
     /// The same, for only the flat column that is at this position in `big`'s batches.
@@ -63,10 +63,16 @@ impl Parts {
         let mut owners = self.shipped[big].iter().enumerate().flat_map(|(at, it)| {
             it.leaves.iter().map(move |leaf| Some(at).filter(|_| !leaf.is_nested()))
         });
-        self.each_given_back(big, table)?.swap_remove(owners.nth(column)??)
+        self.each_given_back(big, table, 0)?.swap_remove(owners.nth(column)??)
     }
 
-    fn each_given_back(&self, big: Side, table: &Schema) -> Option<Vec<Option<(&Field, Shipped)>>> {
+    /// A column before `first_padded` counts only where the result has it as a key, which no lone row lacks.
+    fn each_given_back(
+        &self,
+        big: Side,
+        table: &Schema,
+        first_padded: usize,
+    ) -> Option<Vec<Option<(&Field, Shipped)>>> {
         let fields = schema::decode(table).ok()?;
         let names = Names::from_iter(fields.iter().map(Field::name));
         let owners =
@@ -75,9 +81,7 @@ impl Parts {
         let place = |leaf| {
             let is_it = |joined: &ResultLeaf| match *joined {
                 ResultLeaf::Key(key) => key == leaf,
-                ResultLeaf::Payload(side, at) => {
-                    (side, at) == (big, leaf) && leaf >= self.null_safe.len()
-                }
+                ResultLeaf::Payload(side, at) => (side, at) == (big, leaf) && leaf >= first_padded,
                 ResultLeaf::Coalesced(_) | ResultLeaf::Class => false,
             };
             owners.get(self.leaf_in_result(is_it)?).copied()
