@@ -50,7 +50,7 @@ A row that differs only in being repeated 2^k times more loses k of those bits, 
 
 ### The model
 
-[A model](runs/untidy-nights-model.py) did these steps and [those for lookups](a-changed-lookup.md) on 20,000 histories of eight nights, with null keys, repeated rows and 2, 5 or 2^30 classes. All equalled a nested-loop join. Each rule below was then put in, on 1,000.
+[A model](runs/untidy-nights-model.py.xz) did these steps and [those for lookups](a-changed-lookup.md) on 20,000 histories of eight nights, with null keys, repeated rows and 2, 5 or 2^30 classes. All equalled a nested-loop join. Each rule below was then put in, on 1,000.
 
 | Refuted rule | Histories wrong |
 |---|--:|

@@ -82,7 +82,9 @@ def a_result_gains_and_widens_the_columns_that_an_input_does(result, trial):
     small = inputs.Folder(trial, trial.engine, f"{name}_other", SMALL)
     history.inputs[0].offer(history.big)
     narrow = pa.schema({"k": pa.int64(), "id": pa.int32(), "weight": pa.float32()})
-    wide = pa.schema({"k": pa.int64(), "id": pa.int64(), "weight": pa.float64(), "more": pa.string()})
+    wide = pa.schema(
+        {"k": pa.int64(), "id": pa.int64(), "weight": pa.float64(), "more": pa.string()}
+    )
     for schema, rows, expected in [
         (narrow, [(7, 1, 0.5), (8, 2, 1.5)], "full"),
         (wide, [(7, 1 << 40, 0.1, "new"), (8, 2, 1.5, None)], "full"),

@@ -165,7 +165,9 @@ class LookingUp(Rewriting):
             f"--table={name}={table.offer(files)}"
             for name, (table, files) in zip(["big", "small", "depots"], offers, strict=True)
         ]
-        return self.engine.start("sql", self.query.sql(), *tables, LOOKUP_SIZE, *self.result.flags, *flags)
+        return self.engine.start(
+            "sql", self.query.sql(), *tables, LOOKUP_SIZE, *self.result.flags, *flags
+        )
 
     def shuffle_depots(self) -> None:
         self.depots.reverse()
@@ -200,7 +202,13 @@ def own_cluster(trial: SimpleNamespace, name: str) -> Iterator[SimpleNamespace]:
         (home / folder).mkdir(parents=True)
     limits = [f"--changed-keys-max={trial.changed_keys_max}"] * bool(trial.changed_keys_max)
     with Cluster(
-        trial.engine.binary, home, WORKERS, 256, f"--shared={home}/shared", env=env, coordinator_args=limits
+        trial.engine.binary,
+        home,
+        WORKERS,
+        256,
+        f"--shared={home}/shared",
+        env=env,
+        coordinator_args=limits,
     ) as cluster:
         nodes = {name: it for name, it in cluster.env.items() if name.startswith("LAZYJOIN_")}
         engine = Engine(trial.engine.binary, home, env)
@@ -241,14 +249,21 @@ def rewritten_files(seed: int, nights: int, trial: SimpleNamespace) -> None:
         history.night(Rewriting.recompress, History.new_day, because="1 of the")
         if is_comparable:
             history.night(Rewriting.erase, because="old rows")
-            history.night(Rewriting.repeat_rows_as_often_as_their_partners, expect=["incremental", "unchanged"])
+            history.night(
+                Rewriting.repeat_rows_as_often_as_their_partners,
+                expect=["incremental", "unchanged"],
+            )
         kill_a_worker_in_each_refresh(history, trial.cluster, draw)
         for _ in range(nights):
             changes = draw.sample(SAME_ROWS + OTHER_ROWS, draw.randint(1, 2))
             changes += draw.sample(ORDINARY_NIGHT, draw.randrange(3)) + unique
             # A killed worker may take a file of a stage with it.
-            reason = history.night(*changes, expect=["incremental", "unchanged", "full"])["refresh_reason"]
-            assert "do not add up" not in reason and ("lost rows" not in reason or not has_big_rows), reason
+            reason = history.night(*changes, expect=["incremental", "unchanged", "full"])[
+                "refresh_reason"
+            ]
+            assert "do not add up" not in reason and (
+                "lost rows" not in reason or not has_big_rows
+            ), reason
             trial.reasons.append(reason)
 
 
@@ -263,7 +278,9 @@ def changed_lookup(seed: int, nights: int, trial: SimpleNamespace) -> None:
         query.how = "full"
     result = draw.choice([results.OnCluster, results.Delta, results.Iceberg])
     with own_cluster(trial, name) as trial:
-        history = LookingUp(trial, name, result, query, trial.on_cluster, (inputs.Attached, inputs.Loaded))
+        history = LookingUp(
+            trial, name, result, query, trial.on_cluster, (inputs.Attached, inputs.Loaded)
+        )
         history.night(expect=["full"], because="does not exist")
         history.night(LookingUp.shuffle_depots, expect=["unchanged"])
         if is_followed and not trial.changed_keys_max:
@@ -274,6 +291,8 @@ def changed_lookup(seed: int, nights: int, trial: SimpleNamespace) -> None:
         for _ in range(nights):
             changes = [LookingUp.change_depots] * (draw.random() < 0.7)
             changes += draw.sample(ORDINARY_NIGHT + SAME_ROWS + OTHER_ROWS, draw.randrange(4))
-            reason = history.night(*changes, expect=["incremental", "unchanged", "full"])["refresh_reason"]
+            reason = history.night(*changes, expect=["incremental", "unchanged", "full"])[
+                "refresh_reason"
+            ]
             assert "do not add up" not in reason, reason
             trial.reasons.append(reason)
