@@ -187,6 +187,7 @@ pub(crate) fn value(field: &Field, text: &str) -> Option<Column> {
         DataType::Timestamp(..) => {
             // A Delta log keeps the old values of a column that was widened from a date.
             let midnight = || declared_days(text)?.checked_mul(86_400_000_000);
+            let text = &percent_decode_str(text).decode_utf8().ok()?;
             values.words.push(declared_micros(text).or_else(midnight)? as u64);
         }
         DataType::Boolean => values.words.push(text.to_lowercase().parse::<bool>().ok()?.into()),

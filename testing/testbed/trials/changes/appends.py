@@ -12,6 +12,7 @@ PARTITIONS = {
     "small": "nullif({n} % 4 - 1, 2)::TINYINT",
     "flag": "nullif({n} % 3, 2) = 0",
     "price": "(({n} % 3 - 1) / 4)::DECIMAL(20, 2)",
+    "local": "TIMESTAMP '1500-01-01 10:00:00' + to_days({n} % 2)",
     "hour": "TIMESTAMPTZ '2027-01-01 00:00:00.000001+00' + to_hours({n} % 3)",
 }
 
@@ -19,11 +20,12 @@ PARTITIONS = {
 def history(options: argparse.Namespace, home: Path) -> None:
     draw = random.Random(options.seed)
     with Bench(options, home, memory_mib=16) as bench:
-        for by in [[], *(draw.sample(sorted(PARTITIONS), count) for count in [1, 2])]:
+        names = draw.sample(sorted(PARTITIONS), len(PARTITIONS))
+        for by in [[], names[:1], names[1:3], names[3:5], names[5:]]:
             flags = [f"--partition-by={','.join(by).upper()}"] if by else []
             modes = ["--append", "--replace-partitions" if by else "--append"]
-            for step in range(options.steps // 3):
-                rows, values = draw.choice([0, 1, 300, 20_000]), draw.choice([1, 2, 30])
+            for step in range(options.steps // 4):
+                rows, values = draw.choice([0, 1, 300, 20_000] if step != 1 else [300, 20_000]), draw.choice([1, 2, 30])
                 n = f"({draw.randrange(30)} + i % {values})"
                 columns = ", ".join(f"{it.format(n=n)} AS {name}" for name, it in PARTITIONS.items())
                 more = f"i + {step} AS id, md5(i::TEXT) AS note, [i, NULL] AS list"
