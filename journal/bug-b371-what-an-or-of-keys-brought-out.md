@@ -9,9 +9,9 @@ A stage took the saved history for its own leader's only if that had a snapshot 
 
 **Fix.** With no snapshot, the time of the submission decides. The test is `stages_that_start_side_by_side_are_not_told_as_a_change_of_leader`.
 
-## B372, which is open
+## B372
 
-The branches of an `OR` are written before anything aggregates them. Here 100,000 rows meet 1,000 on keys of four and five values, so that two pairs in five match. Each was run once, on a busy machine.
+The branches of an `OR` were written before anything aggregated them. Here 100,000 rows meet 1,000 on keys of four and five values, so that two pairs in five match. Each was run once, on a busy machine.
 
 | Statement | Every pair tested | A join for each branch |
 |---|--:|--:|
@@ -24,9 +24,16 @@ The rows are right, but 4 MB of input took a gigabyte of disk, which a cluster w
 | Remedy | Against it |
 |---|---|
 | Test every pair if a key's sample matches over one pair in sixteen | A sample ignores filters. Two tables of addresses, of which a third are blank and filtered out, would be tested on every pair, and never end. |
-| Put the filters, the partial aggregate and the first rows into each branch | It is the right one, and would serve `UNION ALL` too. It was not built. |
+| Put the filters, the partial aggregate and the first rows into each branch | Built. It does not serve `UNION ALL`, whose branches may store a column, and so its states, differently. |
 
-Until then, [the reference](../docs/reference/sql.md#the-order-and-the-keys-of-joins) gives a spelling that keeps the old plan.
+On new tables of that shape, with no cluster, in a development build, once each on a busy machine:
+
+| Statement | Before | After |
+|---|--:|--:|
+| `max` and `min` for each small row | 11.6 CPU s, 40,000,000 rows written | 2.8 CPU s, 2,000 |
+| The three greatest products | 11.0 CPU s, 40,000,000 | 4.4 CPU s, 18 |
+
+The pairs are still written if a further join, a window or grouping sets follow. The test is `random_reductions_of_joins_by_or_agree_with_duckdb`.
 
 ## What held
 

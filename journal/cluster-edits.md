@@ -22,4 +22,5 @@ The commit names the version that it builds on. If a rival has won, the job choo
 | seed 50000525 | Each edit handed third copies on to the next, and trimming waits for an idle table. | Only two holders link a file, where two are enough. Leaving the third out of the commit did not help, since the sweep credited it again. |
 | seed 50000097 | Copies for a choice of files that a rival had overtaken kept a slow link busy. | They are abandoned with it. |
 | seed 50000302 | A late holder was not asked to confirm while a copy was wanted in its place, and that copy could not come. | It is asked at half the stall timeout. Loads and refreshes had the same fault. |
+| B445, by hand | Every partition of timestamps was refused, since their folders' escapes were not undone. The trial's seed had drawn no such column. | The trial partitions by each of its columns. |
 | trial | A result with fewer columns than the table panicked the leader. | Fixed. |

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lazyjoin_model::{JoinRequest, JoinSpec, JoinType, KeyCounts, QueryStage, Schema, Sides};
+use lazyjoin_model::{JoinRequest, JoinSpec, JoinType, KeyCounts, QueryStage, Schema, Sides, Step};
 use lazyjoin_sql::{Setting, SqlError, Table, TableName};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -95,6 +95,24 @@ fn an_or_gives_keys_to_every_kind_of_join() {
         let joins = stages.iter().filter(|it| !it.spec.steps.has_one_table);
         let keys = Vec::from_iter(joins.map(|it| format!("{:?}", it.spec.on)));
         assert!(keys.len() > 1 && keys.iter().all(|it| !it.contains("true")), "{how}: {keys:?}");
+    }
+}
+
+#[test]
+fn each_join_of_an_or_reduces_its_own_pairs() {
+    let pairs = "FROM x JOIN y ON x.few = y.few OR x.k = y.k WHERE x.x > y.y";
+    for statement in [
+        format!("SELECT y, max(x) {pairs} GROUP BY y"),
+        format!("SELECT DISTINCT y {pairs}"),
+        format!("SELECT x * y AS product {pairs} ORDER BY product LIMIT 3"),
+    ] {
+        let stages = sampled_plan(&statement);
+        let joins = Vec::from_iter(stages.iter().filter(|it| !it.spec.steps.has_one_table));
+        let reduces = |it: &Step| matches!(it, Step::Aggregate(_) | Step::Firsts(_));
+        assert!(
+            joins.len() == 2 && joins.iter().all(|it| it.spec.steps.after.iter().any(reduces)),
+            "{statement}"
+        );
     }
 }
 

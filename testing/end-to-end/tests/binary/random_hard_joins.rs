@@ -33,8 +33,18 @@ impl Writer {
         match self.rng.random_range(0..10) {
             0 | 1 => self.cycle_of_joins(),
             2..=5 => self.join_by_or(),
-            6 => self.limited_pairs(),
-            _ => self.grouped_pairs(),
+            6 => self.limited_pairs(false),
+            _ => self.grouped_pairs(false),
+        }
+    }
+
+    pub fn reduced_join_by_or(&mut self) -> String {
+        match self.rng.random_range(0..6) {
+            0 => self.limited_pairs(true),
+            1 => {
+                format!("SELECT p.j * q.j AS n {} ORDER BY n DESC LIMIT 30", self.many_pairs(true))
+            }
+            _ => self.grouped_pairs(true),
         }
     }
 
@@ -103,8 +113,8 @@ impl Writer {
     }
 
     /// Which rows the limit takes is open, but each must be a row of the join.
-    fn limited_pairs(&mut self) -> String {
-        let (pairs, rows) = (self.many_pairs(), self.pick(&["1", "7", "15", "2000"]));
+    fn limited_pairs(&mut self, has_or: bool) -> String {
+        let (pairs, rows) = (self.many_pairs(has_or), self.pick(&["1", "7", "15", "2000"]));
         let pairs = format!("SELECT p.id AS p, q.id AS q {pairs}");
         format!(
             "SELECT count(*) AS n FROM ({pairs} LIMIT {rows}) AS x SEMI JOIN ({pairs}) AS y \
@@ -112,7 +122,7 @@ impl Writer {
         )
     }
 
-    fn grouped_pairs(&mut self) -> String {
+    fn grouped_pairs(&mut self, has_or: bool) -> String {
         let groups =
             ["q.t", "q.id", "p.j", "q.d, q.k", "q.j + p.j AS j", "1 / q.g AS g", "1 AS one"];
         let totals = [
@@ -136,13 +146,16 @@ impl Writer {
             let table = self.pick(&["p", "p", "p", "q"]);
             items.push(format!("{} AS v{at}", self.pick(&totals).replace('@', table)));
         }
-        let (items, pairs) = (items.join(", "), self.many_pairs());
+        let (items, pairs) = (items.join(", "), self.many_pairs(has_or));
         format!("SELECT DISTINCT {items} {pairs} GROUP BY ALL")
     }
 
-    fn many_pairs(&mut self) -> String {
+    fn many_pairs(&mut self, has_or: bool) -> String {
         let how = self.pick(&["", "", "", "LEFT", "RIGHT", "FULL"]);
-        let (right, key) = (self.table("q"), self.between(&COARSE_KEYS, "p", "q"));
+        let (right, mut key) = (self.table("q"), self.between(&COARSE_KEYS, "p", "q"));
+        if has_or {
+            key = format!("({key} OR {})", self.branch());
+        }
         let more = match self.rng.random_range(0..8) {
             0 => format!(" AND {}", self.between(&TESTS, "p", "q")),
             1 => format!(" WHERE {}", self.between(&TESTS, "p", "q")),

@@ -41,6 +41,12 @@ fn random_hard_joins_with_no_cluster_agree_with_duckdb() {
 }
 
 #[test]
+fn random_reductions_of_joins_by_or_agree_with_duckdb() {
+    check_on_a_cluster(seeds(2400, 8), Writer::reduced_join_by_or);
+    check_with_no_cluster(seeds(2500, 40), Writer::reduced_join_by_or);
+}
+
+#[test]
 fn random_analytics_agree_with_duckdb() {
     check_on_a_cluster(seeds(1000, 24), Writer::analytic_statement);
 }

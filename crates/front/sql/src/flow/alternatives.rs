@@ -73,7 +73,7 @@ impl Planner<'_> {
         if how.keeps_unmatched(Side::Right) {
             parts.push(self.pad_unmatched(swapped(flows), ons().map(On::swapped).collect()));
         }
-        Flow::union(parts)
+        Flow::of_parts(parts)
     }
 
     /// A semi or an anti join.

@@ -255,7 +255,7 @@ impl Emitter {
     fn source(&mut self, start: &Start, read: BTreeSet<Column>) -> Result<(String, Schema)> {
         match start {
             Start::Table(table, _) => Ok((table.name.clone(), table.schema.clone())),
-            Start::Stages(flows) => self.earlier_stages(flows, read),
+            Start::Stages(flows) | Start::Parts(flows) => self.earlier_stages(flows, read),
             Start::Shared(flow, originals) => {
                 let mut stage = self.shared.remove(&Rc::as_ptr(flow)).unwrap_or_default();
                 for column in read {
@@ -283,6 +283,17 @@ impl Emitter {
         let wanted = Vec::from_iter(read.into_iter().map(|it| (it.name.clone(), it)));
         let stages = flows.iter().map(|it| self.stage(it, &wanted));
         let (mut stages, schemas): (Vec<_>, Vec<_>) = stages.collect::<Result<_>>()?;
+        let has_states = |it: &Flow| {
+            matches!(it.after.last(), Some(Operation::Aggregate(AggregateMode::Partial, ..)))
+        };
+        let stored = |it| lazyjoin_rows::columns(it).expect("it has been resolved");
+        if flows.iter().any(has_states)
+            && schemas.iter().any(|it| stored(it) != stored(&schemas[0]))
+        {
+            return Err(SqlError::Unsupported(
+                "an aggregate of a column that an OR's joins store differently".into(),
+            ));
+        }
         let schema = unify(&mut stages, &schemas, &wanted)?;
         self.results += 1;
         let name = format!("#{}", self.results);

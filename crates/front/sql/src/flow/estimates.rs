@@ -153,7 +153,9 @@ fn trace<'f>(
             let is_stored = |key: &OwnKey| key.0.columns().iter().all(|it| own.contains(it));
             keys.iter().all(is_stored).then(|| tables.push((flow, keys)))
         }
-        Start::Stages(flows) => trace(flows.iter().max_by_key(|it| it.size.bytes)?, keys, tables),
+        Start::Stages(flows) | Start::Parts(flows) => {
+            trace(flows.iter().max_by_key(|it| it.size.bytes)?, keys, tables)
+        }
         Start::Shared(source, originals) => {
             let keys = keys
                 .into_iter()

@@ -112,12 +112,9 @@ impl Planner<'_> {
             (AggregateMode::Whole, values)
         } else {
             let partial = values.iter().map(|it| Value { to_state: true, ..it.clone() });
-            flow.after.push(Operation::Aggregate(
-                AggregateMode::Partial,
-                groups.clone(),
-                partial.collect(),
-            ));
-            flow = gather(Input { scan: flow.staged(), firsts: None }, &groups);
+            let partial =
+                Operation::Aggregate(AggregateMode::Partial, groups.clone(), partial.collect());
+            flow = gather(Input { scan: flow.staged_after(partial), firsts: None }, &groups);
             (
                 AggregateMode::Final,
                 values.into_iter().map(|it| Value { from_state: true, ..it }).collect(),
@@ -142,8 +139,9 @@ impl Planner<'_> {
         } else {
             // A scan's rows go straight to the exchange, unless one task would then get them all.
             let has_key = within.iter().any(|it| is_flat_key(&it.data_type));
-            if !(flow.is_scan() && has_key) && firsts.rows < u64::MAX {
-                flow.after.push(Operation::Firsts(Firsts { number: None, ..firsts.clone() }));
+            if (flow.has_open_parts() || !(flow.is_scan() && has_key)) && firsts.rows < u64::MAX {
+                flow =
+                    flow.staged_after(Operation::Firsts(Firsts { number: None, ..firsts.clone() }));
             }
             flow = gather(Input { scan: flow.into_scan(), firsts: Some(firsts) }, &within);
         }

@@ -52,6 +52,8 @@ enum Start {
     Table(Table, Vec<Column>),
     /// The rows of all these.
     Stages(Vec<Flow>),
+    /// The same, for the parts of one join by an `OR`. They store each column alike, and so its aggregates' states.
+    Parts(Vec<Flow>),
     /// The result of a stage that others read too, with that stage's column for each of this flow's.
     Shared(Rc<Flow>, BTreeMap<Column, Column>),
     Exchange(Box<Exchange>),
@@ -165,6 +167,29 @@ impl Flow {
         Flow::union(vec![self])
     }
 
+    fn of_parts(parts: Vec<Flow>) -> Flow {
+        Flow { start: Start::Parts(parts.clone()), ..Flow::union(parts) }
+    }
+
+    /// Whether each part could do all of it.
+    fn has_open_parts(&self) -> bool {
+        let is_own = |it: &Operation| matches!(it, Operation::Filter(_) | Operation::Compute(..));
+        matches!(self.start, Start::Parts(_)) && self.after.iter().all(is_own)
+    }
+
+    /// Ends the stage with an operation that any task may apply to its own rows. The parts of a join
+    /// do so themselves, and so do not write all their pairs.
+    fn staged_after(mut self, reduction: Operation) -> Flow {
+        let is_open = self.has_open_parts();
+        self.after.push(reduction);
+        let (Start::Parts(parts), true) = (&mut self.start, is_open) else { return self.staged() };
+        for part in parts {
+            part.columns.extend(self.columns.iter().cloned());
+            part.after.extend(self.after.iter().cloned());
+        }
+        Flow { after: Vec::new(), ..self }
+    }
+
     /// Whether a scan can do all of it, with a predicate and computed columns.
     fn is_scan(&self) -> bool {
         !matches!(self.start, Start::Exchange(_)) && self.after.iter().all(Operation::fits_a_scan)
@@ -176,7 +201,7 @@ impl Flow {
 
     /// A scan whose clones all have the same rows, and compute them once.
     fn into_shared(self) -> Flow {
-        if self.is_scan() && !matches!(self.start, Start::Stages(_)) {
+        if self.is_scan() && !matches!(self.start, Start::Stages(_) | Start::Parts(_)) {
             return self;
         }
         let (columns, size) = (self.columns.clone(), self.size);
