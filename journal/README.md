@@ -58,6 +58,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Reading and writing disks in large pieces](disks.md)
 - [Input files on full disks](full-disks.md)
 - [Reading copies back beside the job, and B330 to B333](reading-back-beside-the-job.md)
+- [The age of a reading, and B409 to B411](the-age-of-a-reading.md)
+- [All faults at once at full size, and slow disks under a load](all-faults-at-full-size.md)
 - [Smaller results and smaller runs, with encodings that every reader has](fewer-bytes.md)
 - [Tables that strain a worker](strained-workers.md)
 - [Which allocator, and how it is set](allocator.md)

@@ -310,6 +310,12 @@ fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
     }
 }
 
+/// B411
+#[test]
+fn two_slow_disks_do_not_let_their_readings_lapse_in_turn() {
+    assert_eq!(run(60_100_571, false).violation, None);
+}
+
 #[test]
 fn a_refresh_commits_though_both_holders_of_a_file_have_no_room_for_a_link() {
     assert_eq!(run(80_001_080, false).violation, None);

@@ -18,6 +18,8 @@ use crate::pool::{Pool, lock};
 use crate::usage::blocked;
 
 const CHECKS_AT_ONCE: usize = 2;
+/// A check that takes no step for a few seconds is overdue.
+const GIVING_WAY_MAX: Duration = Duration::from_millis(500);
 const STALL: Duration = Duration::from_secs(5);
 /// Marks a file in the scratch folder as this program's own.
 const SCRATCH_SUFFIX: &str = ".lazyjoin";
@@ -105,8 +107,18 @@ impl Disk {
 
     /// For reading a copy back. That would fill any disk, so it is no part of the usage,
     /// by which the leader judges whether the disk holds up a join.
+    ///
+    /// Its reads are large, and would take most of the disk from the job that they are for. So after each
+    /// it lets the disk's other work end, but waits for no longer than the read has taken.
     pub fn watch_check<T>(&self, read: impl FnOnce() -> T) -> T {
-        self.measure(Operation::Check, read)
+        let began = Instant::now();
+        let outcome = self.measure(Operation::Check, read);
+        let took = began.elapsed().min(GIVING_WAY_MAX);
+        let until = Instant::now() + took;
+        while Instant::now() < until && lock(&self.under_way).busy_since.is_some() {
+            blocked(|| std::thread::sleep(took / 16));
+        }
+        outcome
     }
 
     fn measure<T>(&self, kind: Operation, operation: impl FnOnce() -> T) -> T {
@@ -344,6 +356,14 @@ mod tests {
         let (disk, later) = (Disk::new(PathBuf::new()), Instant::now() + 100 * STALL);
         assert!(disk.watch_check(|| disk.is_stalled(later)));
         assert_eq!(disk.take_usage(later), Usage::default());
+    }
+
+    #[test]
+    fn a_check_waits_for_other_work_but_not_for_ever() {
+        let (disk, took) = (Disk::new(PathBuf::new()), Duration::from_millis(20));
+        let began = Instant::now();
+        disk.watch(|| disk.watch_check(|| std::thread::sleep(took)));
+        assert!(began.elapsed() >= 2 * took);
     }
 
     #[test]

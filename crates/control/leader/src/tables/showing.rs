@@ -27,7 +27,7 @@ use crate::cluster::views::{Asker, Observer};
 /// A holder that has been asked about its copies this many times over is going in circles.
 const READINGS_MAX: f64 = 8.0;
 /// A forecast may promise the end for hours. A holder reads ahead for it only this many times over.
-const READINGS_AHEAD_MAX: f64 = 3.0;
+const READINGS_AHEAD_MAX: f64 = 8.0;
 /// A holder begins its pass when the job has this many passes left, since neither rates nor forecasts are
 /// exact. A pause would age its readings for nothing, so it reads on unless the job has the second number left.
 const LEAD: f64 = 1.2;
@@ -269,7 +269,9 @@ impl<T> Showing<T> {
                 first_bytes(files.iter().copied(), SAMPLE_BYTES)
             }
             None => first_bytes(due, SAMPLE_BYTES),
-            Some(_) if is_needed_otherwise(id, cluster.observer()) => Vec::new(),
+            Some(_) if outlook.has_other_work && is_needed_otherwise(id, cluster.observer()) => {
+                Vec::new()
+            }
             Some(rate) => {
                 let lead = if holder.is_under_way { LEAD_MAX } else { LEAD };
                 holder.is_under_way =
