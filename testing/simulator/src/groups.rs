@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use lazyjoin_model::PartitionField;
+use lazyjoin_model::{PartitionField, Work};
 
 use crate::scenario::Scenario;
 use crate::{DEPARTURE_SEEDS, LIMIT_SEEDS, RACK_SEEDS, TABLE_SEEDS};
@@ -21,8 +21,14 @@ impl Scenario {
             let day = file.content.stats.checksum.0 / 8 % days;
             file.path = file.path.replace("left/", &format!("left/day={day}/"));
         }
+        let has_days = scenario.inputs.iter().any(|it| it.path.starts_with("left/"));
         for request in scenario.clients.iter_mut().flat_map(|client| client.requests_mut()) {
-            request.write.partition_by = vec![PartitionField::identity("day")];
+            // A table of the cluster is refused a column that it lacks, and such a join has no groups.
+            let is_flat =
+                matches!(&request.work, Work::Join(it) if !has_days || it.tables.left == "right");
+            if !is_flat || request.destination().is_some() {
+                request.write.partition_by = vec![PartitionField::identity("day")];
+            }
         }
         scenario
     }

@@ -16,6 +16,7 @@ pub(super) fn check_edit(world: &mut World, table: &Table) {
     let Some(job) = catalog.jobs().running(table.job) else { return };
     let result = job.earlier.as_ref().and_then(|it| catalog.tables().table(it.own_result()?));
     let before = catalog.tables().named(&job.request.into).map(|it| &it.table);
+    let before = before.filter(|_| job.request.mode().keeps_rows());
     // Each file that was recut stands for those that it was made from.
     let originals = |files: Vec<FileStats>| {
         let of = |it: FileStats| {
@@ -69,4 +70,13 @@ fn is_by_rival(world: &World, table: &Table) -> bool {
 pub(super) fn is_attach(world: &World, job: JobId) -> bool {
     let ended = world.quorum.catalog.jobs().ended(job);
     ended.is_some_and(|it| matches!(it.job.request.work, Work::Attach { .. }))
+}
+
+/// Whether this job made its table from no files in folders by day.
+pub(super) fn lacks_days(world: &World, job: JobId) -> bool {
+    world.quorum.catalog.jobs().ended(job).is_some_and(|it| match &it.job.request.work {
+        Work::Attach { folder, .. } => folder != "left/",
+        Work::Load { .. } => true,
+        Work::Join(_) => false,
+    })
 }

@@ -8,7 +8,7 @@ use lazyjoin_model::{Failure, FailureDomain, JobId, JobRequest, Outcome, Redunda
 use lazyjoin_protocol::client::{JobState, JobStatus, Refusal, Reply, Request, Response};
 
 use super::copies::survives;
-use super::edits::is_attach;
+use super::edits::{is_attach, lacks_days};
 use super::history::Timed;
 use super::{Promise, retirements, shortages};
 use crate::env::trace;
@@ -53,10 +53,15 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
         (Request::Submit(request), Err(Refusal::Failed(Failure::BadJoin(_))))
             if request.is_edit() =>
         {
-            let versions = world.env.history.versions.get(&request.into).into_iter().flatten();
-            versions
-                .filter_map(|it| it.job)
-                .any(|it| is_attach(world, it) && was(&request.into, Some(it)))
+            let has_been = |table: &String, test: fn(&World, JobId) -> bool| {
+                let versions = world.env.history.versions.get(table).into_iter().flatten();
+                versions.filter_map(|it| it.job).any(|it| test(world, it) && was(table, Some(it)))
+            };
+            match &request.work {
+                _ if request.mode().keeps_rows() => has_been(&request.into, is_attach),
+                Work::Join(join) => has_been(&join.tables.left, lacks_days),
+                _ => false,
+            }
         }
         // The roster that the leader saw may since have changed, but only by a fault.
         (Request::Submit(request), Err(Refusal::Failed(Failure::TooFewRacks))) => {
