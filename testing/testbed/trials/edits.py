@@ -17,7 +17,9 @@ def passes(options: argparse.Namespace, name: str, case: Case) -> bool:
         try:
             case(options, Path(home))
         except Exception:
-            print(f"FAILED  {name}, seed {options.seed}\n{traceback.format_exc()[-6000:]}", flush=True)
+            print(
+                f"FAILED  {name}, seed {options.seed}\n{traceback.format_exc()[-6000:]}", flush=True
+            )
             return False
     print(f"ok      {name} ({time.monotonic() - started:.0f} s)", flush=True)
     return True
@@ -30,7 +32,9 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--steps", type=int, default=12, help="of each random history")
     options = parser.parse_args()
-    cases = {name: it for name, it in (appends.CASES | statements.CASES).items() if options.only in name}
+    cases = {
+        name: it for name, it in (appends.CASES | statements.CASES).items() if options.only in name
+    }
     outcomes = [passes(options, name, case) for name, case in cases.items()]
     sys.exit(not (outcomes and all(outcomes)))
 

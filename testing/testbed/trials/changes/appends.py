@@ -25,13 +25,20 @@ def history(options: argparse.Namespace, home: Path) -> None:
             flags = [f"--partition-by={','.join(by).upper()}"] if by else []
             modes = ["--append", "--replace-partitions" if by else "--append"]
             for step in range(options.steps // 4):
-                rows, values = draw.choice([0, 1, 300, 20_000] if step != 1 else [300, 20_000]), draw.choice([1, 2, 30])
+                rows, values = (
+                    draw.choice([0, 1, 300, 20_000] if step != 1 else [300, 20_000]),
+                    draw.choice([1, 2, 30]),
+                )
                 n = f"({draw.randrange(30)} + i % {values})"
-                columns = ", ".join(f"{it.format(n=n)} AS {name}" for name, it in PARTITIONS.items())
+                columns = ", ".join(
+                    f"{it.format(n=n)} AS {name}" for name, it in PARTITIONS.items()
+                )
                 more = f"i + {step} AS id, md5(i::TEXT) AS note, [i, NULL] AS list"
                 bench.load("new", f"SELECT {columns}, {more} FROM range({rows}) AS r(i)")
                 mode = draw.choice(modes) if step else "--replace"
-                report = bench.json("sql", "FROM new", "--into=t", mode, *flags[: draw.randrange(2) or not step])
+                report = bench.json(
+                    "sql", "FROM new", "--into=t", mode, *flags[: draw.randrange(2) or not step]
+                )
                 assert report["rows"] == rows, report
                 if mode == "--replace":
                     bench.duck.execute("CREATE OR REPLACE TABLE t AS FROM new LIMIT 0")
@@ -52,9 +59,14 @@ def fitting(options: argparse.Namespace, home: Path) -> None:
         days = "SELECT i AS id, i / 2 AS kg, DATE '2027-01-01' + i::INT % 3 AS day FROM range(90) AS r(i)"
         bench.load("t", days, ", PARTITION_BY day")
         bench.load("one", "SELECT 7 AS n")
-        for items in ["DATE '2027-01-02' AS DAY, n AS id", "n::BIGINT AS id, 1e0 AS kg, NULL::DATE AS day"]:
+        for items in [
+            "DATE '2027-01-02' AS DAY, n AS id",
+            "n::BIGINT AS id, 1e0 AS kg, NULL::DATE AS day",
+        ]:
             bench.json("sql", f"SELECT {items} FROM one", "--into=t", "--replace-partitions")
-            bench.duck.execute(f"DELETE FROM t WHERE day IN (SELECT day FROM (SELECT {items} FROM one))")
+            bench.duck.execute(
+                f"DELETE FROM t WHERE day IN (SELECT day FROM (SELECT {items} FROM one))"
+            )
             bench.duck.execute(f"INSERT INTO t BY NAME SELECT {items} FROM one")
             bench.check(items, bench.cat("t"), "t")
         bench.run("attach", "theirs", bench.write(days).name)
@@ -71,7 +83,15 @@ def fitting(options: argparse.Namespace, home: Path) -> None:
             ("FROM t", "--into=u --format=delta", "no --format"),
         ]:
             bench.json("sql", query, *flags.split(), code=2, says=says)
-        bench.json("sql", "FROM t LIMIT 1", "--into=t", "--append", "--min-rows=2", code=1, says="has 1 rows")
+        bench.json(
+            "sql",
+            "FROM t LIMIT 1",
+            "--into=t",
+            "--append",
+            "--min-rows=2",
+            code=1,
+            says="has 1 rows",
+        )
         bench.check("after the refusals", bench.cat("t"), "t")
 
 
@@ -80,24 +100,48 @@ def nights(options: argparse.Namespace, home: Path) -> None:
     with Bench(options, home) as bench:
         bench.load("parcels", "SELECT i AS parcel, i * 2 AS kg FROM range(3000) AS r(i)")
         bench.duck.execute("CREATE TABLE scans (day DATE, parcel BIGINT, note TEXT)")
-        bench.duck.execute("CREATE VIEW joined AS SELECT parcel, * EXCLUDE (parcel) FROM scans JOIN parcels USING (parcel)")
+        bench.duck.execute(
+            "CREATE VIEW joined AS SELECT parcel, * EXCLUDE (parcel) FROM scans JOIN parcels USING (parcel)"
+        )
         join = ["join", "scans", "parcels", "--on=parcel", "--into=joined"]
         for night, days in enumerate([range(8), [8], [9], [0]]):
             items = f"DATE '2027-01-01' + d::INT AS day, i % 3100 AS parcel, md5(i::TEXT || {night}) AS note"
-            bench.load("new", f"SELECT {items} FROM range(4000) AS r(i), unnest({list(days)}) AS u(d)")
-            bench.duck.execute("DELETE FROM scans WHERE day IN (SELECT day FROM new); INSERT INTO scans FROM new")
+            bench.load(
+                "new", f"SELECT {items} FROM range(4000) AS r(i), unnest({list(days)}) AS u(d)"
+            )
+            bench.duck.execute(
+                "DELETE FROM scans WHERE day IN (SELECT day FROM new); INSERT INTO scans FROM new"
+            )
             mode = "--replace-partitions" if days == [0] else "--append"
-            append = ["sql", "FROM new", "--into=scans", mode, "--partition-by=day", f"--job-id=n{night}"]
+            append = [
+                "sql",
+                "FROM new",
+                "--into=scans",
+                mode,
+                "--partition-by=day",
+                f"--job-id=n{night}",
+            ]
             bench.json(*append)
             report = bench.json(*join, "--refresh")
-            assert report["refresh"] == ("incremental" if night else "full"), report["refresh_reason"]
+            assert report["refresh"] == ("incremental" if night else "full"), report[
+                "refresh_reason"
+            ]
             bench.check(night, bench.cat("joined"), "joined", typed=False)
-            first = first if night else append
+            if night == 0:
+                first = append
             assert bench.json(*first)["rows"] == 32_000
-        bench.load("parcels", "SELECT i AS parcel, i * 2 + (i % 90 = 0)::INT AS kg FROM range(3000) AS r(i)")
+        bench.load(
+            "parcels",
+            "SELECT i AS parcel, i * 2 + (i % 90 = 0)::INT AS kg FROM range(3000) AS r(i)",
+        )
         assert bench.json(*join, "--refresh")["refresh"] == "incremental"
         bench.json(*join, "--append")
-        bench.check("beside struck rows", bench.cat("joined"), "(FROM joined UNION ALL FROM joined)", typed=False)
+        bench.check(
+            "beside struck rows",
+            bench.cat("joined"),
+            "(FROM joined UNION ALL FROM joined)",
+            typed=False,
+        )
 
 
 def rivals(options: argparse.Namespace, home: Path) -> None:
@@ -106,7 +150,9 @@ def rivals(options: argparse.Namespace, home: Path) -> None:
         bench.load("new", "SELECT i AS id, i % 4 AS part FROM range(5000) AS r(i)")
         query = "SELECT id, part, {} AS job FROM new".format
         flags = ["--into=t", "--append", "--partition-by=part"]
-        running = [bench.start("sql", query(job), *flags, f"--job-id=j{job}") for job in [*range(6), 0, 1]]
+        running = [
+            bench.start("sql", query(job), *flags, f"--job-id=j{job}") for job in [*range(6), 0, 1]
+        ]
         outcomes = [ended(running[0])]
         bench.exchange({"kill": 1})
         outcomes += map(ended, running[1:])

@@ -1,6 +1,7 @@
 """A cluster, and a DuckDB that has what each of its tables should."""
 
 import argparse
+import contextlib
 import json
 import shutil
 import subprocess
@@ -61,14 +62,19 @@ class Bench(Cluster):
         """`expected` is a table of DuckDB's. Unless `typed`, what is found is cast to its columns."""
         self.duck.register("found", found)
         wanted = self.duck.sql(f"FROM {expected}")
-        columns = list(zip(wanted.columns, map(str, wanted.types)))
+        columns = list(zip(wanted.columns, map(str, wanted.types), strict=False))
         if typed:
             seen = self.duck.sql("FROM found")
-            assert list(zip(seen.columns, map(str, seen.types))) == columns, (what, found.schema)
+            assert list(zip(seen.columns, map(str, seen.types), strict=False)) == columns, (
+                what,
+                found.schema,
+            )
         assert found.num_columns == len(columns), (what, found.schema)
         items = ", ".join(f'"{name}"::{kind}' for name, kind in columns)
         rows = [f"SELECT {items} FROM {table}" for table in ["found", expected]]
-        extra, missing = (self.duck.sql(f"{a} EXCEPT ALL {b} LIMIT 3") for a, b in [rows, rows[::-1]])
+        extra, missing = (
+            self.duck.sql(f"{a} EXCEPT ALL {b} LIMIT 3") for a, b in [rows, rows[::-1]]
+        )
         extra, missing = (it.to_arrow_table().to_pylist() for it in [extra, missing])
         assert (extra, missing) == ([], []), (what, "extra", extra, "missing", missing)
 
@@ -76,10 +82,8 @@ class Bench(Cluster):
         """The inodes of the workers' files, which a file keeps under a new name."""
         inodes = set()
         for path in self.home.glob("**/store/**/*.parquet"):
-            try:
+            with contextlib.suppress(FileNotFoundError):
                 inodes.add(path.stat().st_ino)
-            except FileNotFoundError:
-                pass
         return inodes
 
 

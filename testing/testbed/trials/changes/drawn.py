@@ -3,8 +3,26 @@
 import random
 from dataclasses import dataclass
 
-KEYS = ["t.k = s.k", "t.id = s.id", "t.k IS NOT DISTINCT FROM s.k", "t.k = s.k AND t.day = s.day", "t.id = s.id AND s.price > 3", "t.note = s.note"]
-OF_ONE = ["{0}.k % 3 = 0", "{0}.k IS NULL", "{0}.k = 7", "{0}.id % 97 = 5", "{0}.day = DATE '2027-01-02'", "{0}.price > 20", "{0}.note LIKE 'a%'", "NOT {0}.k < 40", "{0}.id BETWEEN 900 AND 1100", "false"]
+KEYS = [
+    "t.k = s.k",
+    "t.id = s.id",
+    "t.k IS NOT DISTINCT FROM s.k",
+    "t.k = s.k AND t.day = s.day",
+    "t.id = s.id AND s.price > 3",
+    "t.note = s.note",
+]
+OF_ONE = [
+    "{0}.k % 3 = 0",
+    "{0}.k IS NULL",
+    "{0}.k = 7",
+    "{0}.id % 97 = 5",
+    "{0}.day = DATE '2027-01-02'",
+    "{0}.price > 20",
+    "{0}.note LIKE 'a%'",
+    "NOT {0}.k < 40",
+    "{0}.id BETWEEN 900 AND 1100",
+    "false",
+]
 SUBQUERIES = [
     "t.k IN (SELECT k FROM s)",
     "t.id NOT IN (SELECT id FROM s WHERE id % 2 = 0) AND t.k = 1",
@@ -20,7 +38,12 @@ VALUES = {
     "price": ["{0}.price", "{0}.price / 4", "1.005", "coalesce({0}.k, 0) % 9"],
     "tags": ["{0}.tags"],
 }
-SOURCES = ["s", "(FROM s WHERE id % 3 > 0) AS s", "(FROM s QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 1) AS s", "(SELECT DISTINCT * FROM t WHERE id % 11 = 0) AS s"]
+SOURCES = [
+    "s",
+    "(FROM s WHERE id % 3 > 0) AS s",
+    "(FROM s QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 1) AS s",
+    "(SELECT DISTINCT * FROM t WHERE id % 11 = 0) AS s",
+]
 
 
 @dataclass
@@ -53,18 +76,29 @@ class Drawing(random.Random):
         return Statement(f"INSERT INTO t {self.choice(forms)}")
 
     def delete(self) -> Statement:
-        forms = [f"WHERE {self.test('t')}", f"WHERE {self.choice(SUBQUERIES)}", f"USING s WHERE {self.choice(KEYS)} AND {self.test('s')}"]
+        forms = [
+            f"WHERE {self.test('t')}",
+            f"WHERE {self.choice(SUBQUERIES)}",
+            f"USING s WHERE {self.choice(KEYS)} AND {self.test('s')}",
+        ]
         return Statement(f"DELETE FROM t {self.choice(forms)}")
 
     def update(self) -> Statement:
         if self.random() < 0.5:
-            return Statement(f"UPDATE t {self.assignments('t')} WHERE {self.choice([self.test('t'), *SUBQUERIES[:3]])}")
+            return Statement(
+                f"UPDATE t {self.assignments('t')} WHERE {self.choice([self.test('t'), *SUBQUERIES[:3]])}"
+            )
         source, on = self.choice(SOURCES), self.choice(KEYS)
-        return Statement(f"UPDATE t {self.assignments('ts')} FROM {source} WHERE {on}", twice(source, on, "true"))
+        return Statement(
+            f"UPDATE t {self.assignments('ts')} FROM {source} WHERE {on}", twice(source, on, "true")
+        )
 
     def merge(self) -> Statement:
         source, on, clauses, acts = self.choice(SOURCES), self.choice(KEYS), [], []
-        for kind, tables in self.sample([("MATCHED", "ts"), ("NOT MATCHED", "s"), ("NOT MATCHED BY SOURCE", "t")], self.randint(1, 3)):
+        for kind, tables in self.sample(
+            [("MATCHED", "ts"), ("NOT MATCHED", "s"), ("NOT MATCHED BY SOURCE", "t")],
+            self.randint(1, 3),
+        ):
             tests = [self.test(self.choice(tables)) for _ in range(self.randint(1, 2))]
             if tables != "t" and self.random() < 0.6:
                 tests[-1] = ""
@@ -73,17 +107,25 @@ class Drawing(random.Random):
                 clauses.append(f"WHEN {kind} {test and 'AND ' + test} THEN {action}")
                 acts += [f"WHEN {test or 'true'} THEN {action != 'DO NOTHING'}"] * (tables == "ts")
         changes = f"CASE {' '.join(acts)} END" if acts else "false"
-        return Statement(f"MERGE INTO t USING {source} ON {on} {' '.join(clauses)}", twice(source, on, changes))
+        return Statement(
+            f"MERGE INTO t USING {source} ON {on} {' '.join(clauses)}", twice(source, on, changes)
+        )
 
     def action(self, tables: str) -> str:
         columns = self.columns()
         listed = f"INSERT ({', '.join(columns)}) VALUES ({', '.join(self.value(it, 's') for it in columns)})"
         update = f"UPDATE {self.assignments(tables)}"
-        actions = {"ts": [update, update, "UPDATE SET *", "DELETE"], "s": [listed, "INSERT *"], "t": [update, "DELETE"]}
+        actions = {
+            "ts": [update, update, "UPDATE SET *", "DELETE"],
+            "s": [listed, "INSERT *"],
+            "t": [update, "DELETE"],
+        }
         return "DO NOTHING" if self.random() < 0.1 else self.choice(actions[tables])
 
     def assignments(self, tables: str) -> str:
-        return "SET " + ", ".join(f"{it} = {self.value(it, self.choice(tables))}" for it in self.columns())
+        return "SET " + ", ".join(
+            f"{it} = {self.value(it, self.choice(tables))}" for it in self.columns()
+        )
 
     def columns(self) -> list[str]:
         return self.sample(sorted(VALUES), self.randint(2, 4))

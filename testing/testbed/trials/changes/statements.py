@@ -40,11 +40,20 @@ class Target:
         return self.bench.start("sql", statement, *self.flags, *flags, alone=self.is_alone)
 
     def run(self, statement: str, *flags: str, **expected: Any) -> Any:
-        return self.bench.json("sql", statement, *self.flags, *flags, alone=self.is_alone, **expected)
+        return self.bench.json(
+            "sql", statement, *self.flags, *flags, alone=self.is_alone, **expected
+        )
 
     def apply(self, statement: str, *flags: str) -> Any:
-        report, [(count,)] = self.run(statement, *flags), self.bench.duck.execute(statement).fetchall()
-        assert report["rows" if statement.startswith("INSERT") else "changed_rows"] == count, (statement, count, report)
+        report, [(count,)] = (
+            self.run(statement, *flags),
+            self.bench.duck.execute(statement).fetchall(),
+        )
+        assert report["rows" if statement.startswith("INSERT") else "changed_rows"] == count, (
+            statement,
+            count,
+            report,
+        )
         self.check(statement)
         return report
 
@@ -54,7 +63,11 @@ class Target:
     def read(self) -> pa.Table:
         if self.is_stored:
             return self.bench.cat("t")
-        return self.iceberg().scan().to_arrow() if self.kind == "iceberg" else deltalake.DeltaTable(self.folder).to_pyarrow_table()
+        return (
+            self.iceberg().scan().to_arrow()
+            if self.kind == "iceberg"
+            else deltalake.DeltaTable(self.folder).to_pyarrow_table()
+        )
 
     def iceberg(self) -> StaticTable:
         return StaticTable.from_metadata(str(self.folder))
@@ -73,10 +86,22 @@ def history(kind: str, options: argparse.Namespace, home: Path) -> None:
         table = Target(bench, kind, rows(40_000))
         for step in range(options.steps):
             if step % 3 == 0:
-                table.source("s", rows(draw.choice([0, 9, 9, 700, 6000]), draw.choice([1, 1, 37_000]), draw.choice([30, 5000])))
-            statement, flags = draw.statement(), [f"--job-id=s{step}", *draw.choice([[], ["--lookup-size=0"]])]
+                table.source(
+                    "s",
+                    rows(
+                        draw.choice([0, 9, 9, 700, 6000]),
+                        draw.choice([1, 1, 37_000]),
+                        draw.choice([30, 5000]),
+                    ),
+                )
+            statement, flags = (
+                draw.statement(),
+                [f"--job-id=s{step}", *draw.choice([[], ["--lookup-size=0"]])],
+            )
             if bench.duck.execute(statement.twice).fetchall():
-                table.run(statement.text, *flags, code=1, says="would change a row of its table twice")
+                table.run(
+                    statement.text, *flags, code=1, says="would change a row of its table twice"
+                )
                 table.check(statement.text)
                 continue
             table.apply(statement.text, *flags)
@@ -97,24 +122,35 @@ def few_files(kind: str, options: argparse.Namespace, home: Path) -> None:
             report = table.apply(statement)
             assert report["rows"] < (2 if kind == "cluster" else 60_000), report
         assert table.is_stored or len(before - table.files()) == 1, (before, table.files())
-        table.apply("MERGE INTO t USING (SELECT 1 AS n) ON false WHEN NOT MATCHED BY SOURCE AND day IS NULL THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (n)")
+        table.apply(
+            "MERGE INTO t USING (SELECT 1 AS n) ON false WHEN NOT MATCHED BY SOURCE AND day IS NULL THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (n)"
+        )
         assert table.apply("DELETE FROM t")["files"] == 0
-        table.apply("WITH s AS (FROM first LIMIT 0) MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN DELETE")
-        table.apply("MERGE INTO t USING first AS s ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT *")
+        table.apply(
+            "WITH s AS (FROM first LIMIT 0) MERGE INTO t USING s ON t.id = s.id WHEN MATCHED THEN DELETE"
+        )
+        table.apply(
+            "MERGE INTO t USING first AS s ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT *"
+        )
 
 
 def rivals(kind: str, options: argparse.Namespace, home: Path) -> None:
     """Statements add to the same rows at once, each twice under its id, while a worker dies."""
     with Bench(options, home) as bench:
-        table = Target(bench, kind, "SELECT i AS id, 0::BIGINT AS n, i % 3 AS day FROM range(30000) AS r(i)")
+        table = Target(
+            bench, kind, "SELECT i AS id, 0::BIGINT AS n, i % 3 AS day FROM range(30000) AS r(i)"
+        )
         add = "UPDATE t SET n = n + {} WHERE id % {} = 0".format
         waiting, failures = [add(10**at, [2, 50][at % 2]) for at in range(4)], 0
         for attempt in range(len(waiting)):
-            running = [[table.start(it, f"--job-id=r{attempt}-{at}") for _ in range(2)] for at, it in enumerate(waiting)]
+            running = [
+                [table.start(it, f"--job-id=r{attempt}-{at}") for _ in range(2)]
+                for at, it in enumerate(waiting)
+            ]
             if attempt == 0:
                 bench.exchange({"kill": 1})
                 bench.exchange({"start": 1})
-            for statement, twins in zip(waiting.copy(), running):
+            for statement, twins in zip(waiting.copy(), running, strict=False):
                 outcomes = [ended(it) for it in twins]
                 if any(code == 0 for code, _ in outcomes):
                     bench.duck.execute(statement)
@@ -130,7 +166,9 @@ def refusals(options: argparse.Namespace, home: Path) -> None:
         table = Target(bench, "cluster", rows(100))
         bench.run("attach", "theirs", bench.write("FROM t").name)
         feed = home / "lake" / "feed"
-        deltalake.write_deltalake(feed, pa.table({"n": [1]}), configuration={"delta.enableChangeDataFeed": "true"})
+        deltalake.write_deltalake(
+            feed, pa.table({"n": [1]}), configuration={"delta.enableChangeDataFeed": "true"}
+        )
         for statement, says in [
             ("INSERT INTO t FROM first ON CONFLICT DO NOTHING", "ON CONFLICT"),
             ("INSERT OR REPLACE INTO t FROM first", "INSERT OR"),
@@ -146,8 +184,14 @@ def refusals(options: argparse.Namespace, home: Path) -> None:
             ("UPDATE t SET other = 1", "no column `other`"),
             ("UPDATE t SET k = id * 4000000000", "4000000000"),
             ("UPDATE t SET k = sum(id)", "SET"),
-            ("MERGE INTO t USING (SELECT id FROM first) AS s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *", "list the columns"),
-            ("MERGE INTO t USING first AS s ON t.id = s.id WHEN NOT MATCHED AND t.k = 1 THEN INSERT *", "t.k"),
+            (
+                "MERGE INTO t USING (SELECT id FROM first) AS s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *",
+                "list the columns",
+            ),
+            (
+                "MERGE INTO t USING first AS s ON t.id = s.id WHEN NOT MATCHED AND t.k = 1 THEN INSERT *",
+                "t.k",
+            ),
         ]:
             table.run(statement, code=2, says=says)
         table.run("DELETE FROM t", "--into=u", code=2, says="leave out --into")
@@ -156,5 +200,9 @@ def refusals(options: argparse.Namespace, home: Path) -> None:
 
 
 CASES: dict[str, Case] = {"statements-refusals": refusals}
-for case, kinds in [(history, KINDS), (few_files, ["cluster", "delta", "iceberg"]), (rivals, ["cluster", "delta", "iceberg"])]:
+for case, kinds in [
+    (history, KINDS),
+    (few_files, ["cluster", "delta", "iceberg"]),
+    (rivals, ["cluster", "delta", "iceberg"]),
+]:
     CASES |= {f"statements-{case.__name__}-{kind}": partial(case, kind) for kind in kinds}
