@@ -17,13 +17,15 @@ A set that fills up in the middle of a file is kept for the files that it has wh
 
 ## Figures
 
-A million rows, and 200 upserts in each commit, on three threads. Single runs of a debug build on a busy machine.
+A million rows, and 200 upserts in each commit, on three threads with 8GiB. Release builds on a quiet machine, three alternating runs each; a pair is the median and the worst. The rows were counted.
 
-| Commits | Seconds with 8GiB | CPU seconds | Seconds with 2GiB |
+| Commits | c19fc0fc, seconds | e5e467e2, seconds | Its CPU seconds |
 |--:|--:|--:|--:|
-| 50 | 1.1 | 0.9 | 1.0 |
-| 500 | 2.4 | 3.4 | 2.3 |
-| 5,000 | 30 | 50 | 54 |
+| 50 | 0.90 / 0.93 | 0.44 / 0.47 | 0.8 |
+| 500 | 27.9 / 28.3 | 1.67 / 1.70 | 4.0 |
+| 5,000 | not run | 13.7 / 14.3 | 35 |
+
+So ten times the commits cost 3.8 and then 8.2 times as much. With 2GiB, a debug build took 1.8 times as long for the last row as with 8GiB.
 
 **The cost** is 12 bytes more for each deleted key.
 

@@ -63,3 +63,18 @@ Against 28c7fe00, with 1GiB and with 16MiB: an integer key 1.01 and 0.96, and fe
 - With no cluster, files under 32 MiB are still merged, at 7% of the CPU. Tasks would have to share files, or smaller files be allowed.
 - Spills still have one writer. A second would halve the size of spilled runs.
 - The writer parses nested rows one entry at a time, which is a fifth of such a join.
+
+## Whole joins on a quiet machine
+
+Commit e5e467e2 has the narrow staging and the pages that are decompressed once. It lacks the vector coder and the packed copies. Three alternating runs on 32 cores of AMD EPYC, every result checked; a pair is the median and the worst.
+
+| Join | c19fc0fc | e5e467e2 | Ratio |
+|---|--:|--:|--:|
+| `fast`, seconds | 8.14 / 8.26 | 7.15 / 7.63 | 0.88 |
+| `fast`, CPU seconds | 205 / 207 | 179 / 189 | 0.87 |
+| `standard`, seconds | 28.2 / 29.0 | 26.9 / 27.0 | 0.95 |
+| `standard`, CPU seconds | 362 / 402 | 300 / 304 | 0.83 |
+| `standard`, link GB | 6.11 | 5.93 | 0.97 |
+| No cluster, over DuckDB's time | 1.21 / 1.23 | 0.56 / 0.58 | |
+
+At `fast` those are the very ratios that 865b6a1b had on another such machine, so these changes show no gain there. Results are 1.1% larger than c19fc0fc's.
