@@ -36,6 +36,11 @@ The adapter therefore makes `is_incremental()` false for it.
 Of its 231 cases, 171 pass and 60 do not apply. `dbt_tests/test_suite.py` finds the cases itself, and names each that does not apply, with its reason. Those still run, and must fail.
 dbt 1.12 was not tried, since it fetches from GitHub as it is installed.
 
+## What a second model found
+
+It wrote its own projects, and got no wrong rows. Four things worked on a model's first night and not later, or not at all, and each now has a test:
+`min_rows` on a merge (B457, now refused at once), a closing semicolon (B458), a list that was added or left out (B459), and a hook that began with `WITH` and changed a table (B460).
+
 ## What stands in the way
 
 - A model cannot write a Delta or Iceberg table, though it can read one.

@@ -95,6 +95,20 @@ def test_a_model_that_fails_leaves_its_table_as_it_was(project: Project) -> None
     assert project.rows("plan") == [(1,)]
 
 
+def test_a_list_can_come_and_go_and_a_semicolon_can_stay(project: Project) -> None:
+    config = "{{ config(materialized='incremental', on_schema_change='append_new_columns') }}"
+    for select in ["1 as k", "k, list(k) as l from (select 2 as k) group by k", "3 as k"]:
+        project.write("models/m.sql", f"{config} select {select};\n")
+        project.run("run")
+    assert project.rows("m") == [(1, None), (2, [2]), (3, None)]
+
+
+def test_a_check_that_a_merge_lacks_is_refused_on_the_first_night(project: Project) -> None:
+    config = "config(materialized='incremental', unique_key='k', job_options={'min_rows': 1})"
+    project.write("models/m.sql", f"{{{{ {config} }}}} select 1 as k")
+    assert "takes no min_rows" in project.run("run", succeeds=False)["m"]
+
+
 def test_a_stale_source_fails_its_freshness(project: Project) -> None:
     project.client.sql("SELECT now() - INTERVAL 3 HOUR AS seen", into="arrivals")
     for hours in [2, 4]:
@@ -117,6 +131,8 @@ def test_a_stale_source_fails_its_freshness(project: Project) -> None:
         ("select 'drop table a'", statements.Query),
         ("-- drop table a\nselect 1", statements.Query),
         ("/* /* */ drop table a -- */ select 1", statements.Query),
+        ("with a(n) as (select ')'), b as (from a) /* ( */ delete from t", statements.Change),
+        ("with merge as (select 1) from merge", statements.Query),
         ("\n commit;", statements.Nothing),
         ("-- why\nMERGE into a", statements.Change),
     ],

@@ -23,6 +23,8 @@ _CREATE = _head(
 )
 _DROP = _head(rf"drop table (?P<may_be_absent>if exists )?{_NAME}{_END}")
 _CHANGE = _head(r"(?:insert|update|delete|merge)\b")
+_WITH = _head(r"with\b")
+_TOKEN = re.compile(rf"{_GAP}|'[^']*+'|{_PART}|.", re.DOTALL)
 _NOTHING = _head(rf"(?:begin|commit)?{_END}")
 
 
@@ -58,7 +60,20 @@ def classify(sql: str) -> Create | Drop | Change | Nothing | Query:
         return Create(_table(found["name"]), sql[found.end() :], *flags)
     if found := _DROP.match(sql):
         return Drop(_table(found["name"]), bool(found["may_be_absent"]))
-    return Change() if _CHANGE.match(sql) else Nothing() if _NOTHING.match(sql) else Query()
+    if _CHANGE.match(sql, _body(sql) if _WITH.match(sql) else 0):
+        return Change()
+    return Nothing() if _NOTHING.match(sql) else Query()
+
+
+def _body(sql: str) -> int:
+    """Where the statement after a `WITH` begins. The cluster refuses one that is misjudged here."""
+    depth, last = 0, ""
+    for token in _TOKEN.finditer(sql):
+        if depth == 0 and last == ")" and token[0].isalpha() and token[0].lower() != "as":
+            return token.start()
+        depth += (token[0] == "(") - (token[0] == ")")
+        last = last if re.match(_GAP, token[0], re.DOTALL) else token[0]
+    return 0
 
 
 def _table(name: str) -> str:

@@ -9,9 +9,13 @@
   {% elif strategy == 'insert_overwrite' and not config.get('partition_by') %}
     {% do exceptions.raise_compiler_error("The strategy insert_overwrite needs partition_by") %}
   {% endif %}
+  {% set is_merged = strategy == 'microbatch' or (key and strategy in ['merge', 'delete+insert']) %}
+  {% for option in config.get('job_options') or {} if is_merged and option in ['min_rows', 'validate', 'max_unmatched'] %}
+    {% do exceptions.raise_compiler_error("The strategy " ~ strategy ~ " takes no " ~ option ~ ", since a MERGE has no checks") %}
+  {% endfor %}
 
   {% call lazyjoin_model() %}
-    {% set select = lazyjoin_contracted(sql) %}
+    {% set select = lazyjoin_contracted(sql.rstrip().rstrip(';')) %}
     {% if strategy == 'refresh' %}
       {% do lazyjoin_write(select, refresh=not should_full_refresh(), replace=true) %}
     {% elif load_cached_relation(this) is none or should_full_refresh() %}
@@ -21,7 +25,7 @@
       {% set columns, fitted = lazyjoin_fit(select) %}
       {% if strategy == 'insert_overwrite' %}
         {% do lazyjoin_write(fitted, replace_partitions=true) %}
-      {% elif strategy == 'append' or not (key or strategy == 'microbatch') %}
+      {% elif not is_merged %}
         {% do lazyjoin_write(fitted, append=true) %}
       {% else %}
         {% set predicates = config.get('predicates') or config.get('incremental_predicates') or [] %}
@@ -55,21 +59,21 @@
   {% for column in adapter.get_column_schema_from_query(select) %}
     {% do given.update({column.name | lower: column}) %}
   {% endfor %}
-  {% if on_change != 'ignore' %}
-    {% do process_schema_changes(on_change, this.incorporate(query=select), this) %}
+  {% set news = this.incorporate(query=select) %}
+  {% set added = diff_columns(given.values() | list, adapter.get_columns_in_relation(this)) if on_change in ['append_new_columns', 'sync_all_columns'] %}
+  {% if added %}
+    {#- Nothing can be cast to a list or a struct, so new columns take their types from the query. -#}
+    {% set names = added | map(attribute='quoted') | join(', ') %}
+    {% do adapter.rewrite_table(this, 'from ' ~ this.render() ~ ' union all by name select ' ~ names ~ ' from ' ~ news ~ ' where false') %}
   {% endif %}
+  {% do process_schema_changes(on_change, news, this) %}
 
   {% set columns, items = [], [] %}
-  {% for column in adapter.get_columns_in_relation(this) %}
+  {% for column in adapter.get_columns_in_relation(this) if column.name | lower in given or on_change == 'ignore' %}
     {% set own = given.get(column.name | lower) %}
-    {% if own or on_change == 'ignore' %}
-      {% do columns.append(column) %}
-      {% set value = column.quoted %}
-    {% else %}
-      {% set value = 'null' %}
-    {% endif %}
     {% set is_alike = own and own.data_type == column.data_type %}
-    {% do items.append((value if is_alike else 'cast(' ~ value ~ ' as ' ~ column.data_type ~ ')') ~ ' as ' ~ column.quoted) %}
+    {% do columns.append(column) %}
+    {% do items.append((column.quoted if is_alike else 'cast(' ~ column.quoted ~ ' as ' ~ column.data_type ~ ')') ~ ' as ' ~ column.quoted) %}
   {% endfor %}
   {{ return((columns, 'select ' ~ items | join(', ') ~ ' from (\n' ~ select ~ '\n)')) }}
 {% endmacro %}
