@@ -13,7 +13,7 @@ A receiver chose the level by timing *trains* of bytes. Each rate is only a lowe
 |---|---|
 | A lower threshold. The present one takes the dense work for 130 ns a row, and it is about 400. | The trains of a starved machine still miss it. |
 | Light whenever the link is partly idle. | A slow sender's link can be full while each of its 400 receivers is idle. |
-| Light while all compute threads are taken. | Dense merges keep the joins short of blocks, so it traps itself. Tried: 38% of the real shape's shuffle went light, against 72% without it. |
+| Light while all compute threads are taken. | Dense merges keep the joins short of blocks, so it traps itself. Tried: 38 and 56% of the real shape's shuffle went light, against 72 and 61% without it. |
 | **Light while the processors are waited for, and no scan is under way.** | That is the measure that heartbeats already carry, and it counts merges too. If light blocks make the link the limit, threads fall idle and pulls are dense again. On a loaded machine with slow links, a ninth of the shuffle went light. |
 
 Scans are left out since they keep every thread busy whatever the link does. The share is smoothed over a quarter of a second, and must reach 0.8.
