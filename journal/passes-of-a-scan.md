@@ -34,10 +34,13 @@ With 9 MB for a scan, no page of a DuckDB row group fits its column's share, so 
 | Fewer scans, with more memory | Threads would idle. |
 | Keep pages in memory in a denser form | It depends on the data, and is another format. |
 | Decode a row group one column at a time, straight into its run | Records are rows, so it is a redesign that helps only small workers. |
-| **Park the page on scratch, and read it back in parts** | Chosen, if scratch has room that no run can miss. A part that is damaged or lost is decompressed again. |
+| **Park the rest of the page on scratch, and read it back in parts** | Chosen, if scratch has room that no run can miss. A part that is damaged or lost is decompressed again. |
 
 Before, zstd's decoder took 14.2 s at the real shape's memory and 7.1 at that of `fast`, and its windows 2.8 s in page faults. Now it takes the same at both, and parking about 2.3 s in the kernel.
 The cost is that workers write 5.1 bytes for each of the input in place of 3.5, and read 7.4 in place of 7.9. The same few MB are rewritten, so a real disk should see little of that, but none was measured.
+Those figures are from parking whole pages. The first third now stays in memory, which was not timed.
+
+Narrow staging made the runs of `real-shape` nearly twice as long, so they had 1.67 rows of a partition where the full size has 1.18, and the test of that model failed. Its input grew by 15% to stay within the same limits.
 
 Together with [light blocks](light-blocks-when-busy.md) and the rest of this entry, that join fell from 80 to 90 CPU seconds to 61 to 65.
 

@@ -103,8 +103,9 @@ impl PageSpill {
         self.page_spiller.may_park(bytes)
     }
 
-    pub fn park(&self, page: &[u8]) -> Option<Parked> {
-        Some(Parked::new(page, self.page_spiller.park(page)?))
+    /// Parks the page from `start` on.
+    pub fn park(&self, page: &[u8], start: usize) -> Option<Parked> {
+        Some(Parked::new(page, start, self.page_spiller.park(&page[start..])?))
     }
 
     /// Starts an empty spilled page.

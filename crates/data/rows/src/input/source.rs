@@ -99,7 +99,7 @@ impl PageSource {
         Self::of_file(stored, STEP_BYTES, true, reservation)
     }
 
-    /// Parks the page, unless it is too large to be in memory even for a moment.
+    /// Parks all but the first step of the page, unless it is too large to be in memory even for a moment.
     fn restarting(
         stored: StoredPage,
         step_bytes: usize,
@@ -108,9 +108,10 @@ impl PageSource {
     ) -> Result<Self> {
         let (bytes, mut buffer, mut parked) = (stored.uncompressed_bytes, Vec::new(), None);
         if stored.loading_bytes() <= PARKING_BYTES_MAX && stored.page_spill.may_park(bytes) {
-            let page = whole.whole(&stored)?;
-            parked = stored.page_spill.park(&page);
-            buffer.extend_from_slice(&page[..bytes.min(parked::PART_BYTES)]);
+            buffer = whole.whole(&stored)?;
+            parked = stored.page_spill.park(&buffer, step_bytes);
+            buffer.truncate(step_bytes);
+            buffer.shrink_to_fit();
         }
         let mut source = Self::of_file(stored, step_bytes, false, reservation);
         let rest = source.rest.as_mut().expect("it has a file");
@@ -281,7 +282,8 @@ impl PageSource {
         self.buffer.drain(..std::mem::take(&mut self.at));
         let held = self.buffer.len();
         if let Some(parked) = &rest.parked {
-            let target = remaining.min(held + (count - held).next_multiple_of(parked::PART_BYTES));
+            let target = (count - held).max(rest.step_bytes).next_multiple_of(parked::PART_BYTES);
+            let target = remaining.min(held + target);
             self.buffer.reserve_exact(target - held);
             self.buffer.resize(target, 0);
             if parked.read(&mut self.buffer[held..], rest.unfetched.start) {
