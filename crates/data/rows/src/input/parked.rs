@@ -1,5 +1,5 @@
-//! The end of a decompressed page, which waits on scratch, since reading it back takes a tenth of the time of
-//! decompressing it again. It is only a cache: the file still has the page.
+//! The end of a decompressed page, which waits on scratch, since reading it back takes a tenth of
+//! the time of decompressing it again. It is only a cache: the file still has the page.
 
 use crate::ReadAt;
 use crate::xxh3::xxh3_64;
@@ -20,7 +20,7 @@ impl Parked {
         Parked { bytes, start, sums: page[start..].chunks(PART_BYTES).map(xxh3_64).collect() }
     }
 
-    /// Fills `out` with the whole parts at this `offset` in the page. Returns false if they are lost or damaged.
+    /// Fills `out` with the parts at `offset` in the page. False if they are lost or damaged.
     pub fn read(&self, out: &mut [u8], offset: usize) -> bool {
         let offset = offset - self.start;
         self.bytes.read_exact_at(out, offset as u64).is_ok()

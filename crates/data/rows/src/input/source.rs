@@ -99,7 +99,7 @@ impl PageSource {
         Self::of_file(stored, STEP_BYTES, true, reservation)
     }
 
-    /// Parks all but the first step of the page, unless it is too large to be in memory even for a moment.
+    /// Parks all but the page's first step, unless it is too large to be in memory for a moment.
     fn restarting(
         stored: StoredPage,
         step_bytes: usize,
