@@ -46,7 +46,8 @@ The hash is xxh3, with the seed that each full refresh draws. It is not meant to
 | Equal sums of two subsets | 128 | 2^28 pairs of subsets in each of 2^10 partitions | 2^-77 |
 | An equal class | 96, and the exact count | 2^32 classes that differ, at most | 2^-51 |
 
-A row that differs only in being repeated 2^k times more loses k of those bits, and a row that moves between two of 1,000 groups up to 11. The small table's digests have 64 bits, so they remain the weakest link.
+A row that differs only in being repeated 2^k times more loses k of those bits. The first version multiplied each group's hashes by 2g + 1, so [rows could cancel among three groups](bug-b385-moved-rows-cancel.md). The model missed that, since it had tuples in place of hashes.
+The small table's digests have 64 bits, so they remain the weakest link.
 
 ### The model
 
