@@ -19,6 +19,8 @@ so one disk at a tenth made a refresh 8.4 times as long. [The benchmarks](benchm
 Retirements take their verdicts on stored files from the record. Trimming and the inventory still keep their own few lines of state, and the record notes what they ask.
 The protocol, the ledger and the stored formats are unchanged.
 
+The next two paragraphs have been replaced by [a tighter rule](the-age-of-a-reading.md).
+
 **When to read.** At each review, a holder is asked for what it could not read in two thirds of the time left, at its own measured rate. That needs no exact forecast: a holder that gets ahead pauses.
 One early file measures the rate. Nothing forecasts a refresh's stages, so its kept files are read whenever the last heartbeat shows the disk free of other work.
 

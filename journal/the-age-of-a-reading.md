@@ -39,6 +39,9 @@ What remains is the price of the promise: while a forecast is too hopeful, the d
 - **B409** (seed 60000075). A stage failed as stuck while its question waited behind a long reading of kept files. That wait is now progress.
 - **B411** (seed 60100571). A slow disk that had held up a stage read nothing ahead, even when it only waited for another slow one. Each lapsed while the other read, for ever.
 
+Of 1,500 new seeds from 60,100,000, none broke a promise of safety. Three beside B411's failed, and it is not known whether they did before.
+In 60100871 one slow disk reads each file once for 180 s and none is copied, which the oracle calls a hang. In 60100147 copies are begun and abandoned over and over after a loss. In 60100585 a stage fails as stuck while repairs advance. Only their ends were read.
+
 ## The older tests
 
 Of the three unit tests that `verification.rs` had, two checks had no successor: a copy that is lost after its reading, and the size of a batch. Both have one again.
