@@ -12,24 +12,24 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 3466050026),
-        ("Response", digest::<Response>(), 3803149291),
+        ("Request", digest::<Request>(), 3651308782),
+        ("Response", digest::<Response>(), 2048518682),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
-        ("RetainedWork", digest::<RetainedWork>(), 3945272534),
-        ("Order", digest::<Order>(), 2013695663),
-        ("Event", digest::<Event>(), 560316026),
-        ("DataRequest", digest::<DataRequest>(), 2408745278),
-        ("Piece", digest::<Piece>(), 169907144),
+        ("RetainedWork", digest::<RetainedWork>(), 161706555),
+        ("Order", digest::<Order>(), 1334059894),
+        ("Event", digest::<Event>(), 1733758783),
+        ("DataRequest", digest::<DataRequest>(), 2457852198),
+        ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 2536801385),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 567129838),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 4213732182),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 672991789),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
     assert!(
-        PROTOCOL_VERSION == 18 && changed.is_empty(),
+        PROTOCOL_VERSION == 19 && changed.is_empty(),
         "raise the version unless no release has spoken it, and then pin these anew: {changed:?}"
     );
 }
@@ -53,7 +53,7 @@ fn the_libraries_that_decide_values_change_only_with_the_protocol_version() {
     ];
     let changed = Vec::from_iter(pinned.iter().filter(|it| !is_locked(it)));
     assert!(
-        PROTOCOL_VERSION == 18 && changed.is_empty(),
+        PROTOCOL_VERSION == 19 && changed.is_empty(),
         "raise the version and the `RELEASE` of refreshes unless no release has them, and then pin \
          these anew: {changed:?}"
     );
