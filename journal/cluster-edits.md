@@ -22,5 +22,7 @@ The commit names the version that it builds on. If a rival has won, the job choo
 | seed 50000525 | Each edit handed third copies on to the next, and trimming waits for an idle table. | Only two holders link a file, where two are enough. Leaving the third out of the commit did not help, since the sweep credited it again. |
 | seed 50000097 | Copies for a choice of files that a rival had overtaken kept a slow link busy. | They are abandoned with it. |
 | seed 50000302 | A late holder was not asked to confirm while a copy was wanted in its place, and that copy could not come. | It is asked at half the stall timeout. Loads and refreshes had the same fault. |
+| seed 50000204 | Copies that were wanted while a holder seemed late were still made after it had caught up, and held up the needed ones for a minute. | Those that have not begun are dropped. |
+| seed 52000198 | The oracle timed a job's pass by a rival's readings of the same files, 4.9 s against its own 7.6 s. | It goes by the job's own names and their sources. |
 | B445, by hand | Every partition of timestamps was refused, since their folders' escapes were not undone. The trial's seed had drawn no such column. | The trial partitions by each of its columns. |
 | trial | A result with fewer columns than the table panicked the leader. | Fixed. |

@@ -204,6 +204,11 @@ impl Securing {
                 sources.retain(is_in_time);
             }
             if roster.spreads(self.rule, sources.iter().copied()) {
+                // A holder that seemed late has caught up, and its copy would only hold up others.
+                let copies = &mut self.recopying.copies;
+                if copies.target(segment).is_none() && !copies.has_failed(segment) {
+                    copies.end(segment, None, &mut steps);
+                }
                 continue;
             }
             let promised = promised(segment, view).into_iter().filter(|it| !holders.contains(it));
