@@ -3,7 +3,7 @@
 //! When a disk was read is known from the disk. How long a holder takes for a pass over its files is
 //! timed on its connection, from each question to its answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
@@ -25,8 +25,10 @@ const OPENING_BYTES: u64 = 64 * KIB;
 #[derive(Default)]
 pub struct Readings {
     open: BTreeMap<(WorkerId, u64), Open>,
-    /// How long each file's last reading took, by its contents, which its links share.
-    took: BTreeMap<(WorkerId, Checksum), Duration>,
+    /// When each file's last reading under each job's name for it ended, and how long it took. Links share their contents.
+    took: BTreeMap<(WorkerId, Checksum), BTreeMap<JobId, (Duration, Duration)>>,
+    /// Each job with one whose files it has linked. Rivals link the same files, and read them at paces of their own.
+    sources: BTreeSet<(JobId, JobId)>,
     /// The longest wait for an answer about each job's files.
     slowest: BTreeMap<JobId, Duration>,
 }
@@ -42,6 +44,8 @@ impl Readings {
         if let Question::Verify(files) | Question::Confirm(files) = question {
             let (files, reads) = (files.clone(), matches!(question, Question::Verify(_)));
             self.open.insert((holder, number), Open { asked_at: now, files, reads });
+        } else if let Question::Adopt(links) = question {
+            self.sources.extend(links.iter().map(|it| (it.to.job, it.from.job)));
         }
     }
 
@@ -55,7 +59,8 @@ impl Readings {
             let slowest = self.slowest.entry(id.job).or_default();
             *slowest = took.max(*slowest);
             if reads {
-                self.took.insert((holder, stats.checksum), took.mul_f64(weight(stats) / total));
+                let own = self.took.entry((holder, stats.checksum)).or_default();
+                own.insert(id.job, (now, took.mul_f64(weight(stats) / total)));
             }
         }
     }
@@ -73,8 +78,11 @@ impl Readings {
         let mut passes = BTreeMap::<WorkerId, Duration>::new();
         for file in &files {
             for &holder in &file.holders {
-                let took = self.took.get(&(holder, file.stats.checksum));
-                *passes.entry(holder).or_default() += took.copied().unwrap_or_default();
+                let all = self.took.get(&(holder, file.stats.checksum)).into_iter().flatten();
+                let own =
+                    all.filter(|&(&of, _)| of == made_by || self.sources.contains(&(made_by, of)));
+                let (_, took) = own.map(|(_, &it)| it).max().unwrap_or_default();
+                *passes.entry(holder).or_default() += took;
             }
         }
         // Whether the commit has been put off twice, and so may allow for this, does not show from outside.
