@@ -239,7 +239,8 @@ fn many_tasks_give_one_file_for_each_partition_and_leave_nothing_else() {
         wait_until(|| s3.keys(table).unwrap().len() == files + 2);
     }
     assert_within_memory(&cluster);
-    shell.fails("join scans parcels --on id --into own --append", 2, &["give --into a URL"]);
+    let own = "join scans parcels --on id --into own --target-file-size 128MiB";
+    shell.fails(own, 2, &["give --into a URL"]);
 }
 
 /// Starts a job, and has `deltalake` run `code` on the table `t` while the job's commit is held back.
