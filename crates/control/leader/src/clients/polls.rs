@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazyjoin_catalog::Past;
-use lazyjoin_model::{Failure, JobId, WorkerId};
+use lazyjoin_model::{Failure, JobId, Outcome, WorkerId};
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::Answer;
 
@@ -17,6 +17,7 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 /// A client that waits for a table is told to ask again after this long, since it waits only seconds for a reply.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 /// A look delays the failure of a waiting command by no more than this part of its stall timeout.
+/// One that has lost to a rival gets the whole look, since its table has just answered.
 const LOOKS_PER_STALL_TIMEOUT: u32 = 4;
 
 #[derive(Default)]
@@ -77,7 +78,13 @@ impl Poll {
         let (named, waited) = (cluster.catalog().jobs().named(name), now - self.since);
         let check = match (self.wish, named) {
             (Wish::State(wait), Some((_, None))) if waited < wait.min(WAIT_MAX) => return false,
-            (Wish::State(wait), Some((job, _))) if !wait.is_zero() => {
+            (Wish::State(wait), Some((job, outcome)))
+                if !wait.is_zero()
+                    && !matches!(
+                        outcome,
+                        Some(Outcome::Failed(Failure::CommitConflict { .. }))
+                    ) =>
+            {
                 let patience = job.request.stall_timeout / LOOKS_PER_STALL_TIMEOUT;
                 looks.advance(name, patience, &mut cluster.asker())
             }

@@ -403,6 +403,36 @@ fn finds(question: &Question) -> bool {
 }
 
 #[test]
+fn a_command_that_has_lost_to_a_rival_waits_for_a_slow_look_although_its_stall_timeout_is_short() {
+    let mut script = Script::with_two_workers();
+    script.attach_table(STATS);
+    let join = request_of_join(&Script::joining("s3://bucket/out", None));
+    let join = JobRequest { stall_timeout: Duration::from_secs(20), ..join };
+    script.feed([ask(Request::Submit(join.into()))]);
+    script.work_until(prepares);
+    let table = Url::parse("s3://bucket/out").unwrap();
+    let fault =
+        Failure::CommitConflict { table, version: 0, reason: "it came first".into() }.into();
+    script.answer_all(prepares, Answer::Failed { file: None, fault });
+    script.witness_and_confirm();
+    script.answer_all(|it| matches!(it, Question::StoreManifest { .. }), Answer::Synced);
+    script.witness_and_confirm();
+
+    let poll = || ask(Request::Job { name: "join".into(), wait: Duration::from_secs(1) });
+    for _ in 0..8 {
+        script.feed([poll()]);
+        script.read_slowly(2, 1);
+        script.witness_and_confirm();
+        assert!(!matches!(script.reply.take(), Some(Ok(Response::Job(job))) if job.is_unchecked));
+    }
+    script.feed([poll()]);
+    script.answer_all(finds, Answer::Storage(StorageResponse::NoCommit));
+    script.witness_and_confirm();
+    let Some(Ok(Response::Job(job))) = script.reply else { panic!("{:?}", script.reply) };
+    assert!(matches!(job.state, JobState::Ended(Outcome::Failed(_))) && !job.is_unchecked);
+}
+
+#[test]
 fn a_repeat_of_an_unknown_job_only_looks_and_settles_it_only_on_its_commit() {
     let mut script = Script::publishing();
     script.feed([ask(Request::Abandon("join".into())), Input::Tick]);
