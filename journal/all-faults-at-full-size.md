@@ -11,10 +11,14 @@ It now looks only at the segments that lack a copy or have changed. What is left
 
 | Size | Calm, s | With the faults, s |
 |---|--:|--:|
+| **64 TB on 400 workers** | 2,558 | **2,918** |
 | 4 TB on 100 workers | | 792 |
 | 6.4 TB on 40, before the census of popular keys | 2,490 | 3,042 |
 
-The slow links are full from the fault to the end. They serve the files whose other holder is slow or lost too, and send the segments whose other copy is on a slow or lost disk. About a tenth of the night is a tail in which only they and the slow disks work.
+The calm 64 TB night is from a build half an hour older. That build had not ended the faulty night after 18 minutes of CPU, and was in its commit, so B411 is the likely cause.
+The leader took 401 s of CPU in a development build, and 2 s for its longest call. The time left that it showed was up to 25 times off, and it gave 1,216 different warnings.
+
+The slow links are full from the fault to the end. They serve the files whose other holder is slow or lost too, and send the segments whose other copy is on a slow or lost disk. About a twentieth of the full night, and a tenth of the smallest, is a tail in which only they and the slow disks work.
 
 ## What failed
 
