@@ -112,7 +112,9 @@ class Run:
             CREATE TABLE events AS SELECT * EXCLUDE filename
                 FROM read_parquet({quote(folder / "events/*.parquet")}, filename = true) e
                 JOIN (SELECT host, worker FROM machines)
-                ON host = parse_filename(e.filename, true);
+                ON host = parse_filename(e.filename, true)
+                -- Rebalancing follows the commit.
+                WHERE ended <= 1000 * {self.figures["seconds"]};
             UPDATE events SET kind = 'scan again' FROM (
                 SELECT detail AS split, min(ended) AS first FROM events WHERE kind = 'scan' GROUP BY ALL
             ) WHERE kind = 'scan' AND detail = split AND ended > first;
