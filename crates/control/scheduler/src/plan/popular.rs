@@ -26,7 +26,8 @@ const CENSUS_MEMBERS_MAX: usize = 128;
 const CENSUS_GAIN_MIN: u64 = 4 * LOCAL_HOT_GAIN_MIN;
 /// With fewer members or less input, a census finds too little for its time.
 const CENSUS_MEMBERS_MIN: usize = 8;
-const CENSUS_SHARE_BYTES_MIN: u64 = 32 * MIB;
+/// That time grows with the cluster, and the gain falls: on 400 workers, shares of 1.25 GB did not repay it.
+const CENSUS_SHARE_BYTES_PER_WORKER_MIN: u64 = 16 * MIB;
 /// A census is so large that it should see the rarest key that pays this often, if that fits the members.
 const CENSUS_SIGHTINGS: f64 = 5.0;
 const CENSUS_MEMBER_ROWS_MAX: u64 = 1 << 22;
@@ -58,7 +59,7 @@ impl Draft<'_> {
 
     /// Each member's split, the census, and the most keys that a member may name.
     pub fn census_wanted(&self, samples: &[KeySample]) -> Option<(Vec<Scan>, Census, usize)> {
-        let is_large = self.share_bytes() >= CENSUS_SHARE_BYTES_MIN
+        let is_large = self.share_bytes() / self.workers() >= CENSUS_SHARE_BYTES_PER_WORKER_MIN
             && self.workers() >= CENSUS_MEMBERS_MIN as u64;
         if !is_large || !self.may_have_popular_keys() || self.sieve.is_some() {
             return None;
