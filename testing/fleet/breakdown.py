@@ -114,7 +114,7 @@ class Run:
                 JOIN (SELECT host, worker FROM machines)
                 ON host = parse_filename(e.filename, true)
                 -- Rebalancing follows the commit.
-                WHERE ended <= 1000 * {self.figures["seconds"]};
+                WHERE ended <= {round(1000 * self.figures["seconds"])};
             UPDATE events SET kind = 'scan again' FROM (
                 SELECT detail AS split, min(ended) AS first FROM events WHERE kind = 'scan' GROUP BY ALL
             ) WHERE kind = 'scan' AND detail = split AND ended > first;
