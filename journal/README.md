@@ -675,6 +675,8 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B205: a percent sign changes an input's digest](bug-b205-a-percent-changes-a-digest.md)
 - [B206: an append fails after its table's log was made again](bug-b206-an-append-after-a-new-log.md)
 - [B340 to B342: a scan forgot its keys, a refused copy counted as progress, and a task never fitted](bug-b340-a-scan-forgets-its-keys.md)
+- [B421: the commit of a million files cost the leader its term](bug-b421-a-large-attach-costs-the-term.md)
+- [B422: at 640 TB, passes for each event stuck the leader](bug-b422-passes-over-all-splits-stick-the-leader.md)
 - [B371 and B372: stages were told as a change of leader, and an `OR` of coarse keys writes its pairs](bug-b371-what-an-or-of-keys-brought-out.md)
 - [B207: an Iceberg table is refused after a refresh that only deleted rows](bug-b207-an-iceberg-refresh-that-only-deleted.md)
 - [B208: a gateway's 404 is believed of a Delta log](bug-b208-a-gateways-404-on-a-delta-log.md)

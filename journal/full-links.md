@@ -69,7 +69,8 @@ All 20 slow links were found both ways. Outbound that took 7.7 s for the median 
 - **The scan's 25 to 30 s.** A worker has one core, the scan wants all of it, and a full link takes about half. Only less CPU in the scan, or tasks that can end before the last scan does, would win that time.
 - **The shuffle's extra 30 s.** The leader sends the popular keys to every worker, so their number is capped by its link: 12,000 on 400 workers, and 244,000 on 20.
   By arithmetic on the keys' distribution, that leaves 26% of the rows in place on 400 and about 50% on 20, which accounts for shuffles of 0.63 and 0.42. The 300,000 keys that would pay on 400 hold 41%.
-  At 64 TB the cap is 262,144 keys, with 23% of the rows, where 44% would pay. To get there, workers must pass the list on to each other, and samples must be far larger. That was not built.
+  At 64 TB the cap is 262,144 keys, with 23% of the rows, where 44% would pay. To get there, workers must pass the list on to each other, and samples must be far larger.
+  That was [built later](popular-keys.md), and saved under 1% of the bytes on 400. The estimate of 30 s was wrong.
 - **Headers and acknowledgements** are in the links' counters and not in the limit. They are 2 to 3%.
 
 ## Wrong guesses

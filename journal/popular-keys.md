@@ -39,11 +39,31 @@ The earlier estimate of 30 s counted the rows that stay, and forgot the repeats.
 | a census, with the old threshold of 3 | 17,327 | 563 | 933 | 1,496 |
 
 So nearly all of the gain was lost again. One repeat of a parcel, which has 39 bytes in the input, added 56 bytes to the result. If rows on the link cost their average, it added about 130 there, where it travels in blocks of a few dozen rows.
-A key therefore pays from about six rows on each worker, and the census uses that threshold. The optimum is flat.
+That put the threshold at six rows on each worker. It was still too low, as separate machines showed.
+
+## On 400 machines it did not pay
+
+[These runs](where-the-time-goes.md#a-third-time-with-the-census) had 1.25 GB on each worker.
+
+| Workers | Threshold | Popular keys | Shuffled GB | Result GB | Both |
+|--:|---|--:|--:|--:|--:|
+| 400 | no census | 12,221 | 313.7 | 349.2 | 662.9 |
+| 400 | 6 | about 225,000 | 304.5 to 306.7 | about 356 | about 661 |
+| 400 | 12 | 100,647 | 310.7 | 351.2 | 661.9 |
+| 20 | no census | 124,550 | 10.55 | 17.68 | 28.2 |
+| 20 | 6 | about 367,000 | 9.52 | 17.95 | 27.5 |
+| 20 | 12 | about 204,000 | 10.06 | 17.76 | 27.8 |
+
+With a threshold of 6 on 400, ordinary pulls fell from 310 to 284 GB. But a row that stays saves only about 18 bytes, since popular keys compress well, and a repeat cost about 227. So a key pays from twelve rows on each worker, which is the threshold now.
+Either way the gain on 400 is under 1% of the bytes, and the census delays the first scan by about 3 s. Scans also took longer, but other changes came with it.
+
+So a census now needs a share of 16 MiB for each worker in the cluster: 320 MiB on 20, and 6.25 GiB on 400. **That rule rests on these two sizes, and was added after the runs.**
+At 64 TB we estimate a gain of 1.5%. The projection says 5%, but it prices rows at their average.
 
 **The gap between 20 and 400 workers cannot be closed by any list.** A key needs twenty times the rows to pay on 400, and a cluster of 20 gains from the census too.
 
 ## Wrong guesses
 
 - *The cap was the limit.* Lifting it alone would have given 40,000 keys.
+- *The list was worth 30 s on 400.* That counted rows, and not compressed bytes. It is worth none there.
 - *The threshold of 3 was right.* It had never been reached, so it had never been tested.

@@ -140,3 +140,68 @@ With [the census of popular keys](popular-keys.md), the cheaper receiver and the
 4. How many bytes and seconds does the census save on 400 and on 20, beside the engine before it on the same machines? Do its exchange and the passing on of its list delay the scan?
 5. What is the time on 400 over that on 20, in three runs of each?
 6. How long does a failover of 2,000 modelled workers with 640 TB take, on a machine that runs nothing else? Ours is shared, and starves the model.
+
+## A third time, with the census
+
+**The bar of 1.25 is missed, and 400 workers became slower.** Three engines ran calm nights on the same machines, with 1.25 GB, one core and 64 Mbit/s for each worker.
+
+| Engine | 400 workers | 20 workers | Ratio |
+|---|--:|--:|--:|
+| A: 28c7fe00, before the census | 259.2 s | 198.1 s | 1.31 |
+| B: f7938cd7 and the census, with a threshold of 6 | 271.4, 277.5, 277.4 s | 198.3, 198.1, 196.6 s | 1.40 |
+| C: 24f03378, with a threshold of 12 | 282.5, 279.5 s | 187.9, 190.5 s | 1.49 |
+
+B and C hold many other changes too, so the differences are not the census's alone. After these runs the census was [turned off for the join on 400](popular-keys.md#on-400-machines-it-did-not-pay). That engine was not measured.
+The table has A's run, B's second, and C's second on 400 and first on 20.
+
+|  | 400: A | 400: B | 400: C | 20: A | 20: B | 20: C |
+| --- | --- | --- | --- | --- | --- | --- |
+| Workers, and input | 400, 500.6 GB | 400, 500.6 GB | 400, 500.6 GB | 20, 25.0 GB | 20, 25.0 GB | 20, 25.0 GB |
+| Result | 11,109,561,434 rows, exact | 11,109,561,434 rows, exact | 11,109,561,434 rows, exact | 564,157,367 rows, exact | 564,157,367 rows, exact | 564,157,367 rows, exact |
+| **Time** | **259.2 s** | **277.5 s** | **279.5 s** | **198.1 s** | **198.1 s** | **187.9 s** |
+| **The limit**, and the time over it | **207.1 s, 1.25** | **207.6 s, 1.34** | **207.2 s, 1.35** | **176.5 s, 1.12** | **172.6 s, 1.15** | **173.9 s, 1.08** |
+| Limit of the links | 207.1 s for 662.8 GB | 207.6 s for 664.4 GB | 207.2 s for 663.0 GB | 176.5 s for 28.2 GB | 172.6 s for 27.6 GB | 173.9 s for 27.8 GB |
+| Limit of the cores | 84.2 s | 86.7 s | 86.2 s | 52.8 s | 50.3 s | 59.4 s |
+| Limit of the disks | 4.1 s | 9.5 s | 7.9 s | 2.3 s | 3.0 s | 3.8 s |
+| Sent again, over the input | 0.5% | 2.5% | 1.3% | 0.0% | 1.3% | 0.0% |
+| Splits scanned again | 0.9% | 1.5% | 1.1% | 0.0% | 0.0% | 0.0% |
+| Moves; sound links ever called slow | 236; 16 | 472; 20 | 218; 11 | 0; 0 | 2; 0 | 0; 0 |
+| Scan ended: 50%, 90%, last | 34.9, 48.7, 61.5 s | 49.9, 66.7, 83.6 s | 41.9, 56.1, 67.1 s | 19.5, 25.4, 27.2 s | 20.5, 24.9, 26.7 s | 21.7, 29.5, 32.7 s |
+| Shuffle ended: 50%, 90%, last | 233.5, 236.1, 251.5 s | 240.9, 243.2, 258.5 s | 236.7, 238.7, 239.8 s | 184.9, 186.4, 186.6 s | 181.4, 182.5, 183.0 s | 180.2, 180.9, 181.2 s |
+| Join ended: 50%, 90%, last | 233.9, 236.5, 251.8 s | 241.3, 243.7, 259.0 s | 237.2, 239.1, 249.7 s | 185.1, 186.6, 187.0 s | 181.7, 182.9, 183.2 s | 180.5, 181.2, 181.8 s |
+| Second copy ended: 50%, 90%, last | 249.9, 253.2, 258.8 s | 253.8, 261.6, 275.2 s | 248.1, 263.5, 277.9 s | 197.4, 197.7, 197.9 s | 195.9, 196.7, 197.3 s | 186.7, 187.5, 187.6 s |
+| Read-back ended: 50%, 90%, last | 258.1, 258.7, 258.9 s | 277.0, 277.1, 277.2 s | 278.3, 278.5, 278.7 s | 197.9, 198.0, 198.0 s | 197.5, 198.0, 198.0 s | 187.7, 187.8, 187.8 s |
+| Pulls, and their median size | 6,636,958, 20 KB | 6,757,428, 19 KB | 6,481,078, 20 KB | 46,396, 73 KB | 41,957, 74 KB | 45,548, 73 KB |
+| A pull: median, slowest 1% | 186 ms, 1,224 ms | 159 ms, 1,249 ms | 169 ms, 1,270 ms | 145 ms, 2,260 ms | 152 ms, 2,250 ms | 143 ms, 2,369 ms |
+| Its first byte: median, slowest 1% | 136 ms, 1,050 ms | 125 ms, 1,065 ms | 129 ms, 1,099 ms | 99 ms, 375 ms | 101 ms, 329 ms | 95 ms, 321 ms |
+| A copy: median, slowest 1% | 38,118 ms, 86,006 ms | 32,058 ms, 83,131 ms | 35,923 ms, 77,680 ms | 12,216 ms, 23,712 ms | 13,778 ms, 25,348 ms | 11,595 ms, 23,081 ms |
+| **Up to the 90%** of the copies (and of the scan) | 253 s (49 s) | 262 s (67 s) | 264 s (56 s) | 198 s (25 s) | 197 s (25 s) | 188 s (30 s) |
+| Computing | 38.2% (82%) | 38.3% (79%) | 37.2% (81%) | 13.2% (77%) | 11.5% (78%) | 17.3% (76%) |
+| Sending or receiving | 59.5% (16%) | 57.9% (17%) | 56.4% (12%) | 85.4% (18%) | 86.5% (14%) | 80.2% (18%) |
+| On disk | 0.0% (0%) | 0.3% (0%) | 0.5% (0%) | 0.0% (0%) | 0.0% (0%) | 0.4% (0%) |
+| Waiting for a sender whose cores are full | 0.2% (1%) | 0.1% (0%) | 0.2% (1%) | 0.1% (0%) | 0.1% (0%) | 0.0% (0%) |
+| Waiting for a sender whose link is full | 0.7% (0%) | 0.7% (1%) | 0.7% (0%) | 0.3% (0%) | 0.4% (0%) | 0.5% (0%) |
+| Waiting for a sender that has a fault | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) |
+| Waiting for a sender with time to spare | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) |
+| Waiting for others' scans, with too little to pull | 0.1% (1%) | 1.0% (4%) | 1.1% (5%) | 0.5% (4%) | 1.0% (8%) | 0.8% (5%) |
+| Waiting with too little to pull, after the scan | 0.0% (0%) | 0.0% (0%) | 0.0% (0%) | 0.1% (0%) | 0.1% (0%) | 0.2% (0%) |
+| Waiting for others to finish | 1.3% (0%) | 1.7% (0%) | 4.0% (0%) | 0.4% (0%) | 0.5% (0%) | 0.6% (0%) |
+| Use of the inbound links | 83.3% (48%) | 81.7% (59%) | 77.4% (44%) | 90.3% (51%) | 90.0% (48%) | 88.0% (50%) |
+| Use of the cores: the engine | 33.0% (50%) | 32.5% (47%) | 32.3% (48%) | 26.6% (62%) | 25.5% (62%) | 31.6% (60%) |
+| Use of the cores: all else | 31.0% (28%) | 30.8% (28%) | 30.3% (27%) | 23.3% (16%) | 22.7% (16%) | 24.4% (18%) |
+| Use of the cores: stolen | 13.4% (14%) | 13.4% (15%) | 12.3% (15%) | 7.5% (7%) | 8.6% (8%) | 10.7% (9%) |
+| Use of the disks | 1.2% (1%) | 1.8% (1%) | 2.1% (1%) | 1.1% (1%) | 1.3% (1%) | 2.1% (2%) |
+
+- **The census saves no bytes worth having on 400.** The limit of the links is 207 s with it and without it. On 20 it saves 3 to 4 s.
+- **The loss on 400 is in the last copies.** In C half of the workers had their last copy at 248 s, a little sooner than in A. The last had it at 278 s, which is 28 s after the last task, where A took 7 s.
+  Most of the last tenth were waiting for others. We did not find the cause. On 20, C's tail is shorter than A's.
+- **The read-back now reads a result many times.** On 400 the devices read 10 to 12 times the input, where A read 3.5 times. Copies are read again when their readings have grown old. In one run of B the commit came 5.4 s after the last copy.
+- **The scan ends later**, and the links are still half idle during it.
+- C's first run on 400 lost its leader at 162 s, with no fault planned, and sent 34 GB again. We did not find out why.
+- Question 6 is answered in [the entry on thousands of workers](four-thousand-workers.md#640-tb-on-2000-workers).
+
+Two runs of C lack a clean check. All the others were exact, and on two machines.
+
+- **The first on 400 was called wrong**: its rows were exact, but one segment of 12,271 was found on one machine only. The logs show that two workers read it back within three seconds before the commit.
+  Rebalancing moved one copy 15 s later, and neither the old holder nor the new one reported it. Each worker lists its files by itself, about 5 s after the commit, so a late listing by the old holder would explain that. The moment is not logged, so this is not proved.
+- The second on 20 committed, but two copies of the script ran on its machines by mistake, and the check broke.
