@@ -88,6 +88,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [B381: a worker that missed a move no longer objected](bug-b381-a-worker-that-missed-a-move.md)
 - [B382 to B384: a placeholder passed for a table](bug-b382-a-placeholder-was-a-table.md)
 - [B480: a command that had lost to a rival exited with 3](bug-b480-a-look-that-was-cut-short.md)
+- [B481: a repeat took unmounted inputs for a deletion](bug-b481-a-repeat-beside-unmounted-inputs.md)
 - [An attempt to break landmarks, stray disks, and the stores' new paths](review-of-landmarks-and-stores.md)
 - [Moving files to new workers](rebalancing.md)
 - [Attaching an unchanged table again](attaching-again.md)

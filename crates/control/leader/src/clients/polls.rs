@@ -17,7 +17,6 @@ const WAIT_MAX: Duration = Duration::from_secs(10);
 /// A client that waits for a table is told to ask again after this long, since it waits only seconds for a reply.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 /// A look delays the failure of a waiting command by no more than this part of its stall timeout.
-/// One that has lost to a rival gets the whole look, since its table has just answered.
 const LOOKS_PER_STALL_TIMEOUT: u32 = 4;
 
 #[derive(Default)]
@@ -71,6 +70,11 @@ impl Polls {
     }
 }
 
+/// Whether the job ran to its end and was turned down. Its store has just answered, so its command gets the whole look.
+fn is_verdict(failure: &Failure) -> bool {
+    matches!(failure, Failure::CommitConflict { .. } | Failure::CheckFailed(_))
+}
+
 impl Poll {
     /// Returns whether it has been answered.
     fn advance(&self, looks: &mut Looks, jobs: &Jobs, cluster: &mut Decider) -> bool {
@@ -80,10 +84,7 @@ impl Poll {
             (Wish::State(wait), Some((_, None))) if waited < wait.min(WAIT_MAX) => return false,
             (Wish::State(wait), Some((job, outcome)))
                 if !wait.is_zero()
-                    && !matches!(
-                        outcome,
-                        Some(Outcome::Failed(Failure::CommitConflict { .. }))
-                    ) =>
+                    && !matches!(outcome, Some(Outcome::Failed(it)) if is_verdict(it)) =>
             {
                 let patience = job.request.stall_timeout / LOOKS_PER_STALL_TIMEOUT;
                 looks.advance(name, patience, &mut cluster.asker())
