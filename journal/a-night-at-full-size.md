@@ -44,13 +44,31 @@ The changes were not projected apart.
 | The one that makes the maps | 564 | 97,751; 40,843 | 115 | 2.5 s |
 | The next | 325 | 121,855; 64,614 | 96 | 2.3 s |
 | The third | 331 | 145,535; 88,539 | 117 | 2.9 s |
+| The sixth, on a second machine | 335 | 214,190; 162,654 | 112 | 3.1 s |
+| The second and the third with `--trust-reads-within` | 218; 218 | | 75; 83 | 3.0 s |
 
-Each night adds 24,000 files of rows, one for each old group and worker, and as many hidden ones. The leader's work grows with those, and after a month would exceed the night. That is the next limit.
+Each night adds 24,000 files of rows, one for each old group and worker, and as many hidden ones. The leader's CPU time stayed level over six nights, but its longest call is far over half a second, and a month's files were not tried.
+
+With 2,000 workers and 640 TB, the first refresh committed 845,253 files, for 461 CPU seconds of the leader and a call of 15 s. No later night had been computed after 14 minutes.
 
 ## The switch
 
 `--trust-reads-within` leaves the judgement to each holder, which knows when the scrub or an earlier night read a file, under any of its names. The leader asks one question, in place of the reading and the confirmation.
 Keeping those times in the leader's record was the other way. It would have let a retirement or a trim count an old reading too, and a new leader would have known of none.
+
+## The month
+
+This is one run of `testbed month --changed-keys-over-room 28` at the standard size, on 32 cores, with 18198db0. Three projections ran beside it at the lowest priority.
+The full join is c19fc0fc's in the same run: 30.2 s, 6,193 MB and 467 CPU seconds. Every night was incremental, and nights 0, 30 and 31 equalled DuckDB's rows.
+
+| Over the full join, with the attach | Time | Link bytes | CPU |
+|---|--:|--:|--:|
+| Mean of 30 nights | **0.200** | **0.080** | **0.241** |
+| The bars | 0.12 | 0.065 | 0.17 |
+| Night 2, an ordinary one | 0.175 | 0.064 | 0.211 |
+| Night 1, which makes the maps and is the worst | 0.304 | 0.133 | 0.437 |
+
+The result ended at 1.162 times a fresh one, against a bar of 1.2. From night 24 on, compaction adds half to a night's link bytes. Delta was not measured.
 
 ## Where a night's CPU goes
 

@@ -21,6 +21,8 @@ Sixty histories by maps have every join both ways round, into every kind of tabl
 
 Seeds 403, 445 and 453 ended early, with and without faults. The trial expects an incremental night, but their small tables were so short that most keys had changed, and the night was rightly full.
 
+Sixty more with `--unique-keys` met 66 faults, and had no wrong row either. Seeds 532, 541, 551 and 559 ended early with the same reason.
+
 ## The tests of giving back
 
 They had been loosened to ranges, because their tables were so small that nights compacted some groups. They now have longer rows and no frequent key, forbid compaction, and demand the first exact counts again.
