@@ -59,6 +59,17 @@ pub fn assert_attaches_all_rows(shell: &Shell, arguments: &str) {
 }
 
 #[test]
+fn a_repeat_does_not_take_an_unmounted_input_for_deleted_files() {
+    let (cluster, shell) = cluster_with_files(2, [&[0], &[1], &[1]]);
+    let attach = "attach scans scans --min-copies 1 --job-id A";
+    shell.ok(attach);
+    cluster.kill(Node::Worker(0));
+    unmount(&cluster, 0);
+    cluster.start_node(Node::Worker(0)).unwrap();
+    shell.fails(attach, 3, &["committed earlier", &address(&cluster, 0), "is now empty"]);
+}
+
+#[test]
 fn an_input_that_was_never_attached_is_missed_after_a_recovery_too() {
     let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
     shell.ok("load parcels parcels");

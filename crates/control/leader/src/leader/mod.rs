@@ -401,6 +401,7 @@ impl Leader {
             }
             Event::Input(state) => {
                 note_input_state(worker, &state, cluster.log);
+                cluster.outbox.input_states.insert(worker, state.clone());
                 maintenance.input_search.note_input(worker, state);
             }
             Event::InputHistory(history) => {

@@ -171,6 +171,13 @@ impl Relisting {
         let gaps =
             roster.stable().filter(|it| self.is_awaited(*it) || self.faults.contains_key(it));
         let mut gaps = BTreeSet::from_iter(gaps);
+        let input_fault = |worker| {
+            let state = cluster.outbox.input_states.get(&worker)?;
+            cluster.catalog().inputs().history(worker).fault(state)
+        };
+        let is_unproven = |it: &&_| path(it).is_some_and(|it| self.unproven.contains_key(it));
+        let holders = table.files.iter().filter(is_unproven).flat_map(|it| &it.holders);
+        gaps.extend(holders.filter(|&&it| input_fault(it).is_some()));
         // One copy that differs may only be damaged, so all of them must have been looked at.
         for file in table.files.iter().filter(|it| !it.holders.iter().any(|it| gaps.contains(it))) {
             match path(file).and_then(|it| self.unproven.get_key_value(it)) {
@@ -194,7 +201,9 @@ impl Relisting {
             return None;
         }
         let &worker = gaps.first().expect("a file that is neither proven nor changed has a gap");
-        let reason = self.faults.get(&worker).map_or("it or its --input does not answer", |it| it);
+        let reason = self.faults.get(&worker).cloned();
+        let reason = reason.or_else(|| Some(format!("it {}", input_fault(worker)?)));
+        let reason = reason.unwrap_or_else(|| "it or its --input does not answer".into());
         let mut reason = format!(
             "job `{}` committed earlier, but whether its files are still the same is not known, since \
              {} has not read them: {reason}",
