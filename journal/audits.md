@@ -2,6 +2,27 @@
 
 The newest come first, and each section describes the commits that it names. Every auditor and reviewer was a model that had written none of the code in question.
 
+## Commits 80a5c7b5 and 0f16692f, and the fixes after them
+
+**No row was wrong, and nothing that was confirmed was lost. Two exit codes were wrong:** [B480](bug-b480-a-look-that-was-cut-short.md) and [B481](bug-b481-a-repeat-beside-unmounted-inputs.md).
+The runs used a build for tests, under a load of up to 270. They played only some kinds of round, and `edits` for the first time. The auditor had written none of the engine, but for the fixes of B377 to B384 and of those two.
+
+| Seed | Build | Minutes | Rounds | Requests | Faults | Violations |
+|---|---|--:|--:|--:|--:|---|
+| 71011 | 80a5c7b5 | 20.4 | 27 | 8,332 | 129 | |
+| 71012, with S3 | 80a5c7b5 | 19.8 | 7 | 6,408 | 128 | 11 of B480 |
+| 71013 | 80a5c7b5 | 19.1 | 28 | 6,849 | 87 | |
+| 71014 | 80a5c7b5 | 19.7 | 26 | 7,741 | 165 | 2, from one request, of B481 |
+| 71015 | 80a5c7b5 | 21.2 | 13 | 14,165 | 86 | |
+| 71021 | 0f16692f | 12.2 | 13 | 4,689 | 102 | |
+| 71022, with readers over S3 | 0f16692f | 12.0 | 13 | 7,329 | 118 | |
+| 71023 | 0f16692f | 13.2 | 17 | 5,193 | 96 | |
+| 71031, with S3, stopped early | B480 fixed for conflicts only | 8.9 | 1 | 2,279 | 34 | 3 of B480 |
+| 71032 | the same | 4.8 | 5 | 2,119 | 49 | |
+| 71041 | both fixed | 3.1 | 8 | 2,380 | 18 | |
+
+`rival_clients` was not run again with slow answers after B480's fix had been widened to failed checks. P191 to P207 were added to the list of promises, which marks those that no round checks.
+
 ## Commit 5fcc8329, which was set aside
 
 **No row was wrong, and nothing that was confirmed was lost. But the record is not clean: the auditor ran too many clusters at once, and the machine had no threads left for about 25 s of each run's second minute.**
