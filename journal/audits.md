@@ -17,10 +17,11 @@ The runs used a build for tests, under a load of up to 270. They played only som
 | 71021 | 0f16692f | 12.2 | 13 | 4,689 | 102 | |
 | 71022, with readers over S3 | 0f16692f | 12.0 | 13 | 7,329 | 118 | |
 | 71023 | 0f16692f | 13.2 | 17 | 5,193 | 96 | |
-| 71031, with S3, stopped early | B480 fixed for conflicts only | 8.9 | 1 | 2,279 | 34 | 3 of B480 |
+| 71031, with S3, stopped early | B480 fixed for conflicts only | 8.9 | 1 | 2,279 | 34 | 2 failed checks of B480, and 1 look of 10 s |
 | 71032 | the same | 4.8 | 5 | 2,119 | 49 | |
 | 71041 | both fixed | 3.1 | 8 | 2,380 | 18 | |
 
+In seed 71031 one command that had lost to a rival got its whole 10 s, had no answer, and exited with 3. The guarantees allow that, and the check of rivals does not. Why the look took so long is not known, and the check was left as it is.
 `rival_clients` was not run again with slow answers after B480's fix had been widened to failed checks. P191 to P207 were added to the list of promises, which marks those that no round checks.
 
 ## Commit 5fcc8329, which was set aside
