@@ -59,3 +59,8 @@ Going from 12 to 24 workers, of which 6 held the input, gained nothing. **The li
 
 The last column is the shuffle and the copies of the holders' own segments, over their six links. Every row leaves a holder once, in the shuffle or in a copy, so no placement goes under about 9 s.
 The shuffle doubles on 24 because a share is then under the 4 MiB from which popular keys are looked for. With them, the same rows would leave as copies. So nothing was changed.
+
+## A seed that ends in the middle of a move
+
+At d27b4264, seed 85000396 failed with "h2 is not listed for segment". Its replay shows a sound move from w2 to w0: the third copy is logged at 304.0 s, and the trim of w2's at 305.1 s. The order to delete it went out at 305.5 s, once that entry was witnessed, and the simulator's last check looked at that very instant.
+So no copy was lost, and the check met a surplus one with 0.4 s of life. Later changes shifted the seed's draws, and it passes, as do the 1,500 from 85,000,400. That is no fix: the last check should wait until no file is moving.
