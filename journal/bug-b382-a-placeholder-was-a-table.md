@@ -9,3 +9,7 @@ In [a catalog that cannot stage](amazons-catalogs.md), a job first creates an em
 | B384 | The mark stayed among the properties. An empty table that is made from that one's definition would carry it. | By reading: `--append` would replace its columns and partitioning. | The first commit removes the mark. |
 
 `a_placeholder_is_no_input_and_lets_no_append_hide_a_rivals_columns` has all three, and two appends with the same columns, which both commit.
+
+## What the fix broke
+
+It let only `--overwrite-schema` and a placeholder's first commit change a table's columns. A refresh had just learned to follow an input that gains a column, and so failed as if a rival had created the table. The whole suite found that, and a refresh may now change them too.

@@ -255,7 +255,10 @@ fn check_definition(
             .is_some_and(|it| !it.is_compatible_with(&base.spec));
     let is_redefined =
         **now.current_schema() != base.schema || **now.default_partition_spec() != base.spec;
-    let may_redefine = write.mode == WriteMode::ReplaceSchema || is_placeholder(now);
+    // A refresh follows its inputs when those gain or widen a column.
+    let may_redefine = write.mode == WriteMode::ReplaceSchema
+        || (write.mode == WriteMode::Replace && write.refreshes.is_some())
+        || is_placeholder(now);
     let reason = match &base.existing {
         _ if write.mode == WriteMode::Create && !is_placeholder(now) => {
             "neither --append nor --replace was given"
