@@ -70,3 +70,7 @@ A folder of older files that is renamed into the table keeps their times. An ima
 `files_outlive_a_disk_that_is_restored_in_part`, `a_disk_that_returns_without_its_latest_file_may_be_an_old_image`, `old_files_expire_with_no_flag_whatever_their_share_and_whatever_has_restarted` and
 `a_file_whose_managed_copies_are_on_workers_that_a_recovery_missed_is_not_left_out`. B365's three tests pass unchanged.
 B374 has `files_with_no_owner_stay_when_their_folder_is_named_in_another_way`, and B375 `a_backup_does_not_replace_a_file_that_was_written_again_after_it`.
+
+## A test that missed a moment
+
+`old_files_expire_with_no_flag…` once waited in vain for the owner to hold one file fewer. In eight of twelve runs the owner gets that file's second managed copy, and so is a holder again within moments. The test now takes that copy as the same proof.

@@ -20,3 +20,7 @@ A struck file gets the refresh's kind of deletion vector, which every reader of 
 **`*` needs the same columns in the same order,** since DuckDB fills by position and Spark by name.
 
 **Cost.** Three stages at least, and the changed rows are stored once before they are written.
+
+## A test that counted leftovers
+
+The trial of few files demanded that a `DELETE` of no row leave every inode in the workers' stores, and failed once on a busy machine. Those stores can still have the pieces from which the table was made, or a surplus copy, until a clean-up. Which of those went was not recorded. It now demands that each of the table's own files keep an inode.

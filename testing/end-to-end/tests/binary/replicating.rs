@@ -419,7 +419,11 @@ fn old_files_expire_with_no_flag_whatever_their_share_and_whatever_has_restarted
     let holds = || shell.json("segments scans")["segments"].to_string().matches(&owner).count();
     assert_eq!(holds(), 2);
     restart_owner(&cluster, || delete(&folder, 4..5));
-    wait_until(|| holds() == 1);
+    // It is a holder again at once if it gets that file's second managed copy.
+    let missed = fs::read(file(&shell.path("scans"), 4)).unwrap();
+    let is_copy = |path: &PathBuf| fs::read(path).is_ok_and(|it| it == missed);
+    let stored = || parquet_files(&cluster.data_dir(Node::Worker(0)));
+    wait_until(|| holds() == 1 || stored().iter().any(is_copy));
     delete(&folder, 5..6);
     restore(&shell, &cluster.input_dir(1).join("scans"), 0..1);
     assert_eq!(shell.json(ATTACH)["rows"], 2_000);

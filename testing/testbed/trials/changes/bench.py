@@ -78,12 +78,13 @@ class Bench(Cluster):
         extra, missing = (it.to_arrow_table().to_pylist() for it in [extra, missing])
         assert (extra, missing) == ([], []), (what, "extra", extra, "missing", missing)
 
-    def stored_files(self) -> set[int]:
-        """The inodes of the workers' files, which a file keeps under a new name."""
+    def stored_files(self) -> set[tuple[int, int]]:
+        """The inodes and sizes of the workers' files, which a file keeps under a new name."""
         inodes = set()
         for path in self.home.glob("**/store/**/*.parquet"):
             with contextlib.suppress(FileNotFoundError):
-                inodes.add(path.stat().st_ino)
+                found = path.stat()
+                inodes.add((found.st_ino, found.st_size))
         return inodes
 
 

@@ -117,7 +117,13 @@ def few_files(kind: str, options: argparse.Namespace, home: Path) -> None:
     with Bench(options, home) as bench:
         table = Target(bench, kind, rows(200_000))
         before = table.files()
-        assert table.apply("DELETE FROM t WHERE id < 0")["files"] == 0 and table.files() >= before
+        assert table.apply("DELETE FROM t WHERE id < 0")["files"] == 0
+        if table.is_stored:
+            # The stores also had the pieces from which the table was made, and surplus copies, until a clean-up.
+            sizes = {it["bytes"] for it in bench.json("segments", "t")["segments"]}
+            assert sizes and sizes <= {size for _, size in table.files() & before}, (sizes, before)
+        else:
+            assert table.files() >= before
         for statement in ["DELETE FROM t WHERE id IN (5, 6)", "UPDATE t SET k = 0 WHERE id = 8"]:
             report = table.apply(statement)
             assert report["rows"] < (2 if kind == "cluster" else 60_000), report
