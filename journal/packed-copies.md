@@ -42,3 +42,8 @@ Packing and unpacking took about 2 of the second one's 78 CPU seconds. Results w
 - **It gains nothing on a result with no such doubles,** such as TPC-H's. The other two fifths would need the whole file to be written twice.
 - A merge thread takes about 5.3 MB for a page of a MiB. Below 150 MiB of `--memory` that is up to 1.3 MB over its share, which comes out of the 64 MiB.
 - The forecast and the summary count a copy by its file's size.
+
+## On a quiet machine
+
+Commit 5b76e657 over c19fc0fc, medians of three alternating runs, every result checked. At `standard`, the time is 0.89 (25.1 s against 28.2), link bytes 0.92 and CPU 0.95.
+On another such machine e5e467e2, which does not pack, had 0.95, 0.97 and 0.83. So packing and its neighbours save 6% of the time and of the bytes, for 14% more CPU. At `fast`, the time is 0.92 and the CPU 0.93, where e5e467e2 had 0.88 and 0.87.

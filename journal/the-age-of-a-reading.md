@@ -48,3 +48,17 @@ Of the three unit tests that `verification.rs` had, two checks had no successor:
 One scripted case had a holder read each file once although it ended at two thirds of the other's pass. That is more than the rule allows, so it now checks the age, and that the commit is not delayed.
 
 On the real binary, a copy was made to read wrongly 5 to 8 s before the end of a load that waited for a slow disk. None of four was committed.
+
+## On a quiet machine: the night with all faults got worse
+
+Commit 5b76e657 at the standard size, three runs on 32 cores, every result checked. The last column is b10bd554 on another such machine.
+
+| Night | Seconds | Over calm, median / worst | Bar | Before |
+|---|--:|--:|--:|--:|
+| `scaled-disks`, with 0.8% after the last copy | 33.2 | | 4% | 0.4% |
+| `disks-turn-slow` | 35.4 | 1.07 / 1.09 | 1.2 | 1.09 |
+| `late-loss` | 37.1 | 1.12 / 1.12 | 1.25 | 1.09 |
+| `all-at-once` | 56.8 | **1.71 / 1.78** | 1.35 | 1.27 |
+
+All three runs of the last passed the cap of 1.5. The cause is not known. Under 1% of each came after its last copy, so it is not the last reading. The changes since include this entry's, and [packed copies](packed-copies.md).
+These runs shared one set of data, which the earlier ones did not.
