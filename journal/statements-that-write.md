@@ -24,3 +24,4 @@ A struck file gets the refresh's kind of deletion vector, which every reader of 
 ## A test that counted leftovers
 
 The trial of few files demanded that a `DELETE` of no row leave every inode in the workers' stores, and failed once on a busy machine. Those stores can still have the pieces from which the table was made, or a surplus copy, until a clean-up. Which of those went was not recorded. It now demands that each of the table's own files keep an inode.
+Its next assertion failed in one of six runs: the rows lay in a file of 2,048, and one of under 4,096 is written again by design. It now allows for such a file if the table has one.

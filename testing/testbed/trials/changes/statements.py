@@ -125,8 +125,11 @@ def few_files(kind: str, options: argparse.Namespace, home: Path) -> None:
         else:
             assert table.files() >= before
         for statement in ["DELETE FROM t WHERE id IN (5, 6)", "UPDATE t SET k = 0 WHERE id = 8"]:
+            files = bench.json("segments", "t")["segments"] if table.is_stored else []
+            # Placement decides whether these rows lie in a file that is too small for a vector.
+            small = [it["rows"] for it in files if it["rows"] < 4_096]
             report = table.apply(statement)
-            assert report["rows"] < (2 if kind == "cluster" else 60_000), report
+            assert report["rows"] < (2 + max(small, default=0) if files else 60_000), report
         assert table.is_stored or len(before - table.files()) == 1, (before, table.files())
         table.apply(
             "MERGE INTO t USING (SELECT 1 AS n) ON false WHEN NOT MATCHED BY SOURCE AND day IS NULL THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (n)"
