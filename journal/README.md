@@ -18,6 +18,7 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Aggregates and first rows](aggregates.md)
 - [Windows, grouping sets and sorted aggregates](windows.md)
 - [No ordinary join may explode: sampled keys, `OR`, and many-to-many joins](join-order.md)
+- [The CPU time of statements, beside DuckDB's](cpu-of-statements.md)
 - [Why a full refresh costs more than `--replace`](cost-of-a-full-refresh.md)
 - [Further conditions, and ASOF](conditions.md)
 - [A query's stages, and keys that stay whole](query-stages.md)
@@ -59,6 +60,9 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Input files on full disks](full-disks.md)
 - [Reading copies back beside the job, and B330 to B333](reading-back-beside-the-job.md)
 - [The age of a reading, and B409 to B411](the-age-of-a-reading.md)
+- [The night with all faults at once, and B482 to B485](all-faults-at-once.md)
+- [An attempt to break the handling of slow disks, and B521 and B522](bug-b521-an-attempt-to-break-the-slow-disks.md)
+- [Spare copies that put off a failure (B486), and a rival's readings (B487)](spare-copies-and-rivals-readings.md)
 - [All faults at once at full size, and slow disks under a load](all-faults-at-full-size.md)
 - [Smaller results and smaller runs, with encodings that every reader has](fewer-bytes.md)
 - [Tables that strain a worker](strained-workers.md)
@@ -88,9 +92,14 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [B381: a worker that missed a move no longer objected](bug-b381-a-worker-that-missed-a-move.md)
 - [B382 to B384: a placeholder passed for a table](bug-b382-a-placeholder-was-a-table.md)
 - [B480: a command that had lost to a rival exited with 3](bug-b480-a-look-that-was-cut-short.md)
+- [B530 and B531: two more disks that were believed](bug-b530-a-new-disk-below-the-table.md)
 - [B481: a repeat took unmounted inputs for a deletion](bug-b481-a-repeat-beside-unmounted-inputs.md)
+- [B520: an append made plain text of a `CHAR` column](bug-b520-an-append-ends-a-char.md)
+- [B503, and an attempt to break SQL's shortcuts and the scans of partitioned tables](review-of-sql-shortcuts-and-scans.md)
+- [B560: the tutorial's nightly script stalled](bug-b560-the-tutorial-stalled.md)
 - [An attempt to break landmarks, stray disks, and the stores' new paths](review-of-landmarks-and-stores.md)
 - [Moving files to new workers](rebalancing.md)
+- [Checks that raced a move](the-last-check-and-the-moves.md)
 - [Attaching an unchanged table again](attaching-again.md)
 - [Patience, sharing short scratch, and remembering cuts](patience.md)
 - [Connections](connections.md)
@@ -159,6 +168,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [Maps and lists: a refresh whose changed keys fit in no worker](maps-and-lists.md)
 - [Taking a refresh's dirty rows from its result, and what is left](rows-from-the-result.md)
 - [A night at full size, and where its CPU goes](a-night-at-full-size.md)
+- [The floor of a night: a profile, and why its bars are missed](the-floor-of-a-night.md)
+- [B500 to B502: nights that were full for no true reason](bug-b500-false-reasons-for-a-full-night.md)
 - [A second try after a lost file, and histories under faults](a-second-try.md)
 - [B385: equal rows that moved between groups cancelled](bug-b385-moved-rows-cancel.md)
 - [Old rows in new files: prints and comparisons](old-rows-in-new-files.md)
@@ -166,6 +177,8 @@ Older entries use words and paths that the code no longer has. [Plain names](nam
 - [The layout of a result, a design](result-layout.md)
 - [Cutting a result by groups](result-layout.md)
 - [The benchmarks of release 0.1](benchmarks-of-release-0-1.md)
+- [The benchmarks of release 0.2](benchmarks-of-release-0-2.md)
+- [Releasing 0.2: packages and upgrades](releasing-0-2.md)
 - [Projections and coordinators of release 0.1](projections-of-release-0-1.md)
 - [The audits](audits.md)
 - [An audit of the new commit rules, full disks and heavy joins](audit-of-the-commit-rules.md)
@@ -380,6 +393,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [A differential review of values](differential-review.md)
 - [An independent comparison with Spark and DuckDB](comparing-with-spark-and-duckdb.md)
 - [What stays of the work after 0.1](what-stays.md)
+- [The manual of 0.2: what went where](the-manual-of-0-2.md)
 - [What the fixes of c19fc0fc cost](cost-of-the-fixes-of-c19fc0fc.md)
 
 ## Decisions behind the fixes of 48ea14f5
@@ -692,6 +706,9 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Equality deletes: sets that remember their files](equality-deletes.md)
 - [A long Delta log](long-delta-logs.md)
 - [Glue, S3 Tables, and keys with two slashes](amazons-catalogs.md)
+- [Credentials that a catalog hands out](vended-credentials.md)
+- [B512 to B519: results on the wrong server, and five needless failures around a catalog's credentials](bug-b512-a-result-on-the-wrong-server.md)
+- [B532: a look for a commit waited behind other tables](bug-b532-a-look-waited-its-turn.md)
 - [The wheel holds the binary once](the-wheel.md)
 
 [An archive](runs/scripts-of-b87-to-b121.tar.xz) has rough scripts with which models showed the bugs from B87 on, and tried to break the fixes. [Another](runs/scripts-from-b122.tar.xz) has those from B122 on, and [a third](runs/scripts-from-b167.tar.xz) those from B167. [A fourth](runs/scripts-from-b207.tar.xz) has those from B207. Each takes a binary, and `--control`.

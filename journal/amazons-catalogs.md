@@ -29,13 +29,3 @@ A refresh keeps its record in files that the table does not name, which the serv
 The `object_store` crate parses no path with an empty name, but it can join one, and sends it as it is. So a file that a manifest names is read.
 One such key also failed a whole listing, inside the crate. We already check each page on its way in, and now take out the empty objects there. Any other such key is refused by name: leaving it out could lose rows, and Hadoop's readers cannot see it.
 A listing of one level shows only the folder `a//`, so a glob then lists that folder's parent in full.
-
-## Not built: credentials that a catalog hands out
-
-A scan knows its file's URL, and not which table named it, so a worker cannot know whom to ask.
-
-| Option | Verdict |
-|---|---|
-| The table's name in each URL, as Azure has its container | No message would change. But position deletes are matched by URL, and one missed conversion would bring deleted rows back. |
-| The credentials in the leader's orders | No secret enters a message today. |
-| The leader tells workers pairs of a prefix and a table's name, and each worker asks the catalog | The one to build. The pairs follow from the attaches and the running jobs. A client for each prefix gets a provider that loads the table again before the expiry. |

@@ -25,6 +25,23 @@ The worker reports a refusal only for [a status from 400 to 422](bug-b260-to-b26
 
 **The cost.** A catalog that denies commits for a few seconds now fails a job that used to outwait it. After one request with no clear answer, refusals still end as `unknown`.
 
+## A table's codec
+
+`delta.parquet.compression.codec` is a "should" of Delta's protocol, and Iceberg has `write.parquet.compression-codec`. Both are ignored, and files have zstd.
+Our writer builds zstd frames itself, picks encodings by their size in zstd, and merges row groups without decoding them. Each of those would need a second path. Parquet
+names the codec in every chunk, so only a reader that lacks zstd is affected.
+
 ## Unknown transforms
 
 Iceberg's readers must ignore a transform that they do not know, and the crate refused the table with "untagged enum". For a scan we rename it to the crate's own `unknown`, and decode its values by their stored type. A commit would write that name back, so it is refused.
+
+## Long histories, measured again
+
+A release build of 2c926474 on a busy machine (load over 200 on 32 cores), three alternating runs each.
+
+| Case | Short | Long | Ratio |
+|---|--:|--:|--:|
+| An append to a Delta log of 1 and of 43,201 versions, with 50 ms for a page of a listing | 1.7 s | 2.4 to 2.6 s | 1.45 to 1.52 |
+| A join of a million rows with 50 and with 500 commits of 200 equality deletes, its rows checked against DuckDB's | 0.6 to 0.8 s | 2.7 to 2.9 s | 3.3 to 4.8 |
+
+With 500 commits, DuckDB's anti join of the same files takes 0.33 s.

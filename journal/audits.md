@@ -2,6 +2,108 @@
 
 The newest come first, and each section describes the commits that it names. Every auditor and reviewer was a model that had written none of the code in question.
 
+## Release 0.2: commits b5807d6c, 88113597 and 78207c0c
+
+**No row was wrong, nothing that was confirmed was lost, and no commit was misreported. But the audit did not pass:** it has eight violations, and four are one stall that is not explained, B533.
+Two fixes came while the hour's record ran, so it is not of the last engine. 88113597 adds B522, and 78207c0c adds B519 and is the last. Each has a shorter record of its own.
+All are release builds on fresh seeds, run once, at a load of 45 to 330 on 32 cores. The first build calls itself af5c619e, since the stamp of an earlier one was cached.
+
+| Commit | Runs | Minutes, summed over clusters | Rounds | Requests | Faults | Reads against DuckDB | Violations |
+|---|---|--:|--:|--:|--:|--:|---|
+| b5807d6c | nine, of `testing/audit/release`, in 64 minutes | 181 | 147 | 78,504 | 1,099 | 11,714 | P21, P36, P38, P76 |
+| 88113597 | six | 64 | 53 | 25,253 | 433 | 3,827 | |
+| 78207c0c | one, in S3, with races into Delta and an Iceberg catalog | 31 | 16 | 9,033 | 182 | 967 | 3 of P39, 1 of P21 |
+
+Four of the six runs of 88113597 were ended early to relieve the machine. What they recorded was judged, but they have no closing checks and so no verdict. They had the slow, full and rotting disks.
+The hour had 79 kinds of round and 50 of fault, and judged 116 promises. It had refreshes, appends, merges, readers over S3, replicated and moved files, 14 recoveries, and 7 slow disks. It did not draw `one_rack_left`, so it says nothing of N4.
+No run played `temporary_replicas`, or filled a disk beside a slow one's replicas, so only B522's own tests show that fix. None has vended credentials or a second store, which B512 and B519 concern.
+
+### The violations
+
+No check was changed, so each can come back.
+
+- **P76, seed 454910765.** Two temporary listings, `FOLDER#JOB`, stayed in `tables` all through the 60 s that the check waits for manifests. Such a listing has none by design, and outlives a killed command by 80 s here. The leader dropped both 10 s later.
+- **P38, seed 983993652.** An append to an Iceberg table took 27.7 s, and ended 1.6 s after an ephemeral worker's lossy link was mended. Its rows were joined in 7.9 s, and its metadata file was written 5 s before the mending.
+  The store cut six requests about its table short, and three other workers were paused or killed. One gap of 5.6 s is unexplained, since the logs do not say who was asked. The rows were right.
+- **P36, seed 611354290, is the audit's own.** An errand put a note in a table's folder, which rightly kept the folder through the drop. It then removed the note and left the empty folder.
+- **P21, seed 716729919.** A load exited with 1 on full disks, and `job` later called it `cancelled`, not `failed`. A client that cannot upload cancels its own job, to prove that nothing is published. Nothing was, but the two answers name different causes.
+- **B533, which is open: P39 and P21, seed 238686436.** Three refreshes into S3 were still waiting after 240 s, with a stall timeout of 20 s. Coordinators were killed 22 times meanwhile, mostly all three at once, and each leader had 2 to 17 s.
+  The jobs showed no progress for three minutes. They failed explicitly once the kills had stopped, and new joins then committed. Time with no leader does not count, but the guarantees carry a standstill from leader to leader.
+  Workers dropped four requests for lack of room for metadata, which no other record here has. So lost leaders' requests may pile up, but that is a guess. It is not known whether B519, B532 or older code is the cause.
+
+### Trials by hand
+
+| What | Build | Outcome |
+|---|---|---|
+| B486: an only holder is killed or paused, and then one disk after another turns slow | b5807d6c | With a stall timeout of 30 s, two joins and a refresh failed 28 to 30 s after their last copy, and one whose leader was killed after 43 s. One whose holder returned had the right rows. |
+| B521: a rack has only two slow disks, which hold 0.6 to 4.5 MB each | 88113597 | All 24 loads, refreshes and appends committed the right rows. The longest took 75 s. |
+| The procedure for a recovery, with empty and old coordinators, an `init` by mistake, and an absent and a blank worker | 88113597 | Every table came back whole. The page suggested `--delete-leftovers` with `--dry-run`, which is refused, and lacked the message that clients get. |
+| The procedures for keys, beside 77 joins | 88113597 | No join failed. But the page left the operator with a revoked key, used one folder for two purposes, lost `s3-ca.key` with the old authority, and stopped workers that `keys s3` may need. |
+
+The first two were not run without their fixes, so they may not reach those paths. Both pages are corrected, and the new steps for keys were followed. P216 to P224 are promises of the documents that the list lacked.
+
+### Tests that were reviewed
+
+| Change | Verdict |
+|---|---|
+| The oracle of readings (B487) | As strict. On 200 new seeds, leaders were planted that count a link's reading as four times as long, count it as new, or allow twice the passes. The new oracle failed 15, 24 and 25 seeds, and the old 14, 24 and 26. Neither failed the true leader. |
+| The trial of few files (fa2815e0) | Its assertions are stricter. On two workers it no longer sees which of three holders an edit keeps. |
+| Jobs named `listing-` in the audit (af82084f) | Accepted. They have no submission to compare, and their outcomes are still checked. |
+| The stand-in's quick 404, the nightly script's attach, and the tests of B512 to B519 | As strict. No assertion was changed or removed. |
+
+## Commit af5c619e, and the first fixes after it
+
+**No recorded row was wrong, and no commit was forgotten. But trials of `attach --replicate` beside the record lost rows in two ways, B530 and B531, and one exit code was needlessly 3, B532.** All three are fixed.
+The runs used a release build, on a machine whose load was 50 to 300.
+
+| Seed | Build | Minutes | Rounds | Requests | Faults | Violations |
+|---|---|--:|--:|--:|--:|---|
+| 81011 | af5c619e | 24.5 | 16 | 13,870 | 81 | |
+| 81013, with readers over S3 | af5c619e | 19.7 | 22 | 9,922 | 150 | |
+| 81014, rivals in S3 | af5c619e | 13.2 | 1 | 3,504 | 47 | 1 of B532, and 2 late losers |
+| 81016, the same | af5c619e | 8.7 | 1 | 2,641 | 46 | 2 of B532 |
+| eight seeds of `testing/audit/release` | af5c619e | 105 | 84 | 43,797 | 790 | 4 of B532, 2 late losers, and 2 of [N4](bug-n4-too-few-witnesses.md) in `one_rack_left` |
+| 81018, rivals in S3 | fe03596b | 11.1 | 1 | 3,339 | 43 | |
+
+**B532 is the exit code 3 of seed 71031, as far as that can be told without its logs.** A log of every request to the store showed the look in the table waiting behind other tables, for a worker's one turn on metadata.
+It then needed eleven requests in a row, of which 15% were slow. Looks now have a line of their own.
+The *late losers* are joins that advanced for 54 to 65 s in the same rounds, and then lost to a rival. The check allows a failure 50 s and a success 90 s. It was left as it is, so they can come back on a busy machine.
+
+One record could not be judged at first: a recovery had restored the listing of a killed `sql`, which no client had submitted. The check now passes over such a job.
+
+### What the audit gained
+
+| Round | What it reaches | Shown to fail by |
+|---|---|---|
+| `deaths_in_each_step` | the leader or a worker dies at the start, in each stage, at the links, at the manifest and at the end of a refresh, an append and a `MERGE`. The witnessing is too short, and is seldom hit | it has no check of its own |
+| `rot_before_commits` | bits flip in the files that those jobs keep, and no file's time changes | `--trust-reads-within`: 2 violations of P196 |
+| `restored_inputs` | four kinds of new disk under a replicated table | af5c619e: 5 violations of P194 |
+| `changes_on_bad_disks` | refreshes, statements and readers over S3, beside a slow disk and a rotting one | it has no check of its own |
+| `packed_copies` | 105 and 139 copies that were really packed. The other rounds have no long pages of decimal doubles | it has no check of its own |
+| the errand `rewritten_in_place` | P195 | a write through mapped memory, after which the read fails |
+
+The tables of `edits` were too small for deletion vectors. Half of them are now large enough.
+
+### Attempts to break earlier fixes
+
+| Fix | Trials | Outcome |
+|---|---|---|
+| B377 to B380 | 17 kinds of new, hidden or restored disk | Five lost rows, which are B530 and B531. After their fix, 29 kinds were tried. A folder that is moved away under a running worker, and gets one older file back, still passes for a table that was written anew. |
+| B381 | five restarts on an earlier cluster's disks, with one and three coordinators | Each waited, and named the worker. |
+| B382 to B384 | 48 meetings of two writers on a placeholder, and four statements that read one | No row was lost or hidden. |
+| An Iceberg refresh that gains a column | 45 nights with added, widened, dropped and reordered columns | No wrong row. A struct that gains a field is refused, which Delta follows. |
+
+### Tests that were reviewed
+
+| Change | Verdict |
+|---|---|
+| The trial of few files | It was looser: one copy of each file was enough, and up to 4,096 rows could be written. To demand both copies failed in two of four runs on three workers, with third copies listed, as when a disk seems slow. It now runs on two workers, demands both, and changes rows of the largest file, so that none may be written again. |
+| `old_files_expire_with_no_flag…` | As strict. Only its wait changed, and the owner gets a managed copy only once the leader knows of the loss. |
+| The lighter keys of `untidy.py` | Looser. A quarter of its seeds have the heavy table again. |
+| `SELECT 1`, `MERGE` and `--append`, which are no longer refused | As strict. Each is now compared with DuckDB, and the refusals of other statements and flags are still tested. |
+| The simulator's oracle of readings | Looser than the code by one slow answer, and left so. A version that allowed for that only after two repeated confirmations failed 30 of 4,500 seeds, but a reading of one batch is a confirmation too, and looks the same from outside. With the allowance taken out of both the oracle and the leader, no reading was too old in 1,900 seeds. |
+| The simulator's allowances for moves and first readings | Looser, but each counts once for a file and a host, and a missing copy is caught as before. |
+
 ## Commits 80a5c7b5 and 0f16692f, and the fixes after them
 
 **No row was wrong, and nothing that was confirmed was lost. Two exit codes were wrong:** [B480](bug-b480-a-look-that-was-cut-short.md) and [B481](bug-b481-a-repeat-beside-unmounted-inputs.md).

@@ -52,3 +52,21 @@ because that folder can be a mount point with somebody else's files in it. A joi
 output is the user's, so only its working folder is private.
 
 With the worker's check and the umask taken out again, all six tests in `cli/tests/binary/access.rs` failed.
+
+## What a worker serves, and which URLs are refused
+
+As of release 0.2.
+
+A worker serves a reader or a client a file only if a committed table, or a leased version of it, names that file, with its size and
+checksum, and names that worker as a holder. So it refuses the other files under `--input`, the files of jobs that
+are running or have failed, the files of dropped tables, shuffle data, and every object in S3. It takes an upload
+only from a client, and only for a load that is running.
+
+The leader tells the holders of a table which files they may serve when somebody begins to read it. That read then
+goes on for most of a minute without any coordinator. After that, or after a restart, a worker serves it again once it has found the leader.
+Each part of an attached file is checked before it is sent, so nothing that has overwritten the file is served.
+
+A URL with a password or a query, such as Azure's `?sv=…&sig=…`, is refused with exit code 2, and is neither logged nor repeated. Give credentials to the workers.
+A `?` is still a wildcard unless several `name=value` pairs follow it within one folder's name, or one whose name suggests a secret.
+
+A worker also closes a store that release 0.1 left open to other users.

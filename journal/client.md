@@ -42,3 +42,22 @@ beside the output, so segments become the result by renaming.
 It first used three of 32 cores: 8.3 s for 602 MB. Placement gave a worker a claim only if its link would carry it before
 the job's end, and a job with no traffic always seems about to end. A lone worker now gets claims until its room is
 full, and the same join takes 2.6 s. Both are single runs of a debug build, on a busy machine.
+
+## What the Python reader fetches, and how it was tried
+
+As of release 0.2.
+
+- **Every row once, or an error.** Each MiB passes its checksum before it is decoded. If a worker dies,
+  stalls or has a damaged copy, the same MiB is asked of the other holder. If no copy can be reached for
+  `stall_timeout` (30 s), the stream raises. Rows that came before the error are correct.
+- **Only the chosen columns.** With `columns`, workers send just those and each file's footer. They still read and check every MiB that holds some of them.
+- **Only the matching rows.** `where="day = '2027-01-05'"` is an expression, as in a join's filters. Files and row groups that its
+  folders or statistics rule out are skipped. Of the rest its own columns are fetched, and the others only from row groups that have a match. `num_rows` then has to read the rows.
+
+Use pyarrow 16, DuckDB 1.5 and Polars 1.35, or later ones. DuckDB 1.4 cannot scan a stream twice in one query,
+and Polars 1.20 miscounted the rows of one. Polars 1.35 raises a failed stream as a `PanicException`.
+
+running, or else the one after the last that failed. A try counts as running until enough workers have recorded its failure. So call it on every try, and keep no state of your own. A task whose
+
+The retry logic is tested in `python/tests/test_retries.py`. The DAG itself was run by hand under Airflow
+3.3.2, through a killed task, exit code 3, a failed job, a cancel and bad input.

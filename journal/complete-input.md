@@ -78,3 +78,24 @@ Someone who had not seen the code tried variations of the known defects, and two
 - Two of four workers that were started without `--input` from their first day gave 25 rows of 30. No history can show that, and a
   worker may rightly have no input, so the attach still commits. It now warns when copies are uneven while a worker has no file, and
   `--min-copies` makes that an error. With one copy of each file there is no evidence at all.
+
+## Each reason for which an attach is refused
+
+As of release 0.2.
+
+| The error says that a worker | Why it matters | If that is intended |
+|---|---|---|
+| is down | It may have any files. | Retire it. |
+| cannot read its `--input` | The folder is missing, or cannot be listed. | Restart it without `--input`, and pass `--accept-input` once. |
+| had an `--input`, and now runs without one | The flag may have been forgotten. | Pass `--accept-input` once. |
+| has an `--input` that was a mount point, or that held files and is now empty | The disk may not be mounted. | Pass `--accept-input` once. |
+| had files in one `--input`, and now runs with another | The flag may be mistyped, or another machine may have its address. | Pass `--accept-input` once. |
+| has an empty folder, while some files have fewer copies than others | The disk may never have been mounted. | Pass `--min-copies 1`. |
+| has an `--input` that has always been empty, and `--min-copies` is 2 or more | Together with the other such workers, and those that are down, it could hold every copy of a file. | Pass `--accept-input` once. |
+| is the only holder of a file | Files that lie only on a missing disk or worker would leave no trace. | Pass `--replicate` or `--min-copies 1`. |
+| was refused, since another advertises its address | It is not a member of the cluster, so it was not asked. | Pass `--accept-input` once, with that address. |
+
+The catalog remembers what each input was, so this holds for a worker whose `--data` was wiped too. So does the worker, for a catalog that has to be recovered. If you delete all files
+under a running worker and keep the folder itself, the worker sees that, and no flag is needed.
+
+An attach also waits for a worker that has called the leading coordinator and has not yet joined, as workers do just after `init`.

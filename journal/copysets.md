@@ -112,3 +112,18 @@ checked in these runs. Each figure is the median and the worst of three, in seco
 
 The calm run is 2% slower and moves 3% more bytes. That matches the cost of [dropping an encoding that Spark cannot read](reading-back.md), which
 that commit also has, and which makes the result 4.8% larger. Against their own calm runs, the bad scenarios are unchanged within the spread of the runs.
+
+## The rule in use
+
+As of release 0.2.
+
+unlikely, a worker shares files only with its partners, of which it has about 18, or about half of a cluster
+that has under 32 workers. They follow from the workers' addresses and racks, and there is nothing to set. If fewer than four
+of a worker's partners can take a copy, other workers are used.
+
+With `--copies-across machines` on workers that name racks, a worker's partners are in its own rack as far as that has enough. Both
+copies of a file are then usually in one rack, which spares the uplinks, and is why such a table does not survive the loss of a rack.
+
+Among 400 workers, under 5% of all pairs and about 13% of all triples then hold both copies of some file. Among 24, it is up to 60% of
+the pairs, so a small cluster must not count on surviving two losses at once. Partners do not help against a second loss that comes
+during a repair: fewer workers matter then, but the repair takes longer.

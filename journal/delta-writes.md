@@ -68,3 +68,28 @@ lost the race for a task, and was paused, could then create its own list in the 
 
 Never deleting the lists would have been simplest, but it leaves hidden objects in every job's folder that no vacuum removes. So the intent logs a hash of the paths
 that it commits, and the cleanup deletes no data file unless the lists still have that hash.
+
+## Finer rules of a commit
+
+As of release 0.2.
+
+The log gets minimums, maximums and null counts for the first 32 columns, or as many as the table asks for, so readers can skip files. A checkpoint is written at every `delta.checkpointInterval` versions,
+and before or after a join whenever the commits since the last one exceed both its size and 2 MiB. If
+that cannot be written, or would take more than about half of `--memory`, the worker logs a warning and the join still succeeds. A commit that has to be asked for again, as in a slow store, may also go without its checkpoint.
+
+There is one exception, so that a nightly job can gain a column. If lazyjoin created the table and nobody else has changed its columns,
+`--replace` gives it the result's, and the summary warns of it. The property `lazyjoin.schemaChecksum` marks such a table. One that release 0.1
+wrote has no mark, and needs `--overwrite-schema`.
+
+The files have one extra column, which no reader sees, unless every key is selected, is no partition column, and is stored as the signed integer, date, bytes or unbounded string that it is.
+
+The record of what was joined, and an index of the small table, lie in `_lazyjoin/`, which readers and `VACUUM` skip. Each refresh deletes what it has superseded there, and what a crash left over a week before.
+
+It does too if a replacement cannot be ruled out: no file that lazyjoin had written by the last refresh is left, the log's entries since then have been cleaned away, and either a `MERGE` of `deltalake` has added a column or an earlier release made that refresh.
+
+It fails before any work if it reads the table, and the log has exactly the input's files neither at the input's version nor at the latest. That happens once the log has been made again, restored or cleaned, so attach the table again. An `--append` is not affected.
+
+`delta.setTransactionRetentionDuration`. Such a commit also records the ids of release 0.1 that the log still shows, up to 1,000 at a time, and those are refused from then on. To find them, the first such job reads the first line of every entry.
+
+On a local disk or in a shared folder, Spark commits by renaming a draft, `_delta_log/.VERSION.json.ID.tmp`, and that can replace a join's entry too. No flag is needed there. A join confirms its commit only once every draft for that
+version has gone, and commits again if Spark has taken it. A draft that is 30 seconds old is renamed to `*.abandoned`, so if Spark has stalled for that long, Spark's commit fails. The other stores are not affected.

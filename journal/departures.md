@@ -76,3 +76,21 @@ that stayed was also feeding a join. A copy of 1 MB was not done after 54 s, whi
 To prefer the leaver was not tried: a bad link is a common reason to retire a worker. Instead a copy is judged once it
 is 5 s old. If what is left would take twice as long as all of it would from the leaver, it starts again from there.
 That happens once for a copy, and to one copy at a time. The worker in that seed now retires after 28 s.
+
+## What a drain and a retirement wait for
+
+As of release 0.2.
+
+- **A worker** that no job needs exits at once. Otherwise it takes no new work, finishes the tasks that can end soon, and
+  serves until others have scanned its files and copied its part of the unfinished result. If a join or a statement, running or queued, reads a file that
+  no other worker will serve, it stays until that job ends. It never stays longer than `--drain-time` (25 s), so give your supervisor more
+  than that. It also stays while every coordinator is down, so to stop a whole cluster during a join takes that long, or a second signal.
+  The unit for systemd sets 5 minutes, so stop the workers first.
+
+The worker may be running or dead, and joins may be running. It gets no more work, and its stored files and manifests are copied
+elsewhere. It waits for the loads that were already running. Once the holders that stay have read their copies against the checksums, those of attached files too, it leaves the cluster's list of workers (the *roster*), and if it is running it exits
+with 0. The retirement is logged, so it goes on if you press Ctrl-C or the leader changes. `--cancel` calls it off.
+
+- While some stored file has no copy on a worker that is up, every retirement waits, since the worker may have a copy that it cannot show. The same holds while the catalog may lack
+  tables that `lazyjoin recover` would find. Bring those back, drop the table, or use `--force`.
+- `--force` accepts the loss. It still copies what it can, to two machines or two workers if the table's own rule cannot be met.

@@ -80,3 +80,25 @@ Coarser tasks cost something at the end. This is the projection, whose store has
 
 `s3-late` was 1.05 times calm with both the first and the third row. More open tasks, or smaller last ones, changed 0.02 at most. So an unlimited store loses about 2%, and [a real one gains far more](round-trips-to-a-store.md).
 Files at the standard size have 6 MB on average, which is still small. Files of 32 MiB would leave each worker six tasks.
+
+## The rules in use
+
+As of release 0.2.
+
+**A result that has its input's partitions is written once.** If the big table has folders or Delta partitions of a column that `--partition-by` names, each task
+takes one of them and writes one file. Pass the flag for an existing table too, since a join is planned before that table is read. This applies up to about 500 partitions,
+and fewer if the tables are tiny or of similar size. Any other partitioned result is written in pieces, of which the small ones are written a second time.
+
+A join into a store has tasks of a 16th of each worker's input or less, and each writes a *piece* for every partition value that it meets. When the join has ended, workers
+merge the small pieces, and the progress line says `merging`.
+
+- Merging downloads those bytes and uploads them again. At the rates that the join has measured, it may take 5 s or a tenth of the join's time, whichever is more.
+  If it would take longer, the files are made smaller, down to 16 MiB. If that is still too slow, they are not merged, and the summary warns of it.
+  The small pieces of a task with several partitions are always merged. So is a result of under 1 MiB, and one that a single worker writes to a folder.
+  One of under 32 MiB is merged unless links or the store were the limit, and it would take over 10 s.
+- `--target-file-size 512MiB` sets the size, and merges everything below half of it, however long that takes.
+- Merging never fails a job. It needs room on a worker's disk for twice what that worker merges at once, which is up to four files' worth. If it keeps failing, or stands still for half of
+  `--stall-timeout`, the remaining files are published as they are, and the summary says why. Without `--target-file-size`, no further merge begins after a minute or the join's own time, whichever is more.
+  The small pieces of a task with several partitions must still be rewritten, which is then done a few at a time if room is short.
+
+With no cluster, the files of a plain folder may be merged into ones of only 64 MiB, so that each thread has one to write.

@@ -64,3 +64,26 @@ as a lost catalog, and waits for `recover`. A hosted coordinator tells the old w
 The chart was run on real kubelets, which found two things that no schema could. `run-job` lost the last argument of the command, because jq 1.6
 drops an empty piece at the end of a split, so a join that should have been refused ran without its `--select`. And workers lingered for 25 s after
 each job, waiting on the address of a pod that was gone.
+
+## What is cleaned up, and how Ray places its work
+
+As of release 0.2.
+
+The process that the host starts is a supervisor. It runs the node as its child, and restarts it after a crash. All of the node's
+files are in one private folder under `--work-dir`, which a third small process removes. This needs Linux.
+
+| What is killed, even with SIGKILL | What happens |
+|---|---|
+| The node | It is restarted with the same address and data. |
+| The host's process, or its whole process group | The node is stopped, and the folder is removed. |
+| The supervisor, or its process group | The kernel kills the node, and the folder is removed. |
+| Every process at once, as when a container or a machine is destroyed | The folder stays. Put `--work-dir` in scratch space that the host clears. |
+
+- Each node that has CPUs gets one actor, whose child is a worker. A node that the autoscaler adds gets one within a second, also during a join.
+- The secret from which the TLS keys follow travels as an actor's argument, and read tasks get the keys from an actor. Both are as private as Ray's own traffic is.
+- Each read task takes segments that lie on its own node, and others only when none of those are left. If a node dies, the other copy is
+  read. No row passes through the driver. A task may run on any node that has the `labels`, also one that came after the dataset was opened.
+- A task reads the same rows in the same order each time that its dataset is executed, so seeded splits and samples work as they do on files.
+  Later executions thus read more over the network. A dataset that is opened anew deals the segments out anew.
+
+`./test` runs Ray 2.61 with up to four nodes on one machine. It kills a node during a join, adds one, kills one between opening a dataset

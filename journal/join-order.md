@@ -67,4 +67,4 @@ All 99 queries of TPC-DS now give DuckDB's rows at scale 1. Query 72 gained noth
 It no longer joins two large tables by the item alone. But it repeats each row of the inventory for the seven days of its week, because the calendar has 200 years, and its filter for one of them was taken to drop nearly all rows.
 600 random statements of these three kinds agreed with DuckDB, and `random_hard_joins.rs` keeps writing them.
 
-Several `count(DISTINCT)` still take a pass each, and nothing is thinned before a lookup, or below the last join of a chain.
+Several `count(DISTINCT)` have since come to [share a shuffle](cpu-of-statements.md). Nothing is thinned before a lookup, or below the last join of a chain.

@@ -30,3 +30,17 @@ Single runs of a debug build on a busy machine, against the same stand-in.
 
 What is left of the difference is the 1,000 first lines, which are now read 32 at a time in place of 16.
 **The cost** is one more small read before each listing in an object store, also for a short log.
+
+## What a join opens
+
+As of release 0.2.
+
+Planning reads the log from its last checkpoint, and looks up the size of each file of deletion vectors. `attach` and `--refresh` also look up the version of every file. Planning opens a data file only if the log has no row count for it, or if the
+table has no partitions and at most 1,024 files.
+
+A join never opens a file whose partition values rule out its filter. If the join names the table's path, and not a name that was attached earlier, it also skips
+files by the log's null counts and by its minimums and maximums of integers, strings, dates and timestamps. Of the other files it reads the footers, and skips
+row groups by their statistics.
+
+A log of any length is read within `--memory`. If the names in the commits since the last checkpoint take more than the list limit, at 160 bytes more than
+their length, the log is replayed once for each such amount. A checkpoint is decoded by the same bounded reader as a data file.

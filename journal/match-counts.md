@@ -39,3 +39,12 @@ The cost is that the small table's count will usually be absent in an inner or l
 
 The property test of the joiner compares the counts with a nested loop under random covers, Bloom filters and tiny memory budgets.
 Tests of the binary compare them with DuckDB for all six join types, with a hot key cut across workers, and after the leader and a worker are killed.
+
+## When a side is not counted
+
+As of release 0.2.
+
+crashed or was repeated. A side is always counted if the join can emit its rows without a partner: the left of `left`, `semi` and `anti`, the right
+of `right`, and both of `full`. Any other side is `null`, and left out of the text, if counting it would have taken extra work.
+That happens to the small table when its rows were sent to several workers, because it is broadcast, the big table has hot keys or the result has that table's partitions,
+to a big table with a predicate whose unmatched rows were skipped, and to a side of a partition that was too large for a worker's memory. Use `--how full` if you need both counts every time.

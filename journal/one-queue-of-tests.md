@@ -60,3 +60,22 @@ The test's S3 server is one thread of Python, which needs 120 s for those on an 
 An attach that stamped files from a listing would save those, and one request for each file of a real table too.
 
 On a quiet machine, one release build of the binary alone took 66 CPU minutes, against 104 for c19fc0fc.
+
+## The two long lists no longer run alone
+
+With them alone at the head of the queue, a quiet machine took 1,169 s for all of `.ci/run`, and the bar is 1,080. We timed 1,000 requests for absent files, from 32 threads, on a busy machine:
+
+| The stand-in for S3 | Its CPU, in ms a request |
+|---|--:|
+| As it was | 3.5 |
+| With `gc.freeze()` | 3.8 |
+| Pinned to one core | 1.7 |
+| **Answering a plain absent file itself, without moto** | 1.8 |
+| Both | 0.7 |
+
+Our guess was that moto's wording of the error was nearly all of it. That is 1.3 ms. About as much goes to handing Python's lock from core to core.
+Pinning was not taken, since it would change the timing of every test of S3, and two servers could draw the same core. The tests and their limits are unchanged, and each now weighs four cores.
+At a load of over 200, the longer one took 187 s with its set-up, and passed. So it still has little to spare on a busy machine.
+
+Three fresh runs followed, all beside other work, and the first two took 31 and 30 minutes in 17 GB. **Whether a quiet machine now meets the bar was not measured,** and nor was `--quick`.
+The leader still imports `rows`. It resolves joins and unifies schemas with it in twelve files, so that dependency is real, and cutting it means splitting that crate.

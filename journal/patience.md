@@ -211,3 +211,9 @@ at twice the files of the fullest one. Otherwise it waits, and fails with their 
 
 This is evidence and not proof. One odd file with a single copy, on the dead worker, cannot be seen, so the warning stays. Two workers that mirror each other need the flag when one is down.
 The oracle used to accept any file that was left out with a warning. Now it does so only after a fault has wiped some machine's input.
+
+## A worker that delivers no data
+
+As of release 0.2.
+
+- When a whole join has stood still for a quarter of its stall timeout, its work is offered to other workers. A worker for which several peers have by then waited as long in vain is taken to deliver no data.

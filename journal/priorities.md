@@ -54,3 +54,14 @@ Holding does its part, and merging undoes it. Alone, the join left 1,526 files. 
 
 Now a job holds others while its merging has work for half of the workers, and for 6 s after it last had. [With larger tasks](round-trips-to-a-store.md) the join takes 15.8 s alone and 19.0 s beside the backfill, which is **1.20**.
 In that run the 6 s began only after the last task, and the links show the backfill starting again while the last tasks ran. Those are now covered too, which has not been timed.
+
+## The rules in use
+
+As of release 0.2.
+
+- A more urgent join *holds* the others while it advances and has work for half of the workers, merging included, and unless it is small, for 6 s more, in which it can commit. A held join finishes the scans and tasks that it has begun, and begins no more. It says so, and its stall timeout does not run.
+- Nothing starves: a held join gets a turn of 2 s after every 24 s, or less often if its tasks are longer than that. A turn is extended by the time to scan again what lost workers had scanned.
+- A join of up to 4 MiB for each worker passes the queued work of larger ones, and only a higher priority holds it.
+- Four joins run at once. Up to six more start if they are more urgent or small, unless they and four others have hundreds of columns or thousands of splits.
+- If the workers have no memory to open a more urgent join, a less urgent one is closed for it. That one keeps what it has joined, and scans again later. It is closed at most twice.
+- A join that is short of scratch is held only between its passes. Merging a result's files is never held.

@@ -100,3 +100,24 @@ In the same runs, nine joins of `testbed no-cluster` took 0.53 of DuckDB's time,
 `simulate scale all-at-once disks-turn-slow late-loss` now includes the reading: 64 TB on 400 workers with disks of 800 MB/s, one seed, from a build shortly before the last changes.
 It gave 2,560 s calm, 2,567 s with the late loss, and 2,726 s with 5% of the disks at a tenth. The night with all faults at once had not been computed after 25 minutes on a loaded machine, so its hour is not shown.
 It does end at smaller sizes, in about the time that their calm nights take to compute: 1.44 of calm for 600 GB on 40 workers, and 1.30 for 1 TB on 100.
+
+## When a copy counts, and when it is read
+
+As of release 0.2.
+
+| After it has confirmed, the holder | What happens |
+|---|---|
+| loses its connection or restarts | Its copies no longer count. It is asked again if it returns, and meanwhile its files are copied from their other holders. |
+| is silent | The same, for as long as `status` shows it so. |
+| has waited over half a second for the others | It is asked again. If holders keep answering far apart, the limit grows to twice the gap, for those whose heartbeats keep coming. |
+
+An attach publishes only while every worker whose listing it uses is connected and heard from. A managed copy counts once it is synced and its bytes have had the right checksum, and only until its worker loses its connection.
+
+| Job | Its holders read |
+|---|---|
+| a join | while it runs, beginning as late as lets them end with its last copy |
+| a refresh | the files that it keeps beside its last stage, timed likewise, and the new ones as each stage makes them |
+| a load | once the upload has ended |
+
+A disk that reads at under 0.3 of the median holder's rate is *slow*. It gets no new copies while another disk can take them, and the files that it would read late are copied from their other holders.
+If a join is seen waiting for it, it also gets fewer scans and tasks, and reads nothing until the join has ended. Otherwise it reads on, and each file counts wherever it is read first. Its leftover copies are trimmed after the commit. A load takes an overdue upload to another worker. Disks that are all equally slow are simply waited for.

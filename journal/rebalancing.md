@@ -63,4 +63,22 @@ The shuffle doubles on 24 because a share is then under the 4 MiB from which pop
 ## A seed that ends in the middle of a move
 
 At d27b4264, seed 85000396 failed with "h2 is not listed for segment". Its replay shows a sound move from w2 to w0: the third copy is logged at 304.0 s, and the trim of w2's at 305.1 s. The order to delete it went out at 305.5 s, once that entry was witnessed, and the simulator's last check looked at that very instant.
-So no copy was lost, and the check met a surplus one with 0.4 s of life. Later changes shifted the seed's draws, and it passes, as do the 1,500 from 85,000,400. That is no fix: the last check should wait until no file is moving.
+So no copy was lost, and the check met a surplus one with 0.4 s of life. Later changes shifted the seed's draws, and it passes, as do the 1,500 from 85,000,400. That was no fix, and the last check [now waits](the-last-check-and-the-moves.md#the-simulators-last-check) until no file is moving.
+
+## The rules in use
+
+As of release 0.2.
+
+Stored files move from fuller workers to emptier ones by themselves, so a new worker fills up. A file moves while the two workers differ by an eighth of the mean and by 4 MiB, as far as racks and partners allow.
+It first gets a third copy, and the one on the fuller worker is then deleted as a surplus copy. Managed copies move too, but your own attached files and a refresh's index do not.
+
+| While | Moves |
+|---|---|
+| no job has run for five seconds | use the links in full, and are called off when a job begins |
+| jobs run | take 3% of a link, and leave alone the tables that those jobs read |
+| copies are being repaired, or a worker is retiring | wait |
+| a worker's link is slow, or its disk has less free than both `--scratch` and a quarter of its size | do not go to that worker |
+
+A worker that returns after its files were repaired brings third copies, which are then deleted. Two holders that meet the
+table's rule first read their copies against the checksum, and the decision is logged, and its position in the log recorded by workers, before anything
+is deleted. A table is left alone while a join reads it.

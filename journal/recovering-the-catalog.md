@@ -70,3 +70,30 @@ the stores. Worker ids are positions in one roster, so manifests name their work
   failed that job, and such a worker arrives before any witness does, it deletes its copies of the job's files. That was [fixed as L3](bug-l3-forgotten-commits-deleted.md).
 - A second quorum at other addresses, which is still running on the old state, is fenced out only by its lower term. If it founds
   a later era while it hears no worker, workers that can still call it would follow it. Switch the old coordinators off.
+
+## What a recovery knows again
+
+As of release 0.2.
+
+The command asks every worker for its manifests and its files, has the workers read those files against their checksums,
+and then forms the quorum's catalog from them. The cluster keeps its id. Until the command has run to its end, the cluster
+serves no client and deletes nothing, so it is safe to interrupt and to run again. The checksums take as long as the fullest
+worker needs to read its store. `--skip-checksums` checks only the lengths, and every later read still checks the bytes.
+
+| What | After a recovery |
+|---|---|
+| A drop or a replacement that was never confirmed, and that the cluster went on without | Takes no effect. If an earlier release left traces of it on workers, you choose. |
+| A job whose table was dropped or replaced, or a refresh that ended as `unchanged` | Never runs again, if any worker that witnessed that answers. Its `--job-id` is refused with exit code 2. Each worker remembers the latest 20,000, and apart from those, as many ids that were generated. Every 5 s a worker takes over the latest records that its disk lacks, if it has 1,000 inodes to spare. |
+| A job that failed or was cancelled | Never runs again either, on the same terms, and `job-id-for` goes on to the next try. Failures have a limit of 20,000 of their own. The state of a job into object storage is `unknown`, since only its table could show a commit from elsewhere. |
+| The roster | Has the workers that answered, those on the list that each of them keeps, and those in the newest manifest or the backup. Retire again any that were retired since. |
+| What each `--input` has been | Is known from the workers, so an attach still notices a disk that is not mounted, unless that worker's `--data` was lost too. An input that you had accepted may need `--accept-input` once more. |
+
+The cluster never deletes a file only because its log does not know it. So coordinators that went back by a few entries can
+leave the files of a job that they have forgotten. On a healthy cluster too, `lazyjoin recover --dry-run` lists such files, and
+
+After a `replace-coordinator`, start the present coordinators, even if the backups are from before it. `recover` has them take
+the present list from the workers, once all on it are up. A dry run does that too.
+
+Workers record each answer before the command succeeds, even on full disks, so no later recovery asks again or gives a name back.
+A version that was committed since the last recovery keeps its name against all others, with no question.
+A disk stops being blank once its worker is in a cluster that needs no recovery, and some worker has the manifest of each table. After a recovery that exited with 3, a new worker counts as blank until one exits with 0.

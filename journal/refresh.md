@@ -186,3 +186,33 @@ The remedy would be result files that each hold one range of classes, so that a 
 | An index of positions beside each result file | Merging and partitioning move rows. The key column is always right, and costs 3.5 s. |
 | Equality deletes | Delta has none, and PyIceberg refuses them. |
 | A job that marks the input's rows before the join | The join would need no change, but keys are read twice and no scan overlaps the shuffle. |
+
+## The rules for groups, maps, versions and kept files
+
+As of release 0.2.
+
+The *big* table is the one with more bytes at the last full refresh. Its files are put in *groups*, one for each partition, and every file of the result holds the rows of one group.
+Beyond 100, neighbours share one, and most so in the middle of the table. Without partitions, most files share one, which is split a little more each night on which it loses rows.
+
+Every worker gets the changed keys while they take under about a twelfth of its `--memory`, at 4 bytes each. With 8 GiB that is 150 million.
+Beyond that, the refresh keeps *maps* of which files have which keys, and each file's scan gets only a list of its own changed keys. `refresh_reason` then ends in "found through maps".
+
+- The first such night maps the big table and the result. That doubles its CPU time and triples its traffic. Later nights map only new files, and cost about what they would with ample memory.
+- The maps take up to about 3% of the result's size. One that is lost or out of reach is made again. They are deleted once a night's changed keys would fit in a worker four times.
+- A scan holds up to one key for each 150 bytes of its thread's share of `--memory`. A file with more changed keys is read several times.
+- If the join emits rows of the small table alone, such a night finds all of those again, for about a quarter of a full join.
+
+This holds for the data files, delete files and deletion vectors of the inputs, of lookups and of the result. For a Delta or Iceberg input or a list, it takes one request for each file, which the workers share.
+A file that one worker cannot see is asked of up to three. If none can, or the store fails on it for half of the stall timeout, its version stays unknown.
+
+Changed keys have rows in nearly every page of the big table, and of the result. So workers keep what a refresh has downloaded from S3, Azure or Google's store, and the next refresh scans each part where it is kept.
+
+- The copies lie under `--data`. They take at most half of the spare `--scratch` or disk beyond 1 GiB, and give way when other work needs room. So give the workers together three times the big table.
+- A copy goes a few refreshes after its file has left the table, at the next full refresh, after eight days unused, or when its worker stops.
+
+If a copy is damaged, or its holder is down, failing or silent for 3 s, the file is copied from the other holder first, so that refresh takes longer. If there is nowhere to put the copy, the refresh fails at its stall timeout, and the table stays as it was.
+
+If a file turns out to have lost both copies, the same job starts over and makes only that part again. A second loss, or that of the index, makes it join in full. Holders count as lost once they are down. While over half of the workers are away, the job waits for them
+until they have been silent for a minute, or for half of its stall timeout if that is less. It goes on waiting only if the workers that are left could not keep two copies.
+
+An `unchanged` refresh records its `--job-id` in one small file under `_lazyjoin/unchanged/`, so that no cluster runs it again.

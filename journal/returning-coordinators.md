@@ -149,3 +149,22 @@ number can be lower than that one. Nothing confirmed is lost, and the leader [re
 A node that was away throughout, and first shows such a mark or log during a later founding, makes that founding wait for an operator.
 
 A lone coordinator with an old or empty disk has nobody to catch up from. It waits for `lazyjoin recover`.
+
+## The waits and spare records of a confirmation
+
+As of release 0.2.
+
+- A commit is confirmed only once two fifths of the cluster's *witnesses* have recorded its position in the log on their disks.
+  The witnesses are the workers, less those that have gone. That number is never lowered for a worker that is away, and the leader
+  waits for a second worker too, unless all others are down. A full disk can be a witness. The leader also waits for a majority of all workers, but for 3 s at most if they fail
+  or fall silent, and for 5 s in any case. With too few, fewer than two workers left and no commit waiting, a job fails when its stall timeout ends.
+  With too few otherwise, the commit stays logged and unconfirmed. Clients wait at least 20 s more, in which dead workers are
+  declared down. After that `join` exits with 3 and names the workers, and `job` fails in the same words, until those workers are repaired, started or retired with `--force`.
+- A worker witnesses a drop only by recording it on its disk. It keeps spare files for 32 drops, which it only has to rename, and refills them when it has room. A worker that has none left
+  and can make no file is no witness, and if too few are left the drop exits with 3 and names the disks that need room.
+  A job's failure is recorded in the same way, and failures may take a quarter of the spares. One that too few workers can record exits with 3, and holds up nothing else.
+
+A bare majority of the coordinators that has been paused or cut apart for over 4 s answers nothing until the witnesses have vouched for it, or one more coordinator that ran on has answered, since a standby may have had the address of one.
+So does a lone coordinator after such a pause, unless its cluster is hosted.
+If a coordinator runs on beside its standby, those promises let only one of them confirm commits. That holds even if one witness of several loses its promise with its disk.
+Nor does the original answer from its old state. Before each answer, a leader *calls the roll*: it must hear from one more coordinator than a majority, or from as many witnesses as a commit needs. No clock takes part.

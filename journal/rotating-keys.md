@@ -58,3 +58,26 @@ without an answer may have had an effect. A client that has been refused for its
 
 A node logged that its key had expired while TLS still accepted it. A certificate is valid to the end of the second that it names, and our
 own comparison was by the millisecond.
+
+## What a node does before it has heard of a revocation
+
+As of release 0.2.
+
+Nodes and running commands read their folder again every second, and take up a change once two readings agree.
+That works when Kubernetes updates a mounted secret, unless it is mounted with `subPath`. If the new files are unusable,
+a node logs why and keeps the keys that it has.
+
+Any key can be revoked by its id. If the cluster has no record of that id, the command warns, since it may be mistyped.
+
+| The node | The revoked key gets |
+|---|---|
+| A worker that was down, or has an empty disk | No rows. The worker serves nobody before the leader has named the revoked keys. |
+| A worker that is cut off | No rows after 60 s. The worker then serves nobody until the cut heals. The same holds for the files of a dropped table. |
+| A coordinator with an old or empty disk | Nothing, once any worker that knows of the revocation has called it. Workers without a leader call every second or so. |
+| A coordinator that is cut off | Nothing, if it is a reader's or a client's key. |
+
+Workers keep a record of each revocation on their disks, and `lazyjoin recover` brings those back. `keys list` then calls such a key `unknown`,
+unless it has learned the name in another way.
+
+When a key expires, its connections are ended, and its holder is told "this key has expired". Each machine judges that
+by its own clock. A clock that runs behind locks nobody out, and one that runs ahead makes keys expire early.

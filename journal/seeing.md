@@ -86,3 +86,42 @@ that evicts the oldest, as the cluster's port does. Without the token, the page 
 
 No health check failed. A flood of well over 1,000 connections a second would fill the kernel's queue and delay
 them, so keep the port from such strangers if a failed check restarts the node.
+
+## The thresholds and the parts of the page
+
+As of release 0.2.
+
+| Named | When | What would help |
+|---|---|---|
+| `disks` | the median worker waits for its disk over 80% of the time | faster disks, or more `--memory` |
+| `processors` | it waits as much for processors, or has all of its `--threads` in use | more cores or threads |
+| `rack_uplinks` | in half of the racks, transfers between racks get under half the rate of those inside one; this needs `--rack` | more capacity, `--copies-across machines`, or enough scratch for the join to spare them |
+| `store` | it waits as much for object storage, while its link has no queue or has carried far more between workers | a higher request rate, or more `--memory`, which allows more connections |
+| `links` | otherwise; traffic with S3 counts towards a worker's link | more workers, or faster links |
+
+The progress line says what it is now, and the summary what it was for longest, over all of the job's stages. Each earlier stage of a statement also has its own.
+If the progress line showed a warning for a fifth of the job, and at least 5 s, the summary repeats it. A worker whose own disk or processors held it well
+below the others is named in a warning. The page also shows how busy each worker's processors and disk were, and what each rack's uplink carried. For a statement it shows the SQL, and the stages that have ended.
+
+- **The headline** compares the expected finish with the deadline, and lists what limits the speed.
+  *At risk* means that the forecast is after the deadline, but by no more than its usual error: a fifth
+  of the time left, or half while the input is still being scanned.
+- **The timeline** has progress, throughput, slow links, moved work, hot keys and failures on one time axis. A
+  gap is time for which no leader's record is left.
+- **Links** has a row for each worker, with slow and lost workers first. *Rate* is what the link can carry, as
+  measured from the join's own traffic. *Share* is its part of all bytes. A worker that is slow one way
+  often looks slow the other way too, since requests and acknowledgements wait in the same queue.
+  Traffic with S3 is not counted, so the links of such a join look idler than they are.
+- **Joins** lists the last 400. The last 31 keep their links, and the rest only an outline.
+
+Above 24 workers there is also a map, with a tile for each worker, in order of rack and address. Only
+the 24 workers with the worst links then have a strip over time.
+
+The summary, the page and the metrics count a join's time from its submission to its commit, including any wait behind other joins,
+the merging of its files and their publishing. The listing of inputs that are named by URL comes before the submission.
+The forecast includes the store's measured rates, and from the first uploaded segment on, the merging.
+
+| | `/healthz`: restart it if this fails | `/readyz` |
+|---|---|---|
+| coordinator | it answers | it leads, or has caught up and knows the leader |
+| worker | its main loop has run in the last 30 s | it has a session with the leader, is not draining, and its disk is not stalled |

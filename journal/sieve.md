@@ -64,3 +64,12 @@ On such links a sieve saves CPU and no time, since tasks' filters already save t
 - Pages are not skipped by the page index, so one huge sorted row group still has all its keys decoded.
 - Keys that are converted or computed, or null-safe, have no ranges.
 - The left side of a semi join gets no sieve if it has a predicate, since its unmatched rows must be counted.
+
+## When the planner uses it
+
+As of release 0.2.
+
+If few rows of the big table match, it also skips the others. Each worker gets a Bloom filter of all the small table's keys, decodes the big table's
+keys first, and then only the rows that pass. Row groups and hive-style folders are skipped by the range of the first key, if it is a column of one type in both tables.
+The planner does this when the join drops the big table's unmatched rows, that table has over a million rows and four times the other's, a sample
+shows that under 30% match, and the keys are small beside a worker's memory and share. A predicate is not evaluated on skipped rows, so it cannot fail on them.

@@ -115,3 +115,21 @@ each did so with these measures switched off too. In the chaos run, every other 
 - The disks do about twice the work. Hard disks together with scarce uplinks were not measured. With way 1 alone, a sender also reads ahead rows that the other holder ends up serving.
 - With input in an object store there is no second holder to pull from, so only twins over all splits are used. With the result there, nothing is.
 - Workers with different `--memory` cannot be twins, since that decides where row groups end.
+
+## The three measures in use
+
+As of release 0.2.
+
+| Measure | What it saves | What it costs | When it is used |
+|---|---|---|---|
+| Every holder of an input file scans it, and tasks pull from the holder in their own rack. | The rows that the receiver's rack holds: half with four racks, and a fifth with ten. | Twice the scanning, and twice the scratch. | The input is not in an object store, and `--scratch` has room for twice the bytes of all the files that the worker holds. |
+| A task is joined twice, by two workers in different racks. Both write the same file, so neither has to send it. | The second copy, less the rows that are pulled once more. | Twice the joining. | Copies go across racks, the rows are smaller than the result, and the two workers have the same `--memory` and `--threads`. |
+| Those two tasks take only files that both of their racks hold. | All of the big table's rows. | The small table's rows are repeated for each pair of racks, in the traffic and in the result. | For the rows of popular keys. Also for all rows if there are few racks and the small table is small: with four racks, under a tenth of the big one. |
+
+The last can make the result larger, by up to about half. With the nightly tables, uniform keys and four racks, it grew by 45%.
+
+The two files of a task that was joined twice are compared by their checksums. If they differ, or if one worker is lost or slow, the other's file is copied
+as usual. So the result has two identical copies in two racks either way. The summary reports the copies that were saved as `joined again in another rack`,
+which is `recomputed_bytes` with `--json`.
+
+At 64 TB in ten racks, the join projects to 1 h 39 min in place of 2 h 20 min with Zipf keys, and to 1 h 52 min in place of 2 h 31 min with uniform ones.

@@ -79,3 +79,19 @@ because a lost segment is made again from the first run's plan, and an earlier s
 and lookups are limited to 2 MiB of files. A larger lookup is still broadcast by Spark above our join.
 
 A plain join keeps using `lazyjoin join`. Sending it as SQL too would leave one emitter, but it relies on merged keys, which halve the key's cost in a full join. That was not tried.
+
+## Finer rules of the plugin, and its tests
+
+As of release 0.2.
+
+- a side's first rows by `row_number()`, if the window is partitioned by the join's keys and by no float, and the number is not selected. On the padded side of an outer join, or the right of a semi or anti join, or if a key or condition can overflow, those rows may be filtered again only if the workers write the result. The same goes for lookups after first rows on both sides, and for a further condition on the first rows of a semi or anti join.
+
+A plan with a `LazyJoin` has `TailInSpark` at its root. If you later ask that frame for an unsorted `tail`, Spark runs the join, as it does for `take`.
+
+A join that you cache or checkpoint is planned before its write is known. It is handed over if it has no float yet, or if you ran or explained the frame before its checkpoint. The write's sort then tells the zeros apart. Some writes can still fail, such as those with `plannedWrite` off. Write `z + 0.0` for such a column, which has only one zero.
+
+- **The UI.** The `LazyJoin` node in the SQL tab shows the percentage done and the number of slow links, and at the end the rows and bytes. Each slow link is named in the
+  driver's log, and among the accumulators of that job's stage. Spark's metrics sinks get `joinsCompleted`, `joinsThatWroteFiles` and `joinsGivenBack`.
+
+`spark/test` is part of `./test`. `spark/test --long` adds all of TPC-H, TPC-DS and Spark's SQL files of joins, 300 random queries, 60 [random pipelines](spark-random-pipelines.md) with killed executors, and tables in S3.
+Each compares the answers with the plugin on and off, and counts the joins that lazyjoin really completed. [The journal](spark.md) has the counts.

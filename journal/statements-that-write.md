@@ -25,3 +25,19 @@ A struck file gets the refresh's kind of deletion vector, which every reader of 
 
 The trial of few files demanded that a `DELETE` of no row leave every inode in the workers' stores, and failed once on a busy machine. Those stores can still have the pieces from which the table was made, or a surplus copy, until a clean-up. Which of those went was not recorded. It now demands that each of the table's own files keep an inode.
 Its next assertion failed in one of six runs: the rows lay in a file of 2,048, and one of under 4,096 is written again by design. It now allows for such a file if the table has one.
+
+## On tables that others wrote
+
+A second author tried the statements where they had never run. Spark runs each statement, its rows are kept, and the table is rolled back. lazyjoin then runs it, and both read the result (`trials/lake/statements.py`).
+
+| Tables | Statements | Differences |
+|---|--:|---|
+| Six Iceberg histories, three of them in S3 behind a catalog, with renamed, dropped and widened columns, changed partitioning, and position and equality deletes | 108 | none; version 3 refuses all but `INSERT`, as documented |
+| Three Delta histories, with deletion vectors, column mapping, widened types, INT96 and shallow clones | 54 | none |
+| Delta and Iceberg tables in S3, while `deltalake` and pyiceberg updated the same rows | 28 | no update of either side was lost; 12 ended with exit code 1 |
+
+These were also right, by hand: a file of many row groups under a vector, dates of the legacy calendar, variants, clustering, constraints, imported files without field ids, and an old version as the source. A branch or an old version as the target is refused.
+
+- `SET` of a `CHAR` column was refused. Its cure led to [B520](bug-b520-an-append-ends-a-char.md).
+- `DELETE … WHERE c = 'z'` on a `CHAR(3)` deletes the row here, as a `SELECT` finds it. Spark's `DELETE` on a table named by its path did not.
+- Still refused, though Spark takes them: a `MERGE` that only inserts into an append-only table, and a Delta table with a `void` column.

@@ -68,3 +68,21 @@ lazyjoin's by its id, which has always ended in its creation time.
 
 This changed the chaos series for S3. Its other writer used to overwrite the table with another schema, after which every join is
 now rightly refused. It appends instead, and a refusal is allowed only in a table that it created.
+
+## How each log is known
+
+As of release 0.2.
+
+| Format | Known by |
+|---|---|
+| Delta | `_delta_log` |
+| Iceberg | `metadata/` with a `*.metadata.json`, a manifest or a `version-hint.text` in it |
+| Hudi | `.hoodie`, or `.hoodie_partition_metadata` |
+| Paimon | `schema/schema-N` |
+| Hive ACID | folders such as `base_0000005`, `delta_0000006_0000006` and `delete_delta_…` |
+| Spark streaming | `_spark_metadata` |
+| DuckLake | files named `ducklake-UUID.parquet` |
+
+On a cluster every worker checks, so a log on one worker refuses files on another. A `metadata` or
+`schema` folder on a disk that cannot be read is an error too. A worker also looks above its `--input`, above each link that leads to it or to a `--shared` folder, and above a mount point on that mount's own volume. It opens no file there.
+It asks whether the fixed names exist, and lists a folder only if that is called `metadata`. A client learns the verdict, and no name but those of the folders that lead to the real `--input`.

@@ -57,3 +57,32 @@ The checker therefore hashes all but the simplest types as text, and adds the si
 
 Four testbeds at once, among other builds, took the load average past 110. The calm runs came first and took 15 to 17 s
 against a limit of 9.1 s, and the bad nights that followed "took" 0.64 to 1.03 times calm. Every join now prints the load average.
+
+## The limits of disks, the real shape, and the library
+
+As of release 0.2.
+
+Disks are counted and limited by a preloaded library, which delays each read, write and sync
+as if there were no page cache. A call is one operation, plus one for each further MiB, and reads and writes share the limits.
+That is harsher than a real kernel, which reads ahead and merges small writes. It is kinder in that opening, renaming and deleting files
+
+At 64 TB, a run meets a million partitions, so it has about one row of each. It then pools them in bands, which the sender divides later. At `fast` a run has 64 rows or more of each partition, and nothing is divided.
+
+Its blocks and pulls have about the sizes of the real ones, and so has what a run holds of each partition. The simulator's test `shape` checks that against the projection's plan.
+Its runs are a thirtieth of the real ones. So its bands have fewer rows of each run, and take more of a sender's memory, both of which make it a little harder than the real job.
+Compare CPU time first: release c19fc0fc keeps only half of the cores busy at this size.
+
+Under each join, rows of percentages show how full the links were through the run: all of them, the idlest healthy one, and the
+victims. A victim can pass 100 when it gets more than the scenario assumes, by winning bandwidth from other tenants or by traffic inside its rack.
+
+The cluster, its links and the generated tables are in `crates/front/sandbox`, and the testbed exports them again.
+
+| Type | Use |
+|---|---|
+| `data::Nightly` | Seeded scans and parcels, with thirteen key distributions. |
+| `Cluster` | Start, kill, pause, wipe and restart nodes, and run clients, on shaped links or on loopback. |
+| `network::Network` | Rates, shared uplinks, cuts, other tenants, counters, and sockets inside any host. |
+| `shim::MeteredDisk`, `CpuLimit` | Count and limit one node's disk calls, and limit its CPU time. |
+| `SeaweedFs`, `s3::S3` | An S3 server for benchmarks, and one with faults for tests. |
+| `store_proxy::StoreProxy` | A real store's limits before either of those. |
+| `Checker` | Compares any join's result with DuckDB's. `NaiveJoin` checks inner joins without Python. |

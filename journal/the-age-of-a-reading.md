@@ -61,4 +61,4 @@ Commit 5b76e657 at the standard size, three runs on 32 cores, every result check
 | `all-at-once` | 56.8 | **1.71 / 1.78** | 1.35 | 1.27 |
 
 All three runs of the last passed the cap of 1.5. The cause is not known. Under 1% of each came after its last copy, so it is not the last reading. The changes since include this entry's, and [packed copies](packed-copies.md).
-These runs shared one set of data, which the earlier ones did not.
+These runs shared one set of data, which the earlier ones did not. That also made them [one draw of the faults](all-faults-at-once.md), and a hard one.

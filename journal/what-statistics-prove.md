@@ -49,3 +49,13 @@ The same false bounds, once an import has copied them into a manifest, are belie
 ## The tests
 
 `cli/tests/binary/statistics.rs` has 17 inputs. Apart from Arrow's file, their writers are imitated by editing what pyarrow, pyiceberg and `deltalake` wrote. The cost in pruning was not measured.
+
+## The writers that are believed
+
+As of release 0.2.
+
+a plain or cast column, under any `AND`, `OR` and `NOT`; not for `LIKE`, for struct fields or inside functions. Statistics that contradict themselves are ignored, and so are
+those that fastparquet wrote, or that Arrow before release 11 wrote for strings and decimals.
+A count of no nulls is believed only in a footer of parquet-mr from 1.10, Arrow from 6, parquet-rs, DuckDB, Polars or lazyjoin, or in the manifests of an Iceberg table that has imported no files. A join never
+opens a file whose hive-style folders rule the predicate out, whatever the expression. The leader
+spends at most 200,000 operations on that for each side, and any further folders are checked by the scans.

@@ -205,3 +205,36 @@ Two runs of C lack a clean check. All the others were exact, and on two machines
 - **The first on 400 was called wrong**: its rows were exact, but one segment of 12,271 was found on one machine only. The logs show that two workers read it back within three seconds before the commit.
   Rebalancing moved one copy 15 s later, and neither the old holder nor the new one reported it. Each worker lists its files by itself, about 5 s after the commit, so a late listing by the old holder would explain that. The moment is not logged, so this is not proved.
 - The second on 20 committed, but two copies of the script ran on its machines by mistake, and the check broke.
+
+## A fourth time, for the release
+
+One machine cannot show these, since 400 workers on it share its cores and its disk:
+
+7. Readings no longer lapse as they did. What is now the time on 400 over that on 20, what is sent again, and how many times its input does a disk read?
+8. Does [the new check](the-last-check-and-the-moves.md) find every segment on two machines? If a leader is lost again, what do the coordinators' logs say?
+
+The bar is about 400 workers, and the slow last copies did not show on 20, so no smaller pair of clusters answers the first.
+
+The first run on 400 lost its leader, whose one core was full. That left one more question for the same machines:
+
+9. How much of the loss on 400 is the leader's, if the coordinators have four cores each?
+
+**The bar is still missed.** These are single runs of 4709b8db. Both on 400 had the same workers, and the one with four cores ran second. All were exact, and on two machines.
+
+| | 20 | 400 | 400, coordinators of four cores |
+|---|--:|--:|--:|
+| Seconds, and over 20's | 190.2 | 295.3, 1.55 | 257.7, 1.35 |
+| The limit of the links | 175.0 s | 217.2 s | 211.1 s |
+| Sent again, over the input | 1.7% | 1.9% | 0.55% |
+| The devices' reads, over the input | 4.10 | 4.08 | 5.38 |
+| Moves; sound links ever called slow | 8; 1 | 509; 30 | 270; 12 |
+| Scan ended: 50%, last | 20.3, 26.9 s | 72.1, 139.7 s | 34.3, 61.6 s |
+| From the last task to the last copy | 12.7 s | 2.7 s | 11.1 s |
+| From the last copy to the commit | 0.2 s | 5.0 s | 0.7 s |
+| The leader's CPU seconds | 17.5 | 47.7, the larger of two | 86.3 |
+
+- **The last copies and the repeated readings are much better:** 11 s against 28, and 4 to 5 times the input against 10 to 12.
+- **The lost leader is explained, for this run.** From the join's start its one core was full: a sixth went to the coordinator, half to the kernel and the tunnels, and a third was stolen. Its thread fell so far behind that a probe waited 30 s,
+  and at 74 s it gave up the lead as stuck. Its successor's core was as full. The earlier run that lost its leader has no logs, and may have been the same.
+- **With four cores no leader was lost,** and the scan took half as long. In the first minute that machine used 1.16 cores, of which the coordinator had 0.39. The 20 were not run again with such coordinators. Their leader used a tenth of a core.
+- **What is left** of the 67 s over 20's: 36 are more bytes on the links, and most of the rest is the scan, during which the workers' cores are the limit.

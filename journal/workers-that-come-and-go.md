@@ -71,3 +71,13 @@ It found that a low priority [could starve](priorities.md), which is fixed, and 
 - `segments` can list an ephemeral worker as a third holder.
 
 Another found that the simulator excuses any commit that hangs in a cluster with no stable worker. No seed has such a cluster yet.
+
+## What a departure costs
+
+As of release 0.2.
+
+A join goes on as long as some worker is up within its `--stall-timeout`. What a lost worker had uploaded to object storage stays. What it had only scanned or half joined is done again.
+
+An ephemeral worker leaves `status` 2 s after its process has ended, or 11 s after its machine fell silent. If it was only paused or cut off, it comes back as a new worker.
+
+On SIGTERM a worker takes no new work, finishes the tasks that it has, and serves what it has scanned until others have scanned that again. If the join will end within its `--drain-time`, it serves to the end, and nothing is scanned again.

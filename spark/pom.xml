@@ -12,7 +12,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lazyjoin</groupId>
   <artifactId>lazyjoin-spark_2.13</artifactId>
-  <version>0.2.0-SNAPSHOT</version>
+  <version>0.2.0</version>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -14,6 +14,7 @@ try:
     scans = client.attach(
         f"scans_{night}",
         f"scans/{night}",
+        min_copies=2,  # Every file lies on two workers, so one that is down stops nothing.
         replace=True,
         job_id=client.job_id_for(f"attach-{night}"),
     )

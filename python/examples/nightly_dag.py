@@ -54,8 +54,8 @@ def lazyjoin_nightly() -> None:
     def attach_scans() -> str:
         client = lazyjoin.Client()
         with retryable(client) as job_id:
-            folder = f"scans/{night()}"
-            return client.attach(f"scans_{night()}", folder, replace=True, job_id=job_id).table
+            name, folder = f"scans_{night()}", f"scans/{night()}"
+            return client.attach(name, folder, min_copies=2, replace=True, job_id=job_id).table
 
     @task
     def enrich(scans: str) -> dict[str, object]:

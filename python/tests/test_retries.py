@@ -81,10 +81,11 @@ def test_the_nightly_script_survives_being_killed(cluster: Cluster) -> None:
     client, night = cluster.client, "2027-01-01"
     subprocess.run([sys.executable, EXAMPLES / "make_sample.py", cluster.input, night], check=True)
     client.load("parcels", cluster.input / "parcels")
-    client.attach(f"scans_{night}", f"scans/{night}", replace=True, job_id=f"attach-{night}.1")
+    name, folder = f"scans_{night}", f"scans/{night}"
+    client.attach(name, folder, min_copies=2, replace=True, job_id=f"attach-{night}.1")
 
     script = [sys.executable, str(EXAMPLES / "nightly.py"), night]
-    # A frozen worker keeps the join from ending. The attach before it needs every worker.
+    # A frozen worker keeps the join from ending.
     command = cluster.folder / "freeze-at-join"
     freeze = f'case " $* " in *" join "*) kill -STOP {cluster.workers[0]};; esac'
     command.write_text(f'#!/bin/sh\n{freeze}\nexec "{binary()}" "$@"\n')

@@ -6,6 +6,7 @@ Each check yields violations, and counts in `judged` how often it had something 
 import json
 import re
 from collections import Counter, defaultdict
+from pathlib import Path
 
 from answers import exit_codes, listings
 from data import HELD, LAKE_TABLES, STORE_TABLES, Joined, Oracle
@@ -17,6 +18,7 @@ from kept import kept_results
 from order import ABSENT, misfits
 from reasons import hardship, has_a_reason, lost_to_an_append
 from rival_checks import bouts
+from tallies import count, save
 
 ROWS_PROMISE = {"join": "P1", "attach": "P11", "load": "P13"}
 HOLD_WRITES = ("store: late writes", "store: silent")
@@ -77,7 +79,8 @@ def outcomes(history, judged):
             else:
                 continue
             break
-        if job.commit:
+        # A killed `sql` leaves the job that listed its input, whose table a recovery may bring back for a while.
+        if job.commit and not job.commit.request.job.startswith("listing-"):
             yield from submissions(history, job, judged)
 
 
@@ -612,6 +615,7 @@ def report(path, show_all=False):
         return 2
     history = History(lines, Oracle(lines[0]["settings"]))
     violations, judged = check(history)
+    save(count(history, judged, violations), Path(path).parent)
     by_promise = defaultdict(Counter)
     for violation in sorted(violations, key=lambda violation: (int(violation.promise[1:]), violation.events[-1].begin)):
         last, rounds = max(violation.events, key=lambda event: event.time), by_promise[violation.promise]

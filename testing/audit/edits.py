@@ -1,7 +1,7 @@
 """Tables that change in part: by one client, whose model DuckDB keeps, and by several that race."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
@@ -14,15 +14,21 @@ from places import Place, an_input
 
 APPEND, STATEMENT, NO_LOST_UPDATE = "P191", "P192", "P193"
 STEPS = 8
-# `scan` is unique, so no `MERGE` changes a row twice.
+# Only the files of a large table have rows enough to get deletion vectors.
+SMALL, LARGE = 30_000, 200_000
+# `scan` is unique, so it changes no row twice.
+MERGE = (
+    "MERGE INTO {t} AS x USING s ON x.scan = s.scan WHEN MATCHED AND s.id % 4 = 0 THEN DELETE"
+    " WHEN MATCHED THEN UPDATE SET scan_note = 'merged {n}' WHEN NOT MATCHED THEN INSERT *"
+)
 STATEMENTS = [
     "INSERT INTO {t} BY NAME SELECT id, scan + {n} AS scan, day FROM s WHERE id % 3 = 0",
     "DELETE FROM {t} WHERE id % 7 = {n} % 7",
     "DELETE FROM {t} WHERE id IN (SELECT id FROM s WHERE day = {n} % 5)",
     "UPDATE {t} SET scan_note = 'step {n}', day = (day + 1) % 5 WHERE id % 11 = {n} % 11",
-    "MERGE INTO {t} AS x USING s ON x.scan = s.scan WHEN MATCHED AND s.id % 4 = 0 THEN DELETE"
-    " WHEN MATCHED THEN UPDATE SET scan_note = 'merged {n}' WHEN NOT MATCHED THEN INSERT *",
+    MERGE,
 ]
+TWICE = "UPDATE t SET scan_note = s.scan_note FROM s WHERE t.id = s.id"
 FLAGS = ["--append", "--replace-partitions"]
 
 
@@ -61,9 +67,15 @@ def watched(look: Callable[[], None], work: Callable[[], None]) -> None:
     watching.result()
 
 
-def one_editor(it: Errand) -> None:
+def one_editor(
+    it: Errand,
+    into: str | None = None,
+    choices: Sequence[str] = (*FLAGS, *STATEMENTS),
+    sizes: Sequence[int] = (SMALL, LARGE),
+) -> None:
     """`check.refreshes` judges the readers, for which each step is a night."""
-    place = Place(it, it.rng.choice(["cluster", None]))
+    place = Place(it, into or it.rng.choice(["cluster", None]))
+    it.scans = it.rows("scan", it.rng.choice(sizes))
     source = it.sql("FROM scans WHERE scan % 4 = 0 UNION ALL FROM n", n=it.rows("scan", 4_000))
     names = {"s": source, "first": it.scans}
     tables = [f"--table={name}={an_input(it, name, rows)}" for name, rows in names.items()]
@@ -81,7 +93,7 @@ def one_editor(it: Errand) -> None:
 
     def steps() -> None:
         for n in range(1, STEPS + 1):
-            choice = it.rng.choice(FLAGS + STATEMENTS)
+            choice = it.rng.choice(choices)
             if choice in FLAGS:
                 rows = f"SELECT * REPLACE (scan - {n} AS scan) FROM s WHERE day % 3 = {n % 3}"
                 if choice == "--replace-partitions":
@@ -94,6 +106,17 @@ def one_editor(it: Errand) -> None:
 
     step(APPEND, ["sql", "FROM first", tables[1], *place.words, "--partition-by=day"])
     watched(partial(glance, it, place), steps)
+    code = submit(it, STATEMENT, statement(it, place, TWICE, tables[0]), may_fail=True)
+    it.claim(STATEMENT, "whether a statement that changes a row twice committed", code == 0, False)
+    truth = it.sql("FROM model")
+    it.claim(STATEMENT, "the table after a statement has failed", place.read(STATEMENT), truth)
+    if place.kind == "cluster":
+        where = f"day = {it.rng.randrange(5)} AND id % 3 <> 1"
+        found, truth = (
+            it.cat("P205", place.name, "--where", where),
+            it.sql(f"FROM model WHERE {where}"),
+        )
+        it.claim("P205", "a filtered stream of a table that has changed", found, truth)
 
 
 def rival_editors(it: Errand) -> None:

@@ -162,6 +162,24 @@ def files_that_differ(it):
 
 
 @an_errand
+def rewritten_in_place(it):
+    """A file that an attach need not read again gets other rows, and keeps its inode, its size and its time of modification."""
+    first, second, other = (it.rows("scan", 20_000).select(["scan", "day"]) for _ in range(3))
+    write = lambda name, rows: pq.write_table(rows, it.folder / name, compression="none", use_dictionary=False, write_statistics=False)
+    write("0.parquet", first)
+    write("1.parquet", other)
+    it.spread()
+    time.sleep(2.5)
+    words, before = ["attach", it.table("scans"), it.name, "--replace", "--min-copies", 2], (it.folder / "0.parquet").stat()
+    it.ask("P195", *words)
+    write("0.parquet", second)
+    os.utime(it.folder / "0.parquet", ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert (it.folder / "0.parquet").stat().st_size == before.st_size
+    it.ask("P195", *words)
+    it.claim("P195", "a table whose file was written in place", it.cat("P195", it.table("scans")), pa.concat_tables([second, other]))
+
+
+@an_errand
 def chosen_columns(it):
     left = it.sql("SELECT id::INTEGER AS small, id::VARCHAR AS ref, scan, scan_note AS note, {'day': day, 'size': {'grams': scan % 1000}} AS facts FROM scans")
     right = it.sql("SELECT id, parcel, parcel_note AS note FROM parcels")

@@ -25,7 +25,7 @@ from data import LAKE_TABLES, STORE_TABLES
 from nemesis import NEED_MANY_WORKERS, NEED_RACKS, NEED_S3, ROUNDS, Nemesis, wait_until
 from store import Store
 
-for module_with_rounds in ["disk_rounds", "edits", "mechanisms", "mixtures", "placements", "races", "rollbacks", "served", "shortages"]:
+for module_with_rounds in ["bad_disks", "disk_rounds", "edits", "mechanisms", "mixtures", "placements", "races", "restores", "rollbacks", "served", "shortages", "steps"]:
     import_module(module_with_rounds)
 
 IDLE_BYTES_AT_MOST = 16 << 10

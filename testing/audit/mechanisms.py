@@ -219,6 +219,36 @@ def scarce_uplinks(it: Nemesis) -> None:
         mixture(it, first, work)
 
 
+def joins_of_coordinates(it: Errand, begin: Callable[[], None]) -> None:
+    """The last result is kept, so that its second copies are read too."""
+    columns = "(scan % 22000000 + 36000000) / 1e6 AS north, nullif(scan % 9000, 7) / 1e2 AS price"
+    scans = it.sql(f"SELECT id, {columns} FROM t", t=it.rows("scan", 150_000 * len(it.spared)))
+    tables = [it.upload("scans", scans), it.upload("parcels", it.parcels.select(["id"]))]
+    begin()
+    for how in it.rng.sample(["left", "semi", "full"], 2):
+        truth = it.sql(f"FROM t {how} JOIN (SELECT id FROM parcels) USING (id)", t=scans)
+        last = it.join("P1", "a join of decimal doubles", truth, *tables, "--on=id", "--how", how)
+    it.tables.remove(last)
+    it.load.kept.append(Kept(it.name, last, digest(it.db.from_arrow(truth))))
+
+
+@a_round(1)
+def packed_copies(it: Nemesis) -> None:
+    """Over slow links, second copies of doubles that are decimals cross in another form."""
+
+    def count() -> int:
+        logs = [(it.cluster.logs / f"{worker}.log").read_bytes() for worker in it.workers]
+        return sum(len(re.findall(rb"saved_bytes=[1-9]", log)) for log in logs)
+
+    def work(it: Nemesis, begin: Callable[[], None]) -> None:
+        it.run_errands([partial(joins_of_coordinates, begin=begin)])
+
+    before = count()
+    with it.reconfigured(log="info,lazyjoin_worker::transfer::copy=debug"):
+        mixture(it, work=work)
+    it.record.add("reached", mechanisms=["a packed copy"] * (count() - before))
+
+
 @a_round(0)
 def temporary_replicas(it: Nemesis) -> None:
     """A fifth of the workers crawl, so the files that only they hold are replicated for the join."""

@@ -5,7 +5,8 @@ Every machine runs this at once, and they keep in step through what they post on
     every machine    the client      then
     wiped        ->  all-wiped       the nodes start, and the client attaches the tables
     ready        ->  timing          the join starts, and each victim inflicts its own faults
-                     end, version    the workers digest their segments
+                     end, version    the coordinators are killed
+    stopped                          the workers digest their segments
     report       ->  checked         the client compares the digests, and prints the figures
 """
 
@@ -16,7 +17,7 @@ import subprocess
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 
 import dataset
 import digest
@@ -29,7 +30,6 @@ SAMPLE_SECONDS = 1.0
 # The join starts this long after its start time is posted, so that every machine has read it.
 NOTICE_SECONDS = 2.0
 # The segments of tasks that another attempt beat are deleted just after the commit. Until then they look like doubled rows.
-# Soon after this, rebalancing begins to move files, so every worker takes note of its segments at this one moment.
 SETTLE_SECONDS = 5.0
 UP_SECONDS_MAX = 120
 
@@ -86,7 +86,7 @@ def run_scenario(machine, scenario, run, placement):
     if machine.is_client:
         return run_as_client(machine, scenario, run, placement)
     machine.board.post(f"{run}/report", run_as_node(machine, scenario, run))
-    # If this node were wiped for the next scenario now, the cluster would start repairs in stores that are still being checked.
+    # The next command may take this machine's board away.
     machine.board.read(machine.client, f"{run}/checked")
     return True
 
@@ -109,12 +109,13 @@ def run_as_client(machine, scenario, run, placement):
     versions = {table["name"]: table["version"] for table in machine.run_client_or_exit("tables")["tables"]}
     board.post(f"{run}/version", versions.get("result"))
     reports = dict(zip(machine.options.hosts[1:], board.gather(machine.options.hosts[1:], f"{run}/report")))
-    board.post(f"{run}/checked", True)
     outcome = {"run": run, "scenario": scenario, "placement": placement, "seconds": seconds, "calm_seconds": calm_seconds}
     outcome["victims"] = [machine.workers[victim] for fault in plan["faults"] for victim in fault["victims"]]
     outcome["at_seconds"] = min((step["at"] for step in plan["steps"]), default=0) * (calm_seconds or 0)
     outcome["links"] = draw_plan(machine, scenario, run, seconds / (calm_seconds or seconds))["capacity"]
-    return figures.record(machine, outcome, summary, reports)
+    is_right = figures.record(machine, outcome, summary, reports)
+    board.post(f"{run}/checked", True)
+    return is_right
 
 
 def run_as_node(machine, scenario, run):
@@ -139,8 +140,12 @@ def run_as_node(machine, scenario, run):
     machine.set_health()
     report = {"samples": samples, "peak_memory_bytes": machine.peak_memory_bytes(), "cores": os.cpu_count(), "speed": speed, "segments": {}}
     version = board.read(machine.client, f"{run}/version")
-    if machine.is_worker and version:
+    if not machine.is_worker:
         time.sleep(max(0, end.result() + SETTLE_SECONDS - time.time()))
+        machine.kill("node")
+        board.post(f"{run}/stopped", True)
+    elif version:
+        board.gather(machine.coordinators, f"{run}/stopped")
         report |= check_store(machine, version, run)
     report["worker"] = events.convert(machine.logs / f"{run}.log", timing["start"], machine.work / "events.parquet")
     board.post_file(f"{run}/events", machine.work / "events.parquet")
@@ -156,13 +161,13 @@ def own_steps(machine, plan, leader):
 
 
 def check_store(machine, version, run):
-    """Digests each segment of the result that this worker stores, and estimates the size of the reference result from them."""
-    links = machine.data / "checked"
-    links.mkdir()
-    for path in (machine.data / "store" / version).glob("*.parquet"):
-        with suppress(FileNotFoundError):
-            os.link(path, links / path.name)
-    paths, digester = sorted(links.iterdir()), dataset.digester(machine)
+    """Digests each segment of the result that this worker stores, and estimates the size of the reference result from them.
+
+    Machines list their stores at different moments, so no leader may be running. A file that it moved could be missed
+    at both ends, and one that it repaired would hide a lack. The worker may still be deleting a third copy, so it is killed too.
+    """
+    machine.kill("node")
+    paths, digester = sorted((machine.data / "store" / version).glob("*.parquet")), dataset.digester(machine)
     if not paths:
         return {}
     try:

@@ -6,7 +6,7 @@
 //! ```text
 //! simulation timing_seeds=7,8,9 message_delay_max=40ms [slow_cpu] [one_copy]
 //! every_worker join_memory=N run_memory=N run_scratch=N block_scratch=N compute_rate=N
-//!   [disk_rate=N] [uplink_rate=N]                                on the same line
+//!   [disk_rate=N] [uplink_rate=N] [timed_reads]                  on the same line
 //! worker machine=m0 [rack=r0] threads=2 link_rate=N [spare]      numbered from 0, spares last
 //! client at=JoinSubmitted+200ms                                  runs the lines below, in order
 //!   attach JOB min_copies=2
@@ -113,7 +113,7 @@ fn add_file(scenario: &mut Scenario, it: &mut Fields, number: u64) -> Result<()>
 impl<'a> Fields<'a> {
     fn host(&mut self, number: usize) -> Result<HostSpec> {
         Ok(HostSpec {
-            is_reading_timed: false,
+            is_reading_timed: self.flag("timed_reads"),
             number,
             site: Site {
                 machine: self.get("machine")?,

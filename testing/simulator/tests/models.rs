@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lazyjoin_model::{Outcome, RefreshKind};
+use lazyjoin_scenarios::Draw;
 use lazyjoin_simulator::scale::{NightOptions, Nights, Scenario, Setting, calibrate, project};
 use lazyjoin_simulator::{Bounds, check, check_refreshes};
 
@@ -114,6 +115,23 @@ fn slow_holders_share_the_sending_of_the_files_that_only_they_have() {
     let arguments = "--workers 40 --mbit 2 --gigabytes 0.08 --file-megabytes 0.125 --seed 11";
     let stretch = stretch_when_links_slow(arguments, 0.50625);
     assert!(stretch <= 1.5, "it takes {stretch:.2} times as long");
+}
+
+/// The slow disk is left with 110 MB of files that only it and the slow link have. It took 1.76 times as
+/// long when it scanned them itself, and the time left that was shown was a hundred times too long.
+#[test]
+fn a_slow_disk_hands_over_the_files_that_no_sound_worker_has() {
+    let mut scenario = Scenario::load("all-at-once").unwrap();
+    for (event, at) in scenario.events.iter_mut().zip([0.25, 0.013, 0.21]) {
+        event.at = Draw::Exactly(at);
+    }
+    let size = "--workers 20 --gigabytes 5.12 --file-megabytes 16 --mbit 100 --memory-mib 64";
+    let costs = "--cores 2 --cpu-seconds 35 --result-ratio 0.8 --seed 32";
+    let setting = Setting::parse(&format!("{size} {costs}")).unwrap().with(&scenario.setup);
+    let calm = project(setting, &Scenario::load("calm").unwrap(), 0.0, Duration::ZERO);
+    let night = project(setting, &scenario, 0.0, calm.time);
+    assert!(matches!(night.outcome, Outcome::Committed(_)), "{night}");
+    assert!(night.time < calm.time.mul_f64(1.35) && night.forecast_error() < 1.0, "{night}");
 }
 
 /// Half of such a join is no longer than it takes to find the slow link and move its work.

@@ -58,6 +58,16 @@ fn a_join_that_lacks_workers_fails_after_one_stall_timeout_whatever_else_it_coul
 }
 
 #[test]
+fn copies_for_slow_disks_do_not_put_off_the_failure_of_a_join_that_lacks_its_input() {
+    let script = timed("disks-turn-slow-while-input-is-lost");
+    let [(lost_at, _), (accepted_at, _), (failed_at, failure)] =
+        lines_with(&script, ["kind: LostForGood", "Accept(", "LOG Fail"]);
+    let waited = failed_at - lost_at.max(accepted_at);
+    // Each entry shows in the trace a moment after the leader has made it.
+    assert!((59.0..61.0).contains(&waited), "after {waited} s: {failure}");
+}
+
+#[test]
 fn a_join_goes_on_without_input_that_it_needs_no_more() {
     let [(lost_at, _), (committed_at, _)] =
         lines_with(&timed("input-is-lost-once-it-is-fetched"), ["FAULT", "LOG Commit"]);
@@ -232,6 +242,20 @@ fn a_file_on_a_full_disk_is_handed_over_again_when_its_replica_is_of_no_use() {
                 ["LOG Commit"],
             );
         }
+    }
+}
+
+/// B522
+#[test]
+fn a_worker_with_no_room_for_a_segment_deletes_its_replicas_for_a_slow_disk() {
+    let full = "fault kind=DiskFull worker=2 at=SegmentAccepted+0ms lasts=10s";
+    for (fault, is_given_up) in [("", false), (full, true)] {
+        let report = run_script(&(timed("slow-disk-sends-its-files") + fault), true).unwrap();
+        assert_eq!(report.violation, None);
+        assert!(report.trace.iter().any(|line| line.contains("LOG Commit")));
+        assert!(report.counts.contains_key("path: a temporary replica was ordered"));
+        let path = "path: a temporary replica was given up";
+        assert_eq!(report.counts.contains_key(path), is_given_up, "{fault}");
     }
 }
 

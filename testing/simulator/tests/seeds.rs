@@ -316,6 +316,25 @@ fn two_slow_disks_do_not_let_their_readings_lapse_in_turn() {
     assert_eq!(run(60_100_571, false).violation, None);
 }
 
+/// B521
+#[test]
+fn two_slow_disks_that_hold_little_do_not_let_their_readings_lapse_in_turn() {
+    assert_eq!(run(60_732_257, false).violation, None);
+}
+
+/// In the first, a slow disk is the only one of its rack. In the second, all copies cross a slow link.
+#[test]
+fn a_refresh_may_take_longer_than_any_timeout_to_secure_the_files_that_it_keeps() {
+    for seed in [60_100_871, 80_200_332] {
+        assert_eq!(run(seed, false).violation, None);
+    }
+}
+
+#[test]
+fn moves_do_not_hold_up_the_trimming_of_hundreds_of_surplus_copies() {
+    assert_eq!(run(80_200_743, false).violation, None);
+}
+
 #[test]
 fn a_refresh_commits_though_both_holders_of_a_file_have_no_room_for_a_link() {
     assert_eq!(run(80_001_080, false).violation, None);
@@ -334,7 +353,10 @@ fn a_join_behind_scarce_uplinks_has_a_segment_accepted_soon() {
 
 #[test]
 fn joins_on_a_slow_disk_end_in_time() {
-    is_known_to_fail("A8", "have not ended", 812_009_913);
+    for timing in 0..10 {
+        let report = lazyjoin_simulator::run_retimed(812_009_913, timing);
+        assert_eq!(report.violation, None, "timing {timing}");
+    }
 }
 
 /// One of two workers has a slow disk, and still scans most of the input in each of eight passes.

@@ -20,12 +20,15 @@ import boto3
 import pyarrow.parquet as pq
 from deltalake import DeltaTable, write_deltalake
 from deltalake.exceptions import TableNotFoundError
+from moto.core import DEFAULT_ACCOUNT_ID
+from moto.s3 import s3_backends
 from moto.server import create_backend_app
 from pyarrow.dataset import FileSystemDataset
 from werkzeug.serving import make_server
 
 KEY, CHECKER_KEY, BUCKET = sys.argv[1], "checker", sys.argv[2]
 VERSION = re.compile(r"/_delta_log/\d{20}\.json$")
+PLAIN_FILE = re.compile(rf"/{BUCKET}/(\w+/\w+\.parquet)", re.ASCII)
 # What the bucket policy in docs/reference/guarantees.md covers.
 POLICY = re.compile(r"/_delta_log/.{20}\.json$")
 ICEBERG_VERSION = re.compile(r"/metadata/v\d+\.metadata\.json$")
@@ -188,7 +191,16 @@ class Server:
         if request["REQUEST_METHOD"] == "DELETE":
             self.deleted_notices.update(NOTICE.findall(request["PATH_INFO"]))
         with self.backend:
+            if self.reads_absent_file(request):
+                return refuse(respond, "404 Not Found", "NoSuchKey")
             return [b"".join(self.moto(request, respond))]
+
+    def reads_absent_file(self, request: dict[str, str]) -> bool:
+        """moto takes milliseconds to word a 404, and a long list of files asks for tens of thousands."""
+        file = PLAIN_FILE.fullmatch(request["PATH_INFO"])
+        is_read = request["REQUEST_METHOD"] in ("GET", "HEAD") and not request["QUERY_STRING"]
+        bucket = s3_backends[DEFAULT_ACCOUNT_ID]["aws"].buckets.get(BUCKET)
+        return bool(is_read and file and bucket and file[1] not in bucket.keys)
 
     def wait_at(self, step, is_hedge=False):
         """Holds requests at the gate. `inspection` holds only one and its hedge, since the listing for deleting leftover segments looks the same."""

@@ -16,6 +16,7 @@ from lake.engine import Engine, assert_same, spark_rows
 from lake.histories import VALUES, History
 from lake.rules import rules_apply_as_in_spark
 from lake.spark import start_session
+from lake.statements import change_with_lazyjoin
 from nights.formats import spark_reads_and_vacuums_a_refreshed_delta_table
 
 SETTINGS = {
@@ -30,9 +31,11 @@ SETTINGS = {
 class SparkHistory(History):
     """It shares the changes that both table formats spell alike with the history of an Iceberg table."""
 
+    writing_flags = []
+
     def __init__(self, trial, seed):
         super().__init__(trial, "folder", 0, seed)
-        self.folder = trial.home / f"history_{seed}"
+        self.folder = self.for_lazyjoin = trial.home / f"history_{seed}"
         self.name = f"delta.`{self.folder}`"
         self.mapping = ["none", "name", "id"][seed % 3]
 
@@ -61,6 +64,7 @@ class SparkHistory(History):
             for step in self.random.sample(steps + later, len(steps + later)):
                 step()
             self.check()
+            change_with_lazyjoin(self)
 
     def check(self):
         earlier = self.random.randrange(self.latest_version())
@@ -72,6 +76,10 @@ class SparkHistory(History):
             # The random number keeps Spark from pruning, so that the two cannot share a mistake.
             wanted = spark_rows(self.spark, f"SELECT * FROM {self.name} {version} WHERE if(rand() < 2, {where}, false)", self.trial.home)
             assert_same(found, wanted, f"{self.name}{suffix} where {where}, after\n  " + "\n  ".join(self.log) + "\n")
+
+    def undoing(self):
+        before = self.latest_version()
+        return lambda: self.spark.sql(f"RESTORE TABLE {self.name} TO VERSION AS OF {before}")
 
     def latest_version(self):
         return max(int(file.name.split(".")[0]) for file in (self.folder / "_delta_log").glob("*.json"))
@@ -91,7 +99,7 @@ class SparkHistory(History):
 
     def clone(self):
         """The history goes on in a table whose log names the first one's files and deletion vectors."""
-        self.folder = self.folder.with_name(self.folder.name + " c")
+        self.folder = self.for_lazyjoin = self.folder.with_name(self.folder.name + " c")
         original, self.name = self.name, f"delta.`{self.folder}`"
         self.sql(f"CREATE TABLE $ SHALLOW CLONE {original}")
         self.delete()
@@ -172,13 +180,14 @@ def main():
     parser.add_argument("--histories", type=int, default=1, help="how many tables each writer takes through a random history")
     parser.add_argument("--rounds", type=int, default=2, help="how often each kind of change occurs in a history")
     parser.add_argument("--filters", type=int, default=3, help="how many random filters are tried after each of Spark's rounds")
+    parser.add_argument("--statements", type=int, default=1, help="how many statements lazyjoin applies after each of Spark's rounds")
     options = parser.parse_args()
     warnings.simplefilter("ignore")
 
     seeds = range(options.seed, options.seed + options.histories)
     with tempfile.TemporaryDirectory(prefix="lazyjoin-delta-") as home, ThreadPoolExecutor(1) as pool:
         home = Path(home)
-        trial = SimpleNamespace(home=home, binary=options.binary, filters=options.filters, engine=Engine(Path(options.binary).resolve(), home, {}))
+        trial = SimpleNamespace(home=home, binary=options.binary, filters=options.filters, statements=options.statements, engine=Engine(Path(options.binary).resolve(), home, {}))
         without_spark = pool.map(lambda seed: deltalake_history(trial, seed, options.rounds), seeds)
         trial.spark = start_session(options.spark, options.jars, home, SETTINGS)
         rare_types(trial)

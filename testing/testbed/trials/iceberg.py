@@ -24,7 +24,7 @@ class Trial:
 
     def __init__(self, options, home, lake, starting_spark):
         self.home, self.lake, self.starting_spark = home, lake, starting_spark
-        self.seed, self.filters = options.seed, options.filters
+        self.seed, self.filters, self.statements = options.seed, options.filters, options.statements
         self.engine = Engine(Path(options.binary).resolve(), home, lake.variables())
 
     @property
@@ -59,6 +59,7 @@ def main():
     parser.add_argument("--histories", type=int, default=2, help="how many tables Spark takes through a random history")
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of change occurs in a history")
     parser.add_argument("--filters", type=int, default=3, help="how many random filters are tried after each round")
+    parser.add_argument("--statements", type=int, default=1, help="how many statements lazyjoin applies after each of Spark's rounds")
     parser.add_argument("--only", default="", help="run only the cases with this in their names")
     options = parser.parse_args()
     warnings.simplefilter("ignore")

@@ -109,7 +109,9 @@ pub enum Reason {
     NoTable,
     #[error("no refresh made the table")]
     NoRecord,
-    #[error("the table's record, or one of its files, is missing or damaged")]
+    #[error(
+        "the table's record, one of its files, or one that this refresh had made, is missing or damaged"
+    )]
     Damaged,
     #[error("another release of lazyjoin made the table")]
     OtherRelease,
@@ -129,7 +131,7 @@ pub enum Reason {
         "at most times and sizes are known of the {0} table's files, which proves none unchanged"
     )]
     Unproved(Side),
-    #[error("nearly all of the big table is new, or in groups of files whose rows have changed")]
+    #[error("too much of the big table is new, or in groups of files whose rows have changed")]
     MostFiles,
     #[error("too many keys have changed in the small table")]
     MostKeys,
@@ -166,7 +168,7 @@ pub enum Reason {
     #[error("too many rows of a lookup's table have changed")]
     MostOfLookup(u32),
     #[error(
-        "a table that rows are looked up in has changed, and its key is neither a column of the small table nor one of the big table that the result has"
+        "a table that rows are looked up in has changed, and the rows that use it cannot be found: its key must be an uncast column of the small table that is compared by `=`, or one of the big table that the result has unaltered"
     )]
     UsersUnknown(u32),
     #[error(

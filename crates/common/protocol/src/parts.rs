@@ -34,7 +34,7 @@ impl AnswerPart {
                 described.dedup_by(|a, b| a.path == b.path);
                 it.files = described;
             }
-            Answer::Listed(it) => {
+            Answer::Listed(it, _) => {
                 sizes.sort_unstable();
                 sizes.dedup_by(|a, b| a.0 == b.0);
                 *it = sizes;

@@ -17,8 +17,8 @@ fn messages_change_only_with_the_protocol_version() {
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 161706555),
-        ("Order", digest::<Order>(), 1334059894),
-        ("Event", digest::<Event>(), 1733758783),
+        ("Order", digest::<Order>(), 481756899),
+        ("Event", digest::<Event>(), 716819717),
         ("DataRequest", digest::<DataRequest>(), 2457852198),
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
@@ -29,7 +29,7 @@ fn messages_change_only_with_the_protocol_version() {
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
     assert!(
-        PROTOCOL_VERSION == 19 && changed.is_empty(),
+        PROTOCOL_VERSION == 20 && changed.is_empty(),
         "raise the version unless no release has spoken it, and then pin these anew: {changed:?}"
     );
 }
@@ -53,7 +53,7 @@ fn the_libraries_that_decide_values_change_only_with_the_protocol_version() {
     ];
     let changed = Vec::from_iter(pinned.iter().filter(|it| !is_locked(it)));
     assert!(
-        PROTOCOL_VERSION == 19 && changed.is_empty(),
+        PROTOCOL_VERSION == 20 && changed.is_empty(),
         "raise the version and the `RELEASE` of refreshes unless no release has them, and then pin \
          these anew: {changed:?}"
     );

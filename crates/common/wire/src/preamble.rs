@@ -15,7 +15,7 @@ use crate::{Role, WireError};
 
 /// Raised whenever a message changes in a way that an older program would misread, and whenever a
 /// job could get other rows.
-pub const PROTOCOL_VERSION: u16 = 19;
+pub const PROTOCOL_VERSION: u16 = 20;
 
 const MAGIC: [u8; 4] = *b"LZYJ";
 

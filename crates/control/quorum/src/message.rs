@@ -219,7 +219,7 @@ mod tests {
     fn messages_change_only_with_the_protocol_version() {
         assert_eq!(
             (lazyjoin_wire::PROTOCOL_VERSION, digest::<Request>(), digest::<Reply>()),
-            (19, 3968004843, 1131818853),
+            (20, 3968004843, 1131818853),
             "raise the version unless no release has spoken it, and then pin these anew"
         );
     }

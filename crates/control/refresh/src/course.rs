@@ -283,10 +283,8 @@ impl Course {
         maps::prune(&mut self.record, base, inputs);
 
         let kept = self.shares(inputs).iter().sum::<f64>();
-        let renewed = self.members.iter().filter(|it| it.part == JoinedRows::Again);
         if cost::of_night(kept, 0.0) > 1.0 && !self.members.is_empty() {
-            let is_mending = inputs.share(*big, renewed.map(|it| it.file)) > 0.5;
-            Err(if is_mending { Reason::Damaged } else { Reason::MostFiles })
+            Err(self.reason_for_whole_files(inputs))
         } else if self.record.groups.len() > GROUPS_MAX {
             Err(Reason::Fragmented)
         } else if self.tallies(inputs, finished).is_empty() {
@@ -325,8 +323,10 @@ impl Course {
         let (big, shares) = (self.record.big, self.shares(inputs));
         let tally_cost =
             cost::TALLY * inputs.bytes(big.other()) as f64 / inputs.bytes(big).max(1) as f64;
-        if struck > 0.0 && cost::of_night(shares.iter().sum(), struck) > 1.0 + tally_cost {
+        let kept = shares.iter().sum();
+        if struck > 0.0 && cost::of_night(kept, struck) > 1.0 + tally_cost {
             return Err(match lookup {
+                _ if 1.0 - kept > kept * struck => self.reason_for_whole_files(inputs),
                 Some((nth, _)) if of_lookups > of_keys(changed).max(compared) => {
                     Reason::MostOfLookup(nth)
                 }
@@ -341,7 +341,7 @@ impl Course {
             let candidates =
                 self.record.parts().zip(costs).map(|(files, cost)| Candidate { files, cost });
             let candidates = Vec::from_iter(candidates);
-            self.join_again(&waste::choose(&candidates, struck, shares.iter().sum(), base));
+            self.join_again(&waste::choose(&candidates, struck, kept, base));
             self.renews_index = changed > 0 && is_stale(index(), changed, inputs.rows(big.other()));
         }
         if dirty > self.set_max && self.mapping.is_none() {
@@ -350,10 +350,14 @@ impl Course {
             }
             self.mapping = Some(Mapping::new(&self, base, inputs));
         }
-        match &self.mapping {
-            Some(mapping) if mapping.is_too_slow(&self, struck, inputs) => Err(Reason::LongLists),
-            _ => Ok(self),
-        }
+        Ok(self)
+    }
+
+    /// Why so many files are to be joined whole. None may be chosen for compaction yet.
+    fn reason_for_whole_files(&self, inputs: &Inputs) -> Reason {
+        let renewed = self.members.iter().filter(|it| it.part == JoinedRows::Again);
+        let is_mending = inputs.share(self.record.big, renewed.map(|it| it.file)) > 0.5;
+        if is_mending { Reason::Damaged } else { Reason::MostFiles }
     }
 
     /// Whether the next refresh may well need maps, if this one has some.

@@ -9,7 +9,7 @@ use lazyjoin_model::{ClassMap, FileIdentity, MappedFile, Reason, Record, Side, S
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::identity_of_result;
-use crate::{Base, Course, Inputs, Purpose, Stages};
+use crate::{Base, Course, Finished, Inputs, Purpose, Stages};
 
 /// A map is kept while at least this share of the rows that it stands for are in files that still exist.
 const LIVE_SHARE_MIN: f64 = 0.5;
@@ -65,15 +65,17 @@ impl Mapping {
         Mapping { unmapped, piece_classes_max: base.list_max.max(1) }
     }
 
-    /// Whether lists of about the share `struck` of each file's rows would come in too many pieces.
-    pub fn is_too_slow(&self, course: &Course, struck: f64, inputs: &Inputs) -> bool {
-        let (big, dirty) = (course.record.big, course.dirty.unwrap_or(0) as f64);
-        let reread = course.sieved_members().map(|member| {
-            let stats = inputs.file(big, member.file).stats;
-            let classes = (stats.rows as f64 * struck).min(dirty);
-            stats.bytes as f64 * (classes / self.piece_classes_max as f64).floor()
-        });
-        reread.sum::<f64>() > (REREADINGS_MAX * inputs.bytes(big) as f64).max(REREAD_BYTES_MIN)
+    /// Whether the lists that this stage has made come in too many pieces. Counts of keys cannot tell that
+    /// beforehand, since most changed keys are new or recent, and so are in few files.
+    pub fn is_too_slow(&self, course: &Course, lists: &Finished, inputs: &Inputs) -> bool {
+        let big = course.record.big;
+        let sizes =
+            || course.sieved_members().map(|it| inputs.file(big, it.file).stats.bytes as f64);
+        // The size of the file in which an entry is likely to be.
+        let file_bytes = sizes().map(|it| it * it).sum::<f64>() / sizes().sum::<f64>().max(1.0);
+        let pieces = lists.shipped_rows(Side::Left) / self.piece_classes_max;
+        pieces as f64 * file_bytes
+            > (REREADINGS_MAX * inputs.bytes(big) as f64).max(REREAD_BYTES_MIN)
     }
 
     /// Those of the files that are to be mapped which are still needed.

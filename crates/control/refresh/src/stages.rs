@@ -113,6 +113,11 @@ impl Finished<'_> {
         })
     }
 
+    pub(crate) fn shipped_rows(&self, side: Side) -> u64 {
+        let splits = (0..self.plan.splits[side].len() as u32).map(|index| SplitId { side, index });
+        splits.filter_map(|it| self.ledger.totals(it)).map(|it| it.shipped.rows).sum()
+    }
+
     pub(crate) fn digest_sum(&self, side: Side) -> u64 {
         self.totals(side).map(|(_, totals)| totals.digest_sum).fold(0, u64::wrapping_add)
     }
@@ -383,8 +388,9 @@ impl Planner<'_> {
         let (dirty, wanted) = (finished.ranges(&course.dirty_purposes()), finished.ranges(&WANTED));
         lists.listing =
             Some(Listing { dirty, wanted, numbers: spans_of(&listed), piece_classes_max });
-        if finished.get(Purpose::Lists).is_none() {
-            return Ok(());
+        let Some(lists) = finished.get(Purpose::Lists) else { return Ok(()) };
+        if mapping.is_too_slow(course, lists, self.inputs) {
+            return Err(Reason::LongLists);
         }
 
         let follow = |stage: &mut Stage, numbers| {

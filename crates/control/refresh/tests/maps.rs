@@ -13,6 +13,7 @@ use lazyjoin_refresh::{
 };
 
 const SET_MAX: u64 = 100;
+const LIST_MAX: u64 = 500;
 const SMALL_FILES: u32 = 2;
 
 type Tamper = fn(Purpose, Side, &mut StageTotals);
@@ -20,6 +21,9 @@ type Tamper = fn(Purpose, Side, &mut StageTotals);
 /// The big table has one file for each day, and each night's join writes one file into the first group.
 struct Nights {
     days: Vec<u64>,
+    day_rows: u64,
+    /// How many entries each map's file gives to the lists.
+    entries: u64,
     record: Option<Record>,
     files: BTreeMap<Location, TableFile>,
     lost: Vec<Location>,
@@ -50,9 +54,15 @@ fn sum_of_list(number: u32) -> u64 {
 
 impl Nights {
     fn start() -> Nights {
+        Nights::with_days_of(100_000)
+    }
+
+    fn with_days_of(day_rows: u64) -> Nights {
         let (record, files, lost, mapped, small_numbers) = Default::default();
         let mut nights = Nights {
             days: (1..=4).collect(),
+            day_rows,
+            entries: 0,
             record,
             files,
             lost,
@@ -70,7 +80,7 @@ impl Nights {
 
     fn tampered_night(&mut self, dirty: u64, tamper: Tamper) -> Result<&Record, Reason> {
         let spec = JoinSpec::new(vec![Sides::from_fn(|_| "key".into())], JoinType::Inner);
-        let big = table(self.days.iter().map(|&day| file(day, 100_000)));
+        let big = table(self.days.iter().map(|&day| file(day, self.day_rows)));
         let small = table((0..SMALL_FILES).map(|at| file(self.jobs << 8 | u64::from(at), 5000)));
         let tables = Sides { left: &big, right: &small };
         let files = tables.map(|table| (0..table.files.len() as u32).collect());
@@ -96,7 +106,7 @@ impl Nights {
             is_current: true,
             is_reachable,
             set_max: SET_MAX,
-            list_max: 9999,
+            list_max: LIST_MAX,
             gives_back_columns: &|| false,
         });
         let (base, mut course, mut ran) =
@@ -168,7 +178,8 @@ impl Nights {
             for (&split, index) in plan.splits[side].iter().zip(0..) {
                 let mut found = self.found(stage, side, split);
                 tamper(stage.purpose, side, &mut found);
-                let totals = SplitTotals { stage: Some(found), ..SplitTotals::default() };
+                let shipped = rows(self.entries * u64::from(stage.purpose == Purpose::Lists));
+                let totals = SplitTotals { shipped, stage: Some(found), ..SplitTotals::default() };
                 enter(Entry::Totals(SplitId { side, index }, totals));
             }
         }
@@ -255,6 +266,23 @@ fn maps_stay_few_and_go_once_a_worker_has_ample_room() {
     }
     assert!(!nights.night(SET_MAX / 2).unwrap().maps.is_empty());
     assert!(nights.night(SET_MAX / 4).unwrap().maps.is_empty());
+}
+
+#[test]
+fn a_full_night_blames_whichever_table_has_more_rows_joined_again() {
+    let mut nights = Nights::start();
+    assert_eq!(nights.night(9000).err(), Some(Reason::MostKeys));
+    nights.days.extend(5..=50);
+    assert_eq!(nights.night(3000).err(), Some(Reason::MostFiles));
+}
+
+#[test]
+fn a_night_is_full_for_long_lists_only_if_old_files_really_have_that_many_changed_keys() {
+    let mut nights = Nights::with_days_of(1 << 30);
+    nights.entries = 11 * LIST_MAX;
+    assert!(nights.night(5 * LIST_MAX).is_ok());
+    nights.entries = 13 * LIST_MAX;
+    assert_eq!(nights.night(5 * LIST_MAX).err(), Some(Reason::LongLists));
 }
 
 #[test]

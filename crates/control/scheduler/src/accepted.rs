@@ -72,8 +72,12 @@ impl AcceptedSegments {
             true => fleet.is_disk_stalled(worker) || is_mute(worker),
             false => fleet.silence(worker) > wait,
         };
+        // The time left may grow again, and the copies that are being made must not be dropped for that.
+        let was_absent =
+            |worker| self.checked_without.as_ref().is_some_and(|it| it.contains(&worker));
         let is_absent = |worker: &WorkerId| {
-            is_gone(*worker, Duration::from_secs_f64(wait_seconds))
+            (was_absent(*worker) && !fleet.is_live(*worker))
+                || is_gone(*worker, Duration::from_secs_f64(wait_seconds))
                 || self.unconfirmed_holders.contains_key(worker)
                 || fleet.is_leaving(*worker)
         };

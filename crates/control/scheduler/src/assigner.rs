@@ -192,8 +192,10 @@ fn is_due_shuffled_task(worker: WorkerId, join: &JoinState, view: View) -> bool 
     let is_inheriting = view.fleet.is_left_to_inherit(worker)
         && !join.shares.are_fixed()
         && join.tasks.counted_len() > 0;
+    let is_moving_file = join.senders.is_moving_file(worker) && join.tasks.counted_len() > 0;
     receiver.is_ready
         && !is_downloading
+        && !is_moving_file
         && !is_inheriting
         && !join.senders.lags(worker)
         && !receiver.is_cut_off

@@ -19,6 +19,11 @@ pub(crate) const GAIN_MIN_SECONDS: f64 = 0.3;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Forecast {
     pub seconds_left: f64,
+    /// How long each worker needs for what only it can do, however idle the others are.
+    pub own_seconds: ByWorker<f64>,
+    /// The longest of those, or `seconds_left` if that is more. Work is placed by `seconds_left`, so that
+    /// nothing is added to what holds the join up.
+    pub end_seconds: f64,
     pub input_bytes: f64,
     /// The size of an ordinary task, and of an ordinary worker's share.
     pub task_bytes: f64,

@@ -8,7 +8,7 @@ use crate::forecast::{Backlog, Forecast};
 use crate::interface::View;
 use crate::offers::measured_ranges;
 use crate::plan::task_bytes;
-use crate::resources::{CRAWLING, trusted};
+use crate::resources::{CRAWLING, SLOW, trusted};
 use crate::state::JoinState;
 
 /// Brings the costs of the open tasks up to date with the scan, and the forecast with everything.
@@ -28,8 +28,8 @@ pub(crate) fn update_forecast(join: &mut JoinState, view: View) {
     join.forecast = forecast(join, view);
     join.ranges = measured_ranges(join, view);
     for worker in view.fleet.willing() {
-        // One whose scan lags gets no tasks, and must not draw the copies in their place.
-        let bytes = match join.senders.lags(worker) {
+        // One whose scan lags, or that is getting a file, gets no tasks, and must not draw the copies in their place.
+        let bytes = match join.senders.lags(worker) || join.senders.is_moving_file(worker) {
             true => join.forecast.share_bytes,
             false => join.tasks.of(worker).map(|open| open.unfetched_bytes()).sum(),
         };
@@ -85,9 +85,13 @@ fn forecast(join: &JoinState, view: View) -> Forecast {
     // leader, the rest must not get huge tasks.
     let workers = view.roster.staying().count();
     let task_bytes = task_bytes(input_bytes as u64, workers, view.fleet);
+    let seconds_left = seconds(inbound_bytes, Direction::Inbound)
+        .max(seconds(unfetched_bytes + copied_out, Direction::Outbound));
+    let own_seconds = own_seconds(join, unassigned, &repair_bytes, copied_out > 0.0, view);
     Forecast {
-        seconds_left: seconds(inbound_bytes, Direction::Inbound)
-            .max(seconds(unfetched_bytes + copied_out, Direction::Outbound)),
+        seconds_left,
+        end_seconds: own_seconds.iter().map(|it| *it.1).fold(seconds_left, f64::max),
+        own_seconds,
         input_bytes,
         task_bytes: task_bytes as f64,
         are_pulls_tiny: are_pulls_tiny(task_bytes, workers),
@@ -104,4 +108,32 @@ fn forecast(join: &JoinState, view: View) -> Forecast {
         typical_rate,
         rates,
     }
+}
+
+/// A slow worker must send the rows that no faster one has, and its other work may yet be moved. A sound
+/// one keeps the segments that it has fetched, and the copies that are on their way to it.
+fn own_seconds(
+    join: &JoinState,
+    unassigned_bytes: f64,
+    repair_bytes: &ByWorker<f64>,
+    are_segments_sent: bool,
+    view: View,
+) -> ByWorker<f64> {
+    let (tasks, resources) = (&join.tasks, view.fleet.resources());
+    // A slow sender's rows are the last that a task gets.
+    let fetching = tasks.counted().filter(|it| it.is_fetching() && !it.is_local);
+    let wanted_bytes = unassigned_bytes + fetching.map(|it| it.cost).sum::<f64>();
+    let mut seconds = ByWorker::default();
+    for worker in view.fleet.live() {
+        let mut bytes = join.senders.part_stranded(worker) * wanted_bytes;
+        if are_segments_sent && join.shares.task_speed(view.fleet, worker) >= SLOW {
+            let fetched = tasks
+                .of(worker)
+                .filter(|it| !it.is_fetching() && !tasks.is_speculative(it.task.id));
+            let unsent: f64 = fetched.map(|it| join.backlog_of(it).outbound_bytes).sum();
+            bytes += (unsent + repair_bytes[worker]).max(join.copies.backlog(worker));
+        }
+        seconds[worker] = bytes / (resources.sending_speed(worker) * resources.typical_link_rate());
+    }
+    seconds
 }

@@ -20,9 +20,8 @@ const NAMES_MAX: usize = 5;
 pub(crate) fn progress(join: &JoinState, is_started: bool, view: View) -> Progress {
     let (resources, forecast) = (view.fleet.resources(), &join.forecast);
     let typical = resources.typical_link_rate();
-    let mut seconds_left = forecast.seconds_left.max(store::seconds_left(join, view));
+    let mut seconds_left = forecast.end_seconds.max(store::seconds_left(join, view));
     let (mut slow_links, mut warnings) = (Vec::new(), Vec::new());
-    let movable = join.senders.movable_parts(view, &join.shares);
     for worker in view.fleet.live() {
         for direction in [Direction::Inbound, Direction::Outbound] {
             let speed = resources.speed_of(worker, Resource::Link(direction));
@@ -36,11 +35,8 @@ pub(crate) fn progress(join: &JoinState, is_started: bool, view: View) -> Progre
             }
         }
         let speed = resources.speed(worker, Direction::Outbound);
-        // What a faster holder is about to take over holds nothing up.
-        let bytes = join.fixed_backlog(worker).outbound_bytes * (1.0 - movable[worker]);
-        let seconds = bytes / (speed * typical);
-        seconds_left = seconds_left.max(seconds).max(seconds_for_quota(worker, join, view));
-        if speed < CRAWLING && seconds > 1.5 * forecast.seconds_left + 1.0 {
+        seconds_left = seconds_left.max(seconds_for_quota(worker, join, view));
+        if speed < CRAWLING && forecast.own_seconds[worker] > 1.5 * forecast.seconds_left + 1.0 {
             warnings.extend(sole_source_warning(worker, join, view));
         }
     }

@@ -238,6 +238,9 @@ impl Schedule {
         out: &mut Vec<Step>,
     ) {
         let (join, is_copied) = (&mut self.join, result.is_ok());
+        if result == Err(Fault::DiskFull) && join.copies.is_wanted(id) {
+            join.senders.make_room(worker, view, out);
+        }
         join.senders.note_replicated(worker, id, is_copied);
         let mut holders = join.copies.holders(id).to_vec();
         join.copies.finished(id, worker, result, view.fleet.now(), out);
@@ -498,6 +501,9 @@ impl Schedule {
 
     fn task_failed(&mut self, id: SegmentId, fault: Fault, view: View, out: &mut Vec<Step>) {
         let OpenTask { worker, task: Task { cover, .. }, .. } = self.join.forget_task(id, out);
+        if fault == Fault::DiskFull {
+            self.join.senders.make_room(worker, view, out);
+        }
         match fault {
             Fault::TooLarge { rows } => {
                 self.tasks_cut += 1;
@@ -562,7 +568,7 @@ impl Schedule {
     pub fn work_left(&self) -> Option<(f64, f64)> {
         let forecast = &self.join.forecast;
         (self.started_at.is_some() && !self.is_held() && !self.is_giving_way())
-            .then_some((forecast.seconds_left, forecast.uncopied_bytes))
+            .then_some((forecast.end_seconds, forecast.uncopied_bytes))
     }
 
     /// How long the scan will take at its pace so far. The forecast knows only what crosses links.

@@ -139,6 +139,7 @@ impl JoinState {
         };
         self.senders.review_replicas(view, out);
         self.senders.relieve_full_disks(&mut new_id, view, out);
+        self.senders.relieve_slow_disks(&mut new_id, view, &self.shares, out);
         self.senders.relieve_crawling_holders(&self.forecast, new_id, view, &self.shares, out);
         self.senders.seconds_left = self.forecast.seconds_left;
         let result_bytes = self.forecast.input_bytes * self.result_ratio();

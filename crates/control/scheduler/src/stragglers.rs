@@ -183,6 +183,8 @@ impl Stragglers {
                 || (fleet.are_all_threads_hung(worker) && !open.is_written())
                 || (join.receivers[worker].is_cut_off && open.is_fetching());
             if !join.tasks.is_speculative(id) && (is_stuck || is_blocked) {
+                let is_cut_off = join.receivers[worker].is_cut_off;
+                tracing::debug!(%worker, cover = ?open.task.cover, is_stuck, is_cut_off, "raced");
                 has_timed_out |= is_stuck;
                 join.tasks.make_speculative(id);
                 self.moves += 1;
@@ -331,6 +333,10 @@ impl Stragglers {
             .collect();
         let repairs: Vec<SegmentId> = (join.copies.attempts())
             .filter(|(id, _)| join.tasks.get(*id).is_none())
+            // Another target would only begin again at the same slow holder.
+            .filter(|(_, attempt)| {
+                view.fleet.resources().speed(attempt.from, Direction::Outbound) >= SLOW
+            })
             .filter(|(_, attempt)| is_overdue(attempt.started_at, join.copies.backlog(attempt.to)))
             .map(|(id, _)| id)
             .filter(|&id| join.copies.other_targets(id, view.fleet, view.roster).next().is_some())

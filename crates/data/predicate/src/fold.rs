@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Decimal256Type, Float64Type, Int64Type};
-use arrow_array::{Array, ArrayRef, BooleanArray, Float64Array};
+use arrow_array::{Array, ArrayRef, BooleanArray, Float64Array, new_null_array};
 use arrow_buffer::{BooleanBuffer, i256};
 use arrow_cast::cast;
 use arrow_schema::DataType::{self, *};
@@ -144,13 +144,22 @@ impl Folding<'_> {
         })
     }
 
-    /// As [`Folding::update`], for what [`Folding::into_states`] has made.
+    /// As [`Folding::update`], for what [`Folding::into_states`] has made. States that are all null stand for no rows.
     pub fn merge(
         &mut self,
         states: &[ArrayRef],
         groups: &[usize],
         group_count: usize,
     ) -> Result<()> {
+        // DataFusion's counts and moments cannot be null.
+        if states.iter().all(|it| it.null_count() == it.len()) {
+            let nulls = new_null_array(&self.fold.argument, groups.len());
+            let (nulls, none) = (
+                vec![nulls; self.fold.parts[0].expressions().len()],
+                BooleanBuffer::new_unset(groups.len()),
+            );
+            return self.update(&nulls, Some(none), groups, group_count);
+        }
         let mut states = states.iter();
         for (part, types) in self.parts.iter_mut().zip(&self.fold.states) {
             let own = types.iter().zip(&mut states).map(|(to, state)| computed(state, to));

@@ -18,6 +18,7 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use crate::Result;
+use crate::delegation::{Delegations, Router};
 use crate::fault::{fault, is_below_a_file, is_denial};
 use crate::spool::{NewScratch, Spool};
 use crate::steps::{hold_fetched, step};
@@ -34,7 +35,10 @@ pub struct Buckets {
     /// Each has its own lock, so that a store that does not answer holds up no other.
     known: Mutex<BTreeMap<Url, Arc<Mutex<Option<Bucket>>>>>,
     environment: Arc<Environment>,
+    delegations: Arc<Delegations>,
     pub(crate) turns: Turns,
+    /// For the looks for a job's commit, for which a failed job's client waits only seconds.
+    pub(crate) looks: Turns,
 }
 
 /// A client for one bucket, Azure container or HDFS name service, or for the shared folders. Clones
@@ -45,6 +49,8 @@ pub struct Bucket {
     pub(crate) multipart: Arc<dyn ObjectStore>,
     pub(crate) levels: Levels,
     pub(crate) renames: Option<Renames>,
+    /// Present if a catalog's credentials could be used for it. All of its requests then go through this.
+    pub(crate) router: Option<Router>,
     root: Url,
     pub(crate) environment: Arc<Environment>,
 }
@@ -67,11 +73,19 @@ impl Buckets {
     pub fn with_scratch(shared: &[PathBuf], scratch: Option<NewScratch>) -> Buckets {
         let environment =
             Environment { shared: shared.into(), runtime: Handle::try_current().ok(), scratch };
+        let turns = Turns::default();
         Buckets {
             known: Mutex::default(),
-            turns: Turns::default(),
+            delegations: Arc::default(),
+            looks: turns.beside(),
+            turns,
             environment: environment.into(),
         }
+    }
+
+    /// Names all the Iceberg tables whose catalogs may be asked for credentials.
+    pub fn follow_catalog_tables(&self, tables: &[Url]) {
+        self.delegations.follow(tables);
     }
 
     pub fn shared_folders(&self) -> &[PathBuf] {
@@ -95,13 +109,16 @@ impl Buckets {
         if let Some(bucket) = &*slot {
             return Ok(bucket.clone());
         }
-        let stores::Client { store, multipart, levels, renames } =
-            stores::connect(&root, &self.environment)?;
+        let own = stores::connect(&root, &self.environment)?;
+        let router = Router::around(&own, root.bucket(), &self.delegations);
+        let stores::Client { store, multipart, levels, renames, .. } =
+            router.as_ref().map_or(own, Router::client);
         let bucket = Bucket {
             store,
             multipart,
             levels,
             renames,
+            router,
             root,
             environment: self.environment.clone(),
         };
@@ -110,6 +127,15 @@ impl Buckets {
 }
 
 impl Bucket {
+    /// For looks around `folder` that may well be denied. Unless the folder itself needs a catalog's credentials, those
+    /// ask no catalog, whose outage would hold up a job that has nothing to do with it.
+    pub(crate) async fn around(&self, folder: &Url) -> Result<Bucket> {
+        let Some(router) = &self.router else { return Ok(self.clone()) };
+        let Some(own) = router.own_client_for(folder).await? else { return Ok(self.clone()) };
+        let stores::Client { store, multipart, levels, .. } = own;
+        Ok(Bucket { store, multipart, levels, router: None, ..self.clone() })
+    }
+
     pub(crate) fn spool(&self) -> Spool {
         Spool::new(self.environment.scratch.clone())
     }

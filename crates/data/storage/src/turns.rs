@@ -86,6 +86,11 @@ impl Turns {
         }
     }
 
+    /// One more turn with a line of its own, within the same budget.
+    pub fn beside(&self) -> Turns {
+        Turns { count: 1, askers: Mutex::default(), budget: self.budget.clone() }
+    }
+
     /// Runs `work` in its turn, as [`MetadataBudget::run`] does.
     pub async fn run<T>(&self, table: &Url, work: impl Future<Output = Result<T>>) -> Result<T> {
         let work = Box::pin(work);
@@ -380,32 +385,50 @@ mod tests {
         }
     }
 
+    fn forgotten_write(table: &std::path::Path, format: OutputFormat) -> ForgottenWrite {
+        let table = Url::local(table).unwrap();
+        ForgottenWrite {
+            job: JobId(1),
+            job_name: "j".into(),
+            folder: table.clone(),
+            table,
+            format,
+            reported_version: None,
+            stand_in: None,
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn so_do_the_searches_for_a_lost_commit_and_for_its_files() {
         let root = tempfile::tempdir().unwrap();
         let (buckets, others) = (Buckets::new(&[root.path().into()]), ["a", "b"].map(table));
         let _turns = join_all(others.iter().map(|it| buckets.turns.take_one_of(2, it))).await;
-        let table = Url::local(root.path()).unwrap();
+        let _looks = join_all(others.iter().map(|it| buckets.looks.take_one_of(2, it))).await;
         for format in [OutputFormat::Delta, OutputFormat::Iceberg] {
-            let write = ForgottenWrite {
-                job: JobId(1),
-                job_name: "j".into(),
-                table: table.clone(),
-                format,
-                folder: table.clone(),
-                reported_version: None,
-                stand_in: None,
-            };
+            let write = forgotten_write(root.path(), format);
             let searches = [
-                buckets.find_commit(&write).map(drop).boxed(),
-                buckets.delete_unnamed(&write).map(drop).boxed(),
+                (&buckets.looks, buckets.find_commit(&write).map(drop).boxed()),
+                (&buckets.turns, buckets.delete_unnamed(&write).map(drop).boxed()),
             ];
-            for mut search in searches {
-                while buckets.turns.askers().len() == others.len() {
+            for (turns, mut search) in searches {
+                while turns.askers().len() == others.len() {
                     assert!(futures::poll!(&mut search).is_pending(), "it took no turn");
                     tokio::task::yield_now().await;
                 }
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_look_for_a_commit_does_not_wait_behind_other_requests() {
+        let root = tempfile::tempdir().unwrap();
+        let (buckets, others) = (Buckets::new(&[root.path().into()]), ["a", "b"].map(table));
+        let _turns = join_all(others.iter().map(|it| buckets.turns.take_one_of(2, it))).await;
+        let write = forgotten_write(root.path(), OutputFormat::Iceberg);
+        let mut look = Box::pin(buckets.find_commit(&write));
+        while futures::poll!(&mut look).is_pending() {
+            assert_eq!(buckets.turns.askers().len(), others.len());
+            tokio::task::yield_now().await;
         }
     }
 

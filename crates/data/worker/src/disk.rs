@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use crate::data_lock::DataLock;
 use crate::deleter::Deleter;
-use crate::pool::{Pool, lock};
+use crate::pool::{COMPUTE_NICENESS, Pool, lock};
 use crate::usage::blocked;
 
 const CHECKS_AT_ONCE: usize = 2;
@@ -72,11 +72,16 @@ impl UnderWay {
     }
 }
 
+/// On a fast disk a check is all computing. It must not take the processors from the joins and the copies
+/// that its commit waits for.
+fn check_pool(files: usize) -> Pool {
+    Pool::new("check", files.max(CHECKS_AT_ONCE), COMPUTE_NICENESS)
+}
+
 impl Disk {
     pub fn new(data: PathBuf) -> Disk {
         let (streams, file_ops) = (Pool::new("disk", 3, 0), Pool::new("sync", 6, 0));
-        let (checks, (deleter, under_way, moved_bytes)) =
-            (Pool::new("check", CHECKS_AT_ONCE, 0), Default::default());
+        let (checks, (deleter, under_way, moved_bytes)) = (check_pool(0), Default::default());
         Disk {
             lock: DataLock::new(&data),
             data,
@@ -91,7 +96,7 @@ impl Disk {
 
     /// Lets more files than usual be read back at once.
     pub fn checking_at_once(mut self, files: usize) -> Disk {
-        self.checks = Pool::new("check", files.max(CHECKS_AT_ONCE), 0);
+        self.checks = check_pool(files);
         self
     }
 
@@ -364,6 +369,15 @@ mod tests {
         let began = Instant::now();
         disk.watch(|| disk.watch_check(|| std::thread::sleep(took)));
         assert!(began.elapsed() >= 2 * took);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_check_takes_no_processor_before_a_join() {
+        let niceness = || rustix::process::nice(0).unwrap();
+        let joins = Pool::new("compute", 1, COMPUTE_NICENESS);
+        let disk = Disk::new(PathBuf::new());
+        assert_eq!(disk.checks.run(niceness).await, joins.run(niceness).await);
     }
 
     #[test]

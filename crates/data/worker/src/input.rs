@@ -172,12 +172,14 @@ impl Input {
     }
 
     /// The relative paths of the Parquet files under `folder`, which may be a glob, in no order. An
-    /// error names its path. It calls `go_on` for each name, and fails if that returns false.
+    /// error names its path. It calls `go_on` for each name, and fails if that returns false. It
+    /// calls `enter` with each folder.
     pub fn list(
         &self,
         folder: &str,
         marks: Marks,
         go_on: &dyn Fn() -> bool,
+        enter: &dyn Fn(String),
     ) -> Result<PackedPaths, (String, Fault)> {
         let start = match self.locate(folder) {
             Err(Fault::Missing) if self.0.is_none() => return Ok(PackedPaths::default()),
@@ -185,9 +187,11 @@ impl Input {
         };
         self.0.as_deref().map_or(Ok(()), check_above_links).map_err(|error| start.named(error))?;
         let mut files = PackedPaths::default();
-        let found = start
-            .roots
-            .visit(&start.path, marks, go_on, &mut |it| files.push(&start.relative(&it)));
+        let enter = |it: &Path| {
+            it.strip_prefix(&start.root).into_iter().for_each(|it| enter(it.display().to_string()))
+        };
+        let visit = &mut |it: PathBuf| files.push(&start.relative(&it));
+        let found = start.roots.visit_with_folders(&start.path, marks, go_on, &enter, visit);
         found.map_err(|error| start.named(error))?;
         Ok(files)
     }
@@ -269,7 +273,7 @@ mod tests {
     }
 
     fn list(input: &Input, folder: &str) -> Result<Vec<String>, (String, Fault)> {
-        input.list(folder, Marks::Refused, &|| true).map(|paths| paths.unpack().collect())
+        input.list(folder, Marks::Refused, &|| true, &drop).map(|paths| paths.unpack().collect())
     }
 
     #[test]

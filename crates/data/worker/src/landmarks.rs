@@ -2,8 +2,10 @@
 //!
 //! A landmark is recognized while its file is there. The user may delete that too, so it is also recognized
 //! if this process has seen it there, and its file system has not been mounted again since.
+//! It says nothing of another that is mounted or linked below its folder.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
 use lazyjoin_model::{Inode, Landmark};
-use lazyjoin_protocol::session::Recognition;
+use lazyjoin_protocol::session::{Ground, Recognition, Sighting};
 
 use crate::input::Input;
 use crate::node::Node;
@@ -20,13 +22,25 @@ use crate::pool::lock;
 /// A folder on more file systems gets no landmark, so that no deletion in it is believed.
 const FILE_SYSTEMS_MAX: usize = 256;
 const SEEN_MAX: usize = 4096;
+/// With more, no file system counts as recognized.
+const BORDERS_MAX: usize = 4096;
 
-/// The landmarks that this process has seen, each with its folder as it was then. The latest is first.
+/// The landmarks that this process has seen, each with its folder as it was then, and its file's mount.
+/// The latest is first.
 #[derive(Default)]
-pub struct Landmarks(Mutex<VecDeque<(Landmark, MountedFolder)>>);
+pub struct Landmarks(Mutex<VecDeque<(Landmark, (Place, Mount))>>);
+
+/// Follows one listing, and notes which file systems it crosses. All calls block.
+pub struct Survey<'a> {
+    landmarks: &'a Landmarks,
+    input: &'a Input,
+    /// Those of the recognized landmarks and their folders, which differ behind a link.
+    mounts: BTreeSet<Mount>,
+    sighting: RefCell<Sighting>,
+}
 
 #[derive(Clone, Copy)]
-struct MountedFolder {
+struct Place {
     identity: Inode,
     mount: Mount,
 }
@@ -34,22 +48,44 @@ struct MountedFolder {
 /// A device, and the id of a mount of it. A folder that is bound elsewhere can go missing by itself.
 type Mount = (u64, Option<u64>);
 
-impl Landmarks {
-    /// One or two for each mount that has any of these files, which were listed under `attached`. Blocks.
-    pub fn choose(
-        &self,
-        input: &Input,
-        attached: &str,
-        files: impl Iterator<Item = String>,
-    ) -> Option<Vec<Landmark>> {
+impl Survey<'_> {
+    pub fn enter(&self, folder: &str) {
+        self.note(folder, place_of(self.input, folder).map(|it| it.mount));
+    }
+
+    fn note(&self, path: &str, mount: Option<Mount>) {
+        let is_recognized = mount.is_some_and(|it| self.mounts.contains(&it));
+        let ground = if is_recognized { Ground::Recognized } else { Ground::Foreign };
+        let mut sighting = self.sighting.borrow_mut();
+        if sighting.ground(path) != ground && sighting.borders.len() <= BORDERS_MAX {
+            sighting.borders.insert(path.into(), ground);
+        }
+    }
+
+    /// These files were listed under `attached`.
+    pub fn finish(self, attached: &str, files: impl Iterator<Item = String>) -> Sighting {
+        match (self.choose(attached, files), self.sighting.into_inner()) {
+            (Some(landmarks), it) if it.borders.len() <= BORDERS_MAX => {
+                Sighting { landmarks, ..it }
+            }
+            (landmarks, _) => {
+                Sighting { landmarks: landmarks.unwrap_or_default(), ..Sighting::default() }
+            }
+        }
+    }
+
+    /// One or two landmarks for each mount that has any of the files.
+    fn choose(&self, attached: &str, files: impl Iterator<Item = String>) -> Option<Vec<Landmark>> {
+        let input = self.input;
         let mut by_mount = BTreeMap::<_, [Landmark; 2]>::new();
         for path in files {
             let real_path = input.real_path(&path).ok()?;
             let metadata = real_path.metadata().ok()?;
+            let mount = (metadata.dev(), mount_id(&real_path));
+            self.note(&path, Some(mount));
             let own = landmark_at(path, &metadata);
-            let [changed, born] = by_mount
-                .entry((metadata.dev(), mount_id(&real_path)))
-                .or_insert_with(|| [own.clone(), own.clone()]);
+            let [changed, born] =
+                by_mount.entry(mount).or_insert_with(|| [own.clone(), own.clone()]);
             // A `chmod` changes an old file, and may do so again on an image that lacks the newer ones.
             *changed = merge(changed, &own, |it| it.changed_at);
             *born = merge(born, &own, |it| it.file.born_at);
@@ -63,37 +99,44 @@ impl Landmarks {
             chosen.extend(latest.map(|it| Landmark { folder: folder.clone(), ..it }));
         }
         chosen.dedup();
-        self.recognize(input, chosen.clone());
+        chosen.iter().for_each(|it| _ = self.landmarks.recognize(input, it));
         Some(chosen)
     }
+}
 
-    /// Returns those whose file systems are still here, and remembers the ones that it sees. Blocks.
-    pub fn recognize(
-        &self,
-        input: &Input,
-        landmarks: Vec<Landmark>,
-    ) -> Vec<(Landmark, Recognition)> {
-        let recognized = |landmark| self.recognition(input, &landmark).map(|it| (landmark, it));
-        landmarks.into_iter().filter_map(recognized).collect()
+impl Landmarks {
+    /// Begins with the `earlier` ones whose file systems are still here. Blocks.
+    pub fn survey<'a>(&'a self, input: &'a Input, earlier: Vec<Landmark>) -> Survey<'a> {
+        let (mut mounts, mut sighting) = (BTreeSet::new(), Sighting::default());
+        for landmark in earlier {
+            if let Some((recognition, own)) = self.recognize(input, &landmark) {
+                mounts.extend(own);
+                sighting.recognized.push((landmark, recognition));
+            }
+        }
+        Survey { landmarks: self, input, mounts, sighting: sighting.into() }
     }
 
-    fn recognition(&self, input: &Input, landmark: &Landmark) -> Option<Recognition> {
-        let now = mounted_folder(input, &landmark.folder)?;
+    /// Remembers it, if it is there. Returns the mounts of its folder and its file too.
+    fn recognize(&self, input: &Input, landmark: &Landmark) -> Option<(Recognition, [Mount; 2])> {
+        let now = place_of(input, &landmark.folder)?;
         // A `chmod` can make an old file the landmark. An earlier image has it too, as it was before.
         let is_it =
             |it: Metadata| identity(&it) == landmark.file && changed_at(&it) >= landmark.changed_at;
         let is_there = input.metadata(&landmark.path).is_ok_and(is_it);
+        let file = is_there.then(|| place_of(input, &landmark.path)).flatten();
         let mut seen = lock(&self.0);
         let earlier = seen.iter().position(|it| it.0 == *landmark).and_then(|at| seen.remove(at));
-        let then = if is_there { now } else { earlier?.1 };
-        seen.push_front((landmark.clone(), then));
+        let (then, mount) = file.map(|it| (now, it.mount)).or(earlier.map(|it| it.1))?;
+        seen.push_front((landmark.clone(), (then, mount)));
         seen.truncate(SEEN_MAX);
         drop(seen);
-        match then.mount == now.mount {
+        let recognition = match then.mount == now.mount {
             true if then.identity != now.identity => Some(Recognition::Mount),
             true => (is_there || may_be_deleted(input, landmark)).then_some(Recognition::Folder),
             false => None,
-        }
+        };
+        Some((recognition?, [now.mount, mount]))
     }
 }
 
@@ -101,9 +144,7 @@ impl Landmarks {
 pub fn look_for(node: &Arc<Node>, landmarks: Vec<Landmark>) {
     for landmark in landmarks {
         let (threads, shared) = (node.input_threads.calls.at(&landmark.path), node.clone());
-        tokio::spawn(
-            threads.run(move |_| shared.landmarks.recognize(&shared.input, vec![landmark])),
-        );
+        tokio::spawn(threads.run(move |_| shared.landmarks.recognize(&shared.input, &landmark)));
     }
 }
 
@@ -130,7 +171,7 @@ fn top_folder(input: &Input, attached: &str, folder: &str, mount: Mount) -> Stri
     let shared = attached.zip(folder.split('/')).take_while(|it| it.0 == it.1);
     let limit = PathBuf::from_iter(shared.map(|it| it.0));
     let above = Path::new(folder).ancestors().take_while(|it| it.starts_with(&limit));
-    let is_on_mount = |it: &&str| mounted_folder(input, it).is_some_and(|it| it.mount == mount);
+    let is_on_mount = |it: &&str| place_of(input, it).is_some_and(|it| it.mount == mount);
     above.filter_map(Path::to_str).take_while(is_on_mount).last().unwrap_or(folder).to_owned()
 }
 
@@ -142,12 +183,12 @@ fn may_be_deleted(input: &Input, landmark: &Landmark) -> bool {
     above.flat_map(|it| input.metadata(it)).any(|it| changed_at(&it) >= landmark.changed_at)
 }
 
-fn mounted_folder(input: &Input, folder: &str) -> Option<MountedFolder> {
+fn place_of(input: &Input, folder: &str) -> Option<Place> {
     let path = input.real_path(folder).ok()?;
     let metadata = path.metadata().ok()?;
     // A folder's time of change moves with every file in it.
     let identity = Inode { number: metadata.ino(), born_at: born_at(&metadata).unwrap_or(0) };
-    Some(MountedFolder { identity, mount: (metadata.dev(), mount_id(&path)) })
+    Some(Place { identity, mount: (metadata.dev(), mount_id(&path)) })
 }
 
 fn identity(metadata: &Metadata) -> Inode {
@@ -189,12 +230,16 @@ mod tests {
         std::fs::create_dir_all(root.path().join("t/day=1")).unwrap();
         std::fs::write(root.path().join("t/day=1/a"), "rows").unwrap();
         let (input, files) = (Input(Some(root.path().into())), ["t/day=1/a".into()].into_iter());
-        let landmark = Landmarks::default().choose(&input, "./t/", files).unwrap().remove(0);
+        let landmark =
+            Landmarks::default().survey(&input, vec![]).finish("./t/", files).landmarks.remove(0);
         assert_eq!(landmark.folder, "t");
 
         let later = Landmark { changed_at: landmark.changed_at + 1, ..landmark.clone() };
-        let recognized = Landmarks::default().recognize(&input, vec![later, landmark.clone()]);
-        assert_eq!(recognized, [(landmark, Recognition::Folder)]);
+        let sighting = Landmarks::default()
+            .survey(&input, vec![later, landmark.clone()])
+            .sighting
+            .into_inner();
+        assert_eq!(sighting.recognized, [(landmark, Recognition::Folder)]);
     }
 
     #[test]
@@ -206,8 +251,9 @@ mod tests {
         let seen_after = |nanoseconds| {
             let changed_at = changed_at(&folder) + nanoseconds;
             let landmark = Landmark { changed_at, ..landmark_at("t/gone".into(), &folder) };
-            lock(&landmarks.0).push_front((landmark.clone(), mounted_folder(&input, "t").unwrap()));
-            landmarks.recognition(&input, &landmark)
+            let then = place_of(&input, "t").unwrap();
+            lock(&landmarks.0).push_front((landmark.clone(), (then, then.mount)));
+            landmarks.recognize(&input, &landmark).map(|it| it.0)
         };
         assert_eq!([0, 1].map(seen_after), [Some(Recognition::Folder), None]);
     }

@@ -35,7 +35,7 @@ pub struct Mount {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub struct FolderId {
+struct FolderId {
     device: u64,
     inode: u64,
 }
@@ -127,9 +127,17 @@ impl Mount {
         }
     }
 
-    /// Changes when a disk is mounted or unmounted there. Blocks.
-    pub fn id(&self) -> Option<FolderId> {
-        folder_id(self.root.as_ref()?).ok()
+    /// Returns what `look` has found, and the state in which the folder was meanwhile. Blocks.
+    pub fn observe<T>(&self, look: impl FnOnce(&InputState) -> T) -> (InputState, T) {
+        let id = || folder_id(self.root.as_ref()?).ok();
+        let (before, state) = (id(), self.refresh());
+        let found = look(&state);
+        match id() == before {
+            true => (state, found),
+            false => {
+                (InputState::Unreadable("it was mounted or unmounted meanwhile".into()), found)
+            }
+        }
     }
 }
 

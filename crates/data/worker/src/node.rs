@@ -24,7 +24,7 @@ use crate::metrics::Metrics;
 use crate::mount::Mount;
 use crate::objects::Objects;
 use crate::outflow::Outflow;
-use crate::pool::Pool;
+use crate::pool::{COMPUTE_NICENESS, Pool};
 use crate::postings::Postings;
 use crate::quota::Quota;
 use crate::runs::Runs;
@@ -35,9 +35,6 @@ use crate::sums::SumsCache;
 use crate::transfer::{Connections, Packables, Peers};
 use crate::usage::Processors;
 use crate::witness::Witness;
-
-/// Scans and joins can wait; a block that is not encoded in time leaves a link idle.
-const COMPUTE_NICENESS: i32 = 10;
 
 pub struct Node {
     /// As at the start. [`Node::current_budget`] has the scratch that there is now.

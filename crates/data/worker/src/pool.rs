@@ -17,6 +17,8 @@ use tokio::sync::oneshot;
 use crate::bugs::is_thread_spoilt;
 use crate::usage::Processors;
 
+/// Scans and joins can wait; a block that is not encoded in time leaves a link idle.
+pub const COMPUTE_NICENESS: i32 = 10;
 const IDLE_MAX: Duration = Duration::from_secs(3);
 /// How often work that waits looks whether its queue has moved.
 const LOOK_GAP: Duration = Duration::from_millis(200);

@@ -9,7 +9,7 @@ use lazyjoin_model::{
     Address, FileStats, InputState, JobId, Landmark, Location, Marks, Schema, WorkerId,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question, Sighting};
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
 use lazyjoin_rows::{
     CHUNK_BYTES, ChunkSums, Description, cancellable, checksum_range, describe_summed,
     describe_with, merge_schema_into,
@@ -157,8 +157,8 @@ async fn list(
     watch: &InputWatch,
     parts: &mut Parts,
 ) -> Result<Answer, Fault> {
-    let paths = search(node, watch, &folder, move |node, folder, go_on| {
-        node.input.list(folder, marks, go_on)
+    let (input, paths) = search(node, watch, &folder, move |node, folder, go_on| {
+        node.mount.observe(|_| node.input.list(folder, marks, go_on, &drop))
     })
     .await;
     let mut batches =
@@ -171,7 +171,7 @@ async fn list(
         let sizes = sizes.await?;
         parts.add(|part| part.sizes.extend(sizes)).await?;
     }
-    Ok(Answer::Listed(Vec::new()))
+    Ok(Answer::Listed(Vec::new(), input))
 }
 
 /// Whether each of these input files can be read, and is as it was when it was attached.
@@ -179,14 +179,14 @@ async fn verify(
     node: &Arc<Node>,
     files: Vec<(String, FileStats)>,
     watch: &InputWatch,
-) -> Vec<bool> {
+) -> Vec<Result<(), Fault>> {
     let checks = stream::iter(files).map(|(path, stats)| {
         let shared = node.clone();
         let read = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
             CheckedReader::open(shared.clone(), Location::Input(path.clone()), stats)?
                 .verify(cancelled)
         });
-        read.map(|outcome| outcome.is_ok())
+        read.map(|outcome| outcome.map(drop))
     });
     checks.buffered(node.budget.workspaces).collect().await
 }
@@ -205,22 +205,19 @@ fn find_files(
     Wanted { folder, marks, landmarks }: Wanted,
     go_on: &dyn Fn() -> bool,
 ) -> Result<(PackedPaths, Described), (String, Fault)> {
-    let (id, input) = (node.mount.id(), node.mount.refresh());
-    if !matches!(input, InputState::Folder { .. }) {
-        return Ok((PackedPaths::default(), Described { input, ..Described::default() }));
-    }
-    let (paths, is_empty_folder) =
-        (node.input.list(&folder, marks, go_on)?, node.input.is_empty_at(&folder)?);
-    let sighting = landmarks.map_or_else(Sighting::default, |earlier| {
-        let files = paths.clone().unpack().take_while(|_| go_on());
-        let landmarks = node.landmarks.choose(&node.input, &folder, files).unwrap_or_default();
-        Sighting { recognized: node.landmarks.recognize(&node.input, earlier), landmarks }
-    });
-    if node.mount.id() != id {
-        let input = InputState::Unreadable("it was mounted or unmounted meanwhile".into());
-        return Ok((PackedPaths::default(), Described { input, ..Described::default() }));
-    }
-    Ok((paths, Described { input, is_empty_folder, sighting, ..Described::default() }))
+    let find = || {
+        let survey = landmarks.map(|earlier| node.landmarks.survey(&node.input, earlier));
+        let enter = |folder: String| survey.iter().for_each(|it| it.enter(&folder));
+        let (paths, is_empty_folder) =
+            (node.input.list(&folder, marks, go_on, &enter)?, node.input.is_empty_at(&folder)?);
+        let files = || paths.clone().unpack().take_while(|_| go_on());
+        let sighting = survey.map(|it| it.finish(&folder, files())).unwrap_or_default();
+        Ok((paths, Described { is_empty_folder, sighting, ..Described::default() }))
+    };
+    let is_folder = |input: &InputState| matches!(input, InputState::Folder { .. });
+    let (input, found) = node.mount.observe(|input| is_folder(input).then(find));
+    let (paths, described) = found.filter(|_| is_folder(&input)).transpose()?.unwrap_or_default();
+    Ok((paths, Described { input, ..described }))
 }
 
 /// Only this worker can describe its files, so a passing lack of descriptors would fail the attach.

@@ -5,7 +5,7 @@ use sqlparser::ast::{
     TableAlias, TableFactor, TableObject, TableWithJoins, Update, UpdateTableFromKind, With,
 };
 
-use crate::resolve::{own_name, refuse, table_name};
+use crate::resolve::{NamedTable, own_name, refuse, table_name};
 use crate::{Result, SqlError, TableName, unsupported};
 
 pub struct Write<'a> {
@@ -147,25 +147,11 @@ fn only_table(tables: &[TableWithJoins]) -> Result<(&ObjectName, Option<&TableAl
 }
 
 fn plain_table(factor: &TableFactor) -> Result<(&ObjectName, Option<&TableAlias>)> {
-    match factor {
-        TableFactor::Table {
-            name,
-            alias,
-            args: None,
-            with_hints,
-            partitions,
-            index_directives,
-            version: None,
-            with_ordinality: false,
-            json_path: None,
-            sample: None,
-            inheritance: None,
-        } if with_hints.is_empty()
-            && partitions.is_empty()
-            && index_directives.is_empty()
-            && alias.iter().all(|it| it.columns.is_empty()) =>
+    match NamedTable::of(factor) {
+        Some(NamedTable { name, alias, args: None })
+            if alias.is_none_or(|it| it.columns.is_empty()) =>
         {
-            Ok((name, alias.as_ref()))
+            Ok((name, alias))
         }
         _ => Err(SqlError::Unsupported(format!("writing to {}", crate::quote(factor)))),
     }

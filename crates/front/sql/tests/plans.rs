@@ -51,6 +51,14 @@ fn no_damaged_statement_panics() {
 }
 
 #[test]
+fn a_merge_may_read_a_column_that_is_named_using() {
+    for keys in ["ON a.k = s.using", "ON a.k = s.k", "USING (k)"] {
+        let merge = format!("MERGE INTO a USING s {keys} WHEN MATCHED THEN UPDATE SET a = s.using");
+        assert!(lazyjoin_sql::check_syntax(&merge).is_ok(), "{merge}");
+    }
+}
+
+#[test]
 fn a_join_that_would_multiply_rows_waits_for_its_other_keys() {
     let stages = sampled_plan("FROM x, y, z WHERE x.few = y.few AND x.x = z.z AND z.k = y.y");
     assert_eq!(stages[0].tables, Sides { left: "x".to_owned(), right: "z".to_owned() });
@@ -61,6 +69,25 @@ fn a_join_that_would_multiply_rows_waits_for_its_other_keys() {
 fn a_table_is_filtered_by_its_neighbour_before_it_multiplies_rows() {
     let stages = sampled_plan("FROM x, y, z WHERE x.few = y.few AND y.y = z.z AND z.k = 5");
     assert_eq!(stages[0].tables, Sides { left: "y".to_owned(), right: "z".to_owned() });
+}
+
+#[test]
+fn a_selective_join_goes_first_unless_a_refresh_could_follow_the_statement() {
+    let first = |items| {
+        let rows = "FROM x, y, z WHERE x.k = y.y AND x.x = z.z AND z.k = 5";
+        sampled_plan(&format!("SELECT {items} {rows}")).remove(0).tables.right
+    };
+    assert_eq!([first("sum(y.k)"), first("y.k")], ["z", "y"]);
+}
+
+#[test]
+fn only_groups_are_repeated_for_subtotals() {
+    let steps =
+        &sampled_plan("SELECT k, few, sum(x) FROM x GROUP BY CUBE (k, few)")[0].spec.steps.after;
+    assert!(
+        matches!(steps[..], [Step::Aggregate(_), Step::Sets(_), Step::Aggregate(_), ..]),
+        "{steps:?}"
+    );
 }
 
 #[test]

@@ -63,10 +63,27 @@ fn a_repeat_does_not_take_an_unmounted_input_for_deleted_files() {
     let (cluster, shell) = cluster_with_files(2, [&[0], &[1], &[1]]);
     let attach = "attach scans scans --min-copies 1 --job-id A";
     shell.ok(attach);
+    let unproven = ["committed earlier", &address(&cluster, 0), "is now empty"];
+    // Each repeat comes before the running worker's next look at its input, or nearly so.
+    for _ in 0..4 {
+        let disk = unmount(&cluster, 0);
+        shell.fails(attach, 3, &unproven);
+        fs::rename(disk, cluster.input_dir(0)).unwrap();
+        shell.ok(attach);
+    }
     cluster.kill(Node::Worker(0));
     unmount(&cluster, 0);
     cluster.start_node(Node::Worker(0)).unwrap();
-    shell.fails(attach, 3, &["committed earlier", &address(&cluster, 0), "is now empty"]);
+    shell.fails(attach, 3, &unproven);
+}
+
+#[test]
+fn a_worker_that_has_just_been_stopped_is_not_said_to_have_a_hung_input() {
+    let (cluster, shell) = cluster_with_files(3, [&[0], &[1], &[2]]);
+    cluster.terminate(Node::Worker(0));
+    cluster.wait_for_exit(Node::Worker(0));
+    let is_down = format!("{} is down", address(&cluster, 0));
+    shell.fails("attach scans scans --min-copies 1 --stall-timeout 2s", 1, &[&is_down]);
 }
 
 #[test]

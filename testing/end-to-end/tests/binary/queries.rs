@@ -90,6 +90,33 @@ fn the_dialect_is_duckdbs() {
     shell.check_queries(&with_flags(&others, ""), &DIALECT_TABLES);
 }
 
+/// Without the early end, the first fails on its last row, and the second tests twenty billion pairs.
+#[test]
+fn a_limit_ends_the_scans_and_joins_that_feed_it() {
+    let shell = Shell::empty();
+    shell.write_query_table(
+        "a",
+        "SELECT i, if(i < 199999, (i % 9)::TEXT, 'x') AS t FROM range(200000) AS r(i)",
+    );
+    let pairs = "SELECT x.i FROM a x JOIN a y ON x.i % 2 = y.i % 2 AND x.i + y.i <> 3";
+    for (at, rows) in ["FROM a WHERE t::INT >= 0", pairs].into_iter().enumerate() {
+        assert_eq!(shell.json(&format!("sql `{rows} LIMIT 5` --into out{at}"))["rows"], 5);
+    }
+}
+
+#[test]
+fn distinct_counts_share_a_shuffle_and_the_approximate_one_is_exact() {
+    let shell = Shell::empty();
+    shell.write_query_table("a", "SELECT i, i % 100 AS j, i % 7 AS k FROM range(1000) AS r(i)");
+    let query =
+        "SELECT approx_count_distinct(i), count(DISTINCT j), count(DISTINCT k), count(*) FROM a";
+    assert_eq!(
+        shell.json(&format!("sql `{query}`"))["values"],
+        serde_json::json!([["1000", "100", "7", "1000"]])
+    );
+    assert_eq!(steps(&shell, query, "").len(), 3);
+}
+
 #[test]
 fn a_file_is_read_as_any_editor_saves_it() {
     let shell = dialect_tables();
@@ -158,7 +185,8 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("SELECT list(t) FROM (FROM a ORDER BY id)", "takes its order"),
         ("SELECT median(d) FROM a", "of other than numbers"),
         ("SELECT quantile_cont(f, 1.5) FROM a", "from 0 to 1"),
-        ("SELECT approx_count_distinct(k) FROM a", "approx_count_distinct"),
+        ("SELECT approx_count_distinct(*) FROM a", "approx_count_distinct"),
+        ("SELECT approx_count_distinct() FROM a", "approx_count_distinct"),
         ("SELECT unnest(place) FROM odd", "no column of lists"),
         ("SELECT unnest(tags), rank() OVER () FROM odd", "beside a window function"),
         ("SELECT tags.x FROM odd", "not a struct"),

@@ -47,6 +47,16 @@ fn random_reductions_of_joins_by_or_agree_with_duckdb() {
 }
 
 #[test]
+fn random_shortcuts_agree_with_duckdb() {
+    check_on_a_cluster(seeds(3000, 16), Writer::shortcut);
+}
+
+#[test]
+fn random_shortcuts_with_no_cluster_agree_with_duckdb() {
+    check_with_no_cluster(seeds(3200, 60), Writer::shortcut);
+}
+
+#[test]
 fn random_analytics_agree_with_duckdb() {
     check_on_a_cluster(seeds(1000, 24), Writer::analytic_statement);
 }
@@ -71,8 +81,13 @@ fn random_analytics_of_far_more_rows_than_memory_agree_with_duckdb() {
                 FROM 'a/*.parquet', range(40) AS r(i)";
     shell.write_query_table("large", rows);
     shell.ok("load large large");
-    let cases =
+    let mut cases =
         shell.random_statements(&Vec::from_iter(seeds(1500, 8)), |it| it.analysis_of("large"));
+    cases.extend(
+        shell.random_statements(&Vec::from_iter(seeds(3500, 2)), |it| {
+            it.distinct_aggregates("large")
+        }),
+    );
     for (query, flags) in &cases {
         shell.check_queries(&[(query, flags)], &["large"]);
     }

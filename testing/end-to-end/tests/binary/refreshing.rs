@@ -406,6 +406,19 @@ fn filters_computed_columns_and_lookups_follow_every_change() {
 }
 
 #[test]
+fn a_lookup_by_the_big_tables_key_is_followed_though_a_narrower_copy_of_that_comes_first() {
+    let nights = Nights::of_statement(
+        "SELECT p.id AS parcel, s.id, scan, label FROM parcels p JOIN scans s ON p.id = s.id
+         LEFT JOIN 'days.parquet' d ON s.id = d.day",
+    );
+    nights.shell.sql("COPY (SELECT i::INT AS id FROM range(2000) t(i)) TO 'parcels/all.parquet'");
+    nights.shell.ok("load parcels parcels --replace");
+    nights.refresh("full");
+    nights.set_days(9);
+    nights.refresh("incremental");
+}
+
+#[test]
 fn a_filtered_outer_join_is_full_only_when_the_big_table_loses_rows() {
     let sql = "SELECT scan, city FROM scans s FULL JOIN parcels p ON s.id = p.id
                WHERE day IS DISTINCT FROM 0 OR city = 'city 1'";

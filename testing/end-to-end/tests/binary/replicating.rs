@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::attach_inputs::place_scans;
 use crate::choices::{accepting, assert_has_rows_of};
 use crate::harness::{
-    JOIN, Shell, cluster, cluster_from, contents, entries, parquet_files, spec, wait_until,
+    JOIN, Running, Shell, cluster, cluster_from, contents, entries, parquet_files, spec, wait_until,
 };
 use crate::recovering::lose_coordinators;
 
@@ -378,6 +378,19 @@ fn an_image_from_before_a_worker_was_given_some_files_does_not_show_their_deleti
     assert_eq!(shell.json(&format!("{ATTACH} {accept}"))["rows"], 12_000);
 }
 
+/// Starts the spare worker with the folder `input`, in a namespace in which this command has run.
+fn start_after(mount: &str, cluster: &Cluster, shell: &Shell) -> Running {
+    let address = cluster.address(Node::Worker(2));
+    let line = format!("worker --listen {address} --data data --input input --machine own");
+    let (worker, mut unshare) = (shell.command(&line), Command::new("unshare"));
+    unshare.args(["-rm", "sh", "-c", &format!("{mount} && exec \"$@\""), "sh"]);
+    unshare.arg(worker.get_program()).args(worker.get_args());
+    unshare.envs(shell.env.clone()).current_dir(shell.path(""));
+    let mut worker = Shell::spawn_as(unshare, &line);
+    worker.until(|it| it.stderr().contains("following a leader"));
+    worker
+}
+
 /// Both folders are on one device, as two volumes of a container may be.
 #[test]
 fn files_outlive_a_bound_folder_that_is_not_mounted_again_in_namespaces() {
@@ -385,22 +398,56 @@ fn files_outlive_a_bound_folder_that_is_not_mounted_again_in_namespaces() {
     restore(&shell, &shell.path("volume"), 0..5);
     restore(&shell, &shell.path("input/scans"), 5..6);
     fs::create_dir(shell.path("input/scans/older")).unwrap();
-    let address = cluster.address(Node::Worker(2));
-    let line = format!("worker --listen {address} --data data --input input --machine own");
-    let start = |mount: &str| {
-        let (worker, mut unshare) = (shell.command(&line), Command::new("unshare"));
-        unshare.args(["-rm", "sh", "-c", &format!("{mount} && exec \"$@\""), "sh"]);
-        unshare.arg(worker.get_program()).args(worker.get_args());
-        unshare.envs(shell.env.clone()).current_dir(shell.path(""));
-        let mut worker = Shell::spawn_as(unshare, &line);
-        worker.until(|it| it.stderr().contains("following a leader"));
-        worker
-    };
-    let worker = start("mount --bind volume input/scans/older");
+    let worker = start_after("mount --bind volume input/scans/older", &cluster, &shell);
     assert_eq!(shell.json(ATTACH)["rows"], 12_000);
     drop(worker);
-    let _worker = start("true");
+    let _worker = start_after("true", &cluster, &shell);
     shell.fails(ATTACH, 1, &["only 1 of the 6 files"]);
+}
+
+#[test]
+fn files_outlive_a_new_disk_that_is_mounted_or_linked_over_them_in_namespaces() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    let (older, volume) = (shell.path("input/scans/older"), shell.path("volume"));
+    restore(&shell, &older, 0..4);
+    restore(&shell, &shell.path("input/scans"), 4..6);
+    fs::create_dir(&volume).unwrap();
+    let start = |mount| start_after(mount, &cluster, &shell);
+    let worker = start("true");
+    shell.ok(ATTACH);
+    drop(worker);
+
+    let worker = start("mount --bind volume input/scans/older");
+    shell.fails(ATTACH, 1, &["only 2 of the 6 files"]);
+    restore(&shell, &volume, 0..4);
+    fs::copy(file(&volume, 1), file(&volume, 0)).unwrap();
+    shell.fails(ATTACH, 1, &["`scans/older/0.parquet` has changed"]);
+    drop(worker);
+
+    delete(&volume, 0..1);
+    fs::rename(&older, shell.path("input/disk")).unwrap();
+    symlink("../disk", &older).unwrap();
+    let _worker = start("mount --bind volume input/disk");
+    shell.fails(ATTACH, 1, &["only 5 of the 6 files"]);
+    // A whole copy needs no flag, and old files then expire on both disks.
+    restore(&shell, &volume, 0..1);
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+    delete(&volume, 0..2);
+    delete(&shell.path("input/scans"), 4..5);
+    assert_eq!(shell.json(ATTACH)["rows"], 6_000);
+}
+
+#[test]
+fn a_backup_does_not_replace_a_file_though_it_has_no_other() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    restart_owner(&cluster, || {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::create_dir(&folder).unwrap();
+        fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
+    });
+    let owner = cluster.address(Node::Worker(0));
+    shell.fails(&format!("{ATTACH} --accept-input {owner}"), 1, &["0.parquet` has changed"]);
+    assert_eq!(shell.json(&format!("{ATTACH} --accept-deletions {owner}"))["rows"], 2_000);
 }
 
 #[test]

@@ -59,6 +59,7 @@ class Service:
         command = [BINARY, *words, "--json", "--threads=2"]
         ran = subprocess.run(command, capture_output=True, text=True, env=self.env, check=False)
         assert ran.returncode == code and says in ran.stdout, ran
+        return ran
 
     def write(self, ids, into, *flags, **expected):
         pq.write_table(pa.table({"id": ids}), "ids.parquet")
@@ -73,6 +74,12 @@ class Service:
         catalog = RestCatalog("lake", **self.catalog.properties)
         catalog.create_table_transaction(f"db.{name}", schema).commit_transaction()
         return self.catalog.table(name)
+
+    def keep(self, name, staged):
+        """Creates a table as it was staged, with its first metadata file."""
+        location, metadata = staged["metadata-location"], staged["metadata"]
+        self.put(location.split("/", 3)[3], json.dumps(metadata).encode())
+        self.catalog.tables[name] = location, TableMetadataUtil.parse_obj(metadata)
 
     def add(self, table, key, *columns):
         """Commits a data file, or with only its ids a file of equality deletes."""
@@ -219,8 +226,7 @@ def without_staging(service, request):
     if asked.get("location") != f"s3://{service.bucket}/{asked['name']}":
         return refusal("Location information cannot be null")
     _, staged = service.catalog.answer(request.path, request.data)
-    metadata = TableMetadataUtil.parse_obj(staged["metadata"])
-    service.catalog.tables[asked["name"]] = staged["metadata-location"], metadata
+    service.keep(asked["name"], staged)
     return Response(json.dumps(staged))
 
 

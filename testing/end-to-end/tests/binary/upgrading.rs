@@ -297,7 +297,16 @@ fn a_cluster_that_d6c88c6_stopped_starts_whole() {
 
 #[test]
 fn a_cluster_that_48ea14f5_stopped_starts_whole_and_refreshes_its_results() {
-    let mut cluster = Stopped::unpack("48ea14f5-stopped");
+    refresh_the_results_of("48ea14f5-stopped");
+}
+
+#[test]
+fn a_cluster_that_c19fc0fc_stopped_starts_whole_and_refreshes_its_results() {
+    refresh_the_results_of("c19fc0fc-stopped");
+}
+
+fn refresh_the_results_of(fixture: &str) {
+    let mut cluster = Stopped::unpack(fixture);
     cluster.start();
     cluster.await_garbage_gone();
     cluster.check(&["refreshed"]);
@@ -312,11 +321,26 @@ fn a_cluster_that_48ea14f5_stopped_starts_whole_and_refreshes_its_results() {
         }
     };
     check_above(0);
-    for into in ["refreshed", "s3://lake/refreshed/"] {
-        let join = "join scans parcels --on id --right-where id>2 --refresh";
-        cluster.shell.ok(&format!("{join} --into {into}"));
+    for (id, kind) in [(2, "full"), (4, "incremental")] {
+        for into in ["refreshed", "s3://lake/refreshed/"] {
+            let join = format!("join scans parcels --on id --right-where id>{id} --refresh");
+            assert_eq!(cluster.shell.json(&format!("{join} --into {into}"))["refresh"], kind);
+        }
+        check_above(id);
     }
-    check_above(2);
+}
+
+/// The refreshed table has deletion vectors and an index of that release.
+#[test]
+fn statements_change_the_tables_that_c19fc0fc_stored() {
+    let mut cluster = Stopped::unpack("c19fc0fc-stopped");
+    cluster.start();
+    for table in ["scans", "refreshed"] {
+        cluster.shell.ok(&format!("sql `DELETE FROM {table} WHERE id = 4`"));
+    }
+    cluster.check_rows("scans", "id, scan, seen, day, depot", &format!("{SCANS} WHERE id <> 4"));
+    let rest = format!("{SCANS} JOIN {PARCELS} USING (id) WHERE id NOT IN (0, 4)");
+    cluster.check_rows("refreshed", "id, scan, city", &rest);
 }
 
 #[test]
@@ -343,8 +367,22 @@ fn a_cluster_of_48ea14f5_that_was_killed_during_jobs_finishes_them() {
 }
 
 #[test]
+fn a_cluster_of_c19fc0fc_that_was_killed_during_jobs_finishes_them() {
+    finish_the_jobs_of("c19fc0fc-killed", &["interrupted", "refreshed", "spanned"]);
+}
+
+#[test]
 fn a_refresh_into_delta_that_48ea14f5_left_midway_starts_over() {
-    let mut cluster = Stopped::unpack("48ea14f5-refreshing");
+    start_the_refresh_over("48ea14f5-refreshing");
+}
+
+#[test]
+fn a_refresh_into_delta_that_c19fc0fc_left_midway_starts_over() {
+    start_the_refresh_over("c19fc0fc-refreshing");
+}
+
+fn start_the_refresh_over(fixture: &str) {
+    let mut cluster = Stopped::unpack(fixture);
     cluster.start();
     let line = &cluster.record.jobs["refreshing"].line;
     cluster.await_end_by_upgrade("refreshing");
@@ -415,6 +453,21 @@ fn what_0_1_confirmed_survives_a_later_loss_of_every_coordinator() {
         let repeat = format!("{} --job-id {name}", cluster.record.jobs[name].line);
         cluster.shell.fails(&repeat, 2, &["another --job-id"]);
     }
+}
+
+#[test]
+fn the_workers_of_c19fc0fc_give_back_its_tables_if_the_catalog_is_lost_before_the_upgrade() {
+    let mut cluster = Stopped::unpack("c19fc0fc-stopped");
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    // One worker missed this drop, and that release's records do not say whether they were confirmed.
+    let [dropped] = &disputed(&cluster.shell, "dropped-later")[..] else { panic!("one claimant") };
+    cluster.shell.ok(&format!("recover --set-aside {dropped}"));
+    cluster.start();
+    cluster.shell.ok(&format!("drop dropped-later.{dropped}"));
+    cluster.check_tables(&["refreshed"]);
+    let expected = format!("{SCANS} JOIN {PARCELS} USING (id) WHERE id > 0");
+    cluster.check_rows("refreshed", "id, scan, city", &expected);
 }
 
 /// One worker keeps the manifest of `dropped-later`, and the others have 48ea14f5's record of that drop.

@@ -17,8 +17,13 @@ fn case(name: &str) {
 /// Runs a function of `writing.py`, or of these further `cases`.
 #[track_caller]
 pub fn case_among(cases: &str, name: &str) {
-    let (lake, spark_tables) =
-        (Lake::alone(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/spark-delta"));
+    case_in(&Lake::alone(), cases, name);
+}
+
+/// The same in the Python process of `lake`, where the threads that it starts live on.
+#[track_caller]
+pub fn case_in(lake: &Lake, cases: &str, name: &str) {
+    let spark_tables = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/spark-delta");
     let code = format!(
         "BINARY, SPARK_TABLES = {BINARY:?}, {spark_tables:?}\n{}\n{cases}\n\
          try:\n    {name}()\n\

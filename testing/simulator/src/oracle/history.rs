@@ -101,6 +101,9 @@ pub struct History {
     pub targets: BTreeMap<JobId, Vec<FileStats>>,
     /// The copies, as segment and host, whose trim is logged and which may therefore be deleted.
     pub(super) trimmed: BTreeSet<(SegmentId, usize)>,
+    /// When each file was first ordered to move to each host since the last disturbance, and when it first
+    /// arrived there.
+    moved_at: BTreeMap<(SegmentId, usize), [Option<Duration>; 2]>,
     /// Jobs whose client died.
     pub abandoned: BTreeSet<JobId>,
     /// Every file that was ever stored under each id, and when.
@@ -265,6 +268,22 @@ impl History {
         self.disturbed_at = now;
         (self.sent, self.scanned, self.joined, self.copied, self.computed) = Default::default();
         self.replicated.clear();
+        self.moved_at.values_mut().for_each(|it| *it = [None; 2]);
+    }
+
+    pub fn record_move(&mut self, id: SegmentId, host: usize, now: Duration) {
+        self.moved_at.entry((id, host)).or_default()[0].get_or_insert(now);
+    }
+
+    pub fn record_arrival(&mut self, id: SegmentId, host: usize, now: Duration) {
+        self.moved_at.entry((id, host)).and_modify(|[_, arrived]| _ = arrived.get_or_insert(now));
+    }
+
+    /// The files that have set out for a new host `since`, or have reached one.
+    pub(super) fn moved(&self, since: Duration) -> BTreeSet<SegmentId> {
+        let moved =
+            self.moved_at.iter().filter(|(_, times)| times.iter().any(|&at| at >= Some(since)));
+        moved.map(|(&(id, _), _)| id).collect()
     }
 
     /// Returns whether any of these cells is being sent for the first time.

@@ -1,10 +1,11 @@
 //! Checks that jobs end, copies are repaired and garbage is deleted, once every fault that heals
 //! has healed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lazyjoin_catalog::{Job, Version};
-use lazyjoin_model::{Side, TableFile};
+use lazyjoin_model::{SegmentId, Side, TableFile};
 
 use super::copies::survives;
 use super::{Promise, Violation, deadline, endings, retirements, shortages};
@@ -39,7 +40,11 @@ pub fn check(world: &mut World) -> bool {
     }
     let without_progress = now - history.disturbed_at.max(history.progressed_at);
     let idle = history.unlogged_for(now);
-    let idle = if may_work_unlogged(world) { idle.min(without_progress) } else { idle };
+    let read_at = jobs.iter().map(|job| newly_read_at(world, job)).max().unwrap_or_default();
+    let idle = match may_work_unlogged(world) {
+        true => idle.min(without_progress).min(now - read_at),
+        false => idle,
+    };
     if lacks_witnesses(world) && idle > UNLOGGED_PROGRESS_MAX {
         return true;
     }
@@ -60,14 +65,18 @@ pub fn check(world: &mut World) -> bool {
             .or_else(|| stuck_join(world))
             .or_else(|| deadline::lateness(world))
     } else {
-        let Some(pending) = pending_cleanup(world) else {
-            return world.quorum.is_steady();
-        };
+        // Disks may take any time to even out, but a move that has arrived has no more than a repair has.
+        let moving = world.env.history.moved(now.saturating_sub(SETTLING_MAX));
+        if pending_cleanup(world, &BTreeSet::new()).is_none() {
+            let mut processes = world.hosts.iter().filter_map(|host| host.process.as_ref());
+            let is_moving = !moving.is_empty() && processes.any(|it| it.is_copying());
+            return world.quorum.is_steady() && !is_moving;
+        }
         if has_slow_repair(world, idle) {
             world.env.history.slow_repair_at = now;
         }
         let is_excused = now <= world.env.history.slow_repair_at + 2 * REST_MIN;
-        (idle > SETTLING_MAX && !is_excused).then_some(pending)
+        (idle > SETTLING_MAX && !is_excused).then(|| pending_cleanup(world, &moving)).flatten()
     };
     if let Some(Violation { promise, detail }) = overdue {
         world.env.violate(promise, detail);
@@ -193,25 +202,33 @@ fn stuck_join(world: &World) -> Option<Violation> {
         !is_joining(job) && jobs.iter().any(|it| it.stage.is_some_and(|of| of.parent == job.id))
     };
     let stuck = jobs.iter().filter(|job| job.join.is_some() && !awaits_stage(job)).find(|job| {
-        let job_active_at = history.job_active_at.get(&job.id).copied().unwrap_or_default();
-        // A refresh logs nothing while a slow disk reads its files, each of which it must read once.
-        let files_of = job.refresh.iter().flat_map(|it| it.base?.ok()).chain([job.id]);
-        let read_at = files_of.filter_map(|it| history.newly_read_at.get(&it).copied()).max();
-        let read_at = read_at.filter(|_| job.refresh.is_some()).unwrap_or_default();
+        // A refresh waits for the copies that its base lacks, each of which counts once.
+        let own = job.refresh.iter().flat_map(|it| it.base?.ok()).chain([job.id]);
+        let job_active_at =
+            own.filter_map(|it| history.job_active_at.get(&it).copied()).max().unwrap_or_default();
+        let read_at = newly_read_at(world, job);
         let idle = world.env.now - job_active_at.max(read_at).max(history.disturbed_at);
         idle > job.request.stall_timeout + UNLOGGED_PROGRESS_MAX
     })?;
     Some(broken(Promise::Ends, format!("`{}` hangs beside other jobs", stuck.request.name)))
 }
 
+/// A refresh logs nothing while a slow disk reads its files, each of which it must read once.
+fn newly_read_at(world: &World, job: &Job) -> Duration {
+    let files_of = job.refresh.iter().flat_map(|it| it.base?.ok()).chain([job.id]);
+    let read_at = files_of.filter_map(|it| world.env.history.newly_read_at.get(&it).copied()).max();
+    read_at.filter(|_| job.refresh.is_some()).unwrap_or_default()
+}
+
 /// With no job running: what is still to be repaired or deleted, as the violation that it
-/// becomes if it lasts.
-fn pending_cleanup(world: &World) -> Option<Violation> {
+/// becomes if it lasts. The files that are `moving` may have a third copy, and keep the leader busy.
+fn pending_cleanup(world: &World, moving: &BTreeSet<SegmentId>) -> Option<Violation> {
     let tables = world.quorum.catalog.tables();
     let acted_at = world.env.history.leader_acted_at.max(world.env.history.disturbed_at);
     let mut files = tables.versions().flat_map(|it| it.table.all_files().map(move |f| (it, f)));
-    let is_leader_busy = has_no_lingering_fault(world) && world.env.now < acted_at + REST_MIN;
-    (files.find_map(|(version, file)| wrong_copies(world, version, file)))
+    let is_leader_busy =
+        has_no_lingering_fault(world) && moving.is_empty() && world.env.now < acted_at + REST_MIN;
+    (files.find_map(|(version, file)| wrong_copies(world, version, file, moving)))
         .or_else(|| {
             world.hosts.iter().filter(|it| it.is_healthy()).find_map(|it| garbage(world, it))
         })
@@ -227,7 +244,12 @@ fn has_no_lingering_fault(world: &World) -> bool {
 
 /// What is wrong with the copies of a stored file, if anything. A listed copy counts for as
 /// long as its machine exists, since the leader cannot see every fault.
-fn wrong_copies(world: &World, version: &Version, file: &TableFile) -> Option<Violation> {
+fn wrong_copies(
+    world: &World,
+    version: &Version,
+    file: &TableFile,
+    moving: &BTreeSet<SegmentId>,
+) -> Option<Violation> {
     let (redundancy, location) = (version.rule()?, &file.location);
     let name = location.name_in_store(version.table.job, &file.stats)?;
     let is_listed = |host: &Host| {
@@ -240,7 +262,10 @@ fn wrong_copies(world: &World, version: &Version, file: &TableFile) -> Option<Vi
         stores(host) || (is_listed(host) && host.hardware.disk.file(location).is_some())
     };
     let mut healthy = world.hosts.iter().filter(|host| host.is_healthy());
-    if let Some(host) = healthy.clone().find(|host| is_listed(host) != has(host)) {
+    let is_moving = moving.contains(&name);
+    let is_wrong =
+        |host: &&Host| if is_listed(host) { !has(host) } else { has(host) && !is_moving };
+    if let Some(host) = healthy.clone().find(is_wrong) {
         let (number, how) = (host.hardware.spec.number, if has(host) { "not" } else { "wrongly" });
         return Some(broken(
             Promise::Repaired,
@@ -256,7 +281,10 @@ fn wrong_copies(world: &World, version: &Version, file: &TableFile) -> Option<Vi
             && survives(wanted.unwrap_or(redundancy), others.map(|it| &it.hardware.spec.site))
     };
     let kept = healthy.clone().filter(|host| is_listed(host)).count();
-    if kept > 2 && healthy.clone().any(is_needless) && has_no_lingering_fault(world) {
+    if kept > 2 + usize::from(is_moving)
+        && healthy.clone().any(is_needless)
+        && has_no_lingering_fault(world)
+    {
         return Some(broken(Promise::CleanedUp, format!("{location} keeps a surplus copy")));
     }
     let holders = world.hosts.iter().filter(|host| !host.hardware.is_lost);

@@ -3,12 +3,12 @@
 //! When a disk was read is known from the disk. How long a holder takes for a pass over its files is
 //! timed on its connection, from each question to its answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::Catalog;
-use lazyjoin_model::{Checksum, FileStats, JobId, KIB, Outcome, SegmentId, TableFile, WorkerId};
-use lazyjoin_protocol::session::Question;
+use lazyjoin_model::{FileStats, JobId, KIB, Outcome, SegmentId, TableFile, WorkerId};
+use lazyjoin_protocol::session::{Link, Question};
 
 use super::Promise;
 use super::copies::survives;
@@ -25,43 +25,63 @@ const OPENING_BYTES: u64 = 64 * KIB;
 #[derive(Default)]
 pub struct Readings {
     open: BTreeMap<(WorkerId, u64), Open>,
-    /// When each file's last reading under each job's name for it ended, and how long it took. Links share their contents.
-    took: BTreeMap<(WorkerId, Checksum), BTreeMap<JobId, (Duration, Duration)>>,
-    /// Each job with one whose files it has linked. Rivals link the same files, and read them at paces of their own.
-    sources: BTreeSet<(JobId, JobId)>,
+    /// How long the last reading under each name took. A link begins with its source's. Rivals go on to read
+    /// that source at paces of their own, which say nothing of the pass of the job that has linked it.
+    took: BTreeMap<(WorkerId, SegmentId), Duration>,
     /// The longest wait for an answer about each job's files.
     slowest: BTreeMap<JobId, Duration>,
 }
 
 struct Open {
     asked_at: Duration,
-    files: Vec<(SegmentId, FileStats)>,
-    reads: bool,
+    question: Question,
+    /// The links that its holder has made meanwhile.
+    links: Vec<Link>,
 }
 
 impl Readings {
     pub fn asked(&mut self, holder: WorkerId, number: u64, question: &Question, now: Duration) {
-        if let Question::Verify(files) | Question::Confirm(files) = question {
-            let (files, reads) = (files.clone(), matches!(question, Question::Verify(_)));
-            self.open.insert((holder, number), Open { asked_at: now, files, reads });
-        } else if let Question::Adopt(links) = question {
-            self.sources.extend(links.iter().map(|it| (it.to.job, it.from.job)));
+        if let Question::Verify(_) | Question::Confirm(_) | Question::Adopt(_) = question {
+            let open = Open { asked_at: now, question: question.clone(), links: Vec::new() };
+            self.open.insert((holder, number), open);
         }
     }
 
     pub fn answered(&mut self, holder: WorkerId, number: u64, now: Duration) {
-        let Some(Open { asked_at, files, reads }) = self.open.remove(&(holder, number)) else {
+        let Some(Open { asked_at, question, mut links }) = self.open.remove(&(holder, number))
+        else {
             return;
         };
-        let weight = |stats: &FileStats| (stats.bytes + OPENING_BYTES) as f64;
-        let (took, total) = (now - asked_at, files.iter().map(|it| weight(&it.1)).sum::<f64>());
-        for (id, stats) in &files {
-            let slowest = self.slowest.entry(id.job).or_default();
-            *slowest = took.max(*slowest);
-            if reads {
-                let own = self.took.entry((holder, stats.checksum)).or_default();
-                own.insert(id.job, (now, took.mul_f64(weight(stats) / total)));
+        let took = now - asked_at;
+        if let Question::Verify(files) | Question::Confirm(files) = &question {
+            for (id, _) in files {
+                let slowest = self.slowest.entry(id.job).or_default();
+                *slowest = took.max(*slowest);
             }
+        }
+        match question {
+            Question::Verify(files) => {
+                let weight = |stats: &FileStats| (stats.bytes + OPENING_BYTES) as f64;
+                let total = files.iter().map(|it| weight(&it.1)).sum::<f64>();
+                for (id, stats) in &files {
+                    self.took.insert((holder, *id), took.mul_f64(weight(stats) / total));
+                }
+                links.retain(|link| files.iter().any(|it| it.0 == link.from));
+                self.follow(holder, &links);
+            }
+            Question::Adopt(links) => {
+                self.follow(holder, &links);
+                let others = self.open.range_mut((holder, 0)..=(holder, u64::MAX));
+                others.for_each(|(_, open)| open.links.extend_from_slice(&links));
+            }
+            _ => {}
+        }
+    }
+
+    fn follow(&mut self, holder: WorkerId, links: &[Link]) {
+        for link in links {
+            let took = self.took.get(&(holder, link.from)).copied();
+            self.took.extend(took.map(|took| ((holder, link.to), took)));
         }
     }
 
@@ -78,11 +98,8 @@ impl Readings {
         let mut passes = BTreeMap::<WorkerId, Duration>::new();
         for file in &files {
             for &holder in &file.holders {
-                let all = self.took.get(&(holder, file.stats.checksum)).into_iter().flatten();
-                let own =
-                    all.filter(|&(&of, _)| of == made_by || self.sources.contains(&(made_by, of)));
-                let (_, took) = own.map(|(_, &it)| it).max().unwrap_or_default();
-                *passes.entry(holder).or_default() += took;
+                let took = file.location.segment().and_then(|id| self.took.get(&(holder, id)));
+                *passes.entry(holder).or_default() += took.copied().unwrap_or_default();
             }
         }
         // Whether the commit has been put off twice, and so may allow for this, does not show from outside.

@@ -35,6 +35,7 @@ pub struct Projection {
     limit: Duration,
     /// What workers received from other racks, over the input's bytes.
     pub crossed: f64,
+    read_back_bytes: f64,
     /// The part of their time for which the inbound links were full.
     pub links_full: f64,
     pub shown: Shown,
@@ -105,6 +106,7 @@ pub fn project(setting: Setting, scenario: &Scenario, at: f64, calm: Duration) -
     let outcome = cluster.run(join);
     cluster.measure();
     let crossed_bytes: f64 = cluster.crew.stand_ins.iter().map(|it| it.used.crossed_bytes).sum();
+    let read_back_bytes = cluster.crew.stand_ins.iter().map(|it| it.used.read_back_bytes).sum();
     let crossed = crossed_bytes / (setting.gigabytes * 1e9);
     let Cluster { now, catalog, shown, needs, leader_time, leader_call_max, .. } = cluster;
     let (time, limit) = (now - cluster.submitted_at, setting.limit());
@@ -122,6 +124,7 @@ pub fn project(setting: Setting, scenario: &Scenario, at: f64, calm: Duration) -
         fatal,
         limit,
         crossed,
+        read_back_bytes,
         links_full,
         shown,
         needs,
@@ -362,6 +365,12 @@ impl Projection {
         | Written MB/s, mean / peak | Leader CPU s, longest call | Fatal pairs, triples \
         | Across racks, over the input | Result GB | Links full | Slow links, warnings | Forecast off by |\n\
         |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|";
+
+    /// How many times over the two copies of the result were read back.
+    pub fn read_over_stored(&self) -> f64 {
+        let Outcome::Committed(summary) = &self.outcome else { return 0.0 };
+        self.read_back_bytes / (2.0 * summary.bytes as f64)
+    }
 
     /// The worst error of the time left that was shown after the first quarter of the join. It is a
     /// part of the true time left, or of a quarter of the join if that is more.

@@ -30,7 +30,7 @@ const UPLOADS_IN_FLIGHT: usize = 6;
 /// What transfers must leave to scans and joins. Those run at a lower priority than the merges that
 /// serve pulls, but the disk takes all requests in turn.
 const COMPUTING_SHARE: Cost = Cost { processors: 0.1, disk: 0.5 };
-/// The same for the reading back of copies, which also takes whatever is left of the disk.
+/// What they must leave of the rest to the reading back of copies, which also takes whatever is not used.
 const READING_SHARE: f64 = 0.5;
 
 pub struct StandIn {
@@ -67,6 +67,7 @@ pub struct StandIn {
 pub struct Used {
     pub cpu_seconds: f64,
     pub read_bytes: f64,
+    pub read_back_bytes: f64,
     pub written_bytes: f64,
     pub run_bytes: f64,
     pub block_bytes_max: f64,
@@ -161,6 +162,7 @@ impl StandIn {
             Order::Ask(number, Question::Verify(copies)) => {
                 let bytes = copies.iter().map(|(_, stats)| stats.bytes as f64).sum();
                 self.used.read_bytes += bytes;
+                self.used.read_back_bytes += bytes;
                 let seconds = self.setting.disk_seconds_for(bytes);
                 self.readings.push_back((number, Question::Verify(copies), seconds));
             }
@@ -302,7 +304,9 @@ impl StandIn {
             disk: reserve(Resource::Disk, wanted.disk, COMPUTING_SHARE.disk),
         };
         let unread = self.readings.iter().map(|it| it.2).sum();
-        self.reserved_for_reading = reserve(Resource::Disk, unread, READING_SHARE);
+        self.reserved_for_reading =
+            (READING_SHARE * resources.left(me, Resource::Disk)).min(unread);
+        resources.take(me, Resource::Disk, self.reserved_for_reading);
         self.transfers.demand(&self.setting, resources, demands);
         demands
             .extend(self.threads.downloading().map(|it| resources.transfer(None, Some(me), *it)));

@@ -225,7 +225,8 @@ impl Transfers {
             bytes: bytes as u64,
             waited_micros: Duration::from_secs_f64(seconds).as_micros() as u32,
         };
-        std::mem::take(&mut self.flows).into_iter().map(flow).collect()
+        let flows = std::mem::take(&mut self.flows).into_iter().map(flow);
+        flows.filter(|it| it.bytes > 0 || it.waited_micros > 0).collect()
     }
 
     pub fn progress(&self) -> Vec<Arrival> {

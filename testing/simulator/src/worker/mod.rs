@@ -158,6 +158,10 @@ impl Process {
         runs.choose(&mut env.random).map(|runs| runs.is_damaged = true).is_some()
     }
 
+    pub fn is_copying(&self) -> bool {
+        self.transfers.open.iter().any(Transfer::is_copy)
+    }
+
     pub fn has_open_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }
@@ -337,7 +341,10 @@ impl Process {
             // No simulated input crashes a worker, so there is nothing to isolate.
             Order::IsolateNext => {}
             Order::DrainComplete => self.is_drain_complete = true,
-            Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
+            Order::CatalogTables(_)
+            | Order::Coordinators(_)
+            | Order::EarlierRecords(_)
+            | Order::Revoked(_) => {}
             Order::RollCall(_) => unreachable!("the quorum calls the roll, and not the leader"),
             Order::InputHistory(_) | Order::Landmarks(_) => {}
             // Simulated clients never read rows from a worker.
@@ -370,6 +377,9 @@ impl Process {
             },
             Order::Close(job) => self.close(job),
             Order::Copy { segment, stats, from, attached, need } => {
+                if need == Need::Balance {
+                    env.history.record_move(segment, hardware.spec.number, env.now);
+                }
                 if !self.link_twin(segment, stats, hardware, env) {
                     let location = attached.map_or(Location::Store(segment), Location::Input);
                     self.copy(
@@ -383,9 +393,18 @@ impl Process {
             // A real worker asks all of the sources at once.
             Order::Replicate { copy, stats, replica_sources, source } => {
                 env.count("path: a temporary replica was ordered".into());
+                self.store.replicas.insert(copy);
                 self.copy(copy, Request::Copy(source, stats), replica_sources[0], false)
             }
-            Order::AbandonCopy(segment) => self.abandon_copies(|id| id == segment),
+            Order::AbandonCopy(segment) => {
+                self.abandon_copies(|id| id == segment);
+                if self.store.replicas.remove(&segment) {
+                    self.store.confirmed.remove(&segment);
+                    if hardware.disk.store.remove(&segment).is_some() {
+                        env.count("path: a temporary replica was given up".into());
+                    }
+                }
+            }
             Order::DeleteJob(job) => {
                 check_deletion(job, None, catalog, env);
                 self.close(job);
@@ -461,7 +480,8 @@ impl Process {
         let threads = activities::advance(&mut self.activities, &self.jobs, hardware, env);
         self.meter.note_computing(threads, hardware);
         // Transfers keep half of what the scans and joins have left.
-        let share = if self.transfers.open.is_empty() { 1.0 } else { 0.5 };
+        let is_shared = !self.transfers.open.is_empty() || self.meter.has_transfers;
+        let share = if is_shared { 0.5 } else { 1.0 };
         let room_bytes = share * self.meter.disk_room_bytes(hardware);
         if let Some((number, bytes)) = activities::read(&mut self.activities, room_bytes) {
             self.meter.note_reading(number, bytes);
@@ -727,6 +747,7 @@ impl Process {
                 let is_synced = hardware.disk.store.get(&segment).is_some_and(|it| it.is_synced);
                 hardware.disk.store.insert(segment, File { is_synced, ..File::unsynced(content) });
                 env.history.record_unlinked(segment, hardware.spec.number);
+                env.history.record_arrival(segment, hardware.spec.number, env.now);
                 self.activities.push(Activity::on_disk(ActivityKind::SyncCopy(segment), env));
             }
             Err(fault) => self.emit(Event::Copied(segment, Err(fault)), env),

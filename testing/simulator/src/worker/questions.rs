@@ -22,7 +22,7 @@ pub fn answer(
         Question::List { folder, .. } => hardware.try_read(env).map(|()| {
             let files = hardware.disk.inputs.iter().filter(|(path, _)| path.starts_with(&folder));
             let sizes = files.map(|(path, file)| (path.clone(), file.content.stats.bytes));
-            Answer::Listed(sizes.collect())
+            Answer::Listed(sizes.collect(), input_state(hardware))
         }),
         Question::Ping => Ok(Answer::Pong),
         Question::Probe(mut peers) => {
@@ -82,15 +82,14 @@ pub fn answer(
         Question::CountMarks(list) => store.marks(&list, hardware, env).map(Answer::MarksCounted),
         Question::StrikeMarked(task) => store.strike(&task, hardware, env),
         Question::VerifyInputs(files) => {
-            let is_sound = |(path, stats): (String, _)| {
-                let is_sound =
-                    store.read(&Location::Input(path.clone()), stats, hardware, env).is_ok();
+            let verify = |(path, stats): (String, _)| {
+                let read = store.read(&Location::Input(path.clone()), stats, hardware, env);
                 env.history
                     .verified_inputs
-                    .extend(is_sound.then_some((path, hardware.spec.number)));
-                is_sound
+                    .extend(read.is_ok().then_some((path, hardware.spec.number)));
+                read.map(drop)
             };
-            Ok(Answer::InputsVerified(files.into_iter().map(is_sound).collect()))
+            Ok(Answer::InputsVerified(files.into_iter().map(verify).collect()))
         }
         // A real worker keeps this position in a file's name, so it can do that on a full disk.
         Question::Witness(witnessed_position, _) => hardware.try_read(env).map(|()| {
@@ -119,15 +118,18 @@ pub fn answer(
     answer.unwrap_or_else(|fault| Answer::Failed { file: None, fault })
 }
 
-fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
-    let is_empty_folder = hardware.disk.inputs.is_empty();
-    let contents = match (is_empty_folder, hardware.disk.has_lost_inputs) {
+fn input_state(hardware: &Hardware) -> InputState {
+    let contents = match (hardware.disk.inputs.is_empty(), hardware.disk.has_lost_inputs) {
         (false, _) => InputContents::Occupied,
         (true, true) => InputContents::Empty,
         // It was given no file. No simulated operator would accept an input that may be unmounted.
         (true, false) => InputContents::Emptied,
     };
-    let input = InputState::Folder { path: "/input".into(), is_mount_point: true, contents };
+    InputState::Folder { path: "/input".into(), is_mount_point: true, contents }
+}
+
+fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
+    let (input, is_empty_folder) = (input_state(hardware), hardware.disk.inputs.is_empty());
     let (schemas, files) = (vec![data::schema()], Vec::new());
     let mut described =
         Described { schemas, files, input, is_empty_folder, ..Described::default() };

@@ -21,6 +21,8 @@ pub struct Store {
     /// again.
     pub confirmed: BTreeSet<SegmentId>,
     pub deleted_jobs: BTreeSet<JobId>,
+    /// The temporary replicas that it has been ordered to fetch.
+    pub replicas: BTreeSet<SegmentId>,
     /// The segments that a read has just found missing or damaged, for the process to report.
     pub lost: Vec<SegmentId>,
     /// The same for the user's own files.

@@ -48,6 +48,8 @@ pub fn step(world: &mut World) {
         process_at(world, to).transfers.open = open;
     }
     let mut carried = vec![0.0; world.hosts.len() * Resource::COUNT];
+    let mut is_wanted = vec![false; carried.len()];
+    demands.iter().flat_map(|it| &it.resources).for_each(|&resource| is_wanted[resource] = true);
     if !demands.is_empty() {
         let granted = share(&demands, world.hosts.iter().flat_map(room_bytes).collect());
         for (((to, at), demand), bytes) in owners.into_iter().zip(demands).zip(granted) {
@@ -57,6 +59,7 @@ pub fn step(world: &mut World) {
     }
     for (number, Host { hardware, process }) in world.hosts.iter_mut().enumerate() {
         if let Some(process) = process {
+            process.meter.has_transfers = is_wanted[Resource::Disk.of(number)];
             process.meter.end_step(carried[Resource::Disk.of(number)], hardware);
         }
     }

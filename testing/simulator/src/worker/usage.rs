@@ -16,6 +16,8 @@ pub struct Meter {
     /// What scans and joins have taken of the disk in this step, and whether they wanted more.
     computed_bytes: f64,
     is_disk_awaited: bool,
+    /// Whether a transfer to or from this worker wanted the disk in the last step.
+    pub has_transfers: bool,
     /// What reading copies back has taken of the disk in this step, and for which questions since the last heartbeat.
     read_bytes: f64,
     advancing_questions: BTreeSet<u64>,

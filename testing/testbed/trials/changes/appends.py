@@ -1,6 +1,7 @@
 """`--append`, `--partition-by` and `--replace-partitions` on the cluster's own tables."""
 
 import argparse
+import json
 import random
 from pathlib import Path
 
@@ -95,6 +96,23 @@ def fitting(options: argparse.Namespace, home: Path) -> None:
         bench.check("after the refusals", bench.cat("t"), "t")
 
 
+def chars(options: argparse.Namespace, home: Path) -> None:
+    """A `CHAR` of Spark's stays one, so its comparisons go on ignoring the padding."""
+    with Bench(options, home) as bench:
+        marker = {"__CHAR_VARCHAR_TYPE_STRING": "char(3)"}
+        field = {"name": "c", "type": "string", "nullable": True, "metadata": marker}
+        schema = json.dumps({"type": "struct", "fields": [field]})
+        metadata = f", KV_METADATA {{'org.apache.spark.sql.parquet.row.metadata': '{schema}'}}"
+        bench.load("t", "SELECT unnest(['a', 'b  ', 'c']) AS c", metadata)
+        bench.json("sql", "SELECT 'd' AS c", "--into=t", "--append")
+        bench.json("sql", "INSERT INTO t VALUES ('e')")
+        assert bench.json("sql", "UPDATE t SET c = 'f' WHERE c = 'c'")["changed_rows"] == 1
+        for statement in ["INSERT INTO t VALUES ('long')", "UPDATE t SET c = 'long'"]:
+            bench.json("sql", statement, code=2, says="long")
+        found = bench.json("sql", "FROM t WHERE c IN ('a', 'b', 'd', 'e', 'f') ORDER BY c")
+        assert found["values"] == [[f"{it}  "] for it in "abdef"], found
+
+
 def nights(options: argparse.Namespace, home: Path) -> None:
     """Each day's scans are appended, the oldest are replaced, and the join with them is refreshed."""
     with Bench(options, home) as bench:
@@ -162,4 +180,6 @@ def rivals(options: argparse.Namespace, home: Path) -> None:
         bench.check("all once", bench.cat("t"), f"({' UNION ALL '.join(map(query, range(6)))})")
 
 
-CASES: dict[str, Case] = {f"appends-{it.__name__}": it for it in [history, fitting, nights, rivals]}
+CASES: dict[str, Case] = {
+    f"appends-{it.__name__}": it for it in [history, fitting, chars, nights, rivals]
+}

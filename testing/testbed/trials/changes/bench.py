@@ -18,10 +18,12 @@ Case = Callable[[argparse.Namespace, Path], None]
 
 
 class Bench(Cluster):
-    def __init__(self, options: argparse.Namespace, home: Path, memory_mib: int = 64) -> None:
+    def __init__(
+        self, options: argparse.Namespace, home: Path, memory_mib: int = 64, workers: int = 3
+    ) -> None:
         for folder in ["input", "lake"]:
             (home / folder).mkdir()
-        super().__init__(options.binary, home, 3, memory_mib, f"--shared={home}/lake")
+        super().__init__(options.binary, home, workers, memory_mib, f"--shared={home}/lake")
         self.duck = duckdb.connect(config={"threads": 2, "max_temp_directory_size": "1GB"})
         self.duck.execute("SET TimeZone = 'UTC'")
 
@@ -47,8 +49,8 @@ class Bench(Cluster):
         self.duck.execute(f"CREATE OR REPLACE TABLE {name} AS {query}")
         self.run("load", name, self.write(f"FROM {name}", options), "--replace")
 
-    def cat(self, table: str) -> pa.Table:
-        stream = subprocess.check_output([self.binary, "cat", table], env=self.env)
+    def cat(self, table: str, *flags: str) -> pa.Table:
+        stream = subprocess.check_output([self.binary, "cat", table, *flags], env=self.env)
         return pa.ipc.open_stream(stream).read_all()
 
     def exported(self, table: str) -> pa.Table:

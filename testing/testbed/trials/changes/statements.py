@@ -2,6 +2,7 @@
 
 import argparse
 import subprocess
+from collections import Counter
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -114,22 +115,30 @@ def history(kind: str, options: argparse.Namespace, home: Path) -> None:
 
 def few_files(kind: str, options: argparse.Namespace, home: Path) -> None:
     """Only the files of the rows that change are written again, and a large one of the cluster's not even then."""
-    with Bench(options, home) as bench:
+    # A third worker would take over the copies of a disk that a busy machine makes seem slow.
+    with Bench(options, home, workers=2 if kind == "cluster" else 3) as bench:
         table = Target(bench, kind, rows(200_000))
         before = table.files()
         assert table.apply("DELETE FROM t WHERE id < 0")["files"] == 0
         if table.is_stored:
-            # The stores also had the pieces from which the table was made, and surplus copies, until a clean-up.
-            sizes = {it["bytes"] for it in bench.json("segments", "t")["segments"]}
-            assert sizes and sizes <= {size for _, size in table.files() & before}, (sizes, before)
+            # The stores also had the pieces from which the table was made, until a clean-up.
+            files = bench.json("segments", "t")["segments"]
+            copies = Counter(2 * [it["bytes"] for it in files])
+            lost = copies - Counter(size for _, size in table.files() & before)
+            assert files and not lost, lost
+            # Placement decides which rows lie in a file that is too small for a vector.
+            largest = max(range(len(files)), key=lambda it: files[it]["rows"])
+            ids = bench.cat("t", f"--segments={largest}")["id"].to_pylist()
+            first, second, third = [it for it in ids if it % 100 != 99][:3]
         else:
             assert table.files() >= before
-        for statement in ["DELETE FROM t WHERE id IN (5, 6)", "UPDATE t SET k = 0 WHERE id = 8"]:
-            files = bench.json("segments", "t")["segments"] if table.is_stored else []
-            # Placement decides whether these rows lie in a file that is too small for a vector.
-            small = [it["rows"] for it in files if it["rows"] < 4_096]
+            first, second, third = 5, 6, 8
+        for statement in [
+            f"DELETE FROM t WHERE id IN ({first}, {second})",
+            f"UPDATE t SET k = 0 WHERE id = {third}",
+        ]:
             report = table.apply(statement)
-            assert report["rows"] < (2 + max(small, default=0) if files else 60_000), report
+            assert report["rows"] < (2 if table.is_stored else 60_000), report
         assert table.is_stored or len(before - table.files()) == 1, (before, table.files())
         table.apply(
             "MERGE INTO t USING (SELECT 1 AS n) ON false WHEN NOT MATCHED BY SOURCE AND day IS NULL THEN DELETE WHEN NOT MATCHED THEN INSERT (id) VALUES (n)"
@@ -193,6 +202,8 @@ def refusals(options: argparse.Namespace, home: Path) -> None:
             ("UPDATE t SET other = 1", "no column `other`"),
             ("UPDATE t SET k = id * 4000000000", "4000000000"),
             ("UPDATE t SET k = sum(id)", "SET"),
+            ("MERGE INTO t USING first USING (z) WHEN MATCHED THEN DELETE", "no column `z`"),
+            ("MERGE INTO t USING first USING (k) OR true WHEN MATCHED THEN DELETE", "names of"),
             (
                 "MERGE INTO t USING (SELECT id FROM first) AS s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *",
                 "list the columns",

@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from .engine import assert_same, spark_rows
+from .statements import change_with_lazyjoin
 
 # The value of each type in the row with the number `n`. Each has few distinct values, so that deletes and partitions match many rows.
 VALUES = {
@@ -52,6 +53,8 @@ LITERALS = {
 
 
 class History:
+    writing_flags = ["--sole-writer", "--format=iceberg"]
+
     def __init__(self, trial, catalog, version, seed):
         self.trial, self.spark, self.version, self.random = trial, trial.spark, version, random.Random(seed)
         self.name = f"{catalog}.db.history_{seed}_v{version}"
@@ -77,6 +80,7 @@ class History:
             for step in self.random.sample(steps + later, len(steps + later)):
                 step()
             self.check()
+            change_with_lazyjoin(self)
 
     def check(self):
         snapshots = [row[0] for row in self.spark.sql(f"SELECT snapshot_id FROM {self.name}.snapshots ORDER BY committed_at").collect()]
@@ -107,6 +111,11 @@ class History:
 
     def table(self):
         return self.spark._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable(self.spark._jsparkSession, self.name)
+
+    def undoing(self):
+        """Returns a function that takes the table back to where it is now."""
+        before = self.table().currentSnapshot().snapshotId()
+        return lambda: self.table().manageSnapshots().rollbackTo(before).commit()
 
     def columns(self):
         """The names and types of the primitive columns, other than `id`."""
@@ -142,13 +151,13 @@ class History:
         from pyspark.sql.functions import lit
 
         mode = self.random.choice(["--append", "--append", "--replace-partitions", "--replace-partitions", "--replace"])
-        rows, before = self.rows(self.next_id, self.random.choice([2, 60])), self.table().currentSnapshot().snapshotId()
+        rows, undo = self.rows(self.next_id, self.random.choice([2, 60])), self.undoing()
         source = self.trial.home / f"{self.name}.{len(self.log)}"
         self.spark.sql(rows).write.parquet(str(source))
         writer = self.spark.read.parquet(str(source)).writeTo(self.name).option("check-nullability", "false")
         {"--append": writer.append, "--replace-partitions": writer.overwritePartitions, "--replace": lambda: writer.overwrite(lit(True))}[mode]()
         wanted = spark_rows(self.spark, f"SELECT * FROM {self.name}", self.trial.home)
-        self.table().manageSnapshots().rollbackTo(before).commit()
+        undo()
         self.log.append(f"lazyjoin {mode}")
         process = self.trial.engine.start_copy(source, self.for_lazyjoin, mode, "--sole-writer")
         errors = process.communicate()[1]

@@ -126,6 +126,18 @@ class Pair:
         )
         return not refusal
 
+    def change(self, statement):
+        """`statement` has `{}` for its table. Returns whether both engines took it."""
+        try:
+            self.trial.spark.sql(statement.format(f"delta.`{self.folders[0]}`"))
+            refusal = None
+        except Exception as error:
+            refusal = str(error)[:300]
+        process = self.trial.engine.start("sql", statement.format(f"'{self.folders[1]}'"))
+        errors = process.communicate()[1]
+        assert process.returncode == (2 if refusal else 0), (statement, errors, refusal)
+        return not refusal
+
     def assert_same(self, columns="*"):
         read = [
             self.trial.spark.sql(f"SELECT {columns} FROM delta.`{it}` ORDER BY 1").collect()
@@ -205,6 +217,13 @@ def constraints_lengths_and_defaults(trial):
         assert (
             pair.append(f"SELECT * FROM VALUES ({values}) AS given(id, n, c, v, l)") == is_taken
         ), values
+    assert pair.change("UPDATE {} SET c = 'z', v = 'y' WHERE id = 1")
+    assert not pair.change("UPDATE {} SET c = 'long' WHERE id = 1")
+    assert not pair.change("UPDATE {} SET n = 9 WHERE id = 1")
+    assert pair.change(
+        "MERGE INTO {} AS t USING (SELECT 28 AS id, 'q' AS c) AS s ON t.id = s.id"
+        " WHEN MATCHED THEN UPDATE SET c = s.c"
+    )
     pair.assert_same()
     for folder in pair.folders:
         table = f"ALTER TABLE delta.`{folder}`"

@@ -18,6 +18,7 @@ BIG = pa.schema(
 SMALL = pa.schema({"key": pa.int32(), "label": pa.string(), "w": pa.int64(), "memo": pa.string()})
 JOINS = ["inner", "left", "right", "full", "semi", "anti"]
 KEYS, HOT_KEY, DAYS = 400, 7, 10
+TINY_ROWS = 20
 # The big table's part, the comparison, and the small table's part.
 CONDITIONS = [
     [("k", "=", "key")],
@@ -387,7 +388,11 @@ def random_history(seed, nights, trial):
         )
         if unique and night != 3:
             changes, expect = changes + unique, [*expect, "incremental"]
-        reason = history.night(*changes, expect=expect)["refresh_reason"]
+        # Once `replace_small` has emptied that table, the few keys that change are most of it.
+        is_tiny = sum(len(it.live_rows()) for it in history.small) < TINY_ROWS
+        summary = history.night(*changes, expect=expect + ["full"] * is_tiny)
+        reason = summary["refresh_reason"]
+        assert summary["refresh"] in expect or "too many keys have changed" in reason, reason
         trial.reasons.append(reason)
         if trial.changed_keys_max and (keys := re.search(r"changed keys in .*: (\d+)", reason)):
             assert int(keys[1]) <= trial.changed_keys_max or "maps" in reason, reason

@@ -242,7 +242,8 @@ def rewritten_files(seed: int, nights: int, trial: SimpleNamespace) -> None:
     has_big_rows = query.is_big_left or query.how not in ("semi", "anti")
     with own_cluster(trial, name) as trial:
         history = Rewriting(trial, name, result, query, trial.on_cluster, kinds)
-        history.night(*unique or [Rewriting.repeat_few_keys], expect=["full"])
+        lighter = [Rewriting.repeat_few_keys] * (seed % 4 == 1)
+        history.night(*unique, *lighter, expect=["full"])
         history.night(draw.choice(SAME_ROWS), expect=["unchanged"])
         if kinds[0] is not Unpartitioned:
             history.night(Rewriting.split_every_day, expect=["unchanged"])
@@ -253,6 +254,10 @@ def rewritten_files(seed: int, nights: int, trial: SimpleNamespace) -> None:
                 Rewriting.repeat_rows_as_often_as_their_partners,
                 expect=["incremental", "unchanged"],
             )
+        elif seed % 4 == 3 and has_big_rows:
+            summary = history.night(Rewriting.erase, expect=["incremental", "full"])
+            is_dearer = "rows have changed (`" in summary["refresh_reason"]
+            assert summary["refresh"] == "incremental" or is_dearer, summary["refresh_reason"]
         kill_a_worker_in_each_refresh(history, trial.cluster, draw)
         for _ in range(nights):
             changes = draw.sample(SAME_ROWS + OTHER_ROWS, draw.randint(1, 2))

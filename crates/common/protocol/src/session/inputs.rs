@@ -1,5 +1,8 @@
 //! The files under a worker's `--input`.
 
+use std::collections::BTreeMap;
+use std::path::Path;
+
 use lazyjoin_model::{FileStats, InputState, Landmark, Schema};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +24,23 @@ pub struct Sighting {
     pub recognized: Vec<(Landmark, Recognition)>,
     /// Those of the files that were listed.
     pub landmarks: Vec<Landmark>,
+    /// The folders and files at which the listing has left the recognized file systems, or come back to them.
+    pub borders: BTreeMap<String, Ground>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ground {
+    Recognized,
+    /// It may hide what lay there before.
+    Foreign,
+}
+
+impl Sighting {
+    /// What a file at this path lies on, or would.
+    pub fn ground(&self, path: &str) -> Ground {
+        let mut above = Path::new(path).ancestors().filter_map(Path::to_str);
+        above.find_map(|it| self.borders.get(it).copied()).unwrap_or(Ground::Recognized)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

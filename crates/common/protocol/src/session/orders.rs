@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, FileStats, InputHistory, JobId, KeyId, Landmark, Location, SegmentId, WorkerId,
+    Address, FileStats, InputHistory, JobId, KeyId, Landmark, Location, SegmentId, Url, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,7 @@ pub enum Order {
         replica_sources: Vec<WorkerId>,
         source: Location,
     },
+    /// A temporary replica, which no table counts on, is deleted even if it has arrived.
     AbandonCopy(SegmentId),
     /// Deletes all that is stored of a job. It follows the job's tombstone. This and the next two
     /// are the only orders that delete stored data.
@@ -92,17 +93,11 @@ pub enum Order {
     // Readers
     /// This worker's files of a committed table that somebody has begun to read. It may serve them
     /// without asking, until [`Order::RevokeReads`] or its next session.
-    AllowReads {
-        version: JobId,
-        files: Vec<(Location, FileStats)>,
-    },
+    AllowReads { version: JobId, files: Vec<(Location, FileStats)> },
     /// This version of a table has been dropped or replaced, so its files may no longer be served.
     RevokeReads(JobId),
     /// The answer to the [`Event::Authorize`](super::Event::Authorize) with this number.
-    Authorization {
-        number: u64,
-        is_allowed: bool,
-    },
+    Authorization { number: u64, is_allowed: bool },
 
     // What a disk may have forgotten
     /// The answer to [`Event::RecordsWanted`](super::Event::RecordsWanted).
@@ -114,4 +109,6 @@ pub enum Order {
 
     /// Asks whether the worker still follows this leader. It answers with [`Event::Present`](super::Event::Present).
     RollCall(u64),
+    /// All the tables in Iceberg catalogs that are in use, which the worker may ask those for credentials.
+    CatalogTables(Arc<[Url]>),
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, DeletionVector, Estimate, Fact, FileStats, JobId, KeySample, Landmark, Marks,
-    SegmentId, TableFile, WitnessedPosition, WorkerId,
+    Address, DeletionVector, Estimate, Fact, FileStats, InputState, JobId, KeySample, Landmark,
+    Marks, SegmentId, TableFile, WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -105,10 +105,11 @@ pub enum Answer {
 
     // Input
     Described(Described),
-    /// Each path relative to `--input`, with its size.
-    Listed(Vec<(String, u64)>),
+    /// Each path relative to `--input`, with its size, and the state of `--input` while it was listed.
+    /// An unmounted one lists as empty.
+    Listed(Vec<(String, u64)>, InputState),
     /// For each file that was asked about, whether it could be read and has its checksum.
-    InputsVerified(Vec<bool>),
+    InputsVerified(Vec<Result<(), Fault>>),
 
     // Planning
     Sampled(KeySample),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lazyjoin_model::{Incarnation, InputState, JobId, SegmentId, Side, WorkerId};
+use lazyjoin_model::{Incarnation, JobId, SegmentId, Side, WorkerId};
 use lazyjoin_protocol::parts::AnswerPart;
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
@@ -31,8 +31,6 @@ pub(crate) struct Outbox {
     /// The workers whose stores maintenance has searched since a recovery last restored a table. The catalog
     /// knows every copy that they had.
     pub searched_stores: BTreeSet<WorkerId>,
-    /// What each worker has last said of its `--input`. A listing does not show that it is unmounted.
-    pub input_states: BTreeMap<WorkerId, InputState>,
     pub read_back: ReadBack,
 }
 

@@ -75,6 +75,13 @@ impl Committer {
         }
     }
 
+    /// Call this in its place while the join lacks workers. Each copy that stands in for a slow disk's would
+    /// put off its failure. See `journal/spare-copies-and-rivals-readings.md`.
+    pub fn forgo_spare_copies(&mut self, schedule: &mut Schedule) {
+        self.showing.late.0.clear();
+        schedule.set_late_copies(&self.showing.late.0);
+    }
+
     /// Returns how the join ends, once that is known. Until then it asks the holders whatever is
     /// due.
     pub fn attempt(&mut self, schedule: &mut Schedule, cluster: &mut Asker) -> Option<Verdict> {

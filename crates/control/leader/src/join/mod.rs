@@ -186,7 +186,10 @@ impl Join {
             self.stalls.risen_at,
             &mut cluster.proposer(),
         );
-        self.committer.read_ahead(&mut self.schedule, &mut cluster.asker());
+        match self.stalls.awaits_workers() {
+            true => self.committer.forgo_spare_copies(&mut self.schedule),
+            false => self.committer.read_ahead(&mut self.schedule, &mut cluster.asker()),
+        }
         self.try_commit(progress, cluster);
         self.stalls.review(&self.schedule, self.descriptor.output.is_some(), progress, cluster);
     }

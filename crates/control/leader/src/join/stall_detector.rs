@@ -227,6 +227,11 @@ impl StallDetector {
         }
     }
 
+    /// Whether, at the last review, the join lacked machines or input, or was otherwise sure not to finish.
+    pub fn awaits_workers(&self) -> bool {
+        self.lacks_workers || self.doomed.is_some()
+    }
+
     /// A join that is stuck gains nothing if others wait for it.
     pub fn is_moving(&self, now: Duration) -> bool {
         !self.timer.is_stalled(now) || self.risen_at.is_some_and(|at| now < at + PROMISING_FOR)

@@ -26,7 +26,7 @@ use crate::handover::{self, Handover};
 use crate::interface::{Action, Settings, Ticket};
 use crate::jobs::Jobs;
 use crate::jobs::attach::note_input_state;
-use crate::objects::OrphanCleanup;
+use crate::objects::{CatalogTables, OrphanCleanup};
 use crate::submit::{Analysis, Mode, Submissions};
 use crate::tables::authorization::Authorization;
 use crate::tables::keepers::Keepers;
@@ -65,6 +65,7 @@ pub struct Leader {
     leases: Leases,
     temporary_tables: TemporaryTables,
     cleanup: OrphanCleanup,
+    catalog_tables: CatalogTables,
     handover: Handover,
 }
 
@@ -87,6 +88,7 @@ impl Leader {
             leases: Leases::default(),
             temporary_tables: TemporaryTables::default(),
             cleanup: OrphanCleanup::default(),
+            catalog_tables: CatalogTables::default(),
             handover: Handover::default(),
         }
     }
@@ -139,7 +141,9 @@ impl Leader {
     pub fn take_actions(&mut self) -> Vec<Action> {
         let Cluster { log, fleet, outbox, arrivals, .. } = &mut self.cluster;
         log.advance(fleet, arrivals.expected(fleet.now()), outbox);
-        self.reads.guard(outbox.take_actions(), outbox, log.catalog())
+        let (actions, submitted) = (outbox.take_actions(), self.submissions.requests());
+        let actions = self.catalog_tables.announce(actions, submitted, log.catalog(), fleet.now());
+        self.reads.guard(actions, outbox, log.catalog())
     }
 
     /// The catalog as this leader has it, with the commands that are not logged yet.
@@ -322,6 +326,7 @@ impl Leader {
         self.maintenance.forget(worker);
         self.authorization.end_session(worker);
         self.departures.end_session(worker);
+        self.catalog_tables.end_session(worker);
     }
 
     fn hang_up(&mut self, worker: WorkerId) {
@@ -401,7 +406,6 @@ impl Leader {
             }
             Event::Input(state) => {
                 note_input_state(worker, &state, cluster.log);
-                cluster.outbox.input_states.insert(worker, state.clone());
                 maintenance.input_search.note_input(worker, state);
             }
             Event::InputHistory(history) => {
@@ -467,7 +471,7 @@ impl Leader {
                 maintenance.input_search.answered(worker, answer, &mut cluster.decider())
             }
             Topic::Trim(segment) => {
-                if answer == Answer::InputsVerified(vec![false]) {
+                if matches!(&answer, Answer::InputsVerified(it) if it.iter().any(Result::is_err)) {
                     maintenance.input_search.lacks(worker, segment, cluster.log);
                 }
                 let is_lost = maintenance.trimming.answer(worker, segment, &answer);

@@ -136,7 +136,7 @@ impl Submissions {
         cluster: &mut Decider,
     ) {
         if inquiry == Inquiry::Relisting {
-            self.relistings.answer(ticket, worker, answer, cluster.fleet.now());
+            self.relistings.answer(ticket, worker, answer, cluster.observer());
             return self.review(jobs, cluster);
         }
         if inquiry == Inquiry::Search {
@@ -160,6 +160,10 @@ impl Submissions {
             | (Inquiry::Relisting | Inquiry::Search | Inquiry::Stamps(_), _) => return,
         }
         self.review(jobs, cluster);
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = &JobRequest> {
+        self.pending.iter().map(|it| &it.request)
     }
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {

@@ -8,10 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::Version;
+use lazyjoin_catalog::{Catalog, Version};
 use lazyjoin_model::{
     AttachOptions, FileStats, JobRequest, Location, Marks, Table, TableFile, Url, Work, WorkerId,
 };
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Refusal;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
 use lazyjoin_scheduler::Fleet;
@@ -36,6 +37,8 @@ pub(super) struct Relisting {
     unread: BTreeMap<WorkerId, Vec<String>>,
     /// Why the others that have answered could not list it.
     faults: BTreeMap<WorkerId, String>,
+    /// Why these could not read a file that they had listed, which may be unchanged all the same.
+    doubts: BTreeMap<WorkerId, String>,
     change: Option<String>,
     advanced_at: Duration,
 }
@@ -66,10 +69,10 @@ impl Relistings {
         verdict
     }
 
-    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, now: Duration) {
+    pub fn answer(&mut self, id: Ticket, worker: WorkerId, answer: Answer, cluster: Observer) {
         if let Some(relisting) = self.get_mut(id) {
-            relisting.advanced_at = now;
-            relisting.answer(worker, answer);
+            relisting.advanced_at = cluster.fleet.now();
+            relisting.answer(worker, answer, cluster.catalog());
         }
     }
 
@@ -94,8 +97,8 @@ impl Relisting {
             |file: &&_| replicas.as_ref().is_none_or(|it| !it.of(file).owners.is_empty());
         let owned = table.files.iter().filter(has_owner).filter_map(path);
         let unproven = owned.map(|path| (path.clone(), false)).collect();
-        let (unread, faults, change) = Default::default();
-        Relisting { files, unproven, unread, faults, change, advanced_at: now }
+        let (unread, faults, doubts, change) = Default::default();
+        Relisting { files, unproven, unread, faults, doubts, change, advanced_at: now }
     }
 
     fn is_awaited(&self, worker: WorkerId) -> bool {
@@ -121,9 +124,14 @@ impl Relisting {
         }
     }
 
-    fn answer(&mut self, worker: WorkerId, answer: Answer) {
+    fn answer(&mut self, worker: WorkerId, answer: Answer, catalog: &Catalog) {
         match (answer, self.unread.get_mut(&worker)) {
-            (Answer::Listed(listed), None) => {
+            (Answer::Listed(_, input), None)
+                if let Some(fault) = catalog.inputs().history(worker).fault(&input) =>
+            {
+                self.faults.insert(worker, format!("it {fault}"));
+            }
+            (Answer::Listed(listed, _), None) => {
                 let mut unread = Vec::new();
                 for (path, bytes) in listed {
                     match self.files.get(&path) {
@@ -139,10 +147,14 @@ impl Relisting {
                 }
                 self.unread.insert(worker, unread);
             }
-            (Answer::InputsVerified(are_sound), Some(unread)) => {
+            (Answer::InputsVerified(verdicts), Some(unread)) => {
                 let read = unread.drain(..unread.len().min(FILES_AT_ONCE));
-                for (path, _) in read.zip(are_sound).filter(|&(_, is_sound)| is_sound) {
-                    self.unproven.remove(&path);
+                for (path, verdict) in read.zip(verdicts) {
+                    match verdict {
+                        Ok(()) => _ = self.unproven.remove(&path),
+                        Err(Fault::Changed) => {}
+                        Err(fault) => _ = self.doubts.insert(worker, format!("`{path}`: {fault}")),
+                    }
                 }
             }
             (Answer::Failed { fault, .. }, _) => _ = self.faults.insert(worker, fault.to_string()),
@@ -171,18 +183,14 @@ impl Relisting {
         let gaps =
             roster.stable().filter(|it| self.is_awaited(*it) || self.faults.contains_key(it));
         let mut gaps = BTreeSet::from_iter(gaps);
-        let input_fault = |worker| {
-            let state = cluster.outbox.input_states.get(&worker)?;
-            cluster.catalog().inputs().history(worker).fault(state)
-        };
         let is_unproven = |it: &&_| path(it).is_some_and(|it| self.unproven.contains_key(it));
         let holders = table.files.iter().filter(is_unproven).flat_map(|it| &it.holders);
-        gaps.extend(holders.filter(|&&it| input_fault(it).is_some()));
+        gaps.extend(holders.filter(|it| self.doubts.contains_key(it)));
         // One copy that differs may only be damaged, so all of them must have been looked at.
         for file in table.files.iter().filter(|it| !it.holders.iter().any(|it| gaps.contains(it))) {
             match path(file).and_then(|it| self.unproven.get_key_value(it)) {
                 Some((path, true)) => {
-                    return changed(format!("`{path}` was rewritten, or can no longer be read"));
+                    return changed(format!("`{path}` was rewritten"));
                 }
                 Some((path, false)) => return changed(format!("`{path}` can no longer be found")),
                 None => {}
@@ -201,8 +209,7 @@ impl Relisting {
             return None;
         }
         let &worker = gaps.first().expect("a file that is neither proven nor changed has a gap");
-        let reason = self.faults.get(&worker).cloned();
-        let reason = reason.or_else(|| Some(format!("it {}", input_fault(worker)?)));
+        let reason = self.faults.get(&worker).or(self.doubts.get(&worker)).cloned();
         let reason = reason.unwrap_or_else(|| "it or its --input does not answer".into());
         let mut reason = format!(
             "job `{}` committed earlier, but whether its files are still the same is not known, since \

@@ -178,7 +178,7 @@ impl InputSearch {
         let mut search = self.searches.remove(&worker).expect("a question ends with its session");
         let &(version, _) = search.tables.last().expect("it was asked about a table");
         match (answer, cluster.catalog().tables().version(version)) {
-            (Answer::Listed(listed), Some(version)) => {
+            (Answer::Listed(listed, _), Some(version)) => {
                 search.unsound = unlisted(&listed, worker, version);
                 search.unread = unproven(listed, worker, version, search.scope);
             }
@@ -189,8 +189,9 @@ impl InputSearch {
             }
             (Answer::InputsVerified(verdicts), Some(_)) => {
                 let read = search.unread.drain(..verdicts.len().min(search.unread.len()));
-                for ((path, _), is_sound) in read.zip(verdicts) {
-                    if is_sound { &mut search.sound } else { &mut search.unsound }.push(path);
+                for ((path, _), verdict) in read.zip(verdicts) {
+                    if verdict.is_ok() { &mut search.sound } else { &mut search.unsound }
+                        .push(path);
                 }
             }
             _ => search.unread.clear(),

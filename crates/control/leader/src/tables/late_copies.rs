@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_model::{Redundancy, SegmentId, WorkerId};
+use lazyjoin_model::{Direction, Redundancy, SegmentId, WorkerId};
 
 use crate::cluster::read_back::{Stored, first_bytes, total_bytes};
 use crate::cluster::views::Observer;
@@ -60,10 +60,19 @@ impl LateCopies {
                 true => first_bytes(files.iter().copied(), (rate * end_seconds) as u64).len(),
                 false => files.len(),
             };
+            let is_slower = |other| {
+                let link_rate = fleet.measured_rate(other, Direction::Outbound);
+                fleet.is_slow(other, Direction::Outbound)
+                    && link_rate.is_some_and(|it| (it as f64) < rate)
+            };
             for (at, &(segment, _)) in files.iter().enumerate() {
-                // Of two slow disks, one must keep the file, or nothing could be copied.
+                // Of two slow disks, one must keep the file, or nothing could be copied. And a link that
+                // is slower than the disk gains nothing.
                 let can_send = |other| {
-                    other != holder && fleet.delivers(other) && !self.contains(other, segment)
+                    other != holder
+                        && fleet.delivers(other)
+                        && !self.contains(other, segment)
+                        && !is_slower(other)
                 };
                 if (at >= in_time || earlier.contains(&(holder, segment)))
                     && has_source(segment, &can_send)

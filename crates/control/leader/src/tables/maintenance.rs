@@ -243,7 +243,8 @@ impl Maintenance {
             self.sweep_soon(job, worker, cluster.fleet.now());
         }
 
-        let steps = self.repairs.review(cluster.observer());
+        let is_trimming = self.trimming.has_backlog(&self.repairs.moves);
+        let steps = self.repairs.review(is_trimming, cluster.observer());
         cluster.fleet.set_heirs(self.repairs.copies.urgent_targets());
         self.carry_out(steps, cluster);
         self.lost_early

@@ -48,7 +48,8 @@ impl Repairs {
         self.all_sound_in = None;
     }
 
-    pub fn review(&mut self, cluster: Observer) -> Vec<Step> {
+    /// No move begins while surplus copies are being trimmed. It would take their turns, and count their bytes.
+    pub fn review(&mut self, is_trimming: bool, cluster: Observer) -> Vec<Step> {
         let (catalog, fleet, mut steps) = (cluster.catalog(), cluster.fleet, Vec::new());
         self.moves.review(&mut self.copies, cluster, &mut steps);
         let workers = catalog.roster().iter().map(|(worker, _)| worker);
@@ -60,7 +61,7 @@ impl Repairs {
             self.all_sound_in = state.filter(|_| !is_any_short);
             self.repair(shortages, cluster, &mut steps);
         }
-        if self.ordinary.running + self.retiring.running == 0 {
+        if self.ordinary.running + self.retiring.running == 0 && !is_trimming {
             self.moves.begin(&mut self.copies, cluster);
             self.place(cluster, &mut steps);
         }

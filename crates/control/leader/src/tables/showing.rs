@@ -256,8 +256,11 @@ impl<T> Showing<T> {
         let holder = self.holders.entry(id).or_default();
         holder.held_bytes = total_bytes(files).saturating_add(outlook.coming_bytes);
         (holder.queue, holder.goal) = (Vec::new(), None);
-        // One question reads and confirms so little.
-        if holder.held_bytes <= BATCH_BYTES_MIN || holder.readings_ahead > READINGS_AHEAD_MAX {
+        // One question reads and confirms so little. A slow disk is asked for less at once, and two that
+        // rested after they had confirmed would each lapse while the other reads.
+        let is_in_turns = self.rounds > 0 && read_back.is_slow(id);
+        let little_bytes = if is_in_turns { SAMPLE_BYTES } else { BATCH_BYTES_MIN };
+        if holder.held_bytes <= little_bytes || holder.readings_ahead > READINGS_AHEAD_MAX {
             return;
         }
         due.retain(|&(segment, _)| !read_back.is_reading(id, segment, self.since));

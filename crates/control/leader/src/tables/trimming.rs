@@ -58,6 +58,12 @@ impl Trimming {
         trim.is_some_and(|trim| trim.surplus == worker && trim.phase != TrimPhase::Verifying)
     }
 
+    /// Whether it is at work on surplus copies that no move has made.
+    pub(super) fn has_backlog(&self, moves: &Moves) -> bool {
+        let mut verifying = self.trims.iter().filter(|(_, it)| it.phase == TrimPhase::Verifying);
+        verifying.any(|(&segment, _)| moves.leaving(segment).is_none())
+    }
+
     pub fn forget(&mut self, worker: WorkerId) {
         for trim in self.trims.values_mut() {
             trim.is_aborted |= trim.surplus == worker || trim.retained.contains(&worker);
@@ -70,7 +76,7 @@ impl Trimming {
         if let Some(trim) = self.trims.get_mut(&segment) {
             trim.awaited.retain(|&other| other != worker);
             trim.is_aborted |= *answer != Answer::MissingCopies(Vec::new())
-                && *answer != Answer::InputsVerified(vec![true]);
+                && *answer != Answer::InputsVerified(vec![Ok(())]);
         }
         matches!(answer, Answer::MissingCopies(missing) if missing.contains(&segment))
     }

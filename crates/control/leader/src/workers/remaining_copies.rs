@@ -159,7 +159,7 @@ impl RemainingCopies {
         let (holder, now) = (self.holders.entry(holder).or_default(), fleet.now());
         let Some((files, asked_at)) = holder.asked.take() else { return };
         let are_sound = match answer {
-            Answer::InputsVerified(are_sound) => are_sound.clone(),
+            Answer::InputsVerified(verdicts) => verdicts.iter().map(Result::is_ok).collect(),
             Answer::MissingCopies(missing) => {
                 let missing = BTreeSet::from_iter(missing.iter().copied());
                 let is_there =

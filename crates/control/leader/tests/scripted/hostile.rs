@@ -6,7 +6,7 @@ use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_leader::{Input, Mode, Ticket};
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::client::Request;
+use lazyjoin_protocol::client::{Refusal, Request};
 use lazyjoin_protocol::objects::{Listed, ListedObject, StorageRequest, StorageResponse};
 use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Event, Heartbeat, Question};
 use lazyjoin_protocol::snapshot::{Snapshot, SnapshotFile};
@@ -290,6 +290,44 @@ fn a_dry_run_of_an_attach_has_no_file_read() {
     assert_eq!(script.asked_of(|it| matches!(it, Question::List { .. })), None);
     script.feed([ask(Request::Submit(repeat)), Input::Tick]);
     assert!(script.asked_of(|it| matches!(it, Question::List { .. })).is_some());
+}
+
+#[test]
+fn a_repeat_of_an_attach_believes_only_what_a_mounted_input_has_shown() {
+    let folder = |is_mount_point, contents| InputState::Folder {
+        path: "/in".into(),
+        is_mount_point,
+        contents,
+    };
+    let mounted = folder(true, InputContents::Occupied);
+    let is_unproven = |other: InputState, read: Result<(), Fault>| {
+        let mut script = Script::with_two_workers();
+        attach(&mut script, "t", one_file(schema()));
+        script.witness_and_confirm();
+        script.answer_all(|it| matches!(it, Question::StoreManifest { .. }), Answer::Synced);
+        script.witness_and_confirm();
+        script.feed([Input::Event(WorkerId(1), Event::Input(mounted.clone()))]);
+        script.asked.clear();
+        let repeat = JobRequest { replace: true, ..request("t", single_copies()) };
+        script.feed([ask(Request::Submit(repeat.into()))]);
+        let lists = |it: &Question| matches!(it, Question::List { .. });
+        script.answer(1, lists, Answer::Listed(Vec::new(), other));
+        script.answer(0, lists, Answer::Listed(vec![("t/a".into(), 0)], mounted.clone()));
+        script.reply = None;
+        script.answer(
+            0,
+            |it| matches!(it, Question::VerifyInputs(_)),
+            Answer::InputsVerified(vec![read]),
+        );
+        script.witness_and_confirm();
+        script.reply.expect("it was answered").err().map(|it| matches!(it, Refusal::Unproven(_)))
+    };
+    assert_eq!(is_unproven(mounted.clone(), Ok(())), None);
+    assert_eq!(is_unproven(mounted.clone(), Err(Fault::Changed)), Some(false));
+    // It was unmounted after its listing.
+    assert_eq!(is_unproven(mounted.clone(), Err(Fault::Disk("no input".into()))), Some(true));
+    // The disk that is away may have a new file.
+    assert_eq!(is_unproven(folder(false, InputContents::Empty), Ok(())), Some(true));
 }
 
 /// Each column that some file lacks was once looked for in the folders of every file, which took hours.

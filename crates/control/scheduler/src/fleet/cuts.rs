@@ -40,7 +40,8 @@ impl Cuts {
         unreachable: &[WorkerId],
     ) {
         for &peer in unreachable {
-            self.waits.insert(pair(worker, peer), SUSPECTED_AFTER);
+            let waited = self.waits.entry(pair(worker, peer)).or_default();
+            *waited = SUSPECTED_AFTER.max(*waited);
         }
         for flow in flows {
             if flow.bytes > 0 {
@@ -109,7 +110,11 @@ impl Cuts {
     }
 
     pub fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {
-        self.waits.get(&pair(one, other)).is_some_and(|&waited| waited >= SUSPECTED_AFTER)
+        self.waited(one, other) >= SUSPECTED_AFTER
+    }
+
+    pub fn waited(&self, one: WorkerId, other: WorkerId) -> Duration {
+        self.waits.get(&pair(one, other)).copied().unwrap_or_default()
     }
 }
 

@@ -20,7 +20,7 @@ use self::cuts::Cuts;
 use self::hung_work::Threads;
 use self::kept::Kept;
 use crate::by_worker::ByWorker;
-use crate::resources::{QueueDelayMeter, Resource, Resources, SLOW};
+use crate::resources::{FLOWS_PER_LINK, QueueDelayMeter, Resource, Resources, SLOW};
 
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// That and [`DOWN_AFTER`] grow by this many heartbeats, which come less often in a large cluster.
@@ -76,6 +76,9 @@ struct Worker {
     /// When it last got a byte from any peer, and when any peer last got one from it.
     received_at: Duration,
     sent_at: Duration,
+    /// How many heartbeats have told of waiting for it: since the last tick, and on average between two.
+    callers: u32,
+    usual_callers: f64,
     unreachable: Vec<WorkerId>,
     waits_across_cut: bool,
     /// Since it last stored anything. Its scans may still succeed, in memory.
@@ -121,6 +124,8 @@ impl Fleet {
         self.ticked_at = now;
         for worker in self.workers.values_mut() {
             worker.heard_at = (worker.heard_at + held_up).min(now);
+            worker.usual_callers +=
+                (f64::from(std::mem::take(&mut worker.callers)) - worker.usual_callers) / 4.0;
             worker.silent = now - worker.heard_at > SILENT_AFTER + interval * HEARTBEATS_MISSED;
         }
         self.cuts.forget_senders(now, DOWN_AFTER, |worker| self.workers[worker].silent);
@@ -159,13 +164,15 @@ impl Fleet {
         let unreachable =
             Vec::from_iter(heartbeat.unreachable.iter().copied().filter(|&p| known(p)));
         self.cuts.hear(id, heartbeat.interval, &flows, &unreachable);
-        let waits_across_cut =
-            flows.iter().any(|flow| self.is_live(flow.from) && self.may_be_cut(id, flow.from));
+        let waits_across_cut = (flows.iter().map(|flow| flow.from)).any(|peer| {
+            self.is_live(peer) && self.may_be_cut(id, peer) && !self.waits_in_line(id, peer)
+        });
         let (interval, meter) = (self.heartbeat_interval(), &mut self.workers[id].queue_delay);
         let delay = heartbeat.times.map(|times| meter.read(times, interval, self.now));
         self.resources.observe(id, heartbeat, &flows, delay);
         self.kept.hear(id, &heartbeat.kept);
         self.cuts.note_senders(id, &flows, self.now);
+        flows.iter().for_each(|flow| self.workers[flow.from].callers += 1);
         for flow in flows.iter().filter(|flow| flow.bytes > 0) {
             self.workers[flow.from].sent_at = self.now;
         }
@@ -474,6 +481,15 @@ impl Fleet {
         self.workers[worker].waits_across_cut && self.workers.len() < LARGE_CLUSTER_WORKERS_MIN
     }
 
+    /// Whether it gets nothing from a slow peer only because that is serving many others. Anyone who took over its
+    /// work would join the same line.
+    pub(crate) fn waits_in_line(&self, worker: WorkerId, peer: WorkerId) -> bool {
+        self.resources.speed(peer, Direction::Outbound) < SLOW
+            && self.workers[peer].usual_callers > FLOWS_PER_LINK
+            && self.has_sent_lately(peer)
+            && self.cuts.waited(worker, peer) < STUCK_AFTER
+    }
+
     pub fn may_be_cut(&self, one: WorkerId, other: WorkerId) -> bool {
         self.cuts.may_be_cut(one, other)
     }
@@ -489,21 +505,53 @@ impl Fleet {
 
 #[cfg(test)]
 mod tests {
-    use lazyjoin_protocol::session::Flow;
+    use lazyjoin_protocol::session::{Flow, Usage};
 
     use super::*;
+
+    const CAPACITY: Capacity = Capacity {
+        join_memory_bytes: 1,
+        run_bytes_max: 1,
+        block_bytes_max: 1,
+        task_bytes_max: 1,
+        scans: 1,
+    };
+
+    #[test]
+    fn to_wait_in_line_at_a_slow_sender_is_not_to_wait_across_a_cut() {
+        let [sender, waiting] = [0, 1].map(WorkerId);
+        for (sender_work, served, served_bytes, ticks, is_cut) in [
+            (1, 8, 1, 60, false),
+            (1, 8, 1, 160, true),
+            (1, 8, 0, 60, true),
+            (1, 2, 1, 60, true),
+            (100, 8, 1, 60, true),
+        ] {
+            let (mut fleet, others) = (Fleet::default(), (2..2 + served).map(WorkerId));
+            let workers = others.clone().chain([sender, waiting]);
+            workers.for_each(|worker| fleet.connect(worker, CAPACITY, None));
+            let interval = fleet.heartbeat_interval();
+            let heartbeat = |work, bytes| Heartbeat {
+                interval,
+                disk: Usage { work, busy: interval },
+                flows: vec![Flow { from: sender, bytes, waited_micros: 1000 }],
+                ..Heartbeat::default()
+            };
+            for _ in 0..ticks {
+                fleet.set_now(fleet.now() + interval);
+                fleet.hear(sender, &heartbeat(sender_work, 0));
+                others.clone().for_each(|it| fleet.hear(it, &heartbeat(100, served_bytes)));
+                fleet.hear(waiting, &heartbeat(100, 0));
+                fleet.tick();
+            }
+            assert_eq!(fleet.waits_across_cut(waiting), is_cut);
+        }
+    }
 
     #[test]
     fn a_worker_without_heartbeats_seems_lost_only_once_its_peers_get_nothing_from_it() {
         let (mut fleet, [quiet, peer]) = (Fleet::default(), [0, 1].map(WorkerId));
-        let capacity = Capacity {
-            join_memory_bytes: 1,
-            run_bytes_max: 1,
-            block_bytes_max: 1,
-            task_bytes_max: 1,
-            scans: 1,
-        };
-        [quiet, peer].into_iter().for_each(|worker| fleet.connect(worker, capacity, None));
+        [quiet, peer].into_iter().for_each(|worker| fleet.connect(worker, CAPACITY, None));
         for (bytes, seems_lost) in [(1000, false), (0, true)] {
             let (interval, waited_micros) = (fleet.heartbeat_interval(), 1000);
             let flows = vec![Flow { from: quiet, bytes, waited_micros }];

@@ -54,7 +54,11 @@ impl LocalResource {
         let (median_work, median_busy) = (median(|it| it.work.0), median(|it| it.busy.0));
         let work_per_byte = Some(median_work / median(|it| it.bytes.0)).filter(|it| it.is_finite());
         (self.median_busy, self.usual_busy) = (median(|it| it.latest_busy), median_busy);
-        self.typical = median_work.max(self.typical * DECAY);
+        // The others may be idle only because they wait for a slow one, which has not recovered by that.
+        let holds_up =
+            |&it: &WorkerId| self.workers[it].estimate.is_limited && self.busy(it) > MARGIN;
+        let is_held_up = median_busy < MARGIN / 2.0 && live.iter().any(holds_up);
+        self.typical = median_work.max(self.typical * if is_held_up { 1.0 } else { DECAY });
         for &worker in live {
             let Instance { estimate, work, bytes, busy: Smoothed(busy), .. } =
                 &mut self.workers[worker];

@@ -57,6 +57,8 @@ pub(crate) const MARGIN: f64 = 0.8;
 /// About this many flows keep a link full, and with the second number waiting it can be judged.
 pub(crate) const FLOWS_PER_LINK: f64 = 6.0;
 pub(crate) const BACKLOG_FLOWS: f64 = 2.5;
+/// For each byte that it sends, an ordinary worker's disk does at least this many times the work of one that only sends.
+const DISK_WORK_OVER_SENDING: f64 = 3.0;
 /// A typical rate falls to no less than this part in a round. At the end of a join most workers are
 /// idle, and a slow one must not pass for typical then.
 const DECAY: f64 = 0.9;
@@ -175,6 +177,12 @@ impl Resources {
     /// How fast the worker can receive or send. Either needs its processors and its disk too.
     pub fn speed(&self, worker: WorkerId, direction: Direction) -> f64 {
         self.links.speed(worker, direction).min(self.local_speed(worker))
+    }
+
+    /// How fast the worker can send if it does little else.
+    pub fn sending_speed(&self, worker: WorkerId) -> f64 {
+        let disk = self.speed_of(worker, Resource::Disk) * DISK_WORK_OVER_SENDING;
+        self.links.speed(worker, Direction::Outbound).min(self.processors.speed(worker)).min(disk)
     }
 
     pub fn speed_of(&self, worker: WorkerId, resource: Resource) -> f64 {

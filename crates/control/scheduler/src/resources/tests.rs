@@ -344,6 +344,15 @@ fn a_busy_disk_with_few_operations_is_slow_only_if_it_moves_few_bytes_too() {
 }
 
 #[test]
+fn a_slow_disk_has_not_recovered_because_the_others_wait_for_it() {
+    let own = Local { disk: usage(100, 100), ..AT_EASE };
+    let odd = Odd { own, delay: Some(NO_DELAY), ..HEALTHY };
+    let others = Local { disk: usage(0, 0), ..AT_EASE };
+    let shuffle = Shuffle::default().run(8, HEALTHY).run(30, odd).run(100, Odd { others, ..odd });
+    assert!(shuffle.resources.speed_of(ODD_ONE, Resource::Disk) < CRAWLING);
+}
+
+#[test]
 fn when_every_disk_is_the_limit_no_worker_is_slow_and_the_disks_are_named() {
     let full = |work| Local { disk: usage(work, 100), ..AT_EASE };
     let (own, others) = (full(500), full(1000));

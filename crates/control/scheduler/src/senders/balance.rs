@@ -140,6 +140,9 @@ impl Senders {
             };
             self.workers[worker].weight = match speed {
                 _ if shares.are_fixed() => speed,
+                ..CRAWLING if self.undownloaded_bytes() == 0.0 => {
+                    view.fleet.resources().sending_speed(worker) / 100.0
+                }
                 ..CRAWLING => speed / 100.0,
                 _ => speed * speed,
             };
@@ -196,6 +199,7 @@ impl Senders {
             if !state.is_begun()
                 && state.keeper.is_none_or(|it| Some(it) != state.assignee)
                 && !self.is_spared(worker, state)
+                && !self.leaving_disks.contains(&(state.file_id(), worker))
                 && state.owner.is_none_or(is_far_behind)
                 && (state.split.only_dirty || self.relative_load(worker, state.bytes) < load_max)
             {
@@ -217,23 +221,28 @@ impl Senders {
             && (all_left as f64) < (left * self.live) as f64 * SLOW
     }
 
-    /// For each slow sender, the part of its load that much faster holders could take over.
-    pub fn movable_parts(&self, view: View, shares: &Shares) -> ByWorker<f64> {
-        let (mut speeds, mut parts) = <(ByWorker<f64>, ByWorker<f64>)>::default();
-        view.fleet
-            .live()
-            .for_each(|it| speeds[it] = shares.speed(view.fleet, it, Direction::Outbound));
-        if shares.are_fixed() || view.fleet.live().all(|it| speeds[it] >= SLOW) {
-            return parts;
+    /// Finds what each slow sender has that no much faster holder could take over.
+    pub(super) fn find_stranded(&mut self, view: View, shares: &Shares) {
+        let mut speeds = ByWorker::<f64>::default();
+        for worker in view.fleet.live() {
+            speeds[worker] = shares.speed(view.fleet, worker, Direction::Outbound);
+        }
+        self.workers.values_mut().for_each(|it| it.stranded_load = 0.0);
+        if view.fleet.live().all(|it| speeds[it] >= SLOW) {
+            return;
         }
         for state in &self.splits {
             let Some(slow) = state.assignee.filter(|&it| speeds[it] < SLOW) else { continue };
             let is_faster = |it| view.fleet.takes_work(it) && speeds[slow] < speeds[it] * SLOW;
-            if state.holders(view).any(is_faster) {
-                parts[slow] += state.bytes / self.workers[slow].load;
+            if shares.are_fixed() || !state.holders(view).any(is_faster) {
+                self.workers[slow].stranded_load += state.bytes;
             }
         }
-        parts
+    }
+
+    /// The part of every task that this worker must send although it is slow.
+    pub fn part_stranded(&self, worker: WorkerId) -> f64 {
+        self.workers[worker].stranded_load / self.total_bytes.max(1.0)
     }
 
     /// The worker's load, with `more_bytes` added, over its fair load.

@@ -12,6 +12,7 @@ mod jams;
 mod key_tests;
 mod readers;
 mod scope;
+mod slow_disks;
 mod sources;
 mod stages;
 mod temporary_replicas;
@@ -86,6 +87,10 @@ pub(crate) struct Senders {
     /// Splits that were taken from a worker that had begun them.
     moves: u64,
     temporary_replicas: BTreeMap<FileId, TemporaryReplica>,
+    /// The files that a slow disk is to send to another worker, and not to scan.
+    leaving_disks: BTreeSet<(FileId, WorkerId)>,
+    /// The workers at both ends of those that are on their way.
+    moving_files: BTreeSet<WorkerId>,
 }
 
 #[derive(Clone, Debug)]
@@ -97,6 +102,8 @@ struct SplitState {
     download_bytes: f64,
     /// Whether its scan needs a sieve or a dirty set.
     tests_keys: bool,
+    /// Whether its scan reads most of its bytes, and makes runs of them.
+    is_read_whole: bool,
     /// The worker that is to join its rows, or that keeps its object. Moving it costs traffic.
     owner: Option<WorkerId>,
     keeper: Option<WorkerId>,
@@ -118,12 +125,16 @@ struct SplitState {
 struct Sender {
     /// The bytes of the splits that are assigned to it.
     load: f64,
+    /// If it is slow, the part of those that no much faster holder could take over.
+    stranded_load: f64,
     /// What it should be assigned, over what a typical worker should.
     weight: f64,
     /// Whether some receiver cannot reach it.
     is_unreachable_for_some: bool,
     /// Whether a scan has failed for that reason, and none has succeeded since.
     is_disk_full: bool,
+    /// Whether it has lacked the room for a segment, and so keeps no replica for a slow disk.
+    needs_room: bool,
     /// Whether it has ended a scan that tests keys, and whether it should begin none.
     has_key_test: bool,
     is_spared_key_test: bool,
@@ -156,6 +167,9 @@ impl Senders {
                 tests_keys: split.only_dirty
                     || is_search
                     || plan.sieve.is_some_and(|it| it.side == side),
+                is_read_whole: plan.stage.is_none()
+                    && plan.sieve.is_none_or(|it| it.side != side)
+                    && plan.estimates[side].column_part() > 0.5,
                 owner: None,
                 keeper: None,
                 assignee: None,
@@ -203,6 +217,8 @@ impl Senders {
             part_left: 1.0,
             moves: 0,
             temporary_replicas: BTreeMap::new(),
+            leaving_disks: BTreeSet::new(),
+            moving_files: BTreeSet::new(),
         }
     }
 
@@ -217,6 +233,7 @@ impl Senders {
             self.choose_readers(view);
         }
         self.balance(view, shares);
+        self.find_stranded(view, shares);
         self.fill_queues(view);
         if self.scans_everywhere() && self.waiting.is_none() {
             self.queue_extra_scans(view);
@@ -312,7 +329,10 @@ impl Senders {
                     || self.workers[assignee].is_unreachable_for_some
                     || self.scans_everywhere()
             };
-            if !state.is_begun_by(worker) && state.assignee.is_some_and(is_wanted) {
+            if !state.is_begun_by(worker)
+                && state.assignee.is_some_and(is_wanted)
+                && !self.leaving_disks.contains(&(state.file_id(), worker))
+            {
                 return Some(at);
             }
         }

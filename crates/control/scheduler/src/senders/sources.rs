@@ -84,7 +84,9 @@ impl Senders {
         let mut failed_by = ByWorker::<Vec<WorkerId>>::default();
         for receiver in view.fleet.live() {
             for &peer in view.fleet.unreachable_from(receiver) {
-                failed_by[peer].push(receiver);
+                if !view.fleet.waits_in_line(receiver, peer) {
+                    failed_by[peer].push(receiver);
+                }
             }
         }
         let mut cut_off = BTreeSet::new();
@@ -95,8 +97,8 @@ impl Senders {
             let holders = || state.holders(view).filter(|&holder| view.fleet.is_live(holder));
             let failed = holders().map(|holder| &failed_by[holder]).min_by_key(|it| it.len());
             let is_cut = |receiver: &&WorkerId| {
-                let unreachable = view.fleet.unreachable_from(**receiver);
-                !cut_off.contains(*receiver) && holders().all(|it| unreachable.contains(&it))
+                !cut_off.contains(*receiver)
+                    && holders().all(|it| failed_by[it].binary_search(receiver).is_ok())
             };
             let found = Vec::from_iter(failed.into_iter().flatten().filter(is_cut));
             cut_off.extend(found);

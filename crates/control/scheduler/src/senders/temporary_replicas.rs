@@ -2,7 +2,7 @@
 //!
 //! A *temporary replica* is a stored file of the job that no manifest names, and is deleted with the
 //! job's other orphans. Its worker counts as one more holder of the input file. This module follows each
-//! replica from its order to its end. `crawling_holders` and `full_disks` decide which are made.
+//! replica from its order to its end. `crawling_holders`, `slow_disks` and `full_disks` decide which are made.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,9 +20,9 @@ pub(super) type FileId = (Side, u32);
 #[derive(Clone, Debug)]
 pub(super) struct TemporaryReplica {
     /// Every try has the same id, so the stall detector sees a try for the repeat that it is.
-    copy: SegmentId,
+    pub copy: SegmentId,
     /// The positions of the file's splits.
-    splits: Vec<usize>,
+    pub splits: Vec<usize>,
     pub purpose: Purpose,
     /// The worker of each try so far, and when the last one was ordered.
     pub tried: Vec<WorkerId>,
@@ -34,6 +34,8 @@ pub(super) struct TemporaryReplica {
 pub(super) enum Purpose {
     /// The file's holders crawl. The join can do without the replica.
     Speed,
+    /// Its best holder has a slow disk. The join can do without the replica, and does not wait for it.
+    Disk,
     /// The file's holders have no room for its runs.
     Room,
 }

@@ -10,7 +10,7 @@ use super::{Column, Kind, Values, greatest};
 use crate::simd::{Lookup, fill, for_each_where, vectorized};
 
 /// The hashes of so many rows stay in the first-level cache while every column is added to them.
-const TILE_ROWS: usize = 1024;
+pub const TILE_ROWS: usize = 1024;
 
 /// Scrambles a word, one to one.
 #[inline]
@@ -73,8 +73,8 @@ fn add_column(words: &[u64], nulls: &[bool], hashes: &mut [u64]) {
     );
 }
 
-/// Sets each of `hashes` to the [`short::hash`] of its string.
-fn hash_strings(values: &Values, places: &[u64], hashes: &mut [u64]) {
+/// Sets each of `hashes` to the [`short::hash`] of its string. There may be up to [`TILE_ROWS`].
+pub fn hash_strings(values: &Values, places: &[u64], hashes: &mut [u64]) {
     let (data, hashes) = (values.data.as_slice(), &mut hashes[..places.len()]);
     let Some(dictionary) = values.dictionary() else {
         return short::hash_all(data, places, hashes);

@@ -54,6 +54,7 @@ pub struct Search<'a> {
     listed: BTreeSet<u64>,
     repeated_names: usize,
     go_on: &'a dyn Fn() -> bool,
+    enter: &'a dyn Fn(&Path),
     /// Takes each file that has no link in its name. Only a hash of its path is then kept.
     visit: Option<&'a mut dyn FnMut(PathBuf)>,
     visited: Vec<u128>,
@@ -90,16 +91,34 @@ impl Roots {
         go_on: &dyn Fn() -> bool,
         visit: &mut dyn FnMut(PathBuf),
     ) -> Result<(), PathError> {
+        self.visit_with_folders(path, marks, go_on, &|_| {}, visit)
+    }
+
+    /// The same, and calls `enter` for each folder that could have a file, before those below it.
+    pub fn visit_with_folders(
+        &self,
+        path: &Path,
+        marks: Marks,
+        go_on: &dyn Fn() -> bool,
+        enter: &dyn Fn(&Path),
+        visit: &mut dyn FnMut(PathBuf),
+    ) -> Result<(), PathError> {
         // One worker may have only a table's log, and another its data files.
         FormatCheck::within(self).check(path)?;
         let base = self.nearest(path)?;
         let pattern = path.strip_prefix(base).expect("it is an ancestor").to_string_lossy();
+        enter(base);
         if !pattern.is_empty() && Glob::split(&pattern).is_none() {
             return Ok(());
         }
         let glob = Glob::parse(&pattern).map_err(PathFault::Unclear).map_err(at(path))?;
-        let mut search =
-            Search { glob, go_on, visit: Some(&mut *visit), ..Search::below(self, base, marks)? };
+        let mut search = Search {
+            glob,
+            go_on,
+            enter,
+            visit: Some(&mut *visit),
+            ..Search::below(self, base, marks)?
+        };
         search.add("")?;
         search.finish_in_groups()
     }
@@ -138,6 +157,7 @@ impl<'a> Search<'a> {
             listed,
             repeated_names,
             go_on: &|| true,
+            enter: &|_| {},
             visit: None,
             visited: Vec::new(),
             behind_links: Vec::new(),
@@ -167,6 +187,7 @@ impl<'a> Search<'a> {
             self.formats.check(&path)?;
             let about = real_metadata(&real).map_err(at(&path))?;
             if about.is_dir() {
+                (self.enter)(&path);
                 // A link back to a folder that is being searched leads to nothing new.
                 if !trail[1..].contains(&real) {
                     let unread = Some(Box::new(real_names(&real).map_err(at(&path))?) as _);

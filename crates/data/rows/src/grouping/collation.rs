@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::view::{HasValues, Value, View};
 use crate::bits::load;
 use crate::column::hash::mix;
-use crate::column::{Kind, Values, short};
+use crate::column::{Kind, Values, length_of, short};
 use crate::input::int96_nanos;
 use crate::schema::{EntryFormat, Field, Leaf, Number, Physical};
 use crate::simd::vectorized;
@@ -81,6 +81,8 @@ impl Collation {
         ours.is_null == theirs.is_null
             && match self {
                 Collation::Signed => ours.word == theirs.word,
+                // A column of nulls has no buffer, and `memcmp` is very slow on an address that is not mapped.
+                Collation::Bytes if length_of(ours.word) == 0 => length_of(theirs.word) == 0,
                 Collation::Bytes => short::equal(ours.data, ours.word, theirs.data, theirs.word),
                 _ => ours.is_null || self.compare_any(ours, theirs).is_eq(),
             }

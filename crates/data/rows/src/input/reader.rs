@@ -56,6 +56,8 @@ pub(crate) struct Reader {
     is_released: bool,
     /// If present, it is added to each row's position in the file, which gives the batch one more column.
     first_id: Option<u64>,
+    /// Where the batch has columns that its caller has put in. They ascend.
+    inserted: Vec<usize>,
     /// Where the wanted rows of that row group end.
     group_rows: usize,
     rows_max: usize,
@@ -124,6 +126,7 @@ impl Reader {
             given_rows: 0,
             is_released: false,
             first_id: None,
+            inserted: Vec::new(),
             group_rows: 0,
             rows_max,
             rows_wanted: rows_max,
@@ -199,6 +202,20 @@ impl Reader {
         Ok(Some((&self.batch, self.given_rows)))
     }
 
+    /// The batch that was returned last, with these columns put in at their positions, which must ascend.
+    pub fn insert(&mut self, columns: impl Iterator<Item = (usize, Column)>) -> Result<&Batch> {
+        for (at, column) in columns {
+            self.batch.columns.insert(at, column);
+            self.inserted.push(at);
+        }
+        if !self.inserted.is_empty() && self.batch.bytes() > self.long_batch_bytes {
+            check_row(
+                (0..self.given_rows).map(|row| self.batch.row_bytes(row)).max().unwrap_or(0),
+            )?;
+        }
+        Ok(&self.batch)
+    }
+
     /// Unless some hits are still to be returned, tests more keys, and puts those that pass in the
     /// batch. Returns how many hits there are, or `None` if the reader tests nothing.
     fn find_hits(&mut self) -> Result<Option<usize>> {
@@ -241,6 +258,7 @@ impl Reader {
     /// Frees the rows that were returned last.
     pub fn release(&mut self) {
         if !std::mem::replace(&mut self.is_released, true) {
+            self.inserted.drain(..).rev().for_each(|at| drop(self.batch.columns.remove(at)));
             self.batch.columns.truncate(self.plans.len());
             self.batch.advance(std::mem::take(&mut self.given_rows), 2 * self.column_bytes);
         }

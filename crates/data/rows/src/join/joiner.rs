@@ -125,26 +125,14 @@ impl<'a, 'w> Joiner<'a, 'w> {
         let alone = Sides::from_fn(|side| owns[side] && how.emits_alone(side));
         // Rows that are not among the first are neither matched nor unmatched.
         let mut matched_rows = Sides::from_fn(|it| self.resolved.firsts(it).is_none().then_some(0));
-        let mut start = 0;
+        let (mut start, mut has_enough) = (0, false);
         while let Some(mut partition) = self.blocks.partition_at(start) {
-            for side in Side::BOTH {
-                if let Some(kept) = self.resolved.firsts(side) {
-                    self.reduce(&mut partition, side, kept)?;
+            let matched = match (!has_enough).then(|| self.join_any(&mut partition, alone)) {
+                None | Some(Err(JoinError::HasEnough)) => {
+                    has_enough = true;
+                    Sides::default()
                 }
-            }
-            let size = |side| {
-                let columns = self.resolved.kinds(side, Content::Rows).len() as u64;
-                self.blocks.rows(partition.rows[side].clone()) * columns
-            };
-            let pairs = self.resolved.emits_pairs();
-            // Build on the smaller side. Semi and anti joins need only the right side's keys, so
-            // they always build on that, as does ASOF.
-            let is_nearest = self.resolved.matching().is_some_and(|it| it.is_nearest);
-            let builds_left = pairs && !is_nearest && size(Side::Left) < size(Side::Right);
-            let build = if builds_left { Side::Left } else { Side::Right };
-            let matched = match self.resolved.matching() {
-                Some(matching) => self.join_matching(matching, &mut partition, (build, alone))?,
-                None => self.join_on_keys(&partition, EmitPlan { build, pairs, alone })?,
+                Some(outcome) => outcome?,
             };
             matched_rows = Sides::from_fn(|side| Some(matched_rows[side]? + matched[side]?));
             self.blocks.checksum_unread(start..partition.keys.right.end)?;
@@ -162,6 +150,33 @@ impl<'a, 'w> Joiner<'a, 'w> {
             matched_rows,
             classes: self.classes,
         })
+    }
+
+    /// Joins a partition in the way that suits it. Returns how many rows of each side have a match, where it can tell.
+    fn join_any(
+        &mut self,
+        partition: &mut Partition,
+        alone: Sides<bool>,
+    ) -> Result<Sides<Option<u64>>, JoinError> {
+        for side in Side::BOTH {
+            if let Some(kept) = self.resolved.firsts(side) {
+                self.reduce(partition, side, kept)?;
+            }
+        }
+        let size = |side| {
+            let columns = self.resolved.kinds(side, Content::Rows).len() as u64;
+            self.blocks.rows(partition.rows[side].clone()) * columns
+        };
+        let pairs = self.resolved.emits_pairs();
+        // Build on the smaller side. Semi and anti joins need only the right side's keys, so
+        // they always build on that, as does ASOF.
+        let is_nearest = self.resolved.matching().is_some_and(|it| it.is_nearest);
+        let builds_left = pairs && !is_nearest && size(Side::Left) < size(Side::Right);
+        let build = if builds_left { Side::Left } else { Side::Right };
+        match self.resolved.matching() {
+            Some(matching) => self.join_matching(matching, partition, (build, alone)),
+            None => self.join_on_keys(partition, EmitPlan { build, pairs, alone }),
+        }
     }
 
     /// The budget for decoded rows, less what [`Joiner::reduce`] holds.

@@ -155,6 +155,9 @@ pub enum JoinError {
     TooLarge { rows_estimate: u64 },
     #[error("the {side} table has the key ({key}) more than once, which --validate forbids")]
     RepeatedKey { side: Side, key: String },
+    /// No fault: it unwinds the work on a partition, and does not leave the join.
+    #[error("a LIMIT has its rows")]
+    HasEnough,
     #[error("the join was cancelled")]
     Cancelled,
 }

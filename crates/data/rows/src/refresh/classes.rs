@@ -9,8 +9,8 @@ use lazyjoin_model::{Classes, StagePlan};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SieveKeys;
-use crate::column::hash::{mix, reduce};
-use crate::column::{Column, Kind, map_places, short};
+use crate::column::hash::{TILE_ROWS, hash_strings, mix, reduce};
+use crate::column::{Column, Kind, map_places};
 use crate::simd::vectorized;
 
 const NULL: u64 = 0x1319_8a2e_0370_7344;
@@ -129,34 +129,29 @@ pub(crate) fn classes_of(keys: &[Column], rows: usize, classes: Classes) -> Vec<
 }
 
 pub(super) fn classes_at(keys: &[Column], rows: impl Rows, classes: Classes) -> Vec<u64> {
-    let mut all_hashes = vec![classes.seed; rows.len()];
-    let (hashes, shift) = (all_hashes.as_mut_slice(), unused_bits(classes));
-    vectorized(
-        #[inline(always)]
-        move || {
-            for Column { values, nulls } in keys {
-                let (data, words, nulls) = (&values.data[..], &values.words[..], &nulls[..]);
-                let (rows, is_text) =
-                    (hashes.iter_mut().zip(rows.clone()), values.kind == Kind::Bytes);
-                let entries =
-                    values.dictionary().filter(|_| is_text).map(|it| (it.coder(), it.hashes()));
-                for (hash, row) in rows {
-                    let known =
-                        entries.as_ref().and_then(|(code_of, all)| Some(all[code_of(words[row])?]));
-                    let own = match known {
-                        Some(known) => known,
-                        None if is_text => short::hash(data, words[row]),
-                        None => words[row],
-                    };
-                    *hash = mix(*hash ^ if nulls[row] { NULL } else { own });
+    let mut hashes = vec![classes.seed; rows.len()];
+    for Column { values, nulls } in keys {
+        let mut words = Vec::from_iter(rows.clone().map(|row| values.words[row]));
+        if values.kind == Kind::Bytes {
+            let places = words.clone();
+            let tiles = places.chunks(TILE_ROWS).zip(words.chunks_mut(TILE_ROWS));
+            tiles.for_each(|(places, words)| hash_strings(values, places, words));
+        }
+        for (word, row) in words.iter_mut().zip(rows.clone()) {
+            *word = if nulls[row] { NULL } else { *word };
+        }
+        let pairs = hashes.iter_mut().zip(&words);
+        vectorized(
+            #[inline(always)]
+            move || {
+                for (hash, word) in pairs {
+                    *hash = mix(*hash ^ word);
                 }
-            }
-            for hash in hashes {
-                *hash >>= shift;
-            }
-        },
-    );
-    all_hashes
+            },
+        );
+    }
+    hashes.iter_mut().for_each(|hash| *hash >>= unused_bits(classes));
+    hashes
 }
 
 fn unused_bits(classes: Classes) -> u8 {

@@ -77,31 +77,34 @@ impl Parts {
         let names = Names::from_iter(fields.iter().map(Field::name));
         let owners =
             self.result.iter().flat_map(|it| (0..it.leaves().len()).map(move |at| (it, at)));
-        let (owners, mut leaves) = (Vec::from_iter(owners), 0..);
-        let place = |leaf| {
-            let is_it = |joined: &ResultLeaf| match *joined {
+        let (owners, mut first_leaf) = (Vec::from_iter(owners), 0);
+        let places = |leaf| {
+            let is_it = move |joined: &ResultLeaf| match *joined {
                 ResultLeaf::Key(key) => key == leaf,
                 ResultLeaf::Payload(side, at) => (side, at) == (big, leaf) && leaf >= first_padded,
                 ResultLeaf::Coalesced(_) | ResultLeaf::Class => false,
             };
-            owners.get(self.leaf_in_result(is_it)?).copied()
+            self.leaves_in_result(is_it).filter_map(|it| owners.get(it).copied())
         };
         let find = |shipped: &Shipped| {
-            let places = Vec::from_iter(leaves.by_ref().take(shipped.leaves.len()).map(place));
-            let places = places.into_iter().collect::<Option<Vec<_>>>()?;
-            let &(written, _) = places.first()?;
-            let stored = Shipped::whole(&fields[names.resolve(written.name()).ok()?]);
-            let is_whole = (places.iter().zip(0..))
-                .all(|(&(field, at), nth)| std::ptr::eq(field, written) && at == nth);
-            let is_alike = |(one, other): (&Leaf, &Leaf)| {
-                one.is_encoded_like(other) && one.number != Some(Number::Int96)
-            };
-            let are_alike = |others: &[Leaf]| {
-                others.len() == stored.leaves.len()
-                    && stored.leaves.iter().zip(others).all(is_alike)
-            };
-            (is_whole && are_alike(&shipped.leaves) && are_alike(&written.leaves()))
-                .then(|| (written, stored.clone()))
+            let leaves = first_leaf..first_leaf + shipped.leaves.len();
+            first_leaf = leaves.end;
+            // Both sides' columns may hold a key, each in its own type.
+            places(leaves.clone().next()?).find_map(|(written, _)| {
+                let stored = Shipped::whole(&fields[names.resolve(written.name()).ok()?]);
+                let is_whole = leaves.clone().zip(0..).all(|(leaf, nth)| {
+                    places(leaf).any(|(field, at)| std::ptr::eq(field, written) && at == nth)
+                });
+                let is_alike = |(one, other): (&Leaf, &Leaf)| {
+                    one.is_encoded_like(other) && one.number != Some(Number::Int96)
+                };
+                let are_alike = |others: &[Leaf]| {
+                    others.len() == stored.leaves.len()
+                        && stored.leaves.iter().zip(others).all(is_alike)
+                };
+                (is_whole && are_alike(&shipped.leaves) && are_alike(&written.leaves()))
+                    .then(|| (written, stored.clone()))
+            })
         };
         Some(self.shipped[big].iter().map(find).collect())
     }

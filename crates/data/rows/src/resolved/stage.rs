@@ -223,15 +223,18 @@ impl Parts {
     /// The column of the result that holds a key as it is compared.
     fn key_in_result(&self, key: usize) -> Option<&Field> {
         let is_it = |leaf: &ResultLeaf| matches!(*leaf, ResultLeaf::Key(at) if at == key);
-        let leaf = self.leaf_in_result(is_it)?;
+        let leaf = self.leaves_in_result(is_it).next()?;
         self.result.iter().flat_map(|it| std::iter::repeat_n(it, it.leaves().len())).nth(leaf)
     }
 
-    /// The first leaf of the result to which the steps pass on such a leaf of the joined row.
-    pub(super) fn leaf_in_result(&self, is_it: impl Fn(&ResultLeaf) -> bool) -> Option<usize> {
-        let joined = self.result_leaves.iter().enumerate().filter(|(_, leaf)| is_it(leaf));
+    /// The leaves of the result to which the steps pass on such leaves of the joined row.
+    pub(super) fn leaves_in_result(
+        &self,
+        is_it: impl Fn(&ResultLeaf) -> bool,
+    ) -> impl Iterator<Item = usize> {
+        let joined = self.result_leaves.iter().enumerate().filter(move |(_, leaf)| is_it(leaf));
         let passed = |leaf| self.steps.iter().try_fold(leaf, |leaf, step| step.passes_on(leaf));
-        joined.map(|(at, _)| at).find_map(passed)
+        joined.map(|(at, _)| at).filter_map(passed)
     }
 
     /// The keys' columns in a table that holds the result. They are read as they were written.

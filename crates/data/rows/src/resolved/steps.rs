@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use lazyjoin_model::{Named, Schema, Step};
+use lazyjoin_model::{Named, Schema, Side, Step};
 use lazyjoin_predicate::{Expression, PredicateError, Syntax, Unresolved, excerpt};
 
 use super::{AnalysisError, ResolvedJoin, Scope};
@@ -61,6 +61,12 @@ impl ResolvedJoin {
     /// Each must be loaded before a task runs.
     pub fn lookups(&self) -> impl Iterator<Item = &ResolvedLookup> {
         self.steps().iter().filter_map(|step| step.as_lookup())
+    }
+
+    /// Any so many rows of each split of this side will do, if each leads to a row for a `LIMIT` with no order.
+    pub(crate) fn rows_wanted(&self, side: Side) -> Option<u64> {
+        let is_plain = self.is_keyless() && self.firsts(side).is_none() && self.stage().is_none();
+        self.steps().iter().find(|it| !it.keeps_every_row()).filter(|_| is_plain)?.rows_wanted()
     }
 
     pub(crate) fn steps(&self) -> &[Box<dyn ResolvedStep>] {

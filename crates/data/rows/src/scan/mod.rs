@@ -171,6 +171,8 @@ pub fn scan(
 
     let (mut combiner, mut due, mut is_read) =
         (Combiner::of(resolved, split.id.side), Vec::<Batch>::new(), false);
+    // It is counted in rows and not in batches, so that every scan of the split ships the same ones.
+    let mut lacking_rows = resolved.rows_wanted(split.id.side).unwrap_or(u64::MAX);
     loop {
         let note = |partitions: &[_], bytes: &[_]| sizes.add(partitions, bytes);
         if let Some((copies, routes)) = router.next_copies() {
@@ -179,7 +181,12 @@ pub fn scan(
             builder.push(&held, &router.route(&held, held.rows(), |_| Vec::new()), note);
         } else if is_read {
             break;
-        } else if let Some((batch, rows)) = reader.next()? {
+        } else if lacking_rows > 0
+            && let Some((batch, read_rows)) = reader.next()?
+        {
+            let rows = lacking_rows.min(read_rows as u64) as usize;
+            lacking_rows -= rows as u64;
+            router.totals.dropped_rows += (read_rows - rows) as u64;
             if context.is_cancelled() {
                 return Err(ScanError::Cancelled);
             }

@@ -3,7 +3,7 @@
 //!
 //! It does what Spark calls column pruning and predicate pushdown: only the columns that are
 //! shipped or tested are decoded, and row groups whose statistics rule out every row are skipped.
-//! With nothing to filter or to add, the reader's batches are passed on without a copy.
+//! With nothing to filter or to compute, the reader's batches are passed on without a copy.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -214,14 +214,17 @@ impl<'a> SplitReader<'a> {
     /// Returns a batch, and how many of its leading rows are the next ones that passed. That may be
     /// zero, so that the caller can check for cancellation. Returns `None` at the end of the split.
     pub fn next(&mut self) -> Result<Option<(&Batch, usize)>> {
-        if self.condition.is_none()
-            && self.test.is_none()
-            && self.outputs.iter().all(|it| matches!(it, OutputSource::Read(LeafSource::Leaf(_))))
-        {
-            let next = self.reader.next()?;
-            self.count.read += next.map_or(0, |(_, rows)| rows as u64);
+        if self.passes_batches_on() {
+            let Some((_, rows)) = self.reader.next()? else { return Ok(None) };
+            self.count.read += rows as u64;
             self.count.passed = self.count.read;
-            return Ok(next);
+            let constants = self.outputs.iter().enumerate().filter_map(|(at, it)| match it {
+                OutputSource::Read(LeafSource::Constant(value)) => {
+                    Some((at, repeated(value, rows)))
+                }
+                _ => None,
+            });
+            return Ok(Some((self.reader.insert(constants)?, rows)));
         }
 
         self.output.advance(self.output.rows(), self.batch_bytes / self.outputs.len().max(1));
@@ -324,6 +327,17 @@ impl<'a> SplitReader<'a> {
         }
         self.count.passed += gathered as u64;
         Ok(has_read.then_some((&self.output, gathered)))
+    }
+
+    /// Whether the reader's batches are its own, but for the constants.
+    fn passes_batches_on(&self) -> bool {
+        let mut leaves = 0..;
+        let is_in_place = |output: &OutputSource| match output {
+            OutputSource::Read(LeafSource::Leaf(at)) => leaves.next() == Some(*at),
+            OutputSource::Read(LeafSource::Constant(_)) => true,
+            OutputSource::Read(LeafSource::Ids(_)) | OutputSource::Computed(..) => false,
+        };
+        self.condition.is_none() && self.test.is_none() && self.outputs.iter().all(is_in_place)
     }
 
     /// Frees the rows that were returned last, which the next call would do.
@@ -487,11 +501,7 @@ fn operand_arrays(
         let array = match source {
             LeafSource::Ids(_) => operand.array(&batch.columns[batch.columns.len() - 1], rows),
             LeafSource::Leaf(at) => operand.array(&batch.columns[*at], rows),
-            LeafSource::Constant(value) => {
-                let mut column = Column::new(value.values.kind);
-                repeat(value, rows, &mut column);
-                operand.array(&column, rows)
-            }
+            LeafSource::Constant(value) => operand.array(&repeated(value, rows), rows),
         };
         let name = operand.field.name();
         array.ok_or_else(|| FileError::Corrupt(format!("column `{name}` is not UTF-8")))
@@ -511,6 +521,12 @@ impl LeafSource {
             }
         }
     }
+}
+
+fn repeated(value: &Column, count: usize) -> Column {
+    let mut column = Column::new(value.values.kind);
+    repeat(value, count, &mut column);
+    column
 }
 
 /// Appends the single row of `value` to `out`, `count` times. `out` holds no other value, so all

@@ -45,7 +45,8 @@ impl Fitting {
             let place = partition_by.iter().position(|it| it == column.name());
             place.map(|_| check_partition_type(column)).transpose()?;
             let source = source_of(column, &result);
-            let alike = source.filter(|it| column.unify(it).is_some());
+            let alike =
+                source.filter(|it| column.unify(it).is_some() && has_lengths_of(it, column));
             has_same_columns &=
                 alike.is_some() && result.get(at).is_some_and(|it| it.name() == column.name());
             let field = match (alike, source) {
@@ -106,6 +107,12 @@ fn same_partitions(table: &Table, asked: &[PartitionField]) -> Result<Vec<String
 fn source_of<'a>(column: &Field, result: &'a [Field]) -> Option<&'a Field> {
     let is_alike = |it: &&Field| it.name().to_lowercase() == column.name().to_lowercase();
     super::find(result, column.name()).or_else(|| result.iter().find(is_alike))
+}
+
+/// Other text must be padded and measured. Taken as it is, it would make plain text of a `CHAR` or a `VARCHAR`.
+fn has_lengths_of(source: &Field, column: &Field) -> bool {
+    let [own, wanted] = [source, column].map(|it| it.metadata.spark.as_ref()?.char_marker());
+    wanted.is_none() || own == wanted
 }
 
 /// A conversion goes by Parquet's types, so it knows nothing of durations, categories or extension types.

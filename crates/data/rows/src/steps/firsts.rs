@@ -24,6 +24,8 @@ pub struct FirstsStep {
 struct Choosing<'a> {
     buffer: FirstsBuffer<'a>,
     has_columns: bool,
+    /// How many more rows it takes, if any rows will do.
+    lacking_rows: Option<u64>,
     context: StepContext<'a>,
 }
 
@@ -117,15 +119,26 @@ impl ResolvedStep for FirstsStep {
         self.kept.within.has(leaf)
     }
 
+    fn rows_wanted(&self) -> Option<u64> {
+        let FirstRows { within, order, rows, .. } = &self.kept;
+        (within.terms.is_empty() && order.terms.is_empty()).then_some(*rows)
+    }
+
     fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError> {
         let buffer = FirstsBuffer::new(&self.kept, context.exec, context.new_scratch);
-        Ok(Box::new(Choosing { buffer, has_columns: !self.fields.is_empty(), context }))
+        let (has_columns, lacking_rows) = (!self.fields.is_empty(), self.rows_wanted());
+        Ok(Box::new(Choosing { buffer, has_columns, lacking_rows, context }))
     }
 }
 
 impl Operator for Choosing<'_> {
     fn push(&mut self, rows: &Rows<'_>, _: &mut Next<'_>) -> Result<(), JoinError> {
+        self.lacking_rows = self.lacking_rows.map(|it| it.saturating_sub(rows.count as u64));
         take_in(rows, &mut self.buffer, self.context.exec)
+    }
+
+    fn has_enough(&self) -> bool {
+        self.lacking_rows == Some(0)
     }
 
     fn end_partition(&mut self, next: &mut Next<'_>) -> Result<(), JoinError> {

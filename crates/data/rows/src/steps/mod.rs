@@ -79,6 +79,16 @@ pub(crate) trait ResolvedStep: Debug + Send + Sync {
         false
     }
 
+    /// Whether each row of its input gives at least one row, whatever the other rows are.
+    fn keeps_every_row(&self) -> bool {
+        false
+    }
+
+    /// Any so many rows of its input will do, if it is a `LIMIT` with no order.
+    fn rows_wanted(&self) -> Option<u64> {
+        None
+    }
+
     fn as_lookup(&self) -> Option<&ResolvedLookup> {
         None
     }
@@ -89,6 +99,11 @@ pub(crate) trait ResolvedStep: Debug + Send + Sync {
 /// A step at work in one task.
 pub(crate) trait Operator {
     fn push(&mut self, rows: &Rows<'_>, next: &mut Next<'_>) -> Result<(), JoinError>;
+
+    /// Whether it would drop all further rows.
+    fn has_enough(&self) -> bool {
+        false
+    }
 
     /// Says that no later row has the join key of an earlier one, unless that key is hot or null.
     fn end_partition(&mut self, _next: &mut Next<'_>) -> Result<(), JoinError> {

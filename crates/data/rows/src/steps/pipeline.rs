@@ -15,6 +15,8 @@ const HOLDING_DIVISOR: usize = 3;
 
 pub(crate) struct Pipeline<'a> {
     operators: Vec<Box<dyn Operator + 'a>>,
+    /// The first step that holds rows. Only it may end the input, since it would pass on unfinished groups.
+    first_holder: Option<usize>,
     sink: Sink<'a>,
 }
 
@@ -69,7 +71,8 @@ impl<'a> Pipeline<'a> {
         let written_leaves = resolved.result().iter().map(|it| it.leaves().len()).sum();
         let classes = resolved.stage().map(|_| RowChecksum::default());
         let sink = Sink { writer, written_leaves, classes };
-        Ok(ResultWriter::Steps(Pipeline { operators, sink }.into()))
+        let first_holder = resolved.steps().iter().position(|it| it.holds_rows());
+        Ok(ResultWriter::Steps(Pipeline { operators, first_holder, sink }.into()))
     }
 
     pub fn writer(&self) -> &ResultWriter<'a> {
@@ -84,8 +87,13 @@ impl<'a> Pipeline<'a> {
         self.sink.classes
     }
 
+    /// Ends with [`JoinError::HasEnough`] once a `LIMIT` has its rows.
     pub fn push(&mut self, rows: &Rows<'_>) -> Result<(), JoinError> {
-        push(&mut self.operators, &mut self.sink, rows)
+        push(&mut self.operators, &mut self.sink, rows)?;
+        match self.first_holder.is_some_and(|at| self.operators[at].has_enough()) {
+            true => Err(JoinError::HasEnough),
+            false => Ok(()),
+        }
     }
 
     pub fn end_partition(&mut self) -> Result<(), JoinError> {

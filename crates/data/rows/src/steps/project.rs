@@ -95,6 +95,10 @@ impl ResolvedStep for Project {
         self.computed().map(|(expression, ..)| expression.weight()).sum()
     }
 
+    fn keeps_every_row(&self) -> bool {
+        true
+    }
+
     fn passes_on(&self, leaf: usize) -> Option<usize> {
         let leaves = |source: &Source| match source {
             Source::Leaves(leaves) => leaves.clone(),

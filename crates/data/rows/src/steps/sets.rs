@@ -58,6 +58,11 @@ impl ResolvedStep for Sets {
         &self.fields
     }
 
+    /// A blank row comes after the last partition, and may belong to a group of any.
+    fn passes_on(&self, leaf: usize) -> Option<usize> {
+        self.totals.is_empty().then_some(leaf)
+    }
+
     fn start<'a>(&'a self, context: StepContext<'a>) -> Result<Box<dyn Operator + 'a>, JoinError> {
         Ok(Box::new(Repeating(self, context)))
     }

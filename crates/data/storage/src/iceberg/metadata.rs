@@ -52,6 +52,8 @@ pub(super) struct Metadata {
     pub named_manifests: HashMap<i64, Vec<String>>,
     /// The members that have the partition specs, if those were [restated](void_fields). A commit writes these back.
     pub stated_specs: Vec<(&'static str, Value)>,
+    /// The `s3.endpoint` that a catalog has stated for this table.
+    pub endpoint: Option<String>,
 }
 
 /// For a scan, metadata that the crate would refuse is restated in a form that it takes. A commit would
@@ -209,8 +211,17 @@ impl Metadata {
             serde_json::from_slice(restated.as_deref().unwrap_or(text)).map_err(unreadable)?;
         lazyjoin_rows::make_room_for_metadata();
         let (schema_id, fields) = (table.current_schema_id(), HashMap::new());
-        Ok(Metadata { table, location, refs, schema_id, fields, named_manifests, stated_specs }
-            .read_by(schema_id))
+        Ok(Metadata {
+            table,
+            location,
+            refs,
+            schema_id,
+            fields,
+            named_manifests,
+            stated_specs,
+            endpoint: None,
+        }
+        .read_by(schema_id))
     }
 
     /// Has manifests decoded by the types of this schema. A table that is replaced keeps the ids of its

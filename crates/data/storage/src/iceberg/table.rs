@@ -154,7 +154,10 @@ pub(super) fn parse_loaded(body: &[u8]) -> Result<Metadata> {
 
 fn metadata_in(loaded: &Members<'_>, purpose: Purpose) -> Result<Metadata> {
     let location = loaded.get("metadata-location").unwrap_or_default();
-    Metadata::of_json(loaded.text("metadata").as_bytes(), location, purpose)
+    let mut metadata = Metadata::of_json(loaded.text("metadata").as_bytes(), location, purpose)?;
+    let config: serde_json::Value = loaded.get("config")?;
+    metadata.endpoint = config["s3.endpoint"].as_str().map(String::from);
+    Ok(metadata)
 }
 
 /// The number and URL of the newest metadata file of a table in a folder. The hint is written after

@@ -16,7 +16,12 @@ use crate::{Buckets, Result, delta, iceberg};
 impl Buckets {
     /// The commit of this very job or its stand-in, and not of another of its name, if its table shows one.
     pub async fn find_commit(&self, write: &ForgottenWrite) -> Result<Option<Commit>> {
-        self.search_in_turn(write, "commit", self.find_commit_now(write)).await
+        let (name, search) =
+            (write.table.folder_of(write.job).join("commit"), self.find_commit_now(write));
+        match write.format {
+            OutputFormat::Files(_) => search.await,
+            _ => self.looks.run(&name, search).await,
+        }
     }
 
     /// Each step has a `name` of its own, so that one that has given way waits in line when all are repeated.

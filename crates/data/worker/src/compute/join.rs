@@ -150,6 +150,7 @@ pub fn join_fault(error: JoinError) -> Fault {
         JoinError::Read(_) | JoinError::Corrupt { .. } => Fault::Disk(error.to_string()),
         JoinError::RepeatedKey { .. } => Failure::CheckFailed(error.to_string()).into(),
         JoinError::WrongFilter => Fault::Transfer(error.to_string()),
+        JoinError::HasEnough => unreachable!("it does not leave the join"),
         JoinError::Cancelled => cancellation(),
     }
 }

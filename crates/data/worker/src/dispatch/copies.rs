@@ -31,8 +31,8 @@ const REPLICA_SOURCE_FAILURES: u32 = 4;
 
 pub struct Copies {
     running: BTreeMap<SegmentId, RunningCopy>,
-    /// The size of each temporary replica that is stored or on its way, until its job is closed.
-    replica_bytes: BTreeMap<SegmentId, u64>,
+    /// Each temporary replica that is stored or on its way, until its job is closed.
+    replicas: BTreeMap<SegmentId, FileStats>,
     turns: Arc<Semaphore>,
     retirement_turns: Arc<Semaphore>,
 }
@@ -60,7 +60,7 @@ impl Default for Copies {
     fn default() -> Copies {
         let [turns, retirement_turns] =
             [(); 2].map(|()| Arc::new(Semaphore::new(COPIES_IN_FLIGHT)));
-        Copies { running: BTreeMap::new(), replica_bytes: BTreeMap::new(), turns, retirement_turns }
+        Copies { running: BTreeMap::new(), replicas: BTreeMap::new(), turns, retirement_turns }
     }
 }
 
@@ -107,8 +107,9 @@ impl Copies {
         let (holders, meter) = (holders.iter().map(peer).collect(), Meter::default());
         let file = IncomingFile::new(context.node.clone(), segment, stats);
         let (disk_steps, saved_bytes) = (file.watch.steps().clone(), file.saved_bytes.clone());
-        self.replica_bytes.insert(segment, stats.bytes);
-        let (all_bytes, turn) = (self.replica_bytes.values().sum(), self.turn(Need::Ordinary));
+        self.replicas.insert(segment, stats);
+        let all_bytes = self.replicas.values().map(|it| it.bytes).sum();
+        let turn = self.turn(Need::Ordinary);
         let work = transfer::replicate(file, location, holders, all_bytes, turn, meter.clone());
         let spawned = context.spawner.spawn(work, move |outcome| Done::Copy(segment, outcome));
         let copy = RunningCopy { from: None, stats, meter, disk_steps, saved_bytes, spawned };
@@ -120,14 +121,21 @@ impl Copies {
         turns.clone().acquire_owned().map(|turn| turn.expect("the semaphore is never closed"))
     }
 
+    /// A temporary replica goes even if it has arrived. Nothing counts on it as a copy.
+    pub fn abandon(&mut self, segment: SegmentId, context: &Context) {
+        let replica = self.replicas.remove(&segment);
+        self.cancel(segment);
+        replica.inspect(|stats| context.node.store.trim(segment, stats));
+    }
+
     pub fn cancel(&mut self, segment: SegmentId) {
-        self.replica_bytes.remove(&segment);
+        self.replicas.remove(&segment);
         self.running.remove(&segment);
     }
 
     pub fn cancel_job(&mut self, job: JobId) {
         self.running.retain(|segment, _| segment.job != job);
-        self.replica_bytes.retain(|segment, _| segment.job != job);
+        self.replicas.retain(|segment, _| segment.job != job);
     }
 
     pub fn finish(
@@ -160,7 +168,7 @@ impl Copies {
             .and_then(|()| is_held.then_some(()).ok_or_else(|| TransferError::Local(lost())));
         let outcome = outcome.map_err(|error| {
             tracing::debug!(%segment, ?from, ?error, "a copy failed");
-            self.replica_bytes.remove(&segment);
+            self.replicas.remove(&segment);
             match error {
                 TransferError::Local(fault) => fault,
                 TransferError::Refused(fault @ (Fault::Missing | Fault::Changed)) => fault,

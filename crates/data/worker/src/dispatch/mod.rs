@@ -230,6 +230,7 @@ impl Dispatcher {
             }
             Order::InputHistory(history) => node.mount.recall(history),
             Order::Landmarks(landmarks) => crate::landmarks::look_for(&node, landmarks),
+            Order::CatalogTables(tables) => node.objects.buckets.follow_catalog_tables(&tables),
             Order::Scrub => node.store.request_scrub(),
             Order::DrainComplete => self.is_drain_complete = true,
             // The session has already applied these.
@@ -269,7 +270,7 @@ impl Dispatcher {
             Order::Replicate { copy, stats, replica_sources, source } => {
                 self.copies.start_replica(copy, stats, source, &replica_sources, context)
             }
-            Order::AbandonCopy(segment) => self.copies.cancel(segment),
+            Order::AbandonCopy(segment) => self.copies.abandon(segment, context),
             Order::DeleteJob(job) => {
                 self.close_job(job);
                 node.store.delete_job(job);

@@ -50,6 +50,7 @@ pub enum HostedCommand {
     /// Run the cluster's only coordinator. It needs no `init`
     Coordinator(HostedCoordinatorArgs),
     /// Run a worker. Workers may come and go at any time, and SIGTERM hands over what one holds
+    #[command(mut_arg("input", |it| it.hide(true)))]
     Worker {
         #[command(flatten)]
         node: HostedNodeArgs,

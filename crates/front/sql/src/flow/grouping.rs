@@ -6,12 +6,13 @@
 use std::collections::BTreeSet;
 
 use arrow_schema::DataType;
-use lazyjoin_model::{AggregateMode, JoinType, Side, Sides};
+use lazyjoin_model::{AggregateMode, GroupingSets, JoinType, Side, Sides};
 
 use super::joins::is_flat_key;
 use super::lower::Planner;
 use super::{
-    Column, Exchange, Firsts, Flow, Input, Key, On, Operation, Scalar, Size, SortKey, Start, Value,
+    Column, Exchange, Firsts, Flow, Input, Key, On, Operation, Scalar, Sets, Size, SortKey, Start,
+    Value,
 };
 use crate::template::Template;
 
@@ -27,20 +28,20 @@ impl Planner<'_> {
         groups: &[Column],
         mut values: Vec<Value>,
     ) -> Flow {
-        let with =
-            |value: &Value| distinct(groups.iter().chain(&value.arguments).chain(&value.filter));
+        let with = |value: &Value| distinct(groups.iter().chain(value.operands()));
         let Some(finer) = values.iter().find(|it| it.is_distinct).map(with) else {
             return self.aggregate_all(flow, distinct(groups), values);
         };
-        // One set of distinct arguments is grouped by first. For any other, only one row of each value counts.
         let is_other = |it: &Value| it.is_distinct && with(it) != finer;
-        if values.iter().all(|it| it.is_distinct) && values.iter().any(is_other) {
-            flow = self.aggregate_all(
-                flow,
-                distinct(&Vec::from_iter(values.iter().flat_map(with))),
-                Vec::new(),
-            );
+        let operands =
+            distinct(values.iter().filter(|it| it.is_distinct).flat_map(Value::operands));
+        // States take no filter, so they would count once for each repeat of their row.
+        let may_repeat =
+            operands.len() <= GroupingSets::COLUMNS_MAX && !values.iter().any(|it| it.from_state);
+        if may_repeat && values.iter().any(is_other) {
+            return self.aggregate_repeats(flow, groups, values, &operands);
         }
+        // One set of distinct arguments is grouped by first. For any other, only one row of each value counts.
         while let Some(within) = values.iter().find(|it| is_other(it)).map(with) {
             let number;
             (flow, number) = self.numbered(flow, within.clone(), Vec::new());
@@ -49,17 +50,51 @@ impl Planner<'_> {
                     (Some(self.is_first(&mut flow, &number, value.filter.as_ref())), false);
             }
         }
-        let carried = values
-            .iter()
-            .filter(|it| !it.is_distinct)
-            .map(|it| Value { to_state: true, ..it.clone() });
-        let flow = self.aggregate_all(flow, finer, carried.collect());
-        let outer = values.into_iter().map(|it| Value {
-            from_state: !it.is_distinct,
-            is_distinct: false,
-            ..it
-        });
-        self.aggregate_all(flow, distinct(groups), outer.collect())
+        let flow = self.aggregate_all(flow, finer, states(&values));
+        self.aggregate_all(flow, distinct(groups), from_states(values))
+    }
+
+    /// Finds the distinct values of several sets of `operands` in one shuffle. Each row is repeated for each set,
+    /// with nulls in the other operands, and the aggregates that are not distinct count only its first repeat.
+    fn aggregate_repeats(
+        &mut self,
+        mut flow: Flow,
+        groups: &[Column],
+        mut values: Vec<Value>,
+        operands: &[Column],
+    ) -> Flow {
+        let set_of = |value: &Value| {
+            let lacking =
+                operands.iter().enumerate().filter(|it| !value.operands().any(|own| own == it.1));
+            lacking.map(|(at, _)| 1_u64 << at).sum()
+        };
+        let sets = Vec::from_iter(BTreeSet::from_iter(
+            values.iter().filter(|it| it.is_distinct).map(set_of),
+        ));
+        let copies =
+            Vec::from_iter(operands.iter().map(|it| self.new_column(&it.name, &it.data_type)));
+        let (column, first) = (self.new_column("", &DataType::Int64), sets[0]);
+        let finer = distinct(groups.iter().chain(&copies).chain([&column]));
+        flow.columns.extend(finer.iter().cloned());
+        let pairs = copies.iter().cloned().zip(operands.iter().cloned()).collect();
+        flow.after.push(Operation::Sets(Sets { copies: pairs, sets, column: column.clone() }));
+
+        let is_in = |set: u64, value: &Value| {
+            let filter = value.filter.as_ref().map_or(Scalar::truth(true), Scalar::from);
+            Scalar::call(Template::test(&format!("$0 = {set} AND $1")), [(&column).into(), filter])
+        };
+        for value in values.iter_mut().filter(|it| !it.is_distinct) {
+            value.filter = Some(self.computed(&mut flow, is_in(first, value), ""));
+        }
+        flow = self.aggregate_all(flow, finer, states(&values));
+        for value in values.iter_mut().filter(|it| it.is_distinct) {
+            let set = set_of(value);
+            for operand in value.arguments.iter_mut().chain(&mut value.filter) {
+                *operand = copies[operands.binary_search(operand).expect("it has a copy")].clone();
+            }
+            value.filter = Some(self.computed(&mut flow, is_in(set, value), ""));
+        }
+        self.aggregate_all(flow, distinct(groups), from_states(values))
     }
 
     /// Also returns the column with each row's number.
@@ -175,6 +210,24 @@ impl Planner<'_> {
         exchange.keeps_keys_whole |= is_wanted;
         is_wanted
     }
+}
+
+impl Value {
+    fn operands(&self) -> impl Iterator<Item = &Column> {
+        self.arguments.iter().chain(&self.filter)
+    }
+}
+
+/// What the values that are not distinct become in the finer groups, whose keys have the distinct arguments.
+fn states(values: &[Value]) -> Vec<Value> {
+    let carried = values.iter().filter(|it| !it.is_distinct);
+    carried.map(|it| Value { to_state: true, ..it.clone() }).collect()
+}
+
+/// The same values, over the rows of those finer groups.
+fn from_states(values: Vec<Value>) -> Vec<Value> {
+    let outer = |it: Value| Value { from_state: !it.is_distinct, is_distinct: false, ..it };
+    values.into_iter().map(outer).collect()
 }
 
 /// Sends all rows of a group to one task.

@@ -1,7 +1,10 @@
 //! Lowers `GROUP BY`, with its grouping sets and its aggregates.
 
+use std::collections::BTreeSet;
+
 use arrow_schema::DataType;
 use datafusion_expr::{self as logical, Expr};
+use lazyjoin_model::AggregateMode;
 
 use super::lower::{Planner, Row};
 use super::scalar::ColumnInfo;
@@ -63,6 +66,9 @@ impl Planner<'_> {
         }
         let mut set = Scalar::call(Template::new("CAST(0 AS BIGINT)", DataType::Int64), []);
         if !sets.is_empty() {
+            if sortings.iter().all(Option::is_none) {
+                reduce_before_sets(&mut flow, &copies, &mut values);
+            }
             let column = self.repeat_for_sets(&mut flow, sets, copies, &mut values);
             set = (&column).into();
             groups.push(column);
@@ -88,9 +94,10 @@ impl Planner<'_> {
         copies: Vec<(Column, Column)>,
         values: &mut [Value],
     ) -> Column {
-        // Any filter is null in a blank row.
-        let always = self.computed(flow, Scalar::truth(true), "");
-        values.iter_mut().for_each(|it| _ = it.filter.get_or_insert_with(|| always.clone()));
+        // Any filter is null in a blank row, and so is any state.
+        for value in values.iter_mut().filter(|it| !it.from_state && it.filter.is_none()) {
+            value.filter = Some(self.computed(flow, Scalar::truth(true), ""));
+        }
         let column = self.new_column("", &DataType::Int64);
         flow.columns.extend(copies.iter().map(|it| &it.0).chain([&column]).cloned());
         flow.after.push(Operation::Sets(Sets {
@@ -100,6 +107,18 @@ impl Planner<'_> {
         }));
         column
     }
+}
+
+/// Has each task aggregate by all columns first, so that only its groups are repeated for the sets.
+fn reduce_before_sets(flow: &mut Flow, copies: &[(Column, Column)], values: &mut [Value]) {
+    if copies.is_empty() || values.iter().any(|it| it.is_distinct) {
+        return;
+    }
+    let all = BTreeSet::from_iter(copies.iter().map(|it| it.1.clone())).into_iter().collect();
+    let states = values.iter().map(|it| Value { to_state: true, ..it.clone() }).collect();
+    flow.columns.extend(values.iter().flat_map(|it| &it.states).cloned());
+    flow.after.push(Operation::Aggregate(AggregateMode::Partial, all, states));
+    values.iter_mut().for_each(|it| it.from_state = true);
 }
 
 /// Computes `grouping(operands)` from the set.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow_schema::DataType;
+use datafusion_common::tree_node::TreeNode;
 use datafusion_expr::utils::split_conjunction;
 use datafusion_expr::{self as logical, Expr, LogicalPlan};
 use lazyjoin_model::{JoinType, Side, Sides};
@@ -29,6 +30,8 @@ pub(super) struct Planner<'a> {
     pub is_cautious: bool,
     /// Whether a check repeats the join, with its scans but without its later steps.
     pub is_checked: bool,
+    /// Whether the statement aggregates. If not, a refresh may follow it, whose plan must not change with a sample.
+    pub has_groups: bool,
     /// The types in which a stored `TIMESTAMP` may have more digits than SQL sees, as an INT96 can.
     cut_types: Vec<DataType>,
     names: Unique,
@@ -59,6 +62,9 @@ pub fn compile(
         probes: Probes::new(&setting.key_counts),
         is_cautious,
         is_checked,
+        has_groups: plan
+            .exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_))))
+            .is_ok_and(|it| it),
         cut_types,
         names,
         count: 0,

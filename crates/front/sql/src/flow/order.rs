@@ -2,18 +2,21 @@
 //!
 //! The largest flow comes first, and the others are added from the largest down, so that the small ones become
 //! lookups in the last shuffle's tasks. But a join that would multiply the rows waits until no other is left,
-//! since those may drop rows, or give it further keys.
+//! since those may drop rows, or give it further keys. And in a statement with groups, a join that drops most rows
+//! goes before all others.
 
 use lazyjoin_model::{JoinType, Side, Sides};
 
 use super::alternatives::has_alternative_keys;
 use super::lower::Planner;
-use super::{Flow, Key, Scalar};
+use super::{Flow, Key, Operation, Scalar};
 
 /// A join *multiplies* rows if each has more partners than this.
 const PARTNERS_MAX: f64 = 2.0;
 /// A join with fewer is as good as a filter.
 const FILTER_PARTNERS_MAX: f64 = 0.5;
+/// One with fewer goes first, even if that takes another stage.
+const SELECTIVE_PARTNERS_MAX: f64 = 0.25;
 
 /// A flow, and its position in the statement.
 type Placed = (usize, Flow);
@@ -52,6 +55,10 @@ impl Planner<'_> {
             return rest.flows.remove(0);
         }
         let is_guarded = rest.conjuncts.iter().any(|it| self.needs_guards(it));
+        let may_move = self.has_groups && !(is_guarded || self.is_checked);
+        if let Some(at) = may_move.then(|| self.most_selective(all, rest)).flatten() {
+            return rest.flows.remove(at);
+        }
         let mut multiplying = Vec::new();
         for at in (0..rest.flows.len()).filter(|_| !is_guarded) {
             match self.partners_in(rest, at, all, PARTNERS_MAX) {
@@ -72,6 +79,17 @@ impl Planner<'_> {
             .or_else(|| first_with(&|it, flows| Key::of(it, flows).is_some()))
             .or_else(|| first_with(&has_alternative_keys));
         rest.flows.remove(at.unwrap_or(0))
+    }
+
+    /// The filtered flow that leaves the fewest rows of `all`, if it leaves few. The first join's keys also thin the scan.
+    fn most_selective(&self, all: &Flow, rest: &Rest) -> Option<usize> {
+        let is_filtered = |&at: &usize| {
+            rest.flows[at].1.after.iter().any(|it| matches!(it, Operation::Filter(_)))
+        };
+        let filtered = (0..rest.flows.len()).filter(is_filtered);
+        let estimates = filtered.filter_map(|at| Some((self.partners_in(rest, at, all, 0.0)?, at)));
+        let (partners, at) = estimates.min_by(|a, b| a.0.total_cmp(&b.0))?;
+        (partners <= SELECTIVE_PARTNERS_MAX).then_some(at)
     }
 
     /// Before `next` multiplies the rows of `all`, joins it to each flow that filters it, or that adds a key between them.

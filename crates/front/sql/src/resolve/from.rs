@@ -29,6 +29,13 @@ pub struct Tables {
     pub is_ordered: bool,
 }
 
+/// A name or a call in the place of a table, with nothing after it but an alias.
+pub struct NamedTable<'a> {
+    pub name: &'a ObjectName,
+    pub alias: Option<&'a TableAlias>,
+    pub args: Option<&'a TableFunctionArgs>,
+}
+
 /// A comparison of the left table's value with the right's.
 type Comparison = (Sides<Term>, BinaryOperator);
 
@@ -67,22 +74,10 @@ impl Resolver<'_> {
             _ if let Some(call) = Generator::of(factor, &["generate_series", "range"]) => {
                 self.series(&call, context)
             }
-            TableFactor::Table {
-                name,
-                alias,
-                args,
-                with_hints,
-                partitions,
-                index_directives,
-                version: None,
-                with_ordinality: false,
-                json_path: None,
-                sample: None,
-                inheritance: None,
-            } if with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty() => {
-                let table = table_name(name, args.as_ref()).ok_or_else(|| unsupported(factor))?;
+            _ if let Some(NamedTable { name, alias, args }) = NamedTable::of(factor) => {
+                let table = table_name(name, args).ok_or_else(|| unsupported(factor))?;
                 let own_name = own_name(&table, name, args.is_some());
-                named(self.table(table, parts(name)[0].span, context)?, own_name, alias.as_ref())
+                named(self.table(table, parts(name)[0].span, context)?, own_name, alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 let relation = self.query(subquery, context)?;
@@ -169,9 +164,6 @@ impl Resolver<'_> {
             _ => return invalid(format!("{} needs ON or USING", quote(written))),
         };
 
-        let mut pairs = Vec::from_iter(keys.iter().map(|key| key.map(|it| it.term.clone())));
-        pairs.iter_mut().for_each(|it| self.compare([&mut it.left, &mut it.right]));
-        let pairs = pairs.into_iter();
         let condition = if join.global {
             let comparisons = match on {
                 Some(tree) => self.comparisons(tree, &left.columns, &scope)?,
@@ -179,6 +171,7 @@ impl Resolver<'_> {
                     let is_last = |at| at + 1 == keys.len();
                     let operator =
                         |at| if is_last(at) { BinaryOperator::GtEq } else { BinaryOperator::Eq };
+                    let pairs = self.comparable_pairs(&keys).into_iter();
                     Some(pairs.enumerate().map(|(at, pair)| (pair, operator(at))).collect())
                 }
             };
@@ -190,13 +183,7 @@ impl Resolver<'_> {
         } else if let Some(tree) = on {
             self.condition("ON", tree, &scope)?
         } else {
-            let mut condition = String::new();
-            for Sides { left, right } in pairs {
-                let test = self.call(equal(&left, &right, false, &written)?, &[&left, &right]);
-                condition +=
-                    &format!(" {} {}", if condition.is_empty() { "ON" } else { "AND" }, test.sql);
-            }
-            condition
+            self.on_equal(&keys, &written)?
         };
         if !how.emits_pairs() {
             columns.truncate(left.columns.len());
@@ -208,6 +195,23 @@ impl Resolver<'_> {
             self.merge(&mut tables, key, how)?;
         }
         Ok(tables)
+    }
+
+    fn comparable_pairs(&mut self, keys: &[Sides<&Column>]) -> Vec<Sides<Term>> {
+        let mut pairs = Vec::from_iter(keys.iter().map(|key| key.map(|it| it.term.clone())));
+        pairs.iter_mut().for_each(|it| self.compare([&mut it.left, &mut it.right]));
+        pairs
+    }
+
+    /// The `ON` that a `USING` stands for.
+    pub(super) fn on_equal(&mut self, keys: &[Sides<&Column>], written: &str) -> Result<String> {
+        let mut condition = String::new();
+        for Sides { left, right } in self.comparable_pairs(keys) {
+            let test = self.call(equal(&left, &right, false, written)?, &[&left, &right]);
+            condition +=
+                &format!(" {} {}", if condition.is_empty() { "ON" } else { "AND" }, test.sql);
+        }
+        Ok(condition)
     }
 
     /// Puts one column in the place of the two of a `USING`.
@@ -341,6 +345,29 @@ impl Resolver<'_> {
     }
 }
 
+impl<'a> NamedTable<'a> {
+    pub fn of(factor: &'a TableFactor) -> Option<NamedTable<'a>> {
+        let TableFactor::Table {
+            name,
+            alias,
+            args,
+            with_hints,
+            partitions,
+            index_directives,
+            version: None,
+            with_ordinality: false,
+            json_path: None,
+            sample: None,
+            inheritance: None,
+        } = factor
+        else {
+            return None;
+        };
+        (with_hints.is_empty() && partitions.is_empty() && index_directives.is_empty())
+            .then_some(NamedTable { name, alias: alias.as_ref(), args: args.as_ref() })
+    }
+}
+
 /// Whether `a, b JOIN c` gives the rows of `(a, b) JOIN c`.
 fn ignores_earlier_tables(join: &Join) -> bool {
     use JoinOperator::{CrossJoin, Inner, Join, Left, LeftOuter};
@@ -408,7 +435,7 @@ pub(super) fn named(
 }
 
 /// The pairs of columns of `USING` or `NATURAL`.
-fn using<'a>(
+pub(super) fn using<'a>(
     constraint: &JoinConstraint,
     tables: Sides<&'a [Column]>,
 ) -> Result<Vec<Sides<&'a Column>>> {

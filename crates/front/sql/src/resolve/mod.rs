@@ -30,7 +30,7 @@ use sqlparser::ast::{Cte, Query, SetExpr};
 use crate::template::{Kind, Template};
 use crate::writes::Write;
 use crate::{Result, Setting, SqlError, Table, TableName};
-pub use from::{own_name, table_name};
+pub use from::{NamedTable, own_name, table_name};
 use groups::Groups;
 pub use naming::Unique;
 use repeats::Repeats;

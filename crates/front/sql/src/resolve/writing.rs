@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use arrow_schema::DataType;
-use lazyjoin_model::{Rewrite, Schema};
-use lazyjoin_predicate::AS_STORED;
+use lazyjoin_model::{Rewrite, Schema, Sides};
+use lazyjoin_predicate::{AS_STORED, char_length};
 use sqlparser::ast::{
     Assignment, AssignmentTarget, Expr, Insert, MergeAction, MergeClause, MergeClauseKind,
     MergeInsertKind, MergeUpdateKind, ObjectName, Query, SetExpr, TableWithJoins, Values,
@@ -13,11 +13,12 @@ use sqlparser::ast::{
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
 
-use super::from::{Tables, named};
+use super::from::{Tables, named, using};
 use super::scope::{Column, Scope};
 use super::stars::parts;
 use super::term::Term;
 use super::{Context, Relation, Resolver, invalid};
+use crate::parse::merge_keys;
 use crate::template::{Kind, Template, hole};
 use crate::writes::{Change, Write};
 use crate::{Result, SqlError, Table, joined, quote, unsupported};
@@ -163,7 +164,13 @@ impl Resolver<'_> {
         context: &Context,
     ) -> Result<Relation> {
         let both = [&target.tables.columns[..], &source.columns].concat();
-        let on = self.condition("ON", on, &Scope::new(&both, context))?;
+        let on = match merge_keys(on).transpose()? {
+            Some(names) => {
+                let tables = Sides { left: &target.tables.columns[..], right: &source.columns };
+                self.on_equal(&using(&names, tables)?, "USING")?
+            }
+            None => self.condition("ON", on, &Scope::new(&both, context))?,
+        };
         let (truth, is_there) =
             (self.call(Template::test("true"), &[]), self.column("source", DataType::Boolean, 0)?);
         let marked = format!(
@@ -301,10 +308,12 @@ impl Resolver<'_> {
     ) -> Result<Vec<(usize, Term)>> {
         let cast = |(at, value): (usize, Term)| {
             let column = &target.tables.columns[at];
-            Ok((
-                at,
-                self.cast(&value, &column.term.data_type()).ok_or_else(|| unfit(&column.name))?,
-            ))
+            let to = match column.term.data_type() {
+                // The table's writer pads it, and refuses it if it is too long.
+                own if char_length(&own).is_some() && own != value.data_type() => DataType::Utf8,
+                own => own,
+            };
+            Ok((at, self.cast(&value, &to).ok_or_else(|| unfit(&column.name))?))
         };
         values.into_iter().map(cast).collect()
     }

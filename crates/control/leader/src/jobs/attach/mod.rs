@@ -159,7 +159,9 @@ impl Attach {
     /// Publishes, fails, or goes on waiting for the workers that may yet start.
     fn conclude(&mut self, down: &[WorkerId], hung: &[WorkerId], cluster: &mut Director) {
         let mut evidence = self.evidence(down, cluster.observer());
-        evidence.gaps.extend(hung.iter().map(|&worker| Gap::Hung(cluster.address(worker))));
+        // One that has stopped cleanly is given time to return before it is declared down.
+        let gap = |worker| if cluster.outbox.is_in_session(worker) { Gap::Hung } else { Gap::Down };
+        evidence.gaps.extend(hung.iter().map(|&worker| gap(worker)(cluster.address(worker))));
         let may_improve = self.answered.is_empty()
             || evidence
                 .gaps

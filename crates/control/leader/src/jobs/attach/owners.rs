@@ -4,16 +4,19 @@
 //! |---|---|---|
 //! | in its folder | unless all files are new, and some have their old bytes | always |
 //! | only by its mount | if the folder was written anew, under some old names | always |
-//! | not at all | never | if no file has its old bytes |
+//! | not at all, or the path now lies on another file system | never | never |
 
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::Replicas;
 use lazyjoin_model::{Landmark, Location, Table, TableFile, WorkerId};
-use lazyjoin_protocol::session::{Recognition, Sighting};
+use lazyjoin_protocol::session::{Ground, Recognition, Sighting};
 
 /// What the workers list now, beside what they owned in the version that is being replaced.
-pub(super) struct Owners<'a>(BTreeMap<WorkerId, (Share, Vec<FileSystem<'a>>)>);
+pub(super) struct Owners<'a> {
+    owners: BTreeMap<WorkerId, (Share, Vec<FileSystem<'a>>)>,
+    sightings: &'a BTreeMap<WorkerId, Sighting>,
+}
 
 /// How many files a worker owned, and how many of those paths it still lists.
 #[derive(Clone, Copy, Default)]
@@ -23,10 +26,8 @@ pub(super) struct Share {
 }
 
 /// What has become of one on which a worker had files.
-#[derive(Default)]
 struct FileSystem<'a> {
-    /// A worker that has none counts as one file system, which is never recognized.
-    landmark: Option<&'a Landmark>,
+    landmark: &'a Landmark,
     recognition: Option<Recognition>,
     /// Whether some file is as old as the landmark, and so was not put there since.
     has_survivor: bool,
@@ -40,13 +41,11 @@ impl<'a> Owners<'a> {
         earlier: &Table,
         replicas: &'a Replicas,
         listed: &BTreeMap<String, TableFile>,
-        sightings: &BTreeMap<WorkerId, Sighting>,
+        sightings: &'a BTreeMap<WorkerId, Sighting>,
     ) -> Owners<'a> {
         let mut owners = BTreeMap::from_iter(sightings.iter().map(|(&worker, sighting)| {
             let landmarks = replicas.landmarks.get(&worker).into_iter().flatten();
-            let mut file_systems =
-                Vec::from_iter(landmarks.map(|it| FileSystem::new(it, sighting)));
-            file_systems.extend(file_systems.is_empty().then(FileSystem::default));
+            let file_systems = Vec::from_iter(landmarks.map(|it| FileSystem::new(it, sighting)));
             (worker, (Share::default(), file_systems))
         }));
         for file in &earlier.files {
@@ -59,37 +58,39 @@ impl<'a> Owners<'a> {
                 };
                 share.has += 1;
                 let is_same = now.stats.checksum == file.stats.checksum;
-                for file_system in file_systems.iter_mut().filter(|it| it.covers(path)) {
+                for file_system in file_systems.iter_mut().filter(|it| it.landmark.covers(path)) {
                     file_system.has_same_file |= is_same;
                     file_system.has_changed_file |= !is_same;
                 }
             }
         }
-        Owners(owners)
+        Owners { owners, sightings }
     }
 
     /// `owner` has a sighting, here and below.
     pub fn share(&self, owner: WorkerId) -> Share {
-        self.0[&owner].0
+        self.owners[&owner].0
     }
 
     pub fn has_deleted(&self, owner: WorkerId, path: &str) -> bool {
-        let mut file_systems = self.file_systems(owner, path).peekable();
-        file_systems.peek().is_some()
-            && file_systems.all(|it| match it.recognition {
-                Some(Recognition::Folder) => it.has_survivor || !it.has_same_file,
-                Some(Recognition::Mount) => it.has_changed_file && !it.has_same_file,
-                None => false,
-            })
+        self.all_file_systems(owner, path, |it| match it.recognition {
+            Some(Recognition::Folder) => it.has_survivor || !it.has_same_file,
+            Some(Recognition::Mount) => it.has_changed_file && !it.has_same_file,
+            None => false,
+        })
     }
 
     pub fn has_rewritten(&self, owner: WorkerId, path: &str) -> bool {
-        self.file_systems(owner, path).all(|it| it.recognition.is_some() || !it.has_same_file)
+        self.all_file_systems(owner, path, |it| it.recognition.is_some())
     }
 
-    /// Those that may have had the file.
-    fn file_systems(&self, owner: WorkerId, path: &str) -> impl Iterator<Item = &FileSystem<'a>> {
-        self.0[&owner].1.iter().filter(move |it| it.covers(path))
+    /// Whether the path still leads to those that may have had the file, and all of them pass the test.
+    fn all_file_systems(&self, owner: WorkerId, path: &str, test: fn(&FileSystem) -> bool) -> bool {
+        let mut covering =
+            self.owners[&owner].1.iter().filter(|it| it.landmark.covers(path)).peekable();
+        self.sightings[&owner].ground(path) == Ground::Recognized
+            && covering.peek().is_some()
+            && covering.all(test)
     }
 }
 
@@ -101,10 +102,12 @@ impl<'a> FileSystem<'a> {
             .iter()
             .filter(|now| landmark.covers(&now.path) || now.covers(&landmark.path));
         let has_survivor = here.any(|now| now.oldest_born_at <= landmark.changed_at);
-        FileSystem { landmark: Some(landmark), recognition, has_survivor, ..FileSystem::default() }
-    }
-
-    fn covers(&self, path: &str) -> bool {
-        self.landmark.is_none_or(|it| it.covers(path))
+        FileSystem {
+            landmark,
+            recognition,
+            has_survivor,
+            has_same_file: false,
+            has_changed_file: false,
+        }
     }
 }

@@ -127,6 +127,10 @@ impl ResolvedStep for ResolvedLookup {
         Some(leaf)
     }
 
+    fn keeps_every_row(&self) -> bool {
+        self.how == JoinType::Left
+    }
+
     fn as_lookup(&self) -> Option<&ResolvedLookup> {
         Some(self)
     }

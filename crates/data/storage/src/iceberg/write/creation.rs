@@ -3,19 +3,24 @@
 //! A *staged* table does not exist until the job's commit, so a job that fails leaves nothing. Glue and S3 Tables
 //! cannot stage. There the job first creates a *placeholder*, which has its columns and no snapshot, and then commits
 //! to that as to any table. A placeholder outlasts a failed job, and later ones take it for a free name.
+//!
+//! A job that needs the catalog's credentials makes a placeholder too. Those of a staged table go only to the worker
+//! that has staged it, and the protocol has no way to renew them.
 
 use std::collections::BTreeMap;
 
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, PartitionSpec, Schema, TableMetadata, TableProperties};
+use lazyjoin_model::STAGING_FOLDER;
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 
-use super::{Base, refused};
-use crate::Result;
+use super::{Base, data_folder, refused};
+use crate::iceberg::grants::has_grants;
 use crate::iceberg::parse;
-use crate::iceberg::rest::{Response, RestCatalog};
+use crate::iceberg::rest::{Access, Response, RestCatalog};
 use crate::iceberg::table::parse_loaded;
+use crate::{Buckets, Result};
 
 /// The property that marks a placeholder. The first commit removes it, since users copy properties to new tables.
 pub(super) const CREATED_BY: &str = "lazyjoin.created-by";
@@ -27,13 +32,21 @@ pub(in crate::iceberg) fn is_placeholder(table: &TableMetadata) -> bool {
         && table.last_sequence_number() == 0
 }
 
+/// A table that does not exist yet.
+pub(super) struct Staged {
+    pub base: Base,
+    /// The `s3.endpoint` that its catalog has stated for it.
+    pub endpoint: Option<String>,
+}
+
 /// Returns what the staged table would be, or `None` if a table of that name exists now.
 pub(super) async fn create(
+    buckets: &Buckets,
     write: &TableWrite,
     (catalog, namespace, name): (&RestCatalog, &[String], &str),
     schema: &Schema,
     spec: &PartitionSpec,
-) -> Result<Option<Base>> {
+) -> Result<Option<Staged>> {
     let version = schema.calc_min_compatible_format().max(FormatVersion::V2) as u8;
     let mut body = json!({
         "name": name,
@@ -43,17 +56,29 @@ pub(super) async fn create(
         "stage-create": true,
     });
     let mut response = catalog.request(namespace, None, Some(&body)).await?;
+    let mut needs_credentials = false;
     if response.status == StatusCode::OK {
-        let staged = parse(move || parse_loaded(&response.body)).await?.table;
-        return Ok(Some(base_of(&staged)));
+        let staged = staged_in(std::mem::take(&mut response.body)).await?;
+        if may_write_alone(buckets, write, &staged.base).await? {
+            return Ok(Some(staged));
+        }
+        let again = catalog.request_under_tables(namespace, "", Some(&body), Access::Delegated);
+        response = again.await?;
+        match response.status {
+            StatusCode::OK if has_grants(&response.body)? => needs_credentials = true,
+            // The catalog may have forgotten what it staged before.
+            StatusCode::OK => return staged_in(response.body).await.map(Some),
+            StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN => return Ok(Some(staged)),
+            _ => {}
+        }
     }
     let complains_of = |response: &Response, word: &str| {
         matches!(response.status.as_u16(), 400 | 406 | 501)
             && String::from_utf8_lossy(&response.body).to_lowercase().contains(word)
     };
     // Glue chooses no location, and may complain of that before it looks at anything else.
-    let cannot_stage =
-        ["stage", "staging", "location"].iter().any(|it| complains_of(&response, it));
+    let cannot_stage = needs_credentials
+        || ["stage", "staging", "location"].iter().any(|it| complains_of(&response, it));
     if cannot_stage && write.is_dry_run {
         let why = "its catalog cannot say what a new table would be without creating it, which a dry \
                    run may not; run the join itself";
@@ -76,6 +101,18 @@ pub(super) async fn create(
         }
         _ => Err(catalog.refusal(&response)),
     }
+}
+
+/// Whether the worker's own credentials can write the files of a staged table.
+async fn may_write_alone(buckets: &Buckets, write: &TableWrite, staged: &Base) -> Result<bool> {
+    let folder = data_folder(&staged.location, staged.properties.get("write.data.path").cloned())?;
+    let Some(router) = buckets.of(&folder)?.router else { return Ok(true) };
+    router.may_write_alone(&folder.folder_of(write.job).join(STAGING_FOLDER).join("own")).await
+}
+
+async fn staged_in(staged: Vec<u8>) -> Result<Staged> {
+    let metadata = parse(move || parse_loaded(&staged)).await?;
+    Ok(Staged { base: base_of(&metadata.table), endpoint: metadata.endpoint })
 }
 
 fn base_of(staged: &TableMetadata) -> Base {

@@ -24,7 +24,7 @@ use super::publish::Proposal;
 use super::{
     Base, FINGERPRINT, JOB_NAME, LAST_REFRESH, MATCHES, Numbered, REFRESH_NUMBER, REPLACES_TABLE,
     check_defaults, committed_earlier, conflict, decode, encode, receipt_property, refused, rivals,
-    secure, snapshot_id, summary,
+    secure, server, snapshot_id, summary,
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
@@ -56,6 +56,7 @@ pub(crate) async fn intend(
     if let Some(metadata) = &metadata
         && let Some(commit) = committed_earlier(write, metadata)?
     {
+        server::check_commit(buckets, &table, metadata, commit.version).await?;
         secure(buckets, &table, &write.job_name, Numbered::of(commit.version, metadata)).await?;
         return Ok(Found::CommittedEarlier(commit));
     }

@@ -23,6 +23,7 @@ mod own_inputs;
 mod prepare;
 mod publish;
 mod rivals;
+mod server;
 mod true_partition;
 mod uuid_partitions;
 
@@ -32,7 +33,7 @@ use iceberg::spec::{
     Literal, MAIN_BRANCH, NestedField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema,
     Snapshot, TableMetadata, Type,
 };
-use lazyjoin_model::{Commit, Failure, JobId};
+use lazyjoin_model::{Commit, Failure, JobId, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
 use serde::de::DeserializeOwned;
@@ -106,6 +107,11 @@ impl Numbered {
         let snapshot = metadata.table.snapshot_by_id(snapshot_id as i64);
         Numbered { snapshot_id, slot: snapshot.and_then(|it| Slot::of(it, metadata)) }
     }
+}
+
+/// Where a table's data files go. `data_path` is its property `write.data.path`.
+fn data_folder(location: &str, data_path: Option<String>) -> Result<Url> {
+    super::url(data_path.unwrap_or_else(|| format!("{location}/data")).trim_end_matches('/'))
 }
 
 /// All of a job's intents have the same snapshot id, which is as random as the job's own id.

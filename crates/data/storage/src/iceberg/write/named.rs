@@ -11,10 +11,13 @@ use lazyjoin_model::{Commit, ICEBERG_PREFIX, JOB_FOLDER_PREFIX, JobId, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn};
 
+use super::data_folder;
 use super::lineage::marked_refresh;
-use super::prepare::{data_folder, has_every_snapshot};
+use super::prepare::has_every_snapshot;
 use super::rivals::load_final;
-use super::{Numbered, commit_in, receipt_of_any_try, receipt_property, secure, snapshot_id};
+use super::{
+    Numbered, commit_in, receipt_of_any_try, receipt_property, secure, server, snapshot_id,
+};
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
@@ -91,13 +94,9 @@ pub(crate) async fn find_commit(
     let id = write.reported_version.map_or(snapshot_id(write.job), |it| it as i64);
     let commit = commit.or_else(|| table.snapshot_by_id(id).map(|it| commit_in(it)));
     if let Some(commit) = commit {
-        secure(
-            buckets,
-            &table_of(write).await?,
-            &write.job_name,
-            Numbered::of(commit.version, &metadata),
-        )
-        .await?;
+        let table = table_of(write).await?;
+        server::check_commit(buckets, &table, &metadata, commit.version).await?;
+        secure(buckets, &table, &write.job_name, Numbered::of(commit.version, &metadata)).await?;
     }
     Ok(commit)
 }

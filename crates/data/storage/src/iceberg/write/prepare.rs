@@ -16,13 +16,13 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
-use super::creation::{create, is_placeholder};
+use super::creation::{Staged, create, is_placeholder};
 use super::hint::STAGED_HINT;
 use super::lineage::{begins_a_history, last_refresh};
 use super::own_inputs::own_inputs;
 use super::{
-    Base, EARLIER_FILES_MAX, Existing, JOB_NAME, Numbered, committed_earlier, definition, encode,
-    refused, rivals, secure, summary,
+    Base, EARLIER_FILES_MAX, Existing, JOB_NAME, Numbered, committed_earlier, data_folder,
+    definition, encode, refused, rivals, secure, server, summary,
 };
 use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
@@ -51,10 +51,11 @@ pub(crate) async fn prepare(
             metadata = table.load(buckets).await?;
         }
     }
-    let (base, data_path) = match metadata {
+    let (base, data_path, endpoint) = match metadata {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {
+                server::check_commit(buckets, &table, &metadata, commit.version).await?;
                 if !is_managed && !write.is_dry_run {
                     secure(
                         buckets,
@@ -68,6 +69,7 @@ pub(crate) async fn prepare(
             } else if is_managed {
                 return Err(refused(write, MANAGED));
             }
+            server::check_table(buckets, write, &table, &metadata).await?;
             super::check_defaults(write, &metadata.table)?;
             let own = own_inputs(buckets, write, &table, &metadata).await?;
             let last_refresh = match write.refreshes {
@@ -91,17 +93,18 @@ pub(crate) async fn prepare(
                 takes_deletes: metadata.table.format_version() > FormatVersion::V1,
             })
             .filter(|_| !is_placeholder(&metadata.table));
-            (base, property("write.data.path").cloned())
+            (base, property("write.data.path").cloned(), metadata.endpoint.clone())
         }
         None => {
             let not_yet = || Fault::StorageUnavailable("the new table is not visible yet".into());
-            let base = staged.ok_or_else(not_yet)?;
+            let Staged { base, endpoint } = staged.ok_or_else(not_yet)?;
             let data_path = base.properties.get("write.data.path").cloned();
-            (base, data_path)
+            (base, data_path, endpoint)
         }
     };
     let folder = data_folder(&base.location, data_path)?;
-    warnings.extend(check_outside_tables(buckets, &folder, &base).await?);
+    server::check_endpoint(buckets, write, &table, &folder, endpoint.as_deref()).await?;
+    warnings.extend(check_outside_tables(buckets, &table, &folder, &base).await?);
     let layout = Layout {
         schema: Columns::for_writing().declare(base.schema.as_struct().fields())?,
         partition_by: definition::partition_fields(&base.spec, &base.schema)
@@ -138,23 +141,29 @@ pub(super) async fn check_site(
     if let Table::InFolder(own) = table {
         check_vacant(buckets, write, own).await?;
     }
-    check_outside_tables(buckets, folder, base).await.map(drop)
+    check_outside_tables(buckets, table, folder, base).await.map(drop)
 }
 
 /// Returns the warnings of what could not be checked.
-async fn check_outside_tables(buckets: &Buckets, folder: &Url, base: &Base) -> Result<Vec<String>> {
-    let own = url(base.location.trim_end_matches('/'))?;
-    let mut warnings =
-        Vec::from_iter(buckets.of(folder)?.check_outside_tables(folder, &own).await?);
+async fn check_outside_tables(
+    buckets: &Buckets,
+    table: &Table,
+    folder: &Url,
+    base: &Base,
+) -> Result<Vec<String>> {
+    let (own, bucket) = (url(base.location.trim_end_matches('/'))?, buckets.of(folder)?);
+    // A catalog's credentials end at the table's folders, which it has thereby given to this table.
+    if let Table::InCatalog { .. } = table
+        && let Some(router) = bucket.router.as_ref().filter(|_| !bucket.is_managed())
+        && router.is_delegated(folder).await?
+    {
+        return Ok(Vec::new());
+    }
+    let mut warnings = Vec::from_iter(bucket.check_outside_tables(folder, &own).await?);
     if folder.relative_to(&own).is_none() {
         warnings.extend(buckets.of(&own)?.check_outside_tables(&own, &own).await?);
     }
     Ok(warnings)
-}
-
-/// Where a table's data files go. `data_path` is its property `write.data.path`.
-pub(super) fn data_folder(location: &str, data_path: Option<String>) -> Result<Url> {
-    url(data_path.unwrap_or_else(|| format!("{location}/data")).trim_end_matches('/'))
 }
 
 /// Whether it is sure that no snapshot has expired. Those from before an upgrade from version 1 took no sequence
@@ -356,14 +365,14 @@ fn defaults(write: &TableWrite, schema: &Schema) -> Result<Vec<(String, Vec<u8>)
 }
 
 /// `None` if the table exists now.
-async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Option<Base>> {
+async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Option<Staged>> {
     let schema = definition::schema(&write.result, None).map_err(|why| refused(write, why))?;
     let spec =
         definition::spec(&write.partition_by, &schema, None).map_err(|why| refused(write, why))?;
     let Table::InCatalog { catalog, namespace, name } = table else {
         check_vacant(buckets, write, &write.table).await?;
         let (uuid, location) = (Uuid::new_v4().to_string(), write.table.to_string());
-        return Ok(Some(Base {
+        let base = Base {
             uuid,
             location,
             schema,
@@ -371,9 +380,10 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
             existing: None,
             takes_vectors: false,
             properties: BTreeMap::new(),
-        }));
+        };
+        return Ok(Some(Staged { base, endpoint: None }));
     };
-    create(write, (catalog, namespace, name), &schema, &spec).await
+    create(buckets, write, (catalog, namespace, name), &schema, &spec).await
 }
 
 /// Only what another job of lazyjoin has left may be there. Anything else may be a table that some

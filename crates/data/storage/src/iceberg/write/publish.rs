@@ -18,7 +18,7 @@ use super::hint::update_hint;
 use super::named::names_a_file_of;
 use super::prepare::{check_site, destination};
 use super::rivals::load_final;
-use super::{Base, Numbered, decode, encode, receipt, secure, snapshot_id};
+use super::{Base, Numbered, decode, encode, receipt, secure, server, snapshot_id};
 use crate::formats::is_free;
 use crate::iceberg::metadata::{Members, Metadata};
 use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
@@ -80,7 +80,8 @@ pub(crate) async fn publish(
                 is_turned_down = matches!(response.status.as_u16(), 400..=422);
                 failure = Some(catalog.refusal(&response));
                 let answered = parse(move || parse_loaded(&response.body)).await;
-                if answered.is_ok_and(|it| has_trace(write, &it.table)) {
+                if let Some(it) = answered.ok().filter(|it| has_trace(write, &it.table)) {
+                    server::check_commit(buckets, &table, &it, intent.version).await?;
                     return Ok(StorageResponse::Published(intent.version));
                 }
             }
@@ -106,6 +107,7 @@ pub(crate) async fn publish(
     let metadata = metadata.filter(is_same_table);
     let metadata = metadata.ok_or_else(|| unknown("the table has been dropped or renamed"))?;
     if proposal.was_applied(write, buckets, &metadata).await? {
+        server::check_commit(buckets, &table, &metadata, intent.version).await?;
         let commit = Numbered::of(intent.version, &metadata);
         drop(metadata);
         proposal.check_foundation(buckets, &table).await?;
