@@ -1,72 +1,75 @@
-//! Whether this worker's disk is *blank*: it was empty, and has not been in a whole cluster since,
-//! which is one that has its catalog and a manifest of every table. It may stand in for a disk that is
-//! only unmounted, so what it lacks proves nothing to a recovery.
+//! Whether this worker's disk is *blank*: it has had no position, and has not been *filled* since. It may stand in
+//! for a disk that is only unmounted, so what it lacks proves nothing to a recovery.
 //!
-//! A catalog that awaits recovery soon leaves its own files on the disk. So the worker first leaves an
-//! empty file there, which a second `recover` still finds. Calls block unless they say otherwise.
+//! A disk is filled once it has taken over all records of a whole cluster, which is one that has its catalog and a
+//! manifest of every table. Until then an empty file marks it, and no position is stored without that file.
+//! Nothing else on the disk is evidence, since a leader sends its files in any order. Calls block.
 
 use std::fs::{self, File};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use lazyjoin_model::Tenure;
 
-use crate::disk::unless_absent;
-use crate::node::Node;
-use crate::pool::lock;
+use crate::disk::{Disk, unless_absent};
 
 const FILE_NAME: &str = "blank.lazyjoin";
 
-#[derive(Default)]
+/// The [`Witness`](crate::witness::Witness) owns it, and tells it whether the disk has a position.
 pub struct Blankness {
+    disk: Arc<Disk>,
     /// Only a stable worker is expected to come back with its disk.
-    pub tenure: Tenure,
-    /// As the present leader last said.
-    is_cluster_whole: AtomicBool,
-    /// Held throughout a review, so that an earlier one never undoes a later one.
-    reviewing: Mutex<()>,
+    tenure: Tenure,
+    /// The disk was filled before its first position came.
+    is_filled_early: bool,
 }
 
-/// Does not block.
-pub fn follow(node: &Arc<Node>, is_whole: bool) {
-    let was_whole = node.blankness.is_cluster_whole.swap(is_whole, Ordering::Relaxed);
-    if is_whole && !was_whole {
-        let (node, shared) = (node.clone(), node.clone());
-        tokio::spawn(async move { node.disk.file_ops.run(move || review(&shared)).await });
-    }
-}
-
-pub fn is_blank(node: &Node) -> io::Result<bool> {
-    if node.blankness.tenure != Tenure::Stable {
-        return Ok(false);
-    }
-    Ok(fs::exists(node.disk.data.join(FILE_NAME))?
-        || (!node.witness.is_on_disk()? && node.store.manifests.list()?.is_empty()))
-}
-
-/// Call it just before a position is stored, which also syncs what this has done.
-pub fn review(node: &Node) {
-    let _reviewing = lock(&node.blankness.reviewing);
-    if let Err(error) = mark(node) {
-        tracing::debug!(%error, "cannot note whether the disk is blank");
-    }
-}
-
-fn mark(node: &Node) -> io::Result<()> {
-    let path = node.disk.data.join(FILE_NAME);
-    if node.blankness.is_cluster_whole.load(Ordering::Relaxed) {
-        if node.disk.watch(|| fs::exists(&path))? {
-            node.disk.watch(|| unless_absent(fs::remove_file(&path)))?;
+impl Blankness {
+    /// Marks a disk with no position now, while it is likeliest to have room.
+    pub fn new(disk: Arc<Disk>, tenure: Tenure, has_position: bool) -> Blankness {
+        let blankness = Blankness { disk, tenure, is_filled_early: false };
+        if blankness.needs_mark(has_position) {
+            // `before_position` tries again, and reports the error.
+            File::create(blankness.path()).ok();
         }
-    } else if is_blank(node)? {
-        node.disk
-            .watch(|| node.disk.make_folder(&node.disk.data).and_then(|()| File::create(&path)))?;
+        blankness
     }
-    Ok(())
-}
 
-pub fn accept(node: &Node) -> io::Result<()> {
-    node.disk.watch(|| unless_absent(fs::remove_file(node.disk.data.join(FILE_NAME))))?;
-    node.disk.sync(&node.disk.data)
+    pub fn is_blank(&self, has_position: bool) -> io::Result<bool> {
+        Ok(self.needs_mark(has_position)
+            || self.tenure == Tenure::Stable && fs::exists(self.path())?)
+    }
+
+    /// The position must not be stored if this fails.
+    pub fn before_position(&self, has_position: bool) -> io::Result<()> {
+        if !self.needs_mark(has_position) {
+            return Ok(());
+        }
+        let disk = &self.disk;
+        disk.watch(|| disk.make_folder(&disk.data).and_then(|()| File::create(self.path())))?;
+        disk.sync(&disk.data)
+    }
+
+    pub fn after_position(&mut self) {
+        self.is_filled_early = false;
+    }
+
+    /// The disk has been filled, or the operator has given up the one before it.
+    pub fn end(&mut self, has_position: bool) -> io::Result<()> {
+        self.is_filled_early = !has_position;
+        if self.disk.watch(|| fs::exists(self.path()))? {
+            self.disk.watch(|| unless_absent(fs::remove_file(self.path())))?;
+            self.disk.sync(&self.disk.data)?;
+        }
+        Ok(())
+    }
+
+    fn needs_mark(&self, has_position: bool) -> bool {
+        self.tenure == Tenure::Stable && !has_position && !self.is_filled_early
+    }
+
+    fn path(&self) -> PathBuf {
+        self.disk.data.join(FILE_NAME)
+    }
 }

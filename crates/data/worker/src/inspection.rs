@@ -9,14 +9,14 @@ use lazyjoin_protocol::recovery::{Inspected, Inspection, StoreListing};
 
 use crate::disk::read_fault;
 use crate::node::Node;
-use crate::{blank, store};
+use crate::store;
 
 pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let inspected = match inspection {
         Inspection::Store => file_ops.run(move || list(&shared)).await.map(Inspected::Store),
         Inspection::AcceptBlank => {
-            let accept = move || blank::accept(&shared).and_then(|()| list(&shared));
+            let accept = move || shared.witness.end_blankness().and_then(|()| list(&shared));
             file_ops.run(accept).await.map(Inspected::Store)
         }
         Inspection::Manifest(job, offset) => {
@@ -39,6 +39,6 @@ fn list(node: &Node) -> io::Result<StoreListing> {
         manifests: node.store.manifests.list()?,
         facts: node.store.drop_records.list()?,
         workers: node.members.saved()?,
-        is_blank: blank::is_blank(node)?,
+        is_blank: node.witness.is_blank()?,
     })
 }

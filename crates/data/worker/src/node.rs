@@ -13,7 +13,6 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::authorization::Authorizer;
-use crate::blank::Blankness;
 use crate::compute::ClassSets;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
@@ -57,7 +56,6 @@ pub struct Node {
     pub store: Arc<Store>,
     pub witness: Witness,
     pub members: Members,
-    pub blankness: Blankness,
     pub authorizer: Authorizer,
     /// Whether any join is running or queued, as the leader last said.
     pub cluster_has_joins: AtomicBool,
@@ -106,6 +104,7 @@ impl Node {
     pub fn new(
         budget: Budget,
         disk: Arc<Disk>,
+        tenure: lazyjoin_model::Tenure,
         input: Option<PathBuf>,
         connections: Connections,
         notices: mpsc::UnboundedSender<Notice>,
@@ -131,10 +130,9 @@ impl Node {
             authorizer: Authorizer::default(),
             cluster_has_joins: false.into(),
             s3_endpoint: OnceLock::new(),
-            witness: Witness::load(disk.clone())?,
+            witness: Witness::load(disk.clone(), tenure)?,
             landmarks: Landmarks::default(),
             members: Members::new(disk.clone()),
-            blankness: Blankness::default(),
             class_sets: ClassSets::default(),
             sieves: Sieves::default(),
             postings: Postings::default(),

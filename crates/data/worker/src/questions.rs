@@ -96,7 +96,6 @@ pub async fn answer(
         Question::Witness(position, facts) => {
             let witness = move || {
                 let recorded = shared.store.drop_records.witness(&facts).map_err(write_fault);
-                crate::blank::review(&shared);
                 // The position exposes old coordinators even if this worker does not count as a witness.
                 shared.witness.sync(position)?;
                 shared.members.save(position.cluster);

@@ -230,7 +230,15 @@ mod tests {
         let (budget, disk) = (Budget::new(MEMORY_BYTES_MIN, 0, 1), Disk::new(data.path().into()));
         let (connections, runtime) =
             (Connections::new(Security::insecure(), None, 1), tokio::runtime::Handle::current());
-        let node = Node::new(budget, disk.into(), None, connections, reporter, runtime);
+        let node = Node::new(
+            budget,
+            disk.into(),
+            lazyjoin_model::Tenure::Ephemeral,
+            None,
+            connections,
+            reporter,
+            runtime,
+        );
         let node = Arc::new(node.unwrap());
 
         let mut checksummer = Checksummer::new();

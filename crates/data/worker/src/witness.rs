@@ -9,14 +9,17 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Instant, SystemTime};
 
-use lazyjoin_model::{Clocks, ClusterId, Promise, WitnessedPosition};
+use lazyjoin_model::{Clocks, ClusterId, Promise, Tenure, WitnessedPosition};
 use lazyjoin_protocol::Fault;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::blank::Blankness;
 use crate::disk::{Disk, unless_absent, write_fault};
 use crate::pool::lock;
 
@@ -26,6 +29,8 @@ const FIRST_NAME: &str = "mark";
 
 pub struct Witness {
     position: Mark,
+    /// Locked after the position's path.
+    blankness: Mutex<Blankness>,
     /// When this process was last given a position.
     witnessed_at: Mutex<Option<Clocks>>,
     /// It has the epoch for a term, and the token for an index.
@@ -34,21 +39,28 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn load(disk: Arc<Disk>) -> io::Result<Witness> {
+    pub fn load(disk: Arc<Disk>, tenure: Tenure) -> io::Result<Witness> {
         let position = Mark::load(disk.clone(), FIRST_NAME)?;
+        let blankness = Blankness::new(disk.clone(), tenure, position.get().is_some()).into();
         let promise = Mark::load(disk, "promise")?;
         let synced_promise = Mutex::new(promise.get());
-        Ok(Witness { position, witnessed_at: Mutex::default(), promise, synced_promise })
+        Ok(Witness { position, blankness, witnessed_at: Mutex::default(), promise, synced_promise })
     }
 
     pub fn newest(&self) -> Option<WitnessedPosition> {
         self.position.get()
     }
 
-    /// Whether the disk has a position, and has not been wiped under this process. Blocks.
-    pub fn is_on_disk(&self) -> io::Result<bool> {
+    /// See [`crate::blank`]. Blocks.
+    pub fn is_blank(&self) -> io::Result<bool> {
         let path = lock(&self.position.path);
-        Ok(self.newest().is_some() && self.position.disk.watch(|| fs::exists(&*path))?)
+        lock(&self.blankness).is_blank(self.position.is_on_disk(&path)?)
+    }
+
+    /// See [`Blankness::end`]. Blocks.
+    pub fn end_blankness(&self) -> io::Result<()> {
+        let path = lock(&self.position.path);
+        lock(&self.blankness).end(self.position.is_on_disk(&path)?)
     }
 
     /// Whether this process has been given a position since its memory may last have gone back, and its
@@ -111,7 +123,12 @@ impl Witness {
         // Even if the write fails, this process can still report the position to coordinators.
         self.position.set(newest);
         *lock(&self.witnessed_at) = Some(read_clocks());
-        self.position.write(path, newest)
+        let mut blankness = lock(&self.blankness);
+        let marked = self.position.is_on_disk(path).and_then(|it| blankness.before_position(it));
+        marked.map_err(write_fault)?;
+        self.position.write(path, newest)?;
+        blankness.after_position();
+        Ok(())
     }
 }
 
@@ -127,6 +144,8 @@ struct Mark {
     /// The file's current name. Unlike `value`, this lock is held across the rename, so that an
     /// older value never replaces a newer one.
     path: Mutex<PathBuf>,
+    /// Whether that file has held a value.
+    is_written: AtomicBool,
 }
 
 impl Mark {
@@ -152,7 +171,13 @@ impl Mark {
             // If the disk is too full even for this, each sync tries again and reports the error.
             File::create_new(&path).ok();
         }
-        Ok(Mark { disk, first_name, value: Mutex::new(position), path: Mutex::new(path) })
+        let is_written = position.is_some().into();
+        Ok(Mark { disk, first_name, value: position.into(), path: path.into(), is_written })
+    }
+
+    /// Whether the disk has a value, and has not been wiped under this process.
+    fn is_on_disk(&self, path: &Path) -> io::Result<bool> {
+        Ok(self.is_written.load(Relaxed) && self.disk.watch(|| fs::exists(path))?)
     }
 
     fn get(&self) -> Option<WitnessedPosition> {
@@ -175,6 +200,7 @@ impl Mark {
         });
         placed.map_err(write_fault)?;
         *path = next;
+        self.is_written.store(true, Relaxed);
         self.disk.sync_upwards(&self.disk.data).map_err(write_fault)
     }
 }
@@ -198,6 +224,47 @@ mod tests {
     const POSITION: WitnessedPosition =
         WitnessedPosition { cluster: ClusterId(0xfeed), term: 7, index: 1234 };
 
+    fn load_from(data: &Path) -> io::Result<Witness> {
+        Witness::load(Arc::new(Disk::new(data.into())), Tenure::Stable)
+    }
+
+    #[test]
+    fn no_position_is_stored_on_a_blank_disk_that_cannot_be_marked() {
+        let data = tempfile::tempdir().unwrap();
+        let (data, mark) = (data.path(), data.path().join("blank.lazyjoin"));
+        std::os::unix::fs::symlink("no/where", &mark).unwrap();
+        let witness = load_from(data).unwrap();
+        assert!(witness.sync(POSITION).is_err() && witness.is_blank().unwrap());
+        assert_eq!((witness.newest(), load_from(data).unwrap().newest()), (Some(POSITION), None));
+
+        fs::remove_file(mark).unwrap();
+        witness.sync(POSITION).unwrap();
+        assert!(load_from(data).unwrap().is_blank().unwrap());
+    }
+
+    #[test]
+    fn a_disk_is_blank_until_it_is_filled_and_again_once_it_is_wiped() {
+        for is_filled_first in [true, false] {
+            let data = tempfile::tempdir().unwrap();
+            let data = &data.path().join("data");
+            fs::create_dir(data).unwrap();
+            let witness = load_from(data).unwrap();
+            for _ in 0..2 {
+                assert!(witness.is_blank().unwrap());
+                if is_filled_first {
+                    witness.end_blankness().unwrap();
+                }
+                witness.sync(POSITION).unwrap();
+                assert_eq!(load_from(data).unwrap().is_blank().unwrap(), !is_filled_first);
+                witness.end_blankness().unwrap();
+                assert!(
+                    !witness.is_blank().unwrap() && !load_from(data).unwrap().is_blank().unwrap()
+                );
+                fs::remove_dir_all(data).unwrap();
+            }
+        }
+    }
+
     #[test]
     fn any_flipped_bit_invalidates_a_position() {
         let text = encode(POSITION);
@@ -212,7 +279,7 @@ mod tests {
     #[test]
     fn a_witnessed_position_in_the_older_form_is_read_and_then_replaced() {
         let data = tempfile::tempdir().unwrap();
-        let load = || Witness::load(Arc::new(Disk::new(data.path().into()))).unwrap();
+        let load = || load_from(data.path()).unwrap();
         fs::write(data.path().join(FIRST_NAME), encode(POSITION) + "\n").unwrap();
         assert_eq!(load().newest(), Some(POSITION));
         let later = WitnessedPosition { index: 1235, ..POSITION };
@@ -225,7 +292,7 @@ mod tests {
     #[test]
     fn a_promise_counts_in_full_only_once_it_would_outlast_a_restart() {
         let data = tempfile::tempdir().unwrap();
-        let load = || Witness::load(Arc::new(Disk::new(data.path().into()))).unwrap();
+        let load = || load_from(data.path()).unwrap();
         let (witness, promise) =
             (load(), Promise { cluster: POSITION.cluster, epoch: 9, token: 4 });
         witness.sync(POSITION).unwrap();
@@ -240,6 +307,6 @@ mod tests {
     fn a_witnessed_position_that_cannot_be_read_is_not_taken_for_none() {
         let data = tempfile::tempdir().unwrap();
         fs::create_dir(data.path().join(FIRST_NAME)).unwrap();
-        assert!(Witness::load(Arc::new(Disk::new(data.path().into()))).is_err());
+        assert!(load_from(data.path()).is_err());
     }
 }

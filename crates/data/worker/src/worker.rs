@@ -71,7 +71,15 @@ impl Worker {
                 settings.bandwidth_bytes_per_second.map(Cap::new),
                 budget.workspaces,
             );
-            let node = Node::new(budget, disk, settings.input, connections, notice_sender, runtime);
+            let node = Node::new(
+                budget,
+                disk,
+                settings.tenure,
+                settings.input,
+                connections,
+                notice_sender,
+                runtime,
+            );
             let node = node.map_err(|cause| WorkerError::Data { path: settings.data, cause })?;
             match node.store.drop_records.revoked() {
                 Ok(revoked) => keys.revoke(revoked),
@@ -90,7 +98,6 @@ impl Worker {
             node.work_alone();
         }
         node.descriptions = crate::store::Descriptions::new(&config.build).into();
-        node.blankness.tenure = config.tenure;
         crate::folder_pool::serve_shared_folders();
         let disk = node.disk.clone();
         let scratch = move || {

@@ -53,7 +53,10 @@ const WITNESSES: [Node; 2] = [Node::Worker(1), Node::Worker(2)];
 /// Worker 0 has missed a replacement of `t`. The coordinators are then lost, and the other workers are
 /// stopped and without their disks.
 fn with_unmounted_witnesses() -> (Cluster, Shell) {
-    let (cluster, shell) = cluster(3);
+    unmount_witnesses(cluster(3))
+}
+
+fn unmount_witnesses((cluster, shell): (Cluster, Shell)) -> (Cluster, Shell) {
     shell.ok("load t scans");
     let folder = cluster.data_dir(Node::Worker(0)).join("store").join(version(&shell, "t"));
     wait_until(|| folder.join("manifest.json").exists());
@@ -135,6 +138,55 @@ fn a_disk_that_arrives_blank_after_a_partial_recovery_is_asked_about_until_it_is
     start(&cluster, [absent]);
     shell.ok("recover");
     assert_has_rows_of(&shell, "t", "parcels");
+}
+
+/// While the shell's file `held` has some text, workers wait to open any path that contains it.
+#[cfg(target_os = "linux")]
+fn holding_paths() -> (Cluster, Shell) {
+    let shell = Shell::new();
+    let env = shell.preload(include_str!("held_path.c"), "HELD_PATH");
+    let cluster = Cluster::start(ClusterSpec { env, ..spec(3) }).unwrap();
+    let shell = shell.on(&cluster);
+    (cluster, shell)
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_disk_is_blank_although_a_manifest_reaches_it_before_its_first_position() {
+    let (cluster, shell) = unmount_witnesses(holding_paths());
+    let partial = once_seen(&shell, &accepting(&cluster, &WITNESSES), 1);
+    assert_eq!(partial["error_kind"], "workers_absent");
+    let (blank, data) = (WITNESSES[0], cluster.data_dir(WITNESSES[0]));
+    let manifest = data.join("store").join(version(&shell, "t")).join("manifest.json");
+    fs::write(shell.path("held"), data.join("spare-records/0").to_str().unwrap()).unwrap();
+    start(&cluster, [blank]);
+    wait_until(|| manifest.exists());
+    fs::remove_file(shell.path("held")).unwrap();
+    wait_until(|| data.join("workers.lazyjoin").exists());
+    assert_eq!(once_seen(&shell, "", 2)["error_kind"], "choice_needed");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_disk_is_blank_until_it_has_the_records_of_earlier_drops() {
+    let (cluster, shell) = holding_paths();
+    shell.ok("load t scans");
+    let folder = cluster.data_dir(Node::Worker(0)).join("store").join(version(&shell, "t"));
+    wait_until(|| folder.join("manifest.json").exists());
+    cluster.kill(Node::Worker(0));
+    wait_until(|| shell.json("status").to_string().contains("\"down\""));
+    shell.ok("drop t");
+    WITNESSES.into_iter().for_each(|it| unmount(&cluster, it));
+    fs::write(shell.path("held"), "records-receipt").unwrap();
+    start(&cluster, WITNESSES);
+    let has_joined = |it| cluster.data_dir(it).join("workers.lazyjoin").exists();
+    wait_until(|| WITNESSES.into_iter().all(has_joined));
+    lose_coordinators(&cluster);
+    fs::remove_file(shell.path("held")).unwrap();
+    start(&cluster, [Node::Worker(0)]);
+    let report = once_seen(&shell, "", 3);
+    assert_eq!(report["error_kind"], "choice_needed");
+    assert_eq!(report["changed_disks"].as_array().unwrap().len(), 2);
 }
 
 #[test]

@@ -210,8 +210,7 @@ impl Dispatcher {
         let (context, is_suspect) = (&mut self.context, std::mem::take(&mut self.is_next_suspect));
         let node = context.node.clone();
         match order {
-            Order::LeaderHeartbeat { every, sent_at: leader_sent_at, has_joins, is_whole } => {
-                crate::blank::follow(&node, is_whole);
+            Order::LeaderHeartbeat { every, sent_at: leader_sent_at, has_joins, .. } => {
                 node.cluster_has_joins.store(has_joins, Relaxed);
                 let now = self.clock.epoch.elapsed();
                 self.clock.interval = every.clamp(HEARTBEAT_INTERVAL_MIN, HEARTBEAT_INTERVAL_MAX);

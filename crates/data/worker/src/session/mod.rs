@@ -121,12 +121,14 @@ impl Sessions {
         let (pages, received_pages) = mpsc::channel(1);
         // The sender is weak, because the dispatcher ends a session by dropping its own.
         let answers = events.downgrade();
-        let records = follow_earlier_records(&self.search.node, answers.clone(), received_pages);
+        let (is_whole, whole) = watch::channel(false);
+        let records =
+            follow_earlier_records(&self.search.node, answers.clone(), received_pages, whole);
         self.signals.send(Signal::Began { me, retained_work, events }).await.ok()?;
         let heartbeat_interval = watch::Sender::new(Duration::ZERO);
         let ended = tokio::select! {
             ended = send_events(sender, held.await.ok()?, queued) => ended,
-            ended = self.listen(receiver, began_at, &heartbeat_interval, pages, answers) => ended,
+            ended = self.listen(receiver, began_at, &heartbeat_interval, is_whole, pages, answers) => ended,
             never = records => never,
             never = self.search.node.authorizer.renew_lease() => never,
             offer = self.await_successor(&leader, &meter, &heartbeat_interval) => return offer,
@@ -140,6 +142,7 @@ impl Sessions {
         mut receiver: Receiver,
         began_at: Instant,
         heartbeat_interval: &watch::Sender<Duration>,
+        is_whole: watch::Sender<bool>,
         pages: mpsc::Sender<RecordsPage>,
         answers: mpsc::WeakSender<Event>,
     ) -> Result<(), WireError> {
@@ -147,8 +150,9 @@ impl Sessions {
             let orders: Vec<Order> = receiver.recv().await?;
             for order in &orders {
                 match order {
-                    Order::LeaderHeartbeat { every, .. } => {
+                    Order::LeaderHeartbeat { every, is_whole: is, .. } => {
                         heartbeat_interval.send_replace(*every);
+                        is_whole.send_if_modified(|was| std::mem::replace(was, *is) != *is);
                     }
                     Order::Revoked(keys) => self.search.security.revoke(keys.iter().copied()),
                     Order::EarlierRecords(page) => drop(pages.try_send(page.clone())),

@@ -4,6 +4,8 @@
 //! A *receipt* on the disk says how far the records have been taken over. It is read anew for each
 //! round, and holds only beside the very folders for which it was written. So whatever loses the
 //! records also loses their receipt, and the next round asks for all of them.
+//!
+//! A round during which the cluster was whole throughout has [filled](crate::blank) the disk.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -12,7 +14,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use lazyjoin_protocol::session::{Event, RecordsCursor, RecordsMark, RecordsPage};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,15 +29,19 @@ pub async fn follow_earlier_records(
     node: &Arc<Node>,
     events: mpsc::WeakSender<Event>,
     mut pages: mpsc::Receiver<RecordsPage>,
+    mut is_whole: watch::Receiver<bool>,
 ) -> ! {
     let mut has_failed = false;
     loop {
-        let outcome = round(node, &events, &mut pages).await;
+        let outcome = round(node, &events, &mut pages, &mut is_whole).await;
         if let (Err(error), false) = (&outcome, has_failed) {
             tracing::warn!(%error, "cannot record the earlier drops yet");
         }
         has_failed = outcome.is_err();
-        sleep(ROUND_INTERVAL).await;
+        tokio::select! {
+            () = sleep(ROUND_INTERVAL) => {}
+            Ok(()) = is_whole.changed() => {}
+        }
     }
 }
 
@@ -43,7 +49,9 @@ async fn round(
     node: &Arc<Node>,
     events: &mpsc::WeakSender<Event>,
     pages: &mut mpsc::Receiver<RecordsPage>,
+    is_whole: &mut watch::Receiver<bool>,
 ) -> io::Result<()> {
+    let was_whole = *is_whole.borrow_and_update();
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let opening = file_ops.run(move || {
         shared.store.drop_records.leave_inodes(0)?;
@@ -64,9 +72,20 @@ async fn round(
         });
         (receipt, cursor) = (recording.await?, next);
         if cursor.taking.is_none() {
-            return Ok(());
+            break;
         }
     }
+    if !was_whole || is_whole.has_changed().unwrap_or(true) {
+        return Ok(());
+    }
+    let shared = node.clone();
+    let filling =
+        file_ops.run(move || match Receipt::open(&shared.disk.data)?.folders == receipt.folders {
+            true => shared.witness.end_blankness(),
+            // The disk was wiped during the round.
+            false => Ok(()),
+        });
+    filling.await
 }
 
 /// Calls block.
