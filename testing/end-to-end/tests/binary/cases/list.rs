@@ -123,6 +123,96 @@ cases! {
     a_cluster_that_wakes_keeps_the_iceberg_table_that_its_restored_copy_committed_in_namespaces,
     // B240
     a_folder_with_no_sound_file_goes_with_its_table_though_its_worker_was_away,
+    // B607
+    an_append_during_a_second_recovery_keeps_the_rows_of_its_table,
+    // B608
+    a_table_that_is_dropped_between_two_recoveries_stays_away,
+    // B611
+    a_repeat_after_a_recovery_reports_what_its_job_did,
+    // B612
+    a_recovery_finds_an_attached_file_that_has_moved,
+    // B613
+    a_delete_that_is_called_committed_after_two_recoveries_has_taken_effect,
+    // B614
+    of_two_opposite_choices_at_once_only_one_succeeds,
+    // B615
+    a_recovery_does_not_wait_for_a_worker_that_has_retired,
+    // B616
+    a_delete_of_no_row_does_not_fail_a_rival_update,
+    // B625
+    a_managed_copy_is_the_source_when_the_owners_file_cannot_be_read,
+    // B626
+    the_deletion_of_a_file_is_noticed_beside_a_stray_one,
+    // B627
+    a_name_that_vanishes_during_a_listing_costs_no_other_file_its_copy,
+    // B628
+    a_folder_that_changes_the_type_of_its_column_is_attached_beside_kept_files,
+    // B629
+    a_worker_that_missed_the_attach_of_a_glob_finds_its_copies,
+    // B630
+    a_file_that_comes_back_is_found_while_its_managed_copy_is_down,
+    // B631
+    a_repeat_of_an_attach_succeeds_while_an_owner_is_down,
+    // B632
+    attaches_that_overlap_find_the_copies_of_kept_files,
+    // B633
+    an_old_file_may_expire_on_the_machine_that_took_over_its_folder,
+    // B634
+    a_new_worker_is_not_taken_for_an_owner_that_retired_during_an_attach,
+    // B635
+    a_file_that_a_join_found_changed_is_read_again_after_a_restart,
+    // B646
+    values_in_brackets_are_each_cast_to_their_column,
+    // B647
+    an_append_does_not_give_old_rows_the_default_of_its_source,
+    // B648
+    a_group_of_a_rollup_is_known_by_its_meaning_and_not_its_spelling,
+    // B649
+    the_median_of_two_equal_decimals_is_that_decimal,
+    // B650
+    the_last_nanosecond_of_a_year_is_in_that_year,
+    // B651
+    a_series_up_to_infinity_is_refused,
+    a_geometry_as_text_is_not_its_bytes,
+    // B652
+    an_order_that_comes_through_a_join_is_kept_or_refused,
+    // B653
+    an_append_of_other_ordered_categories_leaves_a_table_that_can_be_read,
+    // B654
+    a_change_of_one_row_keeps_the_zones_and_categories_of_its_columns,
+    // B655
+    folders_with_leading_zeros_still_join_with_integers_after_a_delete,
+    // B656
+    a_time_with_microseconds_can_be_set_in_a_column_of_milliseconds,
+    // B657
+    a_condition_on_another_table_guards_a_field_of_json,
+    // B658
+    ignore_nulls_may_follow_the_call_of_a_function,
+    // B659
+    an_insert_reports_its_changed_rows,
+    // B660
+    the_memory_that_a_long_aggregate_asks_for_is_enough,
+    // B665
+    a_merge_that_also_reads_its_table_by_an_attached_name_sees_a_rivals_commit,
+    // B666
+    an_append_keeps_what_an_owner_has_added_to_the_empty_table_of_a_failed_job,
+    // B667
+    a_delete_honours_a_change_feed_under_its_old_property,
+    // B668
+    a_job_into_an_iceberg_table_with_days_and_hours_commits_or_is_refused,
+    // B669
+    one_throttling_answer_of_glue_fails_no_job,
+    // B670
+    a_compaction_of_another_partition_does_not_fail_a_merge,
+    // B671
+    the_empty_table_of_a_failed_job_does_not_keep_nanoseconds_out,
+    a_table_is_missing_if_its_catalog_says_so_with_no_type,
+    // B708
+    files_move_to_new_workers_while_a_dead_one_is_not_retired,
+    // U3
+    a_drop_is_not_forgotten_by_disks_that_are_too_new_to_know_of_it,
+    // U5
+    a_managed_copy_counts_only_once_it_has_been_read_back,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
@@ -269,10 +359,12 @@ by_hand! {
         "the_catalog_does_not_grow_with_jobs_whose_names_nobody_chose",
     ],
 
-    // This takes minutes on several cores.
+    // These take minutes, or several cores.
     // C8
     a_table_of_many_files_is_joined_within_memory: [
         "a_folder_with_megabytes_of_names_is_attached_within_memory",
         "scanned_splits_take_memory_from_the_runs_until_they_are_forgotten",
     ],
+    // B609
+    an_append_runs_once_after_many_other_jobs_and_a_change_of_all_workers: [],
 }

@@ -5,6 +5,8 @@
 //! short `--stall-timeout`. It sleeps only to make a fault last, or to give a bug the time to show.
 //! One that a busy machine could still fail is ignored. Run those before a release, with
 //! `cargo test --test binary cases:: -- --ignored`.
+//!
+//! The case of an open bug asserts what is right, and is marked `@known_issue`. Its fix deletes the mark.
 #![cfg(target_os = "linux")]
 
 use std::collections::BTreeSet;
@@ -34,7 +36,7 @@ macro_rules! cases {
     };
 }
 
-/// Each case comes with the narrower tests that cover its bug in every run.
+/// The case of a fixed bug comes with the narrower tests that cover it in every run.
 macro_rules! by_hand {
     ($($name:ident: $tests:expr,)*) => {
         pub const BY_HAND: &[(&str, &[&str])] = &[$((stringify!($name), &$tests)),*];

@@ -1,0 +1,256 @@
+"""Attached tables, their managed copies, and the nightly attach while workers and files come and go."""
+
+import os
+import random
+import shutil
+import stat
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from cases_control import copies_of
+from rig import (
+    Missed,
+    Nodes,
+    awaited,
+    case,
+    cluster,
+    end,
+    known_issue,
+    patience,
+    preloading,
+    stall_timeout,
+    unless,
+    until,
+    write,
+)
+
+ATTACH = ["attach", "scans", "scans", "--replicate", "--replace"]
+FIRST = "w0/input/scans/0.parquet"
+# The leader has each folder listed every 30 s.
+LISTING_SECONDS = 40
+
+
+def land(worker: int, name: object, rows: int = 100) -> None:
+    noise = random.Random(str(name))
+    write(f"w{worker}/input/scans/{name}.parquet", k=[noise.getrandbits(62) for _ in range(rows)])
+
+
+@contextmanager
+def replicated(folder: str = "") -> Iterator[Nodes]:
+    """Each of four workers owns two files of `scans`."""
+    for number in range(8):
+        land(number % 4, f"{folder}{number}")
+    with cluster(4) as nodes:
+        nodes.must(*ATTACH)
+        yield nodes
+
+
+def let_the_times_of_files_settle() -> None:
+    """A worker does not trust the times of a file that has just been written."""
+    time.sleep(3)
+
+
+@case
+@known_issue("U5", "no sound managed copy", is_a_race=True)
+def a_managed_copy_counts_only_once_it_has_been_read_back() -> str | None:
+    land(0, 0)
+    with cluster(2, env=preloading("faults.c", SPOILED_FILES=1)) as nodes:
+        nodes.must(*ATTACH)
+        return unless(copies_of(FIRST, ["w1"]), "the attach exited 0 with no sound managed copy")
+
+
+@case
+@known_issue("B625", "retire exited", is_a_race=True)
+def a_managed_copy_is_the_source_when_the_owners_file_cannot_be_read() -> str | None:
+    land(0, 0, rows=50_000)
+    os.chmod(FIRST, 0o644 | stat.S_ISVTX)
+    with cluster(4) as nodes:
+        let_the_times_of_files_settle()
+        nodes.must(*ATTACH)
+        keeper = min(nodes.holders("scans")[0] - {"w0"})
+        nodes.kill("w0")
+        nodes.add("w0", env=preloading("../bad_sector.c"))
+        retirement = nodes.outcome("retire", nodes.address(keeper), stall_timeout(30))
+        if retirement.code:
+            return f"retire {retirement}"
+        left = copies_of(FIRST, set(nodes.workers) - {keeper})
+        return unless(len(left) >= 2, f"retire {retirement}, and only {list(left)} have copies")
+
+
+@case
+@known_issue("B626", "still counts")
+def the_deletion_of_a_file_is_noticed_beside_a_stray_one() -> str | None:
+    with replicated() as nodes:
+        Path("w0/input/scans/today.csv").write_text("k\n1\n")
+        os.remove(FIRST)
+        nodes.must("scrub")
+        is_noticed = until(lambda: "w0" not in nodes.holders("scans")[0], patience(LISTING_SECONDS))
+        return unless(is_noticed, "the deleted file still counts as one of two copies")
+
+
+@case
+@known_issue("B627", "were struck")
+def a_name_that_vanishes_during_a_listing_costs_no_other_file_its_copy() -> str | None:
+    """To a listing, a link to nothing is a file that went just after its name was read."""
+    with replicated() as nodes:
+
+        def owned() -> int:
+            return sum("w0" in holders for holders in nodes.holders("scans")[::4])
+
+        os.symlink("nothing", "w0/input/scans/gone.parquet")
+        # The loss of this file shows that the folder has been listed.
+        os.remove(FIRST)
+        awaited(lambda: owned() < 2)
+        return unless(not until(lambda: owned() == 0, 3), "both of w0's copies were struck")
+
+
+@case
+@known_issue("B628", "column `month`")
+def a_folder_that_changes_the_type_of_its_column_is_attached_beside_kept_files() -> str | None:
+    with replicated("month=12/") as nodes:
+        nodes.must("retire", nodes.address("w0"))
+        land(1, "month=01/8")
+        january = nodes.outcome(*ATTACH)
+        return unless(january.get("rows") == 900, f"the attach {january}")
+
+
+@case
+@known_issue("B629", "never found")
+def a_worker_that_missed_the_attach_of_a_glob_finds_its_copies() -> str | None:
+    for worker in range(3):
+        land(worker, 0)
+        land(worker, 1)
+        Path(f"w{worker}/input/scans/rejects.csv").write_text("k\n1\n")
+    with cluster(3) as nodes:
+        nodes.take_down("w0")
+        nodes.must("attach", "scans", "scans/**/*.parquet", "--min-copies=2")
+        nodes.add("w0")
+        nodes.must("scrub")
+        is_found = until(lambda: "w0" in nodes.holders("scans")[0], patience(15))
+        return unless(is_found, "w0's copy was never found")
+
+
+@case
+@known_issue("B630", "never found")
+def a_file_that_comes_back_is_found_while_its_managed_copy_is_down() -> str | None:
+    with replicated() as nodes:
+        nodes.kill(*nodes.holders("scans")[0] - {"w0"})
+        os.rename(FIRST, "away.parquet")
+        nodes.must("scrub")
+        awaited(lambda: "w0" not in nodes.holders("scans")[0])
+        os.rename("away.parquet", FIRST)
+        is_found = until(lambda: "w0" in nodes.holders("scans")[0], patience(LISTING_SECONDS))
+        return unless(is_found, "w0's file is back, and was never found")
+
+
+@case
+@known_issue("B631", "can no longer be found")
+def a_repeat_of_an_attach_succeeds_while_an_owner_is_down() -> str | None:
+    night = [*ATTACH, "--allow-absent-workers", "--job-id=night"]
+    with replicated() as nodes:
+        nodes.take_down("w0")
+        nodes.must(*night)
+        repeat = nodes.outcome(*night)
+        return unless(repeat.code == 0, f"the repeat {repeat}")
+
+
+@case
+@known_issue("B632", "managed copies", is_a_race=True)
+def attaches_that_overlap_find_the_copies_of_kept_files() -> str | None:
+    with replicated() as nodes:
+        nodes.must("retire", nodes.address("w0"))
+        for number in range(15):
+            attaches = []
+            for _ in range(3):
+                attaches.append(nodes.begin(*ATTACH, "--stall-timeout=20s", "--json"))
+                time.sleep(number * 0.003)
+            for attach in list(map(end, attaches)):
+                if "managed copies" in attach.error:
+                    return f"an attach {attach}"
+    return None
+
+
+@case
+@known_issue("B633", "--accept-deletions")
+def an_old_file_may_expire_on_the_machine_that_took_over_its_folder() -> str | None:
+    with replicated() as nodes:
+        Path("w4/input/scans").mkdir(parents=True)
+        for name in "0.parquet", "4.parquet":
+            shutil.copy2(f"w0/input/scans/{name}", "w4/input/scans")
+            time.sleep(0.1)
+        nodes.add("w4")
+        awaited(lambda: all("w4" in holders for holders in nodes.holders("scans")[::4]))
+        nodes.must("retire", nodes.address("w0"))
+        os.remove("w4/input/scans/0.parquet")
+        night = nodes.outcome(*ATTACH)
+        return unless(night.get("rows") == 700, f"the attach {night}")
+
+
+@case
+@known_issue("B634", "that it had", is_a_race=True)
+def a_new_worker_is_not_taken_for_an_owner_that_retired_during_an_attach() -> str | None:
+    for number in range(8):
+        land(number % 4, number)
+    with cluster(4, env=preloading("../slow_name.c", SLOW_NAME=os.getcwd())) as nodes:
+        nodes.must(*ATTACH)
+        nodes.take_down("w0")
+        awaited(lambda: all(len(it - {"w0"}) > 1 for it in nodes.holders("scans")))
+        land(1, 8)
+        Path("held").touch()
+        Path("armed").touch()
+        attach = nodes.begin(*ATTACH, "--allow-absent-workers", "--json")
+        awaited(lambda: not Path("armed").exists())
+        nodes.must("retire", nodes.address("w0"))
+        if attach.poll() is not None:
+            raise Missed("the attach ended before the retirement")
+        os.remove("held")
+        end(attach).must()
+        land(4, 9)
+        nodes.add("w4")
+        night = nodes.outcome(*ATTACH)
+        return unless(night.get("rows") == 1000, f"the next attach {night}")
+
+
+@case
+@known_issue("B635", "the next join exited")
+def a_file_that_a_join_found_changed_is_read_again_after_a_restart() -> str | None:
+    """Its bytes change and its times do not, as after a write to mapped memory."""
+    attach = ["attach", "scans", "scans", "--replace", "--min-copies=1"]
+    join = ["sql", "SELECT sum(k % 7) AS s FROM scans", "--into=out", "--replace"]
+    land(0, 0, rows=20_000)
+    os.mkdir("markers")
+    misreading = preloading("../misread.c", MISREAD_MARKERS=os.path.abspath("markers"))
+    with cluster(2) as nodes:
+        nodes.kill("w0")
+        nodes.add("w0", env=misreading)
+        let_the_times_of_files_settle()
+        nodes.must(*attach)
+        about = os.stat(FIRST)
+        os.mkdir(f"markers/misread-{about.st_ino}-{about.st_mtime_ns % 10**9}")
+        awaited(lambda: "attach" in nodes.outcome(*join, "--stall-timeout=5s").error)
+        nodes.take_down("w0")
+        nodes.add("w0", env=misreading)
+        nodes.must(*attach)
+        again = nodes.outcome(*join)
+        return unless(again.code == 0, f"the next join {again}")
+
+
+@case
+@known_issue("B708", "the workers store")
+def files_move_to_new_workers_while_a_dead_one_is_not_retired() -> str | None:
+    for number in range(30):
+        write(f"rows/{number}.parquet", pad=[random.randbytes(1000) for _ in range(1000)])
+    with cluster(2) as nodes:
+
+        def stored_mib() -> list[int]:
+            workers = nodes.must("status")["workers"]
+            return sorted(it["stored_bytes"] >> 20 for it in workers if it["state"] == "up")
+
+        nodes.must("load", "t", "rows")
+        nodes.take_down("w0")
+        nodes.add("w2", "w3", "w4")
+        awaited(lambda: all(len(it - {"w0"}) > 1 for it in nodes.holders("t")))
+        is_even = until(lambda: (it := stored_mib())[-1] - it[0] <= 6, patience(30))
+        return unless(is_even, f"the workers store {stored_mib()} MiB")

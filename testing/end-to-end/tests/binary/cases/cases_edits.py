@@ -1,0 +1,140 @@
+"""Appends and statements that change a cluster's table in part, which must leave the rest of it as it was."""
+
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from rig import (
+    ALONE,
+    Nodes,
+    Outcome,
+    arrow,
+    case,
+    cluster,
+    end,
+    known_issue,
+    outcome,
+    preloading,
+    unless,
+    write,
+)
+
+
+@contextmanager
+def loaded(*tables: str) -> Iterator[Nodes]:
+    """Each from the folder of its name."""
+    with cluster(2) as nodes:
+        for table in tables:
+            nodes.must("load", table, table)
+        yield nodes
+
+
+@case
+@known_issue("B616", "replaced `t`", is_a_race=True)
+def a_delete_of_no_row_does_not_fail_a_rival_update() -> str | None:
+    write("t/0.parquet", k=range(0, 20000, 2), v=[0] * 10000)
+    with cluster(2, env=preloading("faults.c", SYNC_MICROS=20_000)) as nodes:
+        nodes.must("load", "t", "t")
+        for _ in range(5):
+            idle = nodes.begin("sql", "DELETE FROM t WHERE k = 7", "--json")
+            update = nodes.outcome("sql", "UPDATE t SET v = v + 1 WHERE k % 100 = 0")
+            end(idle)
+            if update.code:
+                return f"the update {update}"
+    return None
+
+
+@case
+@known_issue("B646", "it stored")
+def values_in_brackets_are_each_cast_to_their_column() -> str | None:
+    empty = "SELECT 0::BIGINT AS n, '' AS s WHERE false"
+    outcome("sql", empty, "--into=t", "--format=delta", *ALONE).must()
+    insert = "INSERT INTO t (n, s) (VALUES (9007199254740993, 7), (1e3, 0.50))"
+    outcome("sql", insert, *ALONE).must()
+    rows = outcome("sql", "FROM t ORDER BY n", *ALONE).must()["values"]
+    return unless(rows == [["1000", "0.50"], ["9007199254740993", "7"]], f"it stored {rows}")
+
+
+@case
+@known_issue("B647", "'7'")
+def an_append_does_not_give_old_rows_the_default_of_its_source() -> str | None:
+    """The source's footer has what Spark writes after `ADD COLUMN x BIGINT DEFAULT 7`."""
+    write("t/0.parquet", id=[0])
+    write("t/1.parquet", id=[1], x=[1])
+    columns = {"id": {}, "x": {"EXISTS_DEFAULT": "7L", "CURRENT_DEFAULT": "7"}}
+    kind = {"type": "long", "nullable": True}
+    fields = [kind | {"name": name, "metadata": it} for name, it in columns.items()]
+    schema = json.dumps({"type": "struct", "fields": fields})
+    footer = {"org.apache.spark.sql.parquet.row.metadata": schema}
+    pq.write_table(pa.table({"id": [2], "x": [2]}, metadata=footer), "new.parquet")
+    with loaded("t") as nodes:
+        nodes.must("load", "new", "new.parquet")
+        nodes.outcome("sql", "FROM new", "--into=t", "--append")
+        old = nodes.must("sql", "SELECT x FROM t WHERE id = 0")["values"]
+        return unless(old == [[None]], f"an old null is now {old}")
+
+
+@case
+@known_issue("B653", "and then cat exited 2")
+def an_append_of_other_ordered_categories_leaves_a_table_that_can_be_read() -> str | None:
+    for name, categories in ("t", ["light", "heavy"]), ("new", ["light", "bulky"]):
+        size = pa.DictionaryArray.from_arrays(pa.array([0, 1], pa.int8()), categories, ordered=True)
+        write(f"{name}/0.parquet", size=size)
+    with loaded("t", "new") as nodes:
+        append = nodes.outcome("sql", "FROM new", "--into=t", "--append")
+        read = arrow("cat", "t", *nodes.flags)
+        return unless(not isinstance(read, Outcome), f"the append {append}, and then cat {read}")
+
+
+@case
+@known_issue("B654", "changed the types")
+def a_change_of_one_row_keeps_the_zones_and_categories_of_its_columns() -> str | None:
+    seen = pa.array([1798846200_000000] * 2, pa.timestamp("us", "Europe/Oslo"))
+    write("t/0.parquet", id=[1, 2], seen=seen, hub=pa.array(["a", "b"]).dictionary_encode())
+    with loaded("t") as nodes:
+
+        def types() -> Any:
+            return arrow("cat", "t", *nodes.flags).schema.types
+
+        before = types()
+        update = "UPDATE t SET seen = now(), hub = 'a' WHERE id = 2"
+        for statement in update, "INSERT INTO t VALUES (3, now(), 'a')":
+            nodes.must("sql", statement)
+            if types() != before:
+                return f"`{statement}` changed the types to {types()}"
+    return None
+
+
+@case
+@known_issue("B655", "incompatible")
+def folders_with_leading_zeros_still_join_with_integers_after_a_delete() -> str | None:
+    for month in 1, 2, 10:
+        write(f"scans/month={month:02}/0.parquet", id=[month])
+    write("months/0.parquet", month=[1])
+    join = ["join", "scans", "months", "--on=month", "--into=out", "--replace"]
+    with loaded("scans", "months") as nodes:
+        nodes.must(*join)
+        nodes.must("sql", "DELETE FROM scans WHERE id = 10")
+        again = nodes.outcome(*join)
+        return unless(again.get("rows") == 1, f"the join {again}")
+
+
+@case
+@known_issue("B656", "precision")
+def a_time_with_microseconds_can_be_set_in_a_column_of_milliseconds() -> str | None:
+    write("t/0.parquet", seen=pa.array([0], pa.timestamp("ms")))
+    with loaded("t") as nodes:
+        update = nodes.outcome("sql", "UPDATE t SET seen = TIMESTAMP '2027-01-01 10:00:00.123456'")
+        return unless(update.code == 0, f"the update {update}")
+
+
+@case
+@known_issue("B659", "is None")
+def an_insert_reports_its_changed_rows() -> str | None:
+    write("t/0.parquet", id=[0])
+    with loaded("t") as nodes:
+        changed = nodes.must("sql", "INSERT INTO t VALUES (1), (2)").get("changed_rows")
+        return unless(changed == 2, f"`changed_rows` is {changed}")

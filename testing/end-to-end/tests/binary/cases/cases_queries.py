@@ -1,0 +1,136 @@
+"""Statements with no cluster, whose rows must be DuckDB's."""
+
+import re
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import pyarrow as pa
+from rig import ALONE, Outcome, arrow, case, known_issue, outcome, unless, write
+
+
+def table(name: str, query: str) -> None:
+    Path(name).mkdir()
+    duckdb.sql(f"COPY ({query}) TO '{name}/0.parquet'")
+
+
+def as_text(relation: duckdb.DuckDBPyRelation) -> list[tuple[Any, ...]]:
+    return sorted(relation.project("COLUMNS(*)::VARCHAR").fetchall(), key=repr)
+
+
+def difference(*statements: str, may_refuse: bool = False) -> str | None:
+    """Of the first statement that has one."""
+    duck = duckdb.connect(config={"threads": 1})
+    duck.sql("SET TimeZone = 'UTC'")
+    for file in Path().glob("*/0.parquet"):
+        duck.sql(f"CREATE VIEW {file.parent} AS FROM '{file}'")
+    for statement in statements:
+        wanted, found = as_text(duck.sql(statement)), arrow("sql", statement, "--arrow", *ALONE)
+        if isinstance(found, Outcome):
+            if not (may_refuse and found.code == 2):
+                return f"`{statement}` {found}"
+        elif (rows := as_text(duck.from_arrow(found))) != wanted:
+            return f"`{statement}` gave {rows[:5]}, and DuckDB {wanted[:5]}"
+    return None
+
+
+@case
+@known_issue("B648", "and DuckDB")
+def a_group_of_a_rollup_is_known_by_its_meaning_and_not_its_spelling() -> str | None:
+    seen = "TIMESTAMP '2027-01-01 10:00' + to_days(i % 2) AS seen"
+    table("scans", f"SELECT i % 2 AS depot, nullif(i % 3, 2) AS lane, {seen} FROM range(6) t(i)")
+    return difference(
+        "SELECT date(seen) AS day, seen, count(*) FROM scans GROUP BY ROLLUP (seen::DATE, seen)",
+        "SELECT ifnull(lane, 9) AS l, lane, count(*) FROM scans GROUP BY ROLLUP (coalesce(lane, 9), lane)",
+        "SELECT depot AS region, depot AS site, count(*) FROM scans GROUP BY ROLLUP (region, site)",
+        "SELECT depot, sum(count(*)) OVER (ORDER BY depot RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING) FROM scans GROUP BY CUBE (depot, depot + 1)",
+        may_refuse=True,
+    )
+
+
+@case
+@known_issue("B649", "the median is")
+def the_median_of_two_equal_decimals_is_that_decimal() -> str | None:
+    amount = Decimal("98765432.123456701")
+    write("rates/0.parquet", amount=pa.array([amount] * 2, pa.decimal128(18, 9)))
+    ((median,),) = outcome("sql", "SELECT median(amount) FROM rates", *ALONE).must()["values"]
+    return unless(Decimal(median) == amount, f"the median is {median}")
+
+
+@case
+@known_issue("B650", "and DuckDB")
+def the_last_nanosecond_of_a_year_is_in_that_year() -> str | None:
+    opens, kind = 1798761600 * 10**9, pa.timestamp("ns", "UTC")
+    closes = opens + 365 * 86400 * 10**9 - 1
+    write("periods/0.parquet", opens=pa.array([opens], kind), closes=pa.array([closes], kind))
+    units = ["year", "month", "day", "second"]
+    return difference(*(f"SELECT date_diff('{it}', opens, closes) FROM periods" for it in units))
+
+
+@case
+@known_issue("B651", "exited 0")
+def a_series_up_to_infinity_is_refused() -> str | None:
+    table("prices", "SELECT TIMESTAMP 'infinity' AS valid_to")
+    series = "TIMESTAMP '2027-01-01', (SELECT max(valid_to) FROM prices), INTERVAL 1 DAY"
+    days = outcome("sql", f"FROM generate_series({series})", *ALONE)
+    return unless(days.code == 2, f"the statement {days}")
+
+
+@case
+@known_issue("B651", "and DuckDB")
+def a_geometry_as_text_is_not_its_bytes() -> str | None:
+    table("depots", "SELECT 'POINT (10 59)'::GEOMETRY AS place")
+    return difference("SELECT place::VARCHAR FROM depots", may_refuse=True)
+
+
+@case
+@known_issue("B652", "and DuckDB")
+def an_order_that_comes_through_a_join_is_kept_or_refused() -> str | None:
+    table("scans", "SELECT i % 40 AS depot, i % 40 * 7 % 40 AS kg FROM range(400) t(i)")
+    ranked = "(SELECT depot, sum(kg) AS kg FROM scans GROUP BY depot ORDER BY kg DESC)"
+    rows = f"{ranked}, (SELECT sum(kg) AS total FROM scans)"
+    return difference(
+        f"SELECT depot, total FROM {rows} LIMIT 3",
+        f"SELECT depot, total, row_number() OVER () FROM {rows}",
+        f"SELECT string_agg(depot) FROM {rows} WHERE kg > total * 0.044",
+        may_refuse=True,
+    )
+
+
+@case
+@known_issue("B657", "plain text")
+def a_condition_on_another_table_guards_a_field_of_json() -> str | None:
+    payload = """if(i % 2 = 0, '{"parcel": "' || i % 7 || '"}', 'plain text')"""
+    table("events", f"SELECT i AS id, i % 2 AS kind, {payload} AS payload FROM range(3000) t(i)")
+    table("kinds", "FROM (VALUES (0, 'json'), (1, 'raw')) t(kind, format)")
+    table("parcels", "SELECT i AS id, i::VARCHAR AS code FROM range(600) t(i)")
+    field = "(payload ->> 'parcel')"
+    return difference(
+        f"SELECT count(*) FROM events JOIN kinds USING (kind) WHERE format = 'json' AND {field} = '1'",
+        f"SELECT count(*) FROM events WHERE kind IN (SELECT kind FROM kinds WHERE format = 'json') AND {field} = '1'",
+        f"SELECT count(*) FROM events e JOIN parcels p ON e.id = p.id OR (kind = 0 AND {field} = p.code)",
+    )
+
+
+@case
+@known_issue("B658", "exited 2")
+def ignore_nulls_may_follow_the_call_of_a_function() -> str | None:
+    table("readings", "SELECT i AS id, i // 2 AS day, i * 7 % 3 AS kg FROM range(8) t(i)")
+    return difference(
+        "SELECT id, last_value(nullif(kg, 0) IGNORE NULLS) OVER (ORDER BY id) FROM readings",
+        "SELECT day, lag(max(kg) IGNORE NULLS) OVER (ORDER BY day) FROM readings GROUP BY day",
+    )
+
+
+@case
+@known_issue("B660", "that it asked for")
+def the_memory_that_a_long_aggregate_asks_for_is_enough() -> str | None:
+    table("notes", "SELECT i AS id, repeat(md5(i::VARCHAR), 3) AS note FROM range(100000) t(i)")
+    query = "SELECT string_agg(note ORDER BY id) AS a, list(note ORDER BY id) AS b FROM notes"
+    words = ["sql", query, "--into=out", "--threads=2"]
+    first = outcome(*words, "--memory=16MiB")
+    if not (named := re.search(r"--memory (\d+MiB)", first.error)):
+        return unless(first.code == 0, f"the statement {first}")
+    second = outcome(*words, "--memory", named[1])
+    return unless(second.code == 0, f"with the {named[1]} that it asked for, it {second}")

@@ -1,0 +1,228 @@
+"""What `recover` brings back after the coordinators' disks are lost, and what a repeated job does afterwards."""
+
+import shutil
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from rig import (
+    Missed,
+    Nodes,
+    awaited,
+    case,
+    cluster,
+    end,
+    known_issue,
+    preloading,
+    stall_timeout,
+    unless,
+    until,
+    write,
+)
+
+
+def manifests(worker: str = "w?") -> set[Path]:
+    return set(Path().glob(f"{worker}/data/store/*/manifest.json"))
+
+
+def knows_of(nodes: Nodes, worker: str, other: str) -> bool:
+    return nodes.address(other).encode() in Path(worker, "data/workers.lazyjoin").read_bytes()
+
+
+@contextmanager
+def table_on_a_worker_that_is_down() -> Iterator[Nodes]:
+    """Of three workers w0 is down. It has the 100 rows of `t`, and the 10 of `arrivals`."""
+    write("old/0.parquet", k=range(100))
+    write("arrivals/0.parquet", k=range(1000, 1010))
+    with cluster(2) as nodes:
+        nodes.must("load", "t", "old")
+        nodes.must("load", "arrivals", "arrivals")
+        awaited(lambda: len(manifests("w0")) == 2)
+        nodes.add("w2")
+        awaited(lambda: knows_of(nodes, "w0", "w2"))
+        nodes.take_down("w0")
+        yield nodes
+
+
+def recover_from_that_worker_alone(nodes: Nodes) -> None:
+    """This brings back the old `t`. The two others then return, so the cluster asks for another recovery."""
+    nodes.kill("w1", "w2")
+    nodes.lose_coordinators()
+    nodes.start("w0")
+    lost = f"--accept-lost-disk={nodes.address('w1')},{nodes.address('w2')}"
+    awaited(lambda: nodes.outcome("recover", lost, "--stall-timeout=5s").get("tables"))
+    nodes.add("w1", "w2")
+    awaited(lambda: nodes.tables()["t"]["rows"] == 100)
+
+
+@case
+@known_issue("B607", "`t` has 10 rows", is_a_race=True)
+def an_append_during_a_second_recovery_keeps_the_rows_of_its_table() -> str | None:
+    with table_on_a_worker_that_is_down() as nodes:
+        write("new/0.parquet", k=range(200))
+        nodes.must("load", "t", "new", "--replace")
+        # To restore these takes the time in which the append can come.
+        for number in range(20):
+            nodes.must("load", f"other{number}", "old")
+        recover_from_that_worker_alone(nodes)
+        recovery = nodes.begin("recover", "--json")
+        while recovery.poll() is None and nodes.outcome("describe", "t").code == 0:
+            pass
+        append = nodes.outcome("sql", "FROM arrivals", "--into=t", "--append")
+        end(recovery)
+        rows = nodes.tables()["t"]["rows"]
+        return unless(rows >= 100, f"the append {append}, and `t` has {rows} rows")
+
+
+@case
+@known_issue("B608", "is back")
+def a_table_that_is_dropped_between_two_recoveries_stays_away() -> str | None:
+    with table_on_a_worker_that_is_down() as nodes:
+        nodes.must("sql", "INSERT INTO t VALUES (100)")
+        recover_from_that_worker_alone(nodes)
+        nodes.must("drop", "t")
+        recovery = nodes.outcome("recover")
+        return unless("t" not in nodes.tables(), f"recover {recovery}, and `t` is back")
+
+
+@case
+@known_issue("B613", "10 deleted rows")
+def a_delete_that_is_called_committed_after_two_recoveries_has_taken_effect() -> str | None:
+    delete = ["sql", "DELETE FROM t WHERE k < 10", "--job-id=erase"]
+    with table_on_a_worker_that_is_down() as nodes:
+        nodes.must(*delete)
+        recover_from_that_worker_alone(nodes)
+        nodes.outcome("sql", "INSERT INTO t VALUES (1000)")
+        nodes.outcome("recover")
+        repeat = nodes.outcome(*delete)
+        back = sum(key < 10 for key in nodes.read("t")["k"].to_pylist())
+        return unless(repeat.code or not back, f"the repeat {repeat}, with {back} deleted rows")
+
+
+@case
+@known_issue("U3", "is back", is_a_race=True)
+def a_drop_is_not_forgotten_by_disks_that_are_too_new_to_know_of_it() -> str | None:
+    with table_on_a_worker_that_is_down() as nodes:
+        nodes.must("drop", "t")
+        nodes.kill("w1", "w2")
+        for name in "w1", "w2":
+            shutil.rmtree(f"{name}/data")
+            nodes.start(name, env=preloading("faults.c", HUNG_NAME="records-receipt"))
+        awaited(lambda: len(list(Path().glob("w[12]/data/workers.lazyjoin"))) == 2)
+        until(lambda: not list(Path().glob("w[12]/data/blank.lazyjoin")), 60)
+        nodes.kill("w1", "w2")
+        nodes.lose_coordinators()
+        for name in "w0", "w1", "w2":
+            nodes.start(name)
+        recovery = nodes.outcome("recover")
+        is_back = recovery.code == 0 and "t" in nodes.tables()
+        return unless(not is_back, f"recover {recovery}, and `t` is back")
+
+
+@case
+@known_issue("B609", "300 rows")
+def an_append_runs_once_after_many_other_jobs_and_a_change_of_all_workers() -> str | None:
+    append = ["sql", "FROM arrivals", "--into=t", "--append", "--job-id"]
+    write("rows/0.parquet", k=range(100))
+    with cluster(2) as nodes, ThreadPoolExecutor(20) as pool:
+        nodes.must("load", "arrivals", "rows")
+        nodes.must(*append, "monday")
+        nodes.must(*append, "tuesday")
+
+        def replace(table: int) -> None:
+            for _ in range(506):
+                nodes.must("load", f"busy{table}", "rows", "--replace")
+
+        list(pool.map(replace, range(20)))
+        nodes.add("w2", "w3")
+        nodes.must("retire", nodes.address("w0"), nodes.address("w1"))
+        nodes.kill("w0", "w1")
+        nodes.must("load", "later", "rows")
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        repeat, rows = nodes.outcome(*append, "monday"), nodes.tables()["t"]["rows"]
+        return unless(rows == 200, f"the repeat {repeat}, and `t` has {rows} rows")
+
+
+@case
+@known_issue("B611", "a repeat gave")
+def a_repeat_after_a_recovery_reports_what_its_job_did() -> str | None:
+    jobs = [
+        ["sql", "SELECT -1::BIGINT AS k", "--into=t", "--append", "--job-id=first"],
+        ["sql", "SELECT -2::BIGINT AS k", "--into=t", "--append", "--job-id=second"],
+        ["sql", "DELETE FROM u WHERE k < 7", "--job-id=erase"],
+    ]
+    write("rows/0.parquet", k=range(100))
+    with cluster(3) as nodes:
+
+        def reports() -> list[tuple[object, ...]]:
+            ends = [nodes.outcome(*job) for job in jobs]
+            return [(it.code, it.get("rows"), it.get("changed_rows")) for it in ends]
+
+        nodes.must("load", "t", "rows")
+        nodes.must("load", "u", "rows")
+        before = reports()
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        after = reports()
+        return unless(after == before, f"a repeat gave {after} for {before}")
+
+
+@case
+@known_issue("B612", "recover exited 1", is_a_race=True)
+def a_recovery_finds_an_attached_file_that_has_moved() -> str | None:
+    """Chance decides which of a table's manifests is believed, so there are several tables."""
+    tables = [f"scans{number}" for number in range(6)]
+    for number in range(4):
+        write(f"w{number}/input/scans/{number}.parquet", k=range(100))
+    with cluster(4) as nodes:
+        for table in tables:
+            nodes.must("attach", table, "scans", "--min-copies=1")
+        for name in "w1", "w2":
+            shutil.copy("w0/input/scans/0.parquet", f"{name}/input/scans")
+        nodes.must("scrub")
+        awaited(lambda: all(len(nodes.holders(table)[0]) == 3 for table in tables))
+        nodes.must("retire", nodes.address("w0"))
+        nodes.kill("w0")
+        nodes.must("load", "later", "w1/input/scans")
+        nodes.lose_coordinators()
+        recovery = nodes.outcome("recover")
+        return unless(recovery.code == 0, f"recover {recovery}")
+
+
+@case
+@known_issue("B614", "both choices", is_a_race=True)
+def of_two_opposite_choices_at_once_only_one_succeeds() -> str | None:
+    write("old/0.parquet", k=range(100))
+    write("new/0.parquet", k=range(200))
+    with cluster(3, env=preloading("faults.c", SYNC_MICROS=100_000)) as nodes:
+        nodes.must("load", "t", "old")
+        awaited(lambda: len(manifests()) == 3)
+        load = nodes.begin("load", "t", "new", "--replace")
+        while len(manifests()) == 3 and load.poll() is None:
+            time.sleep(0.001)
+        nodes.kill("c0")
+        load.kill()
+        nodes.lose_coordinators()
+        if not (disputes := nodes.outcome("recover").get("disputes")):
+            raise Missed("the coordinator did not stop in the middle of the commit")
+        versions = [it["version"] for it in disputes[0]["versions"]]
+        choices = [nodes.begin("recover", "--choose", it, "--json") for it in versions]
+        codes = [end(it).code for it in choices]
+        return unless(any(codes), f"both choices exited 0, and left {list(nodes.tables())}")
+
+
+@case
+@known_issue("B615", "recover exited 3")
+def a_recovery_does_not_wait_for_a_worker_that_has_retired() -> str | None:
+    write("rows/0.parquet", k=range(100))
+    with cluster(4) as nodes:
+        nodes.must("load", "t", "rows")
+        nodes.must("retire", nodes.address("w3"))
+        nodes.kill("w3")
+        awaited(lambda: not any(knows_of(nodes, name, "w3") for name in nodes.workers[:3]))
+        nodes.lose_coordinators()
+        recovery = nodes.outcome("recover", stall_timeout(15))
+        return unless(recovery.code == 0, f"recover {recovery}")
