@@ -18,6 +18,11 @@ impl PackedText {
     pub fn reader(&self) -> io::Result<impl Read> {
         zstd::Decoder::with_buffer(&self.0[..])
     }
+
+    /// It is `None` if the text is damaged, or longer than that.
+    pub fn unpack(&self, bytes_max: usize) -> Option<Vec<u8>> {
+        decompress(&self.0, bytes_max as u64)
+    }
 }
 
 pub(crate) fn compress(plain: &[u8]) -> Bytes {

@@ -7,6 +7,7 @@ use lazyjoin_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
+use crate::packed::PackedText;
 use crate::session::StoredCopy;
 
 /// Sent to the coordinators, in this order. Each step is idempotent, and so is the whole sequence.
@@ -20,12 +21,9 @@ pub enum RecoveryStep {
     /// Enrols the workers that are known only from the workers' disks, and withdraws the versions that
     /// workers know to have been dropped or replaced.
     Prepare { workers: Vec<(Address, Site)>, dropped: Vec<JobId> },
-    /// Publishes the table of this manifest. If another version has its name, it gets its
+    /// Publishes a table. If another version has its name, it gets its
     /// [`fallback_name`](lazyjoin_model::fallback_name).
-    Restore(String),
-    /// The same for a job that has other manifests, with other files. If the catalog has one of those,
-    /// and that lacks files, this one takes its place if it is whole.
-    RestoreOneOfSeveral(String),
+    Restore(Restoration),
     /// Lets the cluster work again. `is_complete` is false if some worker could not be inspected.
     Finish { is_complete: bool },
     /// Only on the operator's word: lets the workers delete the files of a job that made no table.
@@ -34,6 +32,16 @@ pub enum RecoveryStep {
     Recall(Vec<Fact>),
     /// Changes nothing. Asks which stored files a table needs, if no worker has its manifest.
     Files(JobId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restoration {
+    pub version: JobId,
+    /// Once packed, it takes less than the command that committed it, and so fits one request.
+    pub manifest: PackedText,
+    /// Whether its job has other manifests, with other files. If the catalog has one of those, and that
+    /// lacks files, this one takes its place if it is whole.
+    pub has_rivals: bool,
 }
 
 /// What the coordinators know.

@@ -6,6 +6,8 @@ use serde::Serialize;
 /// The most that one order, event or command of the log may take. Frames and log entries may be a
 /// little larger, which leaves room for what surrounds it.
 pub const MESSAGE_BYTES_MAX: usize = 250 << 20;
+/// The text of a manifest whose table fits a command. A short entry takes up to four times as much in JSON.
+pub const MANIFEST_BYTES_MAX: usize = 8 * MESSAGE_BYTES_MAX;
 /// Messages share a frame up to this size.
 const SHARED_FRAME_BYTES_MAX: usize = 16 << 20;
 

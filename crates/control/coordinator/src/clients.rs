@@ -37,9 +37,13 @@ async fn serve_caller(
 ) -> Result<Option<Relayed>, WireError> {
     let role = caller.as_ref().map_or(Role::Node, |key| key.role);
     let Some(_admitted) = node.admission.connection(role) else { return Ok(None) };
-    // What a client sends may have to fit, with its plan, in one entry of the log.
-    let bytes_max = if role == Role::Reader { READER_BYTES_MAX } else { FRAME_BYTES_MAX / 4 };
-    connection.set_frame_limit(bytes_max);
+    connection.set_frame_limit(match role {
+        Role::Reader => READER_BYTES_MAX,
+        // What a client sends may have to fit, with its plan, in one entry of the log.
+        Role::Client => FRAME_BYTES_MAX / 4,
+        // A recovery brings back whatever such an entry has held.
+        Role::Node => FRAME_BYTES_MAX,
+    });
     while let Ok(received) = timeout(IDLE_MAX, receive(node, connection, role)).await {
         let (frame, request_memory) = received?;
         let request = admission::decode(frame).await;

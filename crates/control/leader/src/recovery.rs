@@ -12,8 +12,9 @@ use lazyjoin_model::{
     is_fallback_name,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
-use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
+use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep, Restoration};
 use lazyjoin_protocol::session::Order;
+use lazyjoin_protocol::sizes::MANIFEST_BYTES_MAX;
 
 use crate::cluster::announcements::revocations;
 use crate::cluster::log::Log;
@@ -62,10 +63,7 @@ pub fn take_step(
             }
             cluster.log.must_apply(RecoveryCommand::Withdraw(dropped));
         }
-        RecoveryStep::Restore(manifest) => restore(&manifest, Past::Known, maintenance, cluster)?,
-        RecoveryStep::RestoreOneOfSeveral(manifest) => {
-            restore(&manifest, Past::CarriedOver, maintenance, cluster)?
-        }
+        RecoveryStep::Restore(it) => restore(it, maintenance, cluster)?,
         RecoveryStep::Discard(job) => {
             tracing::info!(%job, "the operator has discarded files that belong to no table");
             cluster.log.must_apply(TableCommand::Discard(job));
@@ -119,13 +117,16 @@ fn failed_jobs(catalog: &Catalog) -> impl Iterator<Item = JobId> {
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
 /// are matched by address.
 fn restore(
-    manifest: &str,
-    past: Past,
+    Restoration { manifest, has_rivals, .. }: Restoration,
     maintenance: &mut Maintenance,
     cluster: &mut Decider,
 ) -> Result<(), Failure> {
     let log = &mut *cluster.log;
-    let manifest = Manifest::decode(manifest.as_bytes(), Timestamp::default());
+    let past = if has_rivals { Past::CarriedOver } else { Past::Known };
+    let text = manifest.unpack(MANIFEST_BYTES_MAX);
+    let text = text.ok_or_else(|| Failure::CannotRecover("the manifest is too long".into()))?;
+    let manifest = Manifest::decode(&text, Timestamp::default());
+    drop(text);
     let Manifest {
         name,
         order,
@@ -142,7 +143,7 @@ fn restore(
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
     let catalog = log.catalog();
     let lacks_files = catalog.tables().version(table.job).is_some_and(Version::lacks_files);
-    if past != Past::Known && lacks_files && catalog.jobs().is_reading(table.job) {
+    if has_rivals && lacks_files && catalog.jobs().is_reading(table.job) {
         let reason =
             format!("a join is waiting for files of `{name}`; cancel it, and run this again");
         return Err(Failure::CannotRecover(reason));

@@ -220,7 +220,7 @@ fn text(found: &RecoveryReport, is_dry_run: bool) -> String {
         found.dropped.iter().map(|(version, name)| format!("`{name}`, version {version}")),
     );
     text += &section(
-        "not recovered, since no copy of the manifest can be read",
+        "not recovered, since no copy of the manifest can be read and restored",
         found.unreadable.iter().map(|(job, reasons)| format!("{job} ({})", reasons.join("; "))),
     );
     text += &section(

@@ -382,9 +382,7 @@ impl Call<'_> {
             })
             | Request::Loaded { .. }
             | Request::Listed { .. }
-            | Request::Recover(RecoveryStep::Restore(_) | RecoveryStep::RestoreOneOfSeveral(_)) => {
-                LONG_ANSWER_TIME
-            }
+            | Request::Recover(RecoveryStep::Restore(_)) => LONG_ANSWER_TIME,
             _ => self.hold_time() + ANSWER_TIME,
         };
         if self.is_refused.load(Relaxed) {

@@ -63,6 +63,7 @@ mod kept_objects;
 mod key_types;
 mod keys;
 mod large_clusters;
+mod large_manifests;
 mod links;
 mod listing;
 mod local;

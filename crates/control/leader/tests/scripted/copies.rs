@@ -6,7 +6,8 @@ use lazyjoin_manifest::Manifest;
 use lazyjoin_model::*;
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::{Request, Response, Retirement};
-use lazyjoin_protocol::recovery::RecoveryStep;
+use lazyjoin_protocol::packed::PackedText;
+use lazyjoin_protocol::recovery::{RecoveryStep, Restoration};
 use lazyjoin_protocol::session::{
     Answer, Arrival, Event, Heartbeat, Question, RetainedWork, StoredCopy,
 };
@@ -379,7 +380,9 @@ fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
         landmarks: Default::default(),
     };
     let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
-    script.feed([step(RecoveryStep::Restore(manifest.encode())), Input::Tick]);
+    let manifest = PackedText::new(manifest.encode());
+    let restoration = Restoration { version: lost, manifest, has_rivals: false };
+    script.feed([step(RecoveryStep::Restore(restoration)), Input::Tick]);
     settle(&mut script);
 
     let mut catalog = Catalog::default();

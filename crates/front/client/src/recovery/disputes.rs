@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{Address, ClusterId, Fact, JobId, RecoveryState};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 
-use super::inventory::tests::{lost_catalog, manifest};
+use super::inventory::tests::{lost_catalog, manifest, manifest_of};
 use super::inventory::{Inventory, Store, Unseen};
 use super::naming::Choices;
 use super::plan::{RecoveryReport, plan};
@@ -64,9 +63,7 @@ impl Outcome {
     /// The versions that are restored, each with whether it gets the name.
     fn restored(&self) -> BTreeSet<(JobId, bool)> {
         let restored = self.steps.iter().filter_map(|step| match step {
-            RecoveryStep::Restore(text) => {
-                Manifest::decode(text.as_bytes(), Default::default()).ok()
-            }
+            RecoveryStep::Restore(it) => Some(manifest_of(it)),
             _ => None,
         });
         restored.map(|it| (it.table.job, it.name.as_deref() == Some("t"))).collect()

@@ -7,6 +7,7 @@ use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{Address, ClusterId, FileStats, JobId, MIB, SegmentId};
 use lazyjoin_protocol::data::DataRequest;
 use lazyjoin_protocol::recovery::{Inspected, Inspection};
+use lazyjoin_protocol::sizes::MANIFEST_BYTES_MAX;
 use lazyjoin_wire::{Connection, Purpose, Security, WireError};
 
 use super::inventory::{Store, Unseen};
@@ -17,8 +18,6 @@ const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// Enough for a cold disk to list a large store, or for a slow link to carry its listing.
 const ANSWER_TIME: Duration = Duration::from_secs(120);
 const ANSWER_BYTES_MAX: usize = 256 << 20;
-/// Several times the manifest of the largest table.
-const MANIFEST_BYTES_MAX: usize = 1 << 30;
 /// Copies are checked this many at a time, so that a worker that has hung is soon noticed.
 const COPIES_PER_CHECK: usize = 16;
 const READ_BYTES_PER_SECOND_MIN: u64 = 10 * MIB;

@@ -317,7 +317,7 @@ fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileSta
 #[cfg(test)]
 pub(super) mod tests {
     use lazyjoin_model::{CommitOrder, Location, Schema, Table, TableFile};
-    use lazyjoin_protocol::recovery::RecoveryStep;
+    use lazyjoin_protocol::recovery::{RecoveryStep, Restoration};
 
     use super::super::naming::Choices;
     use super::super::plan::plan;
@@ -350,6 +350,11 @@ pub(super) mod tests {
             replicated_folder: None,
             landmarks: Default::default(),
         }
+    }
+
+    pub fn manifest_of(restoration: &Restoration) -> Manifest {
+        let text = restoration.manifest.unpack(usize::MAX).unwrap();
+        Manifest::decode(&text, Default::default()).unwrap()
     }
 
     /// Each worker has one of the manifests, and all of the files.
@@ -389,9 +394,7 @@ pub(super) mod tests {
         let choices = Choices { lost_disks: [away.clone()].into(), ..Choices::default() };
         let restored = |inventory: &Inventory| {
             plan(&status, inventory, &choices).unwrap().0.into_iter().find_map(|step| match step {
-                RecoveryStep::Restore(it) | RecoveryStep::RestoreOneOfSeveral(it) => Some(
-                    Manifest::decode(it.as_bytes(), Default::default()).unwrap().order.sequence,
-                ),
+                RecoveryStep::Restore(it) => Some(manifest_of(&it).order.sequence),
                 _ => None,
             })
         };

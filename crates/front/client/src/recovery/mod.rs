@@ -25,6 +25,7 @@ use futures::future::join_all;
 use lazyjoin_model::{Address, Failure, RecoveryState};
 use lazyjoin_protocol::client::{Request, Response};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
+use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes};
 use tokio::time::{Instant, sleep};
 
 use self::inspector::Inspector;
@@ -113,7 +114,7 @@ impl Client {
             status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
         }
 
-        let (mut steps, report) = plan::plan(&status, &inventory, &options.choices)?;
+        let (mut steps, mut report) = plan::plan(&status, &inventory, &options.choices)?;
         if is_healthy {
             steps.clear();
         }
@@ -125,11 +126,28 @@ impl Client {
             let blank = changed.iter().filter(|it| it.1.is_none()).map(|it| it.0);
             join_all(blank.map(|it| Inspector::new(&self.security, it).accept_blank())).await;
             for step in steps {
-                let response = self.ask(Request::Recover(step), timeouts).await?;
-                expect_response!(response, Response::RecoveryStepTaken => ())?;
+                let table =
+                    if let RecoveryStep::Restore(it) = &step { Some(it.version) } else { None };
+                match (self.take_step(step, timeouts).await, table) {
+                    // Until the last step the cluster serves no table, so none may hold up the others.
+                    (Err(Error::Failed(failure)), Some(version)) => {
+                        report.note_refusal(version, failure.to_string())
+                    }
+                    (outcome, _) => outcome?,
+                }
             }
         }
         Ok(report)
+    }
+
+    async fn take_step(&self, step: RecoveryStep, timeouts: Timeouts) -> Result<(), Error> {
+        // A coordinator could only hang up on it.
+        if encoded_bytes(&step) > MESSAGE_BYTES_MAX {
+            let reason = format!("it takes more than {MESSAGE_BYTES_MAX} bytes to send");
+            return Err(Failure::CannotRecover(reason).into());
+        }
+        let response = self.ask(Request::Recover(step), timeouts).await?;
+        expect_response!(response, Response::RecoveryStepTaken => ())
     }
 
     /// Whether an earlier recovery has restored a table of whose drop a worker now has a record.

@@ -20,7 +20,8 @@ use lazyjoin_model::{
     Address, ClusterId, CommitOrder, Fact, Failure, JobId, Location, RecoveryState, TableFile,
     WorkerId, fallback_name, is_fallback_name,
 };
-use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
+use lazyjoin_protocol::packed::PackedText;
+use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep, Restoration};
 
 use super::inventory::{Inventory, StoredFile};
 use super::naming::{Choices, Claimant, Naming, Title};
@@ -51,7 +52,7 @@ pub struct RecoveryReport {
     pub lost: Vec<String>,
     /// The versions that were left out because they had been dropped or replaced, with their names.
     pub dropped: BTreeMap<JobId, String>,
-    /// The versions none of whose manifests can be read, with the reasons.
+    /// The versions none of whose manifests can be read or restored, with the reasons.
     pub unreadable: BTreeMap<JobId, Vec<String>>,
     /// Jobs whose files belong to no table, each with the bytes of all its copies.
     pub orphans: BTreeMap<JobId, u64>,
@@ -94,6 +95,13 @@ impl RecoveryReport {
     /// Whether every worker that there may be was looked at, and no choice is open.
     pub fn is_conclusive(&self) -> bool {
         self.absent.is_empty() && self.knows_roster && !self.needs_choice()
+    }
+
+    /// Notes that the leader has not taken this version.
+    pub(super) fn note_refusal(&mut self, version: JobId, reason: String) {
+        for table in self.tables.extract_if(.., |it| it.version == version) {
+            self.unreadable.insert(version, vec![format!("`{}`: {reason}", table.name)]);
+        }
     }
 
     /// The orphans of which no worker can have a manifest that went unread.
@@ -141,15 +149,20 @@ pub(super) fn plan(
         let renamed_from = (name != *last).then(|| last.clone());
         let restored = Manifest { name: Some(name), ..with_present_holders(manifest, inventory) };
         let table = describe(&restored, renamed_from, inventory);
-        if inventory.has_rivals(version) {
+        let has_rivals = inventory.has_rivals(version);
+        let is_wanted = match has_rivals {
             // A manifest that is restored overwrites copies of the other, whose files may only be away.
             // But a backup must not go on crediting workers with files that they have deleted.
-            let is_decided = table.files_missing == 0 || awaited.is_empty();
-            if is_decided || (is_catalog_stale && is_catalogued) {
-                restores.push(RecoveryStep::RestoreOneOfSeveral(restored.encode()));
+            true => {
+                table.files_missing == 0
+                    || awaited.is_empty()
+                    || (is_catalog_stale && is_catalogued)
             }
-        } else if is_catalog_stale || !is_catalogued {
-            restores.push(RecoveryStep::Restore(restored.encode()));
+            false => is_catalog_stale || !is_catalogued,
+        };
+        if is_wanted {
+            let manifest = PackedText::new(restored.encode());
+            restores.push(RecoveryStep::Restore(Restoration { version, manifest, has_rivals }));
         }
         tables.push(table);
     }
