@@ -20,11 +20,11 @@ class Project:
         (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
         (self.folder / name).write_text(text)
 
-    def run(self, *words: str, succeeds: bool = True) -> dict[str, str]:
+    def run(self, *words: str, succeeds: bool | None = True) -> dict[str, str]:
         """Returns the message of each node."""
         where = [f"--project-dir={self.folder}", f"--profiles-dir={self.folder}"]
         outcome: Any = dbtRunner().invoke([*words, *where])
-        assert outcome.success == succeeds, outcome.exception
+        assert succeeds in (None, outcome.success), outcome.exception
         return {it.node.name: it.message for it in outcome.result}
 
     def rows(self, model: str) -> list[tuple[Any, ...]]:

@@ -1,13 +1,19 @@
 """What `recover` brings back after the coordinators' disks are lost, and what a repeated job does afterwards."""
 
+import json
+import os
 import shutil
+import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from cases_lake import bucket
 from rig import (
+    BINARY,
     Missed,
     Nodes,
     awaited,
@@ -15,6 +21,7 @@ from rig import (
     cluster,
     end,
     known_issue,
+    outcome,
     preloading,
     stall_timeout,
     unless,
@@ -144,6 +151,58 @@ def an_append_runs_once_after_many_other_jobs_and_a_change_of_all_workers() -> s
         nodes.must("recover")
         repeat, rows = nodes.outcome(*append, "monday"), nodes.tables()["t"]["rows"]
         return unless(rows == 200, f"the repeat {repeat}, and `t` has {rows} rows")
+
+
+def take_the_turn_of_a_fixture(host: str) -> socket.socket:
+    """Its catalog has fixed addresses, which `upgrading.rs` shares by this port."""
+    while True:
+        with suppress(OSError):
+            return socket.create_server((host, 7399))
+        time.sleep(0.1)
+
+
+@case
+@known_issue("B610", "its state is unknown")
+def a_job_that_was_run_again_after_an_upgrade_stays_committed_through_a_restore() -> str | None:
+    archive = Path(__file__).parents[2] / "fixtures/stopped/c19fc0fc-killed.tar.xz"
+    subprocess.run(["tar", "-xf", archive], check=True)
+    record = json.loads(Path("cluster.json").read_text())
+    coordinators = [name for name in record["nodes"] if name.startswith("coordinator")]
+    running: dict[str, subprocess.Popen[bytes]] = {}
+    with bucket() as lake, take_the_turn_of_a_fixture(record["coordinators"].split(":")[0]):
+        os.environ |= lake.env
+        os.environ |= {"LAZYJOIN_KEYS": "operator", "LAZYJOIN_COORDINATORS": record["coordinators"]}
+
+        def start() -> None:
+            for name in record["nodes"].keys() - running:
+                with open(f"{name}.log", "a") as log:
+                    words = record["nodes"][name].split()
+                    running[name] = subprocess.Popen([BINARY, *words], stderr=log)
+
+        def kill(*names: str) -> None:
+            for name in names:
+                running[name].kill()
+                running.pop(name).wait()
+
+        try:
+            start()
+            awaited(lambda: outcome("job", "joining").get("error_kind") == "upgraded")
+            kill(*coordinators)
+            for name in coordinators:
+                shutil.copytree(name, f"{name}.backup")
+            start()
+            outcome(*record["jobs"]["joining"]["line"].split(), "--job-id=joining").must()
+            kill(*coordinators)
+            for name in coordinators:
+                shutil.rmtree(name)
+                os.rename(f"{name}.backup", name)
+            start()
+            awaited(lambda: "recover" in outcome("tables").error)
+            outcome("recover").must()
+            state = outcome("job", "joining")["state"]
+            return unless(state == "committed", f"the job committed, and its state is {state}")
+        finally:
+            kill(*list(running))
 
 
 @case

@@ -213,6 +213,58 @@ cases! {
     a_drop_is_not_forgotten_by_disks_that_are_too_new_to_know_of_it,
     // U5
     a_managed_copy_counts_only_once_it_has_been_read_back,
+    // B610
+    a_job_that_was_run_again_after_an_upgrade_stays_committed_through_a_restore,
+    // B686
+    the_endpoint_refuses_what_was_signed_a_month_ago,
+    // B687
+    the_endpoint_follows_the_replacement_of_every_coordinator,
+    // B688
+    the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold,
+    // B689
+    a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses,
+    // B690
+    the_endpoint_honours_the_conditions_and_ranges_of_s3,
+    // B699
+    the_last_copies_on_a_very_slow_disk_are_sent_before_it_reads_back_the_rest,
+    // B700
+    a_slow_disk_gets_the_copies_that_another_keeps_spoiling,
+    // B701
+    a_refresh_commits_though_two_disks_each_hang_on_one_file,
+    // B702
+    an_insert_commits_though_both_holders_of_a_file_are_full,
+    // B703
+    short_scratch_costs_a_join_of_dense_files_only_passes,
+    short_scratch_costs_a_hot_key_in_one_row_group_only_passes,
+    // B704
+    many_dictionaries_of_short_codes_are_read_within_memory,
+    a_file_of_many_small_dictionaries_is_not_refused,
+    // B707
+    a_long_struct_counts_once_in_its_row_if_it_is_the_key,
+    // B709
+    an_export_ends_beside_inserts,
+    // B710
+    a_burst_of_appends_to_one_table_does_not_fail_a_load_of_another,
+    // B712
+    an_incremental_night_moves_fewer_bytes_than_a_replacement,
+    // B713
+    a_result_whose_files_expire_stays_near_the_size_of_a_fresh_one,
+    // B714
+    a_dictionary_in_scratch_is_not_read_value_by_value,
+    // B715
+    a_partitioned_result_is_not_written_again_by_a_disk_that_has_turned_slow,
+    // B716
+    a_refresh_that_trusts_recent_reads_does_not_wait_for_a_slow_disk,
+    // B718
+    a_filter_that_drops_the_first_rows_of_each_file_gets_no_worse_plan,
+    // B719
+    a_result_gives_back_rows_with_int96,
+    a_result_gives_back_rows_whose_key_is_narrower_than_their_partners,
+    the_result_of_a_full_join_in_sql_gives_back_rows,
+    // B720
+    one_night_compacts_only_a_part_of_a_table_with_no_partitions,
+    // B721
+    files_that_were_compacted_are_read_only_once,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
@@ -367,4 +419,12 @@ by_hand! {
     ],
     // B609
     an_append_runs_once_after_many_other_jobs_and_a_change_of_all_workers: [],
+    // B705
+    a_join_of_49_000_columns_is_not_failed_as_stuck: [],
+    // B706
+    a_join_of_80_000_files_with_no_cluster_stays_within_memory: [],
+    // B711
+    a_wide_result_can_be_read_with_the_memory_that_wrote_it: [],
+    // B717
+    the_leaders_work_grows_in_step_with_the_files_of_a_table: [],
 }

@@ -1,0 +1,192 @@
+"""Readers of a cluster's tables: those of the workers' S3 endpoint, and `export`."""
+
+import random
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from typing import Any
+from unittest import mock
+
+import boto3
+import botocore.auth
+import botocore.config
+import botocore.exceptions
+import requests
+from cases_disks import disk, on_a_disk
+from cases_recovery import knows_of
+from rig import (
+    LONG_WAIT,
+    Missed,
+    Nodes,
+    awaited,
+    case,
+    cluster,
+    end,
+    known_issue,
+    patience,
+    unless,
+    until,
+    write,
+)
+
+CHECKPOINT = {"Bucket": "lazyjoin", "Key": "t/_delta_log/_last_checkpoint"}
+
+
+class Endpoint:
+    """That of w0."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self.address = nodes.address("w0").replace(":7400", ":7443")
+        nodes.kill("w0")
+        nodes.add("w0", flags=("--s3-listen", self.address))
+        self.key = nodes.must("keys", "s3", "reader")
+
+    def client(self, **options: Any) -> Any:
+        options = {
+            "read_timeout": LONG_WAIT,
+            "proxies": {},
+            "s3": {"addressing_style": "path"},
+        } | options
+        return boto3.client(
+            "s3",
+            "us-east-1",
+            endpoint_url=f"https://{self.address}",
+            verify=self.key["ca_file"],
+            aws_access_key_id=self.key["access_key_id"],
+            aws_secret_access_key=self.key["secret_access_key"],
+            config=botocore.config.Config(retries={"total_max_attempts": 1}, **options),
+        )
+
+    def file(self) -> dict[str, Any]:
+        """The arguments that name the first file of `t`, once the endpoint answers."""
+        listing = {"Bucket": "lazyjoin", "Prefix": "t/"}
+        awaited(lambda: status(self.client().list_objects_v2, **listing) == 200)
+        key = self.client().list_objects_v2(**listing)["Contents"][0]["Key"]
+        return {"Bucket": "lazyjoin", "Key": key}
+
+
+def status(call: Any, **arguments: object) -> int | None:
+    """None if no answer comes."""
+    try:
+        response = call(**arguments)
+    except botocore.exceptions.ClientError as error:
+        response = error.response
+    except botocore.exceptions.BotoCoreError:
+        return None
+    return int(response["ResponseMetadata"]["HTTPStatusCode"])
+
+
+@contextmanager
+def served(coordinators: int = 1) -> Iterator[tuple[Nodes, Endpoint]]:
+    write("rows/0.parquet", k=range(1000))
+    with cluster(2, coordinators) as nodes:
+        endpoint = Endpoint(nodes)
+        nodes.must("load", "t", "rows")
+        yield nodes, endpoint
+
+
+@case
+@known_issue("B686", "got 200")
+def the_endpoint_refuses_what_was_signed_a_month_ago() -> str | None:
+    then = datetime.now(UTC) - timedelta(days=30)
+    with served() as (_, endpoint):
+        file = endpoint.file()
+        with (
+            mock.patch.object(
+                botocore.auth.HmacV1Auth, "_get_date", lambda _: f"{then:%a, %d %b %Y %T} GMT"
+            ),
+            mock.patch.object(botocore.auth, "get_current_datetime", lambda: then),
+        ):
+            signed = status(endpoint.client(signature_version="s3").get_object, **file)
+            signer = endpoint.client(signature_version="s3v4")
+            url = signer.generate_presigned_url("get_object", file, ExpiresIn=300 * 86400)
+        session = requests.Session()
+        session.trust_env = False
+        presigned = session.get(url, verify=endpoint.key["ca_file"]).status_code
+        is_refused = {signed, presigned} <= {400, 403}
+        return unless(is_refused, f"a request got {signed}, and a presigned URL got {presigned}")
+
+
+@case
+@known_issue("B690", "got 200")
+def the_endpoint_honours_the_conditions_and_ranges_of_s3() -> str | None:
+    with served() as (_, endpoint):
+        s3, file = endpoint.client(), endpoint.file()
+        about = s3.head_object(**file)
+        for condition, wanted in [
+            ({"IfNoneMatch": about["ETag"]}, 304),
+            ({"IfModifiedSince": about["LastModified"]}, 304),
+            ({"IfUnmodifiedSince": about["LastModified"] - timedelta(days=1)}, 412),
+            ({"Range": "bytes=0-3"}, 206),
+            ({"Range": "bytes=99999999-"}, 416),
+        ]:
+            for call in s3.get_object, s3.head_object:
+                if (found := status(call, **file, **condition)) != wanted:
+                    return f"{call.__name__} with {condition} got {found} for {wanted}"
+    return None
+
+
+@case
+@known_issue("B687", "got 503")
+def the_endpoint_follows_the_replacement_of_every_coordinator() -> str | None:
+    with served(coordinators=3) as (nodes, endpoint):
+        for seat, (old, new) in enumerate([("c0", "c3"), ("c1", "c4"), ("c2", "c5")]):
+            nodes.coordinators[seat] = new
+            nodes.flags[1] = ",".join(map(nodes.address, nodes.coordinators))
+            nodes.start(new)
+            nodes.must("replace-coordinator", nodes.address(old), nodes.address(new))
+            nodes.kill(old)
+            nodes.wait_for(2)
+        found = status(endpoint.client().get_object, **CHECKPOINT)
+        return unless(found == 200, f"a reader got {found}")
+
+
+@case
+@known_issue("B688", "got None", is_a_race=True)
+def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str | None:
+    for name in "w0", "w1":
+        noise = random.Random(1)
+        write(f"{name}/input/t/0.parquet", pad=[noise.randbytes(1024) for _ in range(48 << 10)])
+    with cluster(2) as nodes:
+        endpoint = Endpoint(nodes)
+        nodes.must("attach", "t", "t")
+        nodes.kill("w0")
+        on_a_disk(nodes, "w0")
+        file = endpoint.file()
+        disk("w0").set_rate(1e6)
+        reader = endpoint.client(read_timeout=patience(20))
+        found = status(reader.get_object, **file, Range="bytes=-8")
+        return unless(found == 206, f"a request for 8 bytes got {found}")
+
+
+@case
+@known_issue("B689", "a reader got", is_a_race=True)
+def a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses() -> str | None:
+    others = ["w2", "w3", "w4", "w5"]
+    with served(coordinators=3) as (nodes, endpoint):
+        nodes.add(*others)
+        awaited(lambda: all(knows_of(nodes, "w0", name) for name in others))
+        nodes.must("load", "later", "rows")
+        nodes.kill(*others)
+        replace = ["sql", "FROM t WHERE k < 10", "--into=t", "--replace", "--stall-timeout=10s"]
+        if nodes.outcome(*replace).code != 3:
+            raise Missed("the replacement did not wait for witnesses")
+        found = status(endpoint.client().get_object, **CHECKPOINT)
+        return unless(found == 200, f"a reader got {found}")
+
+
+@case
+@known_issue("B709", "dropped or replaced", is_a_race=True)
+def an_export_ends_beside_inserts() -> str | None:
+    for number in range(24):
+        pad = [random.randbytes(1000) for _ in range(500)]
+        write(f"rows/{number}.parquet", k=[number] * 500, pad=pad)
+    with cluster(2) as nodes:
+        nodes.must("load", "t", "rows")
+        nodes.kill(*nodes.workers)
+        nodes.add(*nodes.workers, flags=("--bandwidth", "8Mbit"))
+        export = nodes.begin("export", "t", "out", "--json")
+        while not until(lambda: export.poll() is not None, 1):
+            nodes.must("sql", "INSERT INTO t (k) VALUES (-1)")
+        ended = end(export)
+        return unless(ended.code == 0, f"the export {ended}")
