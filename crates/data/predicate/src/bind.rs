@@ -132,7 +132,11 @@ impl Binder<'_> {
             self.names.push(excerpt(&path.join(".")));
             self.operands.len() - 1
         });
-        let column = Expr::new(Node::Column(operand), types::without_marks(&data_type));
+        let declared = match data_type {
+            types::GEOMETRY => types::GEOMETRY,
+            _ => types::without_marks(&data_type),
+        };
+        let column = Expr::new(Node::Column(operand), declared);
         if let Some(length) = types::char_length(&data_type) {
             let char_length = Some(length).filter(|_| path.len() == 1);
             return Ok(Expr { char_length, ..pad(column, length)? });

@@ -13,7 +13,7 @@ use crate::cost::Growth;
 use crate::expr::{Expr, Node, call};
 use crate::functions::{Function, with_one_nan};
 use crate::syntax::Op;
-use crate::types::{self, HUGEINT, JSON, name};
+use crate::types::{self, GEOMETRY, HUGEINT, JSON, name};
 use crate::{PredicateError, Result};
 
 /// The longest text of an interval.
@@ -27,6 +27,10 @@ pub fn cast(operand: Expr, to: &DataType, is_lenient: bool) -> Result<Expr> {
         // DuckDB casts the value that the JSON stands for, so that `"5"` gives 5.
         _ if operand.declared == JSON && *to != Utf8 => {
             Err(PredicateError::Types("JSON can be cast only to VARCHAR".into()))
+        }
+        // DuckDB writes `POINT (10 59)`.
+        (_, Utf8) if operand.declared == GEOMETRY => {
+            Err(PredicateError::Types("a geometry cannot be cast to text; cast it to BLOB".into()))
         }
         (Utf8, Utf8) => Ok(Expr { char_length: None, ..operand.declared_as(Utf8) }),
         // DuckDB writes some with the shortest digits, and others with all.
@@ -104,6 +108,9 @@ pub fn unify(operands: Vec<Expr>) -> Result<Vec<Expr>> {
             let why = "a time of day cannot be compared with text that has an offset";
             return Err(PredicateError::Types(why.into()));
         }
+        if common == GEOMETRY {
+            return Err(PredicateError::Types("a geometry cannot meet text".into()));
+        }
         if common == Null {
             common = Utf8;
         }
@@ -138,6 +145,7 @@ pub fn storable(root: Expr) -> Result<Expr> {
         Null => return convert(root, &Int32),
         Float32 | Float64 => return with_one_nan(root),
         HUGEINT => types::decimal(0),
+        GEOMETRY => Binary,
         ref other => other.clone(),
     };
     let is_sure = declared == Int64 || matches!(root.node, Node::Column(_));

@@ -1,5 +1,5 @@
 //! The aggregate functions that compute a new value, such as `sum`, with DuckDB's meanings and types.
-//! DataFusion's accumulators do the work.
+//! DataFusion's accumulators do the work, but for those in `spread`.
 
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use datafusion_physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctio
 use datafusion_physical_expr::expressions::col;
 
 use crate::functions::{one_nan, power_of_ten};
+use crate::spread::Spread;
 use crate::types::{self, PRECISION, decimal};
 use crate::{PredicateError, Result, excerpt};
 
@@ -32,6 +33,8 @@ pub struct Fold {
     argument: DataType,
     /// The types of each part's states, as DataFusion has them.
     states: Vec<Vec<DataType>>,
+    /// What computes it in the place of its one part, which then gives only the types.
+    spread: Option<Spread>,
 }
 
 /// The states of one [`Fold`] for many groups, which are numbered from zero.
@@ -83,7 +86,8 @@ impl Fold {
         let argument = argument.ok_or_else(|| {
             PredicateError::Types(format!("`{function}` cannot take {}", types::name(&given)))
         })?;
-        Fold::of_parts(functions, argument, argument_count(function).max(1)).map_err(failed)
+        let fold = Fold::of_parts(functions, argument, argument_count(function).max(1));
+        Ok(Fold { spread: Spread::named(function), ..fold.map_err(failed)? })
     }
 
     fn of_parts(
@@ -99,7 +103,7 @@ impl Fold {
             states.push(part.state_fields()?.iter().map(|it| it.data_type().clone()).collect());
             parts.push(Arc::new(part));
         }
-        Ok(Fold { parts, argument, states })
+        Ok(Fold { parts, argument, states, spread: None })
     }
 
     pub fn value_type(&self) -> DataType {
@@ -112,6 +116,7 @@ impl Fold {
 
     pub fn start(&self) -> Result<Folding<'_>> {
         let start = |part: Arc<AggregateFunctionExpr>| match part.groups_accumulator_supported() {
+            _ if let Some(spread) = self.spread => Ok(Box::new(spread.start()) as _),
             true => part.create_groups_accumulator().map_err(failed),
             false => {
                 Ok(Box::new(GroupsAccumulatorAdapter::new(move || part.create_accumulator())) as _)

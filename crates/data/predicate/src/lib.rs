@@ -35,6 +35,7 @@ mod literals;
 mod names;
 mod parse;
 mod prune;
+mod spread;
 mod statistics;
 mod syntax;
 mod text;
@@ -64,8 +65,8 @@ pub use statistics::Statistics;
 pub use syntax::{AS_CHAR, AS_STORED, ChoiceSyntax, IN_MICROSECONDS, Syntax, TRUE_ON_ERROR};
 pub use text::padding;
 pub use types::{
-    COLLATED, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal, instant, opaque,
-    widened, without_marks,
+    COLLATED, GEOMETRY, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal,
+    instant, opaque, widened, without_marks,
 };
 
 /// An expression whose names and types have been checked against a table.

@@ -128,8 +128,15 @@ impl Moments {
 /// Casts between dates, timestamps and times of day.
 pub fn cast(values: &dyn Array, to: &DataType, is_lenient: bool) -> Result<ArrayRef> {
     let is_time_of_timestamp = matches!((values.data_type(), to), (Timestamp(..), Time64(_)));
+    // What is rounded up to midnight starts the next day.
+    let rounded =
+        Timestamp(if let Time64(unit) = to { *unit } else { TimeUnit::Microsecond }, None);
+    let round = |moment: Moment| match tick_nanos(values.data_type()) < tick_nanos(&rounded) {
+        true => Some(Moment::of(moment.ticks(&rounded)?, &rounded)),
+        false => Some(moment),
+    };
     map(values, to, is_lenient, |moment| match is_time_of_timestamp {
-        true => match Moment::of(moment.ticks(&types::TIMESTAMP)?, &types::TIMESTAMP) {
+        true => match round(moment)? {
             Moment::At { nanos, .. } => Moment::At { days: 0, nanos }.ticks(to),
             Moment::Infinite { .. } => None,
         },

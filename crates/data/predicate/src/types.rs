@@ -23,6 +23,8 @@ pub const UTC: &str = "+00:00";
 pub const UUID: DataType = FixedSizeBinary(16);
 /// The type to declare for a column of JSON, whose values are given as `Utf8`.
 pub const JSON: DataType = LargeUtf8;
+/// The type to declare for a column of geometries, whose values are given as `Binary`.
+pub const GEOMETRY: DataType = LargeBinary;
 
 /// The type to declare for text that has a collation, whose values are given as `Utf8`. It must be made
 /// plain text before it is compared.
@@ -75,15 +77,16 @@ pub fn widened(narrow: &DataType) -> DataType {
         List(_) => Int64,
         UInt64 | &HUGEINT => decimal(0),
         &JSON | FixedSizeList(..) => Utf8,
+        &GEOMETRY => Binary,
         Decimal128(_, scale) => decimal(*scale),
         integer if integer.is_integer() => Int64,
         other => other.clone(),
     }
 }
 
-/// The SQL type of a column that was declared with [`counted`] or [`character`].
+/// The SQL type of a column that was declared with [`counted`], [`character`] or [`GEOMETRY`].
 pub fn without_marks(declared: &DataType) -> DataType {
-    if matches!(declared, List(_) | FixedSizeList(..)) {
+    if matches!(declared, List(_) | FixedSizeList(..) | &GEOMETRY) {
         widened(declared)
     } else {
         declared.clone()
@@ -140,6 +143,7 @@ pub fn common(a: &DataType, b: &DataType) -> Option<DataType> {
         (Null, other) | (other, Null) => other.clone(),
         _ if a == b => a.clone(),
         (&JSON, Utf8) | (Utf8, &JSON) => JSON,
+        (&GEOMETRY, Binary) | (Binary, &GEOMETRY) => Binary,
         (Float64, other) | (other, Float64) if other.is_numeric() => Float64,
         (Float32, other) | (other, Float32) if other.is_numeric() => Float32,
         _ if is_integer(a) && is_integer(b) => holding(a, b, &[Int16, Int32, Int64]),
@@ -228,6 +232,7 @@ pub fn name(data_type: &DataType) -> &'static str {
         Utf8 | &JSON => "text",
         &COLLATED => "collated text",
         Binary => "bytes",
+        &GEOMETRY => "a geometry",
         Date32 => "a date",
         Time64(_) => "a time",
         Timestamp(_, None) => "a timestamp",

@@ -243,6 +243,20 @@ fn timestamp_like(operand: &Expr) -> DataType {
     if let Timestamp(_, Some(_)) = operand.data_type { instant(Microsecond) } else { TIMESTAMP }
 }
 
+/// A timestamp without its nanoseconds. A cast would round those, perhaps into the next year.
+fn whole_micros(operand: Expr) -> Result<Expr> {
+    let to = timestamp_like(&operand);
+    if operand.data_type == to {
+        return Ok(operand);
+    }
+    map(operand, to, false, |moment| match moment {
+        Moment::At { days, nanos } => {
+            Moment::At { days, nanos: nanos - nanos % 1000 }.ticks(&TIMESTAMP)
+        }
+        infinite => infinite.ticks(&TIMESTAMP),
+    })
+}
+
 fn map(
     operand: Expr,
     to: DataType,
@@ -294,10 +308,7 @@ fn date_part(mut operands: Vec<Expr>) -> Result<Expr> {
     match (part, &operand.data_type) {
         (_, Interval(_)) => intervals::part(part, operand),
         (Part::Epoch, Date32 | Time64(Microsecond)) => epoch(operand),
-        (Part::Epoch, _) => {
-            let to = timestamp_like(&operand);
-            epoch(convert(dated(operand)?, &to)?)
-        }
+        (Part::Epoch, _) => epoch(whole_micros(dated(operand)?)?),
         (_, Time64(_)) if part.of_clock(0).is_none() => {
             Err(PredicateError::Types("a time has only hours, minutes and seconds".into()))
         }
@@ -321,10 +332,7 @@ fn epoch(operand: Expr) -> Result<Expr> {
 fn since_1970(operand: Expr, unit_nanos: i64) -> Result<Expr> {
     let operand = match operand.data_type {
         Interval(_) => return intervals::in_units(operand, unit_nanos),
-        Timestamp(..) if unit_nanos > 1 => {
-            let to = timestamp_like(&operand);
-            convert(operand, &to)?
-        }
+        Timestamp(..) if unit_nanos > 1 => whole_micros(operand)?,
         _ => dated(operand)?,
     };
     let tick_nanos = time::tick_nanos(&operand.data_type);
@@ -375,6 +383,8 @@ fn difference(
     let in_micros = |it: Expr| match it.data_type {
         Date32 => Ok(it),
         Time64(_) if matches!(length, Length::Nanos(it) if it < DAY_NANOS.into()) => Ok(it),
+        // DuckDB rounds nanoseconds only if they have no zone.
+        Timestamp(_, Some(_)) => convert(whole_micros(it)?, &TIMESTAMP),
         _ => convert(dated(it)?, &TIMESTAMP),
     };
     let has_zone = operands.iter().any(|it| timestamp_like(it) != TIMESTAMP);

@@ -256,9 +256,9 @@ impl Rounding {
                 map_floats(values, |it| finite_or(rounded_product(it, unit) / unit, it))
             }
             1.. => map_floats(values, |it| finite_or(whole(it * unit) / unit, it)),
-            _ if self == Rounding::Nearest => map_floats(values, |it| {
-                finite_or(whole(it / unit) * unit, if it.is_finite() { 0.0 } else { it })
-            }),
+            _ if self == Rounding::Nearest && unit.is_infinite() => {
+                map_floats(values, |it| if it.is_finite() { 0.0 } else { it })
+            }
             _ => map_floats(values, |it| finite_or(whole(it / unit) * unit, it)),
         }
     }

@@ -10,7 +10,9 @@ use arrow_array::{
 };
 use arrow_buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{COLLATED, JSON, UUID, character, counted, decimal, instant, opaque};
+use lazyjoin_predicate::{
+    COLLATED, GEOMETRY, JSON, UUID, character, counted, decimal, instant, opaque,
+};
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
 
 use super::key::{Class, DAY_NANOS, Timescale, Unjoinable, classify};
@@ -106,6 +108,7 @@ impl Operand {
                     DataType::Decimal128(precision as u8, scale as i8)
                 }
                 _ if node::logical_type(&field.node) == Some(LogicalType::Json) => JSON,
+                Ok(Class::Binary) if field.metadata.geo.is_some() => GEOMETRY,
                 Err(Unjoinable::Collated) => COLLATED,
                 _ => Operand::of(field).data_type,
             },

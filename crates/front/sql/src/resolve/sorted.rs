@@ -101,8 +101,9 @@ impl Resolver<'_> {
             count.expect("it takes any type"),
             &Vec::from_iter([&value].into_iter().chain(&filter)),
         );
-        let text =
-            Template::test(&format!("{INTERPOLATED}($0, $1, {0} - floor({0}))", place("$2"))).text;
+        let exact = format!("($2 - 1) * {fraction} - CAST(floor({}) AS BIGINT)", place("$2"));
+        let call_text = format!("{INTERPOLATED}($0, $1, {0} - floor({0}), {exact})", place("$2"));
+        let text = Template::test(&call_text).text;
         self.typed_call(text, Kind::Other, &[&low?, &high?, &count.into_operand()])
             .checked(call)
             .map(Some)

@@ -1,0 +1,130 @@
+//! Values that a double, a rounding or a second direction would change.
+
+use serde_json::json;
+
+use crate::harness::Shell;
+
+fn check(shell: &Shell, queries: &[String]) {
+    shell.check_queries(&Vec::from_iter(queries.iter().map(|it| (&**it, ""))), &["t"]);
+}
+
+#[test]
+fn a_percentile_lies_between_its_neighbours_in_either_direction() {
+    let shell = Shell::empty();
+    shell.write_query_table("t", "SELECT i % 3 AS k, i * i * 37 - 900 AS n FROM range(20) AS r(i)");
+    let mut queries = Vec::new();
+    for kind in ["DECIMAL(9, 2)", "DECIMAL(20, 2)", "DECIMAL(38, 7)", "BIGINT", "DOUBLE"] {
+        let each = [("0.25", "DESC"), ("0.9", "DESC"), ("0.3", "ASC")].map(|(part, direction)| {
+            format!("percentile_cont({part}) WITHIN GROUP (ORDER BY n::{kind} {direction}) AS \"{part}\"")
+        });
+        queries.push(format!("SELECT k, {} FROM t GROUP BY k", each.join(", ")));
+    }
+    check(&shell, &queries);
+}
+
+/// DuckDB computes these in doubles, so it is no judge.
+#[test]
+fn a_quantile_of_decimals_with_more_digits_than_a_double_is_exact() {
+    let shell = Shell::empty();
+    let (nines, wide) = ("9".repeat(38), "1000000000000000000000000000");
+    for (kind, ends, expected) in [
+        ("18, 9", ["98765432.123456701"; 2], ["98765432.123456701"; 2].map(String::from)),
+        ("18, 0", [&nines[..18]; 2], [&nines[..18]; 2].map(String::from)),
+        (
+            "18, 0",
+            ["1", "100000000000000021"],
+            ["50000000000000011", "10000000000000003"].map(String::from),
+        ),
+        ("38, 0", ["1", &format!("{wide}21")], [format!("5{}11", &wide[2..]), format!("{wide}3")]),
+        ("38, 0", [&format!("-{nines}"), &nines], ["0".into(), format!("-7{}", &nines[1..])]),
+    ] {
+        let rows =
+            ends.map(|it| format!("SELECT '{it}'::DECIMAL({kind}) AS n")).join(" UNION ALL ");
+        let query = format!(
+            "SELECT median(n), percentile_cont(0.9) WITHIN GROUP (ORDER BY n DESC) FROM ({rows})"
+        );
+        assert_eq!(shell.json(&format!("sql `{query}`"))["values"], json!([expected]), "{query}");
+    }
+}
+
+#[test]
+fn equal_values_have_no_deviation_however_their_states_are_merged() {
+    let shell = Shell::empty();
+    let rows =
+        "SELECT i, (hash(i) % 40)::INT AS k, (19.99 + k)::DOUBLE AS price FROM range(9000) AS r(i)";
+    shell.write_query_table("t", rows);
+    for call in ["stddev(price)", "var_pop(price)", "covar_samp(price, i)", "covar_pop(i, price)"] {
+        for rows in [
+            format!("SELECT {call} AS v FROM t GROUP BY GROUPING SETS (k, (k, i % 7))"),
+            format!("SELECT {call} OVER (PARTITION BY k ORDER BY i ROWS 29 PRECEDING) AS v FROM t"),
+        ] {
+            let found = shell.json(&format!("sql `SELECT max(abs(v)) = 0 FROM ({rows})`"));
+            assert_eq!(found["values"], json!([["true"]]), "{rows}");
+        }
+    }
+}
+
+#[test]
+fn nanoseconds_are_rounded_only_where_duckdb_rounds_them() {
+    let shell = Shell::empty();
+    let nanos = "unnest([1830297599999999999, 1798761600000000500, -1, -501, 7]) AS r(nanos)";
+    shell.write_query_table("t", &format!("SELECT make_timestamp_ns(nanos) AS n, (n::TEXT || '+00')::TIMESTAMPTZ_NS AS z FROM {nanos}"));
+    let differences = ["year", "day", "second", "microsecond"].into_iter().flat_map(|unit| {
+        ["n", "z"].map(|it| format!("date_diff('{unit}', DATE '1960-01-01', {it})"))
+    });
+    let others = ["epoch(n)", "round(epoch(z), 6)", "epoch_us(n)", "n::TIME", "n::TIME_NS"]
+        .map(String::from);
+    check(
+        &shell,
+        &Vec::from_iter(
+            differences.chain(others).map(|it| format!("SELECT ({it})::TEXT AS v FROM t")),
+        ),
+    );
+}
+
+#[test]
+fn a_series_to_or_from_infinity_is_refused() {
+    let shell = Shell::empty();
+    for ends in ["DATE '2027-01-01', TIMESTAMP 'infinity'", "DATE '-infinity', DATE '2027-01-01'"] {
+        for step in ["1 DAY", "1 MONTH"] {
+            shell.fails(
+                &format!("sql `FROM generate_series({ends}, INTERVAL {step})`"),
+                2,
+                &["infinity"],
+            );
+        }
+    }
+}
+
+#[test]
+fn a_geometry_is_never_taken_for_the_text_of_its_bytes() {
+    let shell = Shell::empty();
+    shell.write_query_table(
+        "t",
+        "SELECT i, ('POINT (1 ' || i % 3 || ')')::GEOMETRY AS g FROM range(30) AS r(i)",
+    );
+    for value in [
+        "g::VARCHAR",
+        "g || 'x'",
+        "concat(g)",
+        "g = 'POINT (1 2)'",
+        "max(g)::TEXT",
+        "string_agg(g)",
+    ] {
+        shell.fails(&format!("sql `SELECT {value} FROM t`"), 2, &[]);
+    }
+    let queries = [
+        "SELECT g::BLOB AS b, count(*) AS n FROM t GROUP BY g",
+        "SELECT x.i, y.i AS j FROM t x JOIN t y ON x.g = y.g",
+        "SELECT g::BLOB AS b FROM (SELECT g FROM t UNION SELECT NULL)",
+        "SELECT coalesce(lag(g) OVER (ORDER BY i), g)::BLOB AS b FROM t",
+    ];
+    check(&shell, &queries.map(String::from));
+}
+
+#[test]
+fn rounding_the_greatest_double_does_not_make_it_zero() {
+    let shell = Shell::empty();
+    shell.write_query_table("t", "SELECT 1.7976931348623157e308 AS f UNION ALL SELECT -1234.5");
+    check(&shell, &[-2, -20, -308, -309].map(|it| format!("SELECT round(f, {it}) AS f FROM t")));
+}
