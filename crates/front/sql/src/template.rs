@@ -59,6 +59,8 @@ pub enum Kind {
     },
     /// The operands of one side of an `ASOF JOIN`: the value to be near, and then the keys.
     AsOf(AsOf),
+    /// The filter that marks its input as a copy of the `WITH` of this number. It is never tested.
+    With(usize),
 }
 
 /// What a comparison says of a row's number.
@@ -86,6 +88,8 @@ pub struct Aggregation {
     pub state_columns: usize,
     /// The keys of its order then follow the one argument.
     pub sorting: Option<Sorting>,
+    /// The number of the query whose rows it aggregates.
+    pub query: usize,
 }
 
 /// What an `any_value` reads, if it needs the rows of each group in order.
@@ -110,6 +114,8 @@ pub struct Windowing {
     pub is_distinct: bool,
     pub has_filter: bool,
     pub frame: Frame,
+    /// The number of the query whose rows it reads.
+    pub query: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -130,7 +136,7 @@ pub struct AsOf {
 
 impl Windowing {
     pub fn of(function: WindowFunction) -> Windowing {
-        Windowing { function, is_distinct: false, has_filter: false, frame: Frame::WHOLE }
+        Windowing { function, is_distinct: false, has_filter: false, frame: Frame::WHOLE, query: 0 }
     }
 }
 
@@ -167,6 +173,7 @@ impl Template {
             has_filter,
             state_columns,
             sorting: None,
+            query: 0,
         };
         Ok(Template::new("", if is_integer { HUGEINT } else { stored })
             .of_kind(Kind::Aggregate(aggregation)))

@@ -59,6 +59,30 @@ fn a_merge_may_read_a_column_that_is_named_using() {
 }
 
 #[test]
+fn a_write_within_another_statement_is_refused_even_if_nothing_reads_it() {
+    let writes = [
+        "DELETE FROM a",
+        "UPDATE a SET k = 1 RETURNING k",
+        "INSERT INTO a FROM b",
+        "MERGE INTO a USING b ON true WHEN MATCHED THEN DELETE",
+    ];
+    let places = [
+        "WITH w AS (@) FROM b",
+        "WITH w AS (@) INSERT INTO a FROM b",
+        "WITH w AS (@) DELETE FROM b",
+        "INSERT INTO a WITH w AS (@) FROM b",
+        "WITH v AS (WITH w AS (@) FROM w) FROM b",
+        "FROM b WHERE EXISTS (WITH w AS (@) SELECT 1)",
+    ];
+    for statement in places.iter().flat_map(|place| writes.map(|it| place.replace('@', it))) {
+        assert!(compile(&statement, &setting()).is_err(), "{statement}");
+    }
+    // As in DuckDB, a query that nothing reads need not be valid.
+    compile("WITH w AS (FROM nowhere) FROM b", &setting()).unwrap();
+    assert!(compile("WITH w AS (FROM a), W AS (FROM b) FROM w", &setting()).is_err());
+}
+
+#[test]
 fn a_join_that_would_multiply_rows_waits_for_its_other_keys() {
     let stages = sampled_plan("FROM x, y, z WHERE x.few = y.few AND x.x = z.z AND z.k = y.y");
     assert_eq!(stages[0].tables, Sides { left: "x".to_owned(), right: "z".to_owned() });

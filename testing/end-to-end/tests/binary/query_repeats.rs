@@ -80,6 +80,51 @@ fn all_tasks_of_a_hot_key_choose_the_same_row_of_the_other_table() {
     assert_eq!(shell.json(&format!("sql `{query}` --lookup-size 0 --into out"))["rows"], 900);
 }
 
+#[test]
+fn a_total_keeps_its_partner_though_a_filter_bounds_its_groups() {
+    let shell = Shell::empty();
+    shell.write_query_table("scans", "SELECT i % 4 AS depot, i AS kg FROM range(8) AS r(i)");
+    shell.write_query_table(
+        "targets",
+        "SELECT nullif(i, 0) AS depot, i AS target FROM range(4) AS r(i)",
+    );
+    let with = "WITH w AS (SELECT depot, max(kg) AS kg FROM scans WHERE depot > 0 GROUP BY ROLLUP (depot))";
+    let queries = [
+        "SELECT target, kg / (SELECT max(kg) FROM w) AS share FROM w JOIN targets t ON w.depot IS NOT DISTINCT FROM t.depot",
+        "(SELECT depot FROM w EXCEPT SELECT depot FROM targets) UNION ALL SELECT kg FROM w",
+        // Here one shared plan reads another.
+        ", v AS (SELECT DISTINCT target FROM w JOIN targets t ON w.depot IS NOT DISTINCT FROM t.depot) \
+         FROM v UNION ALL FROM v UNION ALL SELECT kg FROM w",
+    ];
+    let queries = queries.map(|it| format!("{with} {it}"));
+    shell.check_queries(
+        &Vec::from_iter(queries.iter().map(|it| (&**it, ""))),
+        &["scans", "targets"],
+    );
+}
+
+#[test]
+fn an_aggregate_or_a_window_belongs_to_one_query() {
+    let shell = Shell::empty();
+    shell.write_query_table("t", "SELECT i, i // 3 AS k FROM range(8) AS r(i)");
+    for query in [
+        "SELECT k, count(*) AS n, (SELECT n / count(*) FROM t) FROM t GROUP BY k",
+        "SELECT count(*) AS n, (SELECT max(i) - n FROM t) FROM t",
+        "SELECT sum(1) AS n FROM t GROUP BY k HAVING (SELECT n < count(*) FROM t)",
+        "SELECT count(*) OVER () AS n, (SELECT n FROM t WHERE i = 1) FROM t",
+        "SELECT count(*) AS n, (SELECT (SELECT n FROM t WHERE i = 1)) FROM t",
+    ] {
+        shell.fails(
+            &format!("sql `{query}`"),
+            2,
+            &["`n`, an aggregate or a window of the outer query"],
+        );
+    }
+    let both = "SELECT k FROM t a GROUP BY k HAVING count(*) > 2 \
+                AND EXISTS (SELECT 1 FROM t b GROUP BY b.k HAVING count(*) = a.k + 1)";
+    shell.check_queries(&[(both, "")], &["t"]);
+}
+
 /// The tasks of one key get its right rows in different orders. With little memory, those are sorted on disk.
 #[test]
 fn asof_chooses_among_tied_rows_whatever_their_order() {

@@ -60,7 +60,7 @@ fn optimize(
     let push_down =
         |plan| rules.optimize(plan, &OptimizerContext::new().with_max_passes(8), |_, _| {});
     let move_filters = |plan: LogicalPlan, shared: &Shared| {
-        let mut plan = push_down(plan.transform_up(guard_total)?.data)?;
+        let mut plan = push_down(plan)?;
         for _ in 0..IMPLICATIONS_MAX {
             let implied = plan.transform_up(|it| implied::add_filters(it, shared, checked))?;
             if !implied.transformed {
@@ -70,8 +70,11 @@ fn optimize(
         }
         Ok(plan)
     };
-    let (plan, mut shared) = subqueries::into_joins(plan, resolved, checked.left || checked.right)?;
-    let plan = move_filters(plan, &shared)?;
+    let (plan, shared) = subqueries::into_joins(plan, resolved, checked.left || checked.right)?;
+    // A rule may look into any shared plan, so all have their fences before the first runs.
+    let fenced = |plan: LogicalPlan| plan.transform_up(guard_total).map(|it| it.data);
+    let mut shared = shared.map(fenced)?;
+    let plan = move_filters(fenced(plan)?, &shared)?;
     shared.optimize(&plan, resolved, move_filters)?;
     Ok((plan, shared))
 }

@@ -4,13 +4,12 @@
 //! All readers must see the same rows. Two runs of one plan may not give those, since ties and the order of
 //! a sum depend on timing. Such a relation gets a plan of its own, and each reader scans its result.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, Result, TableReference};
 use datafusion_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
-use sqlparser::tokenizer::Span;
 
 use super::guards::{lenient, may_fail_in};
 use super::opaque::{as_call, call, table_of};
@@ -24,14 +23,18 @@ const PREFIX: &str = "shared";
 /// The readers' filters are joined into one expression, which must stay well within the evaluator's limits.
 const FILTER_TEXT_BYTES_MAX: usize = 2 << 10;
 
-/// Each plan reads only tables, and the results of plans before it.
 #[derive(Default)]
-pub struct Shared(Vec<(Identity, LogicalPlan)>);
+pub struct Shared {
+    /// Each reads only tables, and the results of plans before it.
+    plans: Vec<LogicalPlan>,
+    /// What gives the columns of each relation's first copy, from the result of its plan.
+    readers: HashMap<Identity, LogicalPlan>,
+}
 
 /// What all copies of a relation have in common.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Identity {
-    With(Span),
+    With(usize),
     Subquery(usize),
 }
 
@@ -39,34 +42,37 @@ impl Shared {
     /// The position and the plan of the relation that a scan reads, unless it reads one of the user's tables.
     pub fn named(&self, name: &TableReference) -> Option<(usize, &LogicalPlan)> {
         let at: usize = name.table().strip_prefix(PREFIX)?.parse().ok()?;
-        Some((at, &self.0[at].1))
+        Some((at, &self.plans[at]))
     }
 
     /// A plan with the columns of `copy`, which gives the same rows wherever it is used.
+    ///
+    /// Of a later copy it takes only the names of the result's columns, so nothing within two copies is paired.
     pub(super) fn reader(&mut self, identity: Identity, copy: LogicalPlan) -> Result<LogicalPlan> {
-        if !copy.exists(|node| Ok(may_vary(node)))? {
+        if let Some(first) = self.readers.get(&identity) {
+            return renamed(first.clone(), copy.schema().columns());
+        } else if !copy.exists(|node| Ok(may_vary(node)))? {
             return Ok(copy);
         }
-        let (exprs, input) = match copy {
-            // Each reader computes its own columns, and only for the rows that it wants.
-            LogicalPlan::Projection(Projection { expr, input, .. }) => {
-                (expr, self.reader(identity, Arc::unwrap_or_clone(input))?)
-            }
-            _ => {
-                let own = copy.schema().columns();
-                let known = self.0.iter().position(|it| it.0 == identity);
-                let at = known.unwrap_or(self.0.len());
-                self.0.extend(known.is_none().then_some((identity, copy)));
-                let table = table_of(self.0[at].1.schema().fields().iter().map(|it| it.name()));
-                let scan =
-                    LogicalPlanBuilder::scan(format!("{PREFIX}{at}"), table, None)?.build()?;
-                let renamed = scan.schema().columns().into_iter().zip(own).map(|(stored, own)| {
-                    Expr::Column(stored).alias_qualified(own.relation, own.name)
-                });
-                (renamed.collect(), scan)
-            }
-        };
-        Projection::try_new(exprs, input.into()).map(LogicalPlan::Projection)
+        let reader = self.add(copy)?;
+        self.readers.insert(identity, reader.clone());
+        Ok(reader)
+    }
+
+    fn add(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        // Each reader computes its own columns, and only for the rows that it wants.
+        if let LogicalPlan::Projection(Projection { expr, input, .. }) = plan {
+            let input = self.add(Arc::unwrap_or_clone(input))?;
+            return Projection::try_new(expr, input.into()).map(LogicalPlan::Projection);
+        }
+        let (name, columns) = (format!("{PREFIX}{}", self.plans.len()), plan.schema().columns());
+        let table = table_of(columns.iter().map(|it| &it.name));
+        self.plans.push(plan);
+        renamed(LogicalPlanBuilder::scan(name, table, None)?.build()?, columns)
+    }
+
+    pub(super) fn map(self, map: impl Fn(LogicalPlan) -> Result<LogicalPlan>) -> Result<Shared> {
+        Ok(Shared { plans: self.plans.into_iter().map(map).collect::<Result<_>>()?, ..self })
     }
 
     /// Optimizes each plan after all that read it, so that it can leave out the rows which none of them wants.
@@ -76,11 +82,11 @@ impl Shared {
         resolved: &Resolved,
         optimize: impl Fn(LogicalPlan, &Shared) -> Result<LogicalPlan>,
     ) -> Result<()> {
-        for at in (0..self.0.len()).rev() {
-            let (plan, mut filters) = (self.0[at].1.clone(), Vec::new());
+        for at in (0..self.plans.len()).rev() {
+            let (plan, mut filters) = (self.plans[at].clone(), Vec::new());
             let columns = plan.schema().columns();
             let values = Vec::from_iter(columns.iter().cloned().map(Expr::Column));
-            for reader in self.0[at + 1..].iter().map(|it| &it.1).chain([last]) {
+            for reader in self.plans[at + 1..].iter().chain([last]) {
                 reader.apply(|node| {
                     if let LogicalPlan::TableScan(scan) = node
                         && self.named(&scan.table_name).is_some_and(|it| it.0 == at)
@@ -97,10 +103,18 @@ impl Shared {
                 .iter_mut()
                 .filter(|it| may_fail_in(it, &plan, resolved))
                 .for_each(|it| *it = lenient(it.clone()));
-            self.0[at].1 = optimize(filtered(plan, tests)?, self)?;
+            self.plans[at] = optimize(filtered(plan, tests)?, self)?;
         }
         Ok(())
     }
+}
+
+fn renamed(plan: LogicalPlan, names: Vec<Column>) -> Result<LogicalPlan> {
+    let columns = plan.schema().columns();
+    assert_eq!(columns.len(), names.len(), "the copies of a relation have the same columns");
+    let pairs = columns.into_iter().zip(names);
+    let exprs = pairs.map(|(it, own)| Expr::Column(it).alias_qualified(own.relation, own.name));
+    Projection::try_new(exprs.collect(), plan.into()).map(LogicalPlan::Projection)
 }
 
 /// It names what is known to give the same rows each time, so that a new kind of node is safe by default.

@@ -60,31 +60,25 @@ struct Pulled {
 
 impl Rewriter<'_> {
     fn plan(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let rewrite = |node: LogicalPlan| {
-            let first = node
-                .schema()
-                .fields()
-                .first()
-                .filter(|_| matches!(node, LogicalPlan::Projection(_)));
-            let with = first.and_then(|it| self.resolved.repeats.with_of(it.name()));
-            let node = self.node(node)?;
-            match with {
-                // A correlated one cannot be read twice, since `pull` refuses that.
-                Some(number) if !is_correlated(&node)? => {
-                    self.shared.reader(Identity::With(number), node)
-                }
-                _ => Ok(node),
-            }
-            .map(Transformed::yes)
-        };
-        plan.transform_up(rewrite).data()
+        plan.transform_up(|node| self.node(node).map(Transformed::yes)).data()
+    }
+
+    fn copy_of_with(&mut self, number: usize, copy: LogicalPlan) -> Result<LogicalPlan> {
+        // A correlated one cannot be read twice, since `pull` refuses that.
+        match self.resolved.repeats.has_with(number) && !is_correlated(&copy)? {
+            true => self.shared.reader(Identity::With(number), copy),
+            false => Ok(copy),
+        }
     }
 
     fn node(&mut self, node: LogicalPlan) -> Result<LogicalPlan> {
         let has_subquery = node.expressions().iter().any(has_subquery);
         let Some(mut input) = node.inputs().first().copied().cloned() else { return Ok(node) };
         match node {
-            LogicalPlan::Filter(filter) => self.filter(input, filter.predicate),
+            LogicalPlan::Filter(filter) => match as_call(&filter.predicate).map(|it| &it.0.kind) {
+                Some(&Kind::With(number)) => self.copy_of_with(number, input),
+                _ => self.filter(input, filter.predicate),
+            },
             LogicalPlan::Join(mut join) if !has_subquery && !self.is_checked => {
                 join.filter = guards::guarded_condition(&join, self.resolved);
                 LogicalPlan::Join(join).recompute_schema()

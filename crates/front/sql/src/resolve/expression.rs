@@ -111,7 +111,8 @@ impl Resolver<'_> {
         if let Err(error) = &mut term.typed {
             // The evaluator would quote the resolved names.
             let inner = terms.into_iter().find_map(|it| it.typed.err());
-            let is_quoted = |part: &str| term.operands.keys().any(|id| part.contains(id));
+            let is_quoted =
+                |part: &str| term.operands.keys().any(|id| part.contains(&id.to_string()));
             match (error, inner) {
                 (PredicateError::TooLarge, _) => {
                     return Err(explain(PredicateError::TooLarge, tree));

@@ -15,7 +15,7 @@ use super::expression::{bare, chain};
 use super::generated::Generator;
 use super::scope::{Column, Scope, unqualified};
 use super::stars::parts;
-use super::term::{Term, common_type, equal};
+use super::term::{Id, Term, common_type, equal};
 use super::{Context, Relation, Resolver, Scan, Unique, With, invalid};
 use crate::template::{AsOf, Kind, Template, hole};
 use crate::{Result, SqlError, Table, TableName, joined, quote, unsupported};
@@ -107,9 +107,10 @@ impl Resolver<'_> {
         {
             if table.alias.name.value.eq_ignore_ascii_case(name) {
                 let relation = renamed(self.query(&table.query, context)?, &table.alias)?;
-                let first_column = &relation.columns[0].1.sql;
-                self.resolved.repeats.add_copy(table.alias.name.span, place, first_column);
-                return Ok(Relation { sql: format!("({})", relation.sql), ..relation });
+                let number = self.resolved.repeats.add_copy(table.alias.name.span, place);
+                let mark = self.call(Template::test("").of_kind(Kind::With(number)), &[]);
+                let sql = format!("(SELECT * FROM ({}) WHERE {})", relation.sql, mark.sql);
+                return Ok(Relation { sql, ..relation });
             }
             with = &context.with;
         }
@@ -265,7 +266,7 @@ impl Resolver<'_> {
         scope: &Scope,
     ) -> Result<Option<Vec<Comparison>>> {
         use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Spaceship};
-        let is_left = |id: &String| left.iter().any(|it| it.term.operands.contains_key(id));
+        let is_left = |id: &Id| left.iter().any(|it| it.term.operands.contains_key(id));
         let is_of = |term: &Term, side| {
             !term.is_constant() && term.operands.keys().all(|it| is_left(it) == side)
         };

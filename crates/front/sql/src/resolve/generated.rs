@@ -14,7 +14,7 @@ use sqlparser::ast::{
 
 use super::from::{Tables, named};
 use super::scope::{Column, Scope};
-use super::term::Term;
+use super::term::{Id, Term};
 use super::{Context, Relation, Resolver, invalid};
 use crate::template::{Kind, Template};
 use crate::{Result, SqlError, joined, quote, unsupported};
@@ -23,7 +23,9 @@ use crate::{Result, SqlError, joined, quote, unsupported};
 const NUMBERS: &str = "CAST(greatest((CAST($1 AS HUGEINT) - $0) // $2 + 1, 0) AS BIGINT)";
 /// The same, with the months of the step. DuckDB adds those one step at a time, so it stays on the 28th once it has
 /// passed a February.
-const TIMES: &str = "CASE WHEN $3 = 0 THEN (epoch_us($1) - epoch_us($0)) // epoch_us($2) + 1 \
+const TIMES: &str = "CASE \
+    WHEN isinf($0)::INTEGER + isinf($1)::INTEGER > 0 THEN error('a series cannot start or end at infinity') \
+    WHEN $3 = 0 THEN (epoch_us($1) - epoch_us($0)) // epoch_us($2) + 1 \
     WHEN day($0) <= 28 AND day($2) = 0 AND $2 = to_months($3) THEN date_diff('month', $0, $1) // $3 + 1 \
     WHEN $0 IS NOT NULL THEN error('a series of months must start by the 28th, and have no days in its step') END";
 
@@ -207,7 +209,7 @@ impl Resolver<'_> {
         Ok(Relation { is_ordered: true, ..self.project(&items, &format!("FROM ({sql})"))? })
     }
 
-    fn elements(&mut self, list: &Expr, kept: &[&String], scope: &Scope) -> Result<Term> {
+    fn elements(&mut self, list: &Expr, kept: &[&Id], scope: &Scope) -> Result<Term> {
         let term = self.value(list, scope)?.allowed_in("`unnest`", true)?;
         let Some(element) = lazyjoin_rows::element_type(&term.data_type()) else {
             return Err(SqlError::Unsupported(format!(
@@ -219,7 +221,7 @@ impl Resolver<'_> {
     }
 
     /// Filters on the columns that are `kept` can be tested before it.
-    fn unnest_call(&mut self, source: &Term, data_type: DataType, kept: &[&String]) -> Term {
+    fn unnest_call(&mut self, source: &Term, data_type: DataType, kept: &[&Id]) -> Term {
         let mut term = self.call(Template::new("", data_type).of_kind(Kind::Unnest), &[source]);
         let clause = if kept.is_empty() { "" } else { "PARTITION BY " };
         term.sql += &format!(" OVER ({clause}{})", joined(kept, ", "));

@@ -29,13 +29,13 @@ use sqlparser::ast::{Cte, Query, SetExpr};
 
 use crate::template::{Kind, Template};
 use crate::writes::Write;
-use crate::{Result, Setting, SqlError, Table, TableName};
+use crate::{Result, Setting, SqlError, Table, TableName, quote};
 pub use from::{NamedTable, own_name, table_name};
 use groups::Groups;
 pub use naming::Unique;
 use repeats::Repeats;
 use scope::Scope;
-use term::Term;
+use term::{Id, Term};
 
 /// Every use of a `WITH` counts, since each is resolved by itself.
 const RELATIONS_MAX: usize = 256;
@@ -70,6 +70,8 @@ struct Resolver<'a> {
     statement: &'a Query,
     resolved: Resolved,
     relations: usize,
+    /// The number of the query whose clauses are being resolved. Its aggregates and windows carry that.
+    query: usize,
     copied_bytes: usize,
     /// The first template's text for each expression, by a hash that ignores how it is spelled. DataFusion
     /// finds a group in the `SELECT` list only if both have the same templates.
@@ -101,7 +103,12 @@ struct With<'a>(&'a Cte, Context<'a>);
 impl<'a> Context<'a> {
     fn with_tables_of(mut self, with: Option<&'a sqlparser::ast::With>) -> Result<Context<'a>> {
         refuse([("WITH RECURSIVE", with.is_some_and(|it| it.recursive))])?;
+        let mut names = HashSet::new();
         for table in with.iter().flat_map(|it| &it.cte_tables) {
+            if !names.insert(table.alias.name.value.to_ascii_lowercase()) {
+                return invalid(format!("WITH defines {} twice", quote(&table.alias.name)));
+            }
+            check_only_reads(&table.query)?;
             self.with = Some(Rc::new(With(table, self.clone())));
         }
         Ok(self)
@@ -115,6 +122,7 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
         statement: without_brackets(query),
         resolved,
         relations: 0,
+        query: 0,
         copied_bytes: 0,
         spellings,
         window_calls,
@@ -139,14 +147,22 @@ impl Resolver<'_> {
         if count == COLUMNS_MAX {
             return Err(SqlError::TooLarge);
         }
-        let id = format!("c{count}");
-        self.resolved.user_names.insert(id.clone(), name.to_owned());
+        let id = Id::Column(count);
+        self.resolved.user_names.insert(id.to_string(), name.to_owned());
         Ok(Term::column(id, data_type, weight))
     }
 
     fn count_relation(&mut self) -> Result<usize> {
         self.relations += 1;
         Some(self.relations).filter(|&count| count <= RELATIONS_MAX).ok_or(SqlError::TooLarge)
+    }
+
+    /// Resolves a query within the present one.
+    fn nested<T>(&mut self, resolve: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.query, self.relations);
+        let resolved = resolve(self);
+        self.query = outer;
+        resolved
     }
 
     /// `SELECT items clauses`.
@@ -176,6 +192,20 @@ impl Resolver<'_> {
         let groups = self.group_by(&Groups::of(columns.iter().map(|(_, term)| term)));
         self.project(&columns, &format!("FROM ({sql}){groups}"))
     }
+}
+
+/// A `WITH` is resolved only where it is read, but one that writes would take effect in any case.
+fn check_only_reads(query: &Query) -> Result<()> {
+    let mut sets = vec![&*query.body];
+    while let Some(set) = sets.pop() {
+        match set {
+            SetExpr::Select(_) | SetExpr::Values(_) => {}
+            SetExpr::Query(inner) => check_only_reads(inner)?,
+            SetExpr::SetOperation { left, right, .. } => sets.extend([&**left, right]),
+            other => return Err(SqlError::Unsupported(format!("{} in a WITH", quote(other)))),
+        }
+    }
+    query.with.iter().flat_map(|it| &it.cte_tables).try_for_each(|it| check_only_reads(&it.query))
 }
 
 /// The query within any brackets that no clause follows.

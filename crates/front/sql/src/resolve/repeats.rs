@@ -8,26 +8,28 @@ use crate::template::{Kind, Template};
 
 #[derive(Default)]
 pub struct Repeats {
-    /// The places in the statement that read each `WITH`, by the place that defines it.
-    mentions: HashMap<Span, HashSet<Span>>,
-    /// The `WITH` of each copy, by the copy's first column.
-    copies: HashMap<String, Span>,
+    /// For each `WITH`, the place in the statement that defines it, and those that read it.
+    withs: Vec<(Span, HashSet<Span>)>,
     subqueries: HashSet<usize>,
 }
 
 impl Repeats {
-    /// If this is the first column of a `WITH` that is read in several places, where that is defined.
-    pub fn with_of(&self, column: &str) -> Option<Span> {
-        self.copies.get(column).copied().filter(|with| self.mentions[with].len() > 1)
+    pub fn has_with(&self, number: usize) -> bool {
+        self.withs[number].1.len() > 1
     }
 
     pub fn has_subquery(&self, number: usize) -> bool {
         self.subqueries.contains(&number)
     }
 
-    pub(super) fn add_copy(&mut self, with: Span, place: Span, first_column: &str) {
-        self.mentions.entry(with).or_default().insert(place);
-        self.copies.insert(first_column.to_owned(), with);
+    /// Returns the number of the `WITH`.
+    pub(super) fn add_copy(&mut self, with: Span, place: Span) -> usize {
+        let number = self.withs.iter().position(|it| it.0 == with).unwrap_or_else(|| {
+            self.withs.push((with, HashSet::new()));
+            self.withs.len() - 1
+        });
+        self.withs[number].1.insert(place);
+        number
     }
 
     /// Finds the subqueries that an alias or a position has copied.

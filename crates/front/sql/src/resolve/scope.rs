@@ -7,7 +7,7 @@ use sqlparser::ast::{Expr, Ident, NamedWindowDefinition};
 use super::expression::bare;
 use super::term::Term;
 use super::{Context, invalid};
-use crate::{Result, joined, quote};
+use crate::{Result, SqlError, joined, quote};
 
 /// A column of a `FROM` clause.
 #[derive(Clone)]
@@ -71,7 +71,16 @@ impl<'a> Scope<'a> {
         };
         match column.filter(wins).or(alias.map(|(name, term)| (name, term))).or(column) {
             Some((name, term)) => Ok(Some(Found { name, term, fields })),
-            None => self.context.outer.map_or(Ok(None), |outer| outer.find(path)),
+            None => match self.context.outer.map_or(Ok(None), |outer| outer.find(path))? {
+                // A copy of its call would be computed from the subquery's rows.
+                Some(it) if it.term.has_aggregate || it.term.has_window => {
+                    Err(SqlError::Unsupported(format!(
+                        "{}, an aggregate or a window of the outer query, within a subquery",
+                        quote(it.name)
+                    )))
+                }
+                found => Ok(found),
+            },
         }
     }
 
@@ -88,7 +97,8 @@ impl<'a> Scope<'a> {
     /// Whether the term names one of the columns, if only in a subquery.
     pub fn is_read_by(&self, term: &Term) -> bool {
         let words: HashSet<_> = term.sql.split(|it: char| !it.is_ascii_alphanumeric()).collect();
-        self.columns.iter().flat_map(|it| it.term.operands.keys()).any(|id| words.contains(&**id))
+        let mut ids = self.columns.iter().flat_map(|it| it.term.operands.keys());
+        ids.any(|id| words.contains(&*id.to_string()))
     }
 
     pub fn missing<T>(&self, path: &[Ident]) -> Result<T> {

@@ -55,7 +55,7 @@ impl Resolver<'_> {
         ])?;
         let context = context.clone().with_tables_of(with.as_ref())?;
         if let SetExpr::Select(select) = &**body {
-            return self.select(select, Some(query), &context);
+            return self.nested(|it| it.select(select, Some(query), &context));
         }
         let Relation { sql, columns: items, is_ordered } = self.set(body, &context)?;
         let scope = Scope { aliases: &items.clone(), ..Scope::new(&[], &context) };
@@ -66,7 +66,7 @@ impl Resolver<'_> {
             is_ordered,
             outer_calls: self.window_calls.len(),
         };
-        self.finish(body, Some(query), &scope)
+        self.nested(|it| it.finish(body, Some(query), &scope))
     }
 
     pub(super) fn select(

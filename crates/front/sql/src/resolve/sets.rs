@@ -16,7 +16,7 @@ impl Resolver<'_> {
     pub(super) fn set<'a>(&mut self, set: &'a SetExpr, context: &Context<'a>) -> Result<Relation> {
         self.count_relation()?;
         let (operator, quantifier) = match set {
-            SetExpr::Select(select) => return self.select(select, None, context),
+            SetExpr::Select(select) => return self.nested(|it| it.select(select, None, context)),
             SetExpr::Query(query) => return self.query(query, context),
             SetExpr::SetOperation { op, set_quantifier, .. } => (op, set_quantifier),
             SetExpr::Values(values) => return self.values(values, context),

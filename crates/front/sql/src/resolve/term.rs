@@ -1,13 +1,13 @@
 //! An expression whose names have been resolved.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
+use std::fmt::{self, Display};
 
 use arrow_schema::DataType;
-use lazyjoin_predicate::{Columns, Expression, HUGEINT, PredicateError};
+use lazyjoin_predicate::{Columns, Expression, GEOMETRY, HUGEINT, PredicateError};
 
 use super::Resolver;
-use crate::template::{Equality, Kind, Template, hole};
+use crate::template::{Aggregation, Equality, Kind, Template, Windowing, hole};
 use crate::{Result, SqlError, joined, quote};
 
 #[derive(Clone, Debug)]
@@ -16,7 +16,7 @@ pub struct Term {
     pub sql: String,
     /// For the evaluator, which gives the type. Aggregates, windows and subqueries are `operands` in it.
     pub text: String,
-    pub operands: BTreeMap<String, DataType>,
+    pub operands: BTreeMap<Id, DataType>,
     /// A part may have no type by itself, and yet be valid in the whole.
     pub typed: Result<DataType, PredicateError>,
     pub has_aggregate: bool,
@@ -28,11 +28,28 @@ pub struct Term {
     pub longest_char: Option<usize>,
 }
 
+/// What an expression reads. Columns are ordered as they were made, however many digits their numbers have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Id {
+    Column(usize),
+    /// The value of an aggregate, a window or a subquery.
+    Value(u64),
+}
+
+impl Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Id::Column(number) => write!(f, "c{number}"),
+            Id::Value(hash) => write!(f, "v{hash:x}"),
+        }
+    }
+}
+
 impl Term {
-    pub fn column(id: String, data_type: DataType, inherited_weight: usize) -> Term {
+    pub fn column(id: Id, data_type: DataType, inherited_weight: usize) -> Term {
         Term {
-            sql: id.clone(),
-            text: id.clone(),
+            sql: id.to_string(),
+            text: id.to_string(),
             operands: [(id, data_type.clone())].into(),
             typed: Ok(data_type),
             has_aggregate: false,
@@ -45,7 +62,7 @@ impl Term {
 
     /// The same value as one operand, because a step of its own computes it.
     pub fn into_operand(self) -> Term {
-        let id = format!("v{:x}", xxhash_rust::xxh3::xxh3_64(self.sql.as_bytes()));
+        let id = Id::Value(xxhash_rust::xxh3::xxh3_64(self.sql.as_bytes()));
         let Term { text, operands, .. } = Term::column(id, self.data_type(), 0);
         Term { text, operands, weight: 0, inherited_weight: 0, ..self }
     }
@@ -83,7 +100,13 @@ impl Term {
 
 impl Resolver<'_> {
     /// A call whose type is known.
-    pub(super) fn call(&mut self, template: Template, operands: &[&Term]) -> Term {
+    pub(super) fn call(&mut self, mut template: Template, operands: &[&Term]) -> Term {
+        // DataFusion names a value after its call, and `count(*)` has no column to tell two queries apart.
+        if let Kind::Aggregate(Aggregation { query, .. }) | Kind::Window(Windowing { query, .. }) =
+            &mut template.kind
+        {
+            *query = self.query;
+        }
         let name = template.name();
         let term = Term {
             sql: format!("{name}({})", joined(operands.iter().map(|it| &it.sql), ", ")),
@@ -118,6 +141,8 @@ impl Resolver<'_> {
         if term.data_type() == *to {
             return Some(term.clone());
         }
+        // SQL here has no name for a geometry, whose values are bytes.
+        let to = if *to == GEOMETRY { &DataType::Binary } else { to };
         let cast = Template::cast(to)?;
         let term = match term.data_type() {
             DataType::Null => self.typed_call(cast.fill(&["NULL"]), Kind::Other, &[]),
@@ -156,7 +181,9 @@ fn type_of(template: &Template, operands: &[&Term]) -> Result<DataType, Predicat
     }
     let text = applied(template, operands);
     let columns = BTreeMap::from_iter(operands.iter().flat_map(|it| &it.operands));
-    let columns = Vec::from_iter(columns.into_iter().map(|(id, it)| (id.as_str(), it.clone())));
+    let names = Vec::from_iter(columns.keys().map(ToString::to_string));
+    let columns =
+        Vec::from_iter(names.iter().map(String::as_str).zip(columns.into_values().cloned()));
     Expression::type_of(&text, &Columns::new(&columns))
 }
 
