@@ -14,7 +14,7 @@ pub struct Estimate {
     pub stored_bytes: u64,
     /// How many of those rows pass the predicate.
     pub rows: u64,
-    /// How many of those bytes are in the columns that are shipped.
+    /// The size of the columns that are shipped, in all the rows. Computed ones can make it the greater.
     pub column_bytes: u64,
 }
 
@@ -44,12 +44,15 @@ impl Estimate {
 
     /// The fraction of rows that pass the predicate.
     pub fn row_part(self) -> f64 {
-        part(self.rows, self.stored_rows)
+        if self.rows >= self.stored_rows { 1.0 } else { self.rows as f64 / self.stored_rows as f64 }
     }
 
-    /// The fraction of bytes that are in the shuffled columns.
+    /// The size of the shuffled columns over that of the files.
     pub fn column_part(self) -> f64 {
-        part(self.column_bytes, self.stored_bytes)
+        match self.stored_bytes {
+            0 => 1.0,
+            stored => self.column_bytes as f64 / stored as f64,
+        }
     }
 
     /// The bytes that are expected to be shuffled.
@@ -66,8 +69,4 @@ impl Sides<Estimate> {
     pub fn big_side(self) -> Side {
         if self.left.bytes() < self.right.bytes() { Side::Right } else { Side::Left }
     }
-}
-
-fn part(some: u64, all: u64) -> f64 {
-    if some >= all { 1.0 } else { some as f64 / all as f64 }
 }

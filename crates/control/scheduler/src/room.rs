@@ -1,4 +1,4 @@
-//! Keeps a worker's tasks within its room for blocks.
+//! Keeps a worker's tasks within its room for blocks, and smaller than any that has failed for its size.
 
 use lazyjoin_model::{Cover, WorkerId};
 
@@ -28,6 +28,8 @@ pub(crate) fn fit_offer(
         Some(_) => join.sizes.task_bytes(cover),
         None => join.sizes.bytes(cover),
     };
-    let offer = if bytes(offer) <= room { offer } else { (join.sizes.fit(offer.0, room), None) };
+    let smaller = join.sizes.smaller(offer.0);
+    let is_whole = smaller == offer.0 && bytes(offer) <= room;
+    let offer = if is_whole { offer } else { (join.sizes.fit(smaller, room), None) };
     (taken == 0.0 || taken + bytes(offer) <= room).then_some(offer)
 }

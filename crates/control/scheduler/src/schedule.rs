@@ -503,6 +503,8 @@ impl Schedule {
         let OpenTask { worker, task: Task { cover, .. }, .. } = self.join.forget_task(id, out);
         if fault == Fault::DiskFull {
             self.join.senders.make_room(worker, view, out);
+        } else if fault == Fault::ScratchFull {
+            self.join.sizes.note_failed(cover);
         }
         match fault {
             Fault::TooLarge { rows } => {

@@ -67,7 +67,8 @@ impl JoinState {
         let shipped_bytes = Sides::from_fn(|side| {
             let part = plan.estimates[side].column_part();
             let shipped = |&it| (split_bytes(view.tables[side], it) as f64 * part).ceil() as u64;
-            plan.splits[side].iter().map(shipped).collect()
+            // The scans correct a size by a factor, which could do nothing for zero.
+            plan.splits[side].iter().map(|it| u64::max(shipped(it), 1)).collect()
         });
         let homes = Homes::of(plan, view.roster);
         JoinState {

@@ -356,10 +356,9 @@ impl Stragglers {
 
     /// A copy that will be done before a new task could be is left alone.
     fn is_worth_racing(&self, open: &OpenTask, join: &JoinState, view: View) -> bool {
-        // A key that must stay whole may be most of the input, and each further task would pull all of it
-        // from the same senders.
-        if join.sizes.has_uncut_side()
-            && open.cost > OVERSIZED_TASKS * join.forecast.task_bytes
+        // A task that could not be cut, as of a key that must stay whole, may have most of the input. Each further
+        // one would pull all of it from the same senders.
+        if open.cost > OVERSIZED_TASKS * join.forecast.task_bytes
             && !join.tasks.rivals(open.task.id).is_empty()
         {
             return false;

@@ -21,7 +21,8 @@ pub(super) fn count_store(
     cluster: Observer,
 ) {
     let in_store = Side::BOTH.into_iter().filter(|&side| draft.tables[side].is_in_object_storage());
-    let downloaded_bytes = in_store.map(|side| forecast.inputs[side].estimate.column_bytes).sum();
+    let estimates = in_store.map(|side| forecast.inputs[side].estimate);
+    let downloaded_bytes = estimates.map(|it| it.column_bytes.min(it.stored_bytes)).sum();
     let (table, workers) = (request.destination(), forecast.workers.max(1));
     if downloaded_bytes == 0 && table.is_none() {
         return;

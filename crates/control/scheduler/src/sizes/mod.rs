@@ -1,6 +1,6 @@
 //! How much work each part of a join is, and how to cut a task of a given size from it.
 //!
-//! Sizes are in the Parquet bytes of the columns that are shipped. Partitions are taken to be equal,
+//! Sizes are in the Parquet bytes of the columns that are shipped, unless the scans' runs prove far larger. Partitions are taken to be equal,
 //! apart from those that scans report as heavy and those whose result proved too large. Such a *hot*
 //! partition is cut along its splits: one side's if that side is large, and both, into a grid, if
 //! both are.
@@ -26,6 +26,8 @@ const RESULT_ROWS_SLACK: f64 = 4.0 * REPEAT_DISCOUNT;
 const REPEAT_DISCOUNT: f64 = 4.0;
 /// A smaller result is quicker to write than to cut.
 const RESULT_ROWS_MIN: f64 = 200_000.0;
+/// Runs that are larger than planned by more than this show that the plan is wrong.
+const RUN_BYTES_PER_BYTE_MAX: f64 = 4.0;
 /// A guess at the part of a table that its keys are.
 const KEY_PART: f64 = 0.25;
 
@@ -39,6 +41,8 @@ pub(crate) struct Sizes {
     sides: Sides<Axis>,
     groups: Option<GroupSizes>,
     hot: BTreeMap<u32, Hot>,
+    /// The covers of the tasks that have failed for their size, by their first partition.
+    failed: BTreeMap<u32, Vec<Cover>>,
     /// Whether it is a tally. Each file of an index is heavy in some partitions, but all together in none.
     is_even: bool,
     bytes_per_row: f64,
@@ -99,6 +103,7 @@ impl Sizes {
             sides,
             groups,
             hot,
+            failed: BTreeMap::new(),
             is_even,
             bytes_per_row,
             written_cost,
@@ -125,6 +130,7 @@ impl Sizes {
         let bytes = axis.bytes(Span::single(index));
         let rows = scanned.totals.shipped.rows as f64;
         let shipped = bytes * rows / (rows + scanned.totals.dropped_rows as f64).max(1.0);
+        let shipped = shipped.max(scanned.run_bytes as f64 / RUN_BYTES_PER_BYTE_MAX);
         let local_hot =
             shipped * scanned.local_hot_run_bytes as f64 / scanned.run_bytes.max(1) as f64;
         let by_kind = [shipped - local_hot, local_hot];
@@ -145,8 +151,24 @@ impl Sizes {
         }
     }
 
+    /// A task over `cover` has failed for its size. Whatever the estimates say, later ones are [`Sizes::smaller`].
+    pub fn note_failed(&mut self, cover: Cover) {
+        let failed = self.failed.entry(cover.partitions.start).or_default();
+        failed.retain(|it| !it.encloses(cover));
+        failed.push(cover);
+    }
+
+    /// Cuts a cover until it lacks some cells of each task that has failed, or can be cut no further.
+    pub fn smaller(&self, cover: Cover) -> Cover {
+        self.cut_while(cover, |cover| {
+            let mut failed = self.failed.range(cover.partitions.iter()).flat_map(|it| it.1);
+            failed.any(|&it| cover.encloses(it))
+        })
+    }
+
     /// A task over `cover` would have yielded `rows`.
     pub fn note_too_large(&mut self, cover: Cover, rows: u64) {
+        self.note_failed(cover);
         let pairs = self.side_bytes(cover, Side::Left) * self.side_bytes(cover, Side::Right);
         let is_alone = cover.partitions.len() == 1;
         // To try each partition alone would take as many tasks in every group.
@@ -162,10 +184,6 @@ impl Sizes {
             let known = self.hot.entry(partition).or_default().yield_per_pair.get_or_insert(0.0);
             *known = known.max(found);
         }
-    }
-
-    pub fn has_uncut_side(&self) -> bool {
-        self.uncut.left || self.uncut.right
     }
 
     pub fn groups(&self) -> Option<&GroupSizes> {
@@ -314,13 +332,17 @@ impl Sizes {
         Some(cover)
     }
 
-    /// Cuts a cover whose blocks would be more than `room_bytes`. Only a single partition, hot or not, is
-    /// cut along its splits, since that repeats the other side.
-    pub fn fit(&self, mut cover: Cover, room_bytes: f64) -> Cover {
-        while self.bytes(cover) > room_bytes && cover.partitions.len() > 1 {
+    /// Cuts a cover whose blocks would be more than `room_bytes`.
+    pub fn fit(&self, cover: Cover, room_bytes: f64) -> Cover {
+        self.cut_while(cover, |it| self.bytes(it) > room_bytes)
+    }
+
+    /// Only a single partition, hot or not, is cut along its splits, since that repeats the other side.
+    fn cut_while(&self, mut cover: Cover, is_too_large: impl Fn(Cover) -> bool) -> Cover {
+        while is_too_large(cover) && cover.partitions.len() > 1 {
             cover.partitions.end -= cover.partitions.len() / 2;
         }
-        while self.bytes(cover) > room_bytes
+        while is_too_large(cover)
             && let Some(half) = self.halve(cover)
         {
             cover = half;

@@ -176,3 +176,40 @@ fn an_uncut_side_stays_whole_however_hot_and_however_little_room_there_is() {
     assert!(is_cut_along(&pieces, Side::Left) && !is_cut_along(&pieces, Side::Right));
     assert!(!is_cut_along(&[sizes.fit(EXTENT.whole(), 0.0)], Side::Right));
 }
+
+#[test]
+fn a_task_that_has_failed_for_its_size_is_cut_smaller_whatever_the_sizes() {
+    // No row is expected to pass, so every cover costs nothing.
+    let (mut sizes, mut cover, mut failures) = (planned(0.0), EXTENT.whole(), 0);
+    while sizes.result_rows_max(cover, TASK_BYTES) < u64::MAX {
+        sizes.note_failed(cover);
+        let next = sizes.smaller(EXTENT.whole());
+        assert!(next != cover && cover.encloses(next), "{next:?} follows {cover:?}");
+        (cover, failures) = (next, failures + 1);
+    }
+    assert_eq!(failures, 7 + 4 + 3, "each halves the partitions, or the splits of one side");
+}
+
+#[test]
+fn scans_that_ship_far_more_than_was_planned_make_the_tasks_narrower() {
+    let mut sizes = planned(1.0);
+    for (side, index) in Side::BOTH.map(|side| (side, 0)) {
+        let shipped = RowChecksum { rows: 1, hash_sum: 0 };
+        sizes.note(&Scanned {
+            keys_only: false,
+            split: SplitId { side, index },
+            pass: ALL,
+            totals: SplitTotals {
+                shipped,
+                dropped_rows: 0,
+                dropped_null_keys: 0,
+                stage: None,
+                sieve: None,
+            },
+            run_bytes: 16 * SPLIT_BYTES,
+            local_hot_run_bytes: 0,
+            heavy: Vec::new(),
+        });
+    }
+    assert_eq!(carve_all(&sizes, f64::INFINITY).0.len(), 100);
+}

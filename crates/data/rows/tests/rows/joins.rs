@@ -261,6 +261,23 @@ fn samples_and_size_estimates_count_only_rows_that_pass_the_predicate() {
 }
 
 #[test]
+fn a_size_estimate_counts_computed_values_and_rows_with_no_column() {
+    let job = left_join_with_nothing((0..9000).map(Some));
+    let row_bytes = |key: &str| {
+        let on = vec![Sides::from_fn(|_| key.into())];
+        let spec =
+            JoinSpec { select: vec!["1 AS one".into()], ..JoinSpec::new(on, JoinType::Left) };
+        let resolved = ResolvedJoin::new(&job.schemas, &spec).unwrap();
+        let estimate =
+            size_estimate(&resolved, job.split(Side::Left, 0), 1000, context(job.memory_bytes));
+        estimate.unwrap().bytes() / 9000
+    };
+    assert_eq!(row_bytes("key * 0"), 1);
+    assert!((5..9).contains(&row_bytes("key * 1000000007000")));
+    assert!((60..70).contains(&row_bytes("sha256(key::TEXT)")));
+}
+
+#[test]
 fn null_keys_are_dropped_unless_the_join_keeps_them() {
     let table = |payload| keyed(payload, [Some(1), None, None].into_iter());
     let job = Job::new(&table("l"), &table("r"), &["key"], JoinType::Right).unwrap();
