@@ -50,7 +50,6 @@ def a_group_of_a_rollup_is_known_by_its_meaning_and_not_its_spelling() -> str | 
 
 
 @case
-@known_issue("B649", "the median is")
 def the_median_of_two_equal_decimals_is_that_decimal() -> str | None:
     amount = Decimal("98765432.123456701")
     write("rates/0.parquet", amount=pa.array([amount] * 2, pa.decimal128(18, 9)))
@@ -59,7 +58,6 @@ def the_median_of_two_equal_decimals_is_that_decimal() -> str | None:
 
 
 @case
-@known_issue("B650", "and DuckDB")
 def the_last_nanosecond_of_a_year_is_in_that_year() -> str | None:
     opens, kind = 1798761600 * 10**9, pa.timestamp("ns", "UTC")
     closes = opens + 365 * 86400 * 10**9 - 1
@@ -69,7 +67,6 @@ def the_last_nanosecond_of_a_year_is_in_that_year() -> str | None:
 
 
 @case
-@known_issue("B651", "exited 0")
 def a_series_up_to_infinity_is_refused() -> str | None:
     table("prices", "SELECT TIMESTAMP 'infinity' AS valid_to")
     series = "TIMESTAMP '2027-01-01', (SELECT max(valid_to) FROM prices), INTERVAL 1 DAY"
@@ -78,7 +75,6 @@ def a_series_up_to_infinity_is_refused() -> str | None:
 
 
 @case
-@known_issue("B651", "and DuckDB")
 def a_geometry_as_text_is_not_its_bytes() -> str | None:
     table("depots", "SELECT 'POINT (10 59)'::GEOMETRY AS place")
     return difference("SELECT place::VARCHAR FROM depots", may_refuse=True)
