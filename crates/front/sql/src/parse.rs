@@ -40,7 +40,7 @@ pub fn parse(text: &str) -> Result<Box<Query>> {
     check_is_one_query(&tokens)?;
     replace_keywords(&mut tokens);
     replace_merge_keys(&mut tokens);
-    let tokens = with_filter_keywords(&with_select_lists(&tokens));
+    let tokens = with_closed_arguments(with_filter_keywords(&with_select_lists(&tokens)));
 
     let dialect = BoundedDialect::new(tokens.len());
     let parser = Parser::new(&dialect).with_recursion_limit(PARSER_DEPTH_MAX);
@@ -185,6 +185,29 @@ fn with_filter_keywords(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
             all.push(TokenWithSpan::wrap(Token::make_keyword("WHERE")));
         }
         all.push(token.clone());
+    }
+    all
+}
+
+/// Puts brackets around the argument in `lag(max(kg) IGNORE NULLS)`, or the parser would give the words to `max`.
+fn with_closed_arguments(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    // For each open bracket, where its latest argument starts.
+    let (mut all, mut starts) = (Vec::<TokenWithSpan>::new(), Vec::new());
+    for token in tokens {
+        let mut start = starts.pop_if(|_| matches!(token.token, Token::RParen | Token::Comma));
+        if let [.., close, treatment, nulls] = &all[..]
+            && (&close.token, &token.token) == (&Token::RParen, &Token::RParen)
+            && matches!(keyword(treatment), Keyword::IGNORE | Keyword::RESPECT)
+            && keyword(nulls) == Keyword::NULLS
+            && let Some(start) = start.take()
+        {
+            all.insert(all.len() - 2, TokenWithSpan::wrap(Token::RParen));
+            all.insert(start, TokenWithSpan::wrap(Token::LParen));
+        }
+        if token.token == Token::LParen || (token.token == Token::Comma && start.is_some()) {
+            starts.push(all.len() + 1);
+        }
+        all.push(token);
     }
     all
 }

@@ -208,6 +208,8 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("FROM a ASOF JOIN b ON a.id > b.id AND b.j > 3", "otherwise only by `=`"),
         ("FROM (FROM a ORDER BY id) LIMIT 3", "`LIMIT` that takes its order"),
         ("SELECT first(t) FROM (FROM b UNION ALL (FROM a ORDER BY id))", "takes its order"),
+        ("FROM (FROM a ORDER BY id) JOIN b USING (k) LIMIT 3", "takes its order"),
+        ("SELECT list(t) FROM (SELECT max(k) FROM b), (FROM a ORDER BY id)", "takes its order"),
         ("SELECT (SELECT max(j) FROM b WHERE b.k < a.k) FROM a", "other than `=`"),
         ("SELECT (SELECT id FROM c) FROM a", "more than one row"),
         ("FROM a WHERE t::INTEGER > 0", "a filter fails on a row"),

@@ -254,3 +254,9 @@ SELECT id FROM c WHERE j IN (VALUES (1), (2), (30)) UNION ALL VALUES (3000000000
 -- JSON.
 SELECT doc ->> '$' AS a, doc ->> '$[1]' AS b, doc ->> -1 AS c, doc ->> '$[#-2]' AS d, doc ->> 99 AS e, doc ->> '0' AS f, json_extract(doc, '$[#-1]') AS g FROM (SELECT '[1e21, 1e20,1.5E21,1e-6,1e-7,-0.0,1e999,18446744073709551616,0.10000000000000000001,1e-999,123456789012345678901234.5,' || id || ',[ ],{ },true,false,null,-0,"\u007f\u001f\b\f\n\r\t\"\\\/\ud83d\ude00"]' AS doc FROM c)
 SELECT doc ->> 'a.b' AS a, doc ->> '$."a.b"' AS b, doc ->> 'k' AS c, doc ->> '$.c[0]' AS d, doc ->> '$.o.é' AS e, doc ->> 'n' IS NULL AS f, json_extract(doc, 'n') AS g, doc ->> 'k' || 'x' = '1x' AS h, doc -> 'o' ->> 'l' AS i, (doc ->> 'c')::INTEGER + 1 AS j FROM (SELECT ' {"a.b": "\\", "k" : 1 , "k": 2, "c": ' || j || ', "n": null, "o": {"l": ["]", {"}": 1}], "\u00e9": "x"}} ' AS doc FROM c)
+
+-- An order before a join decides nothing here.
+SELECT j, any_value(j + 1) AS one FROM (SELECT k FROM c ORDER BY id) JOIN b USING (k) GROUP BY j
+SELECT count(*) AS n FROM (FROM range(3), c LIMIT 7)
+-- The words belong to the outer call.
+SELECT id, last_value(1 + nullif(j, 3) IGNORE NULLS) OVER (ORDER BY id) AS filled, lag(abs(k) RESPECT NULLS) OVER (ORDER BY id) AS before FROM c

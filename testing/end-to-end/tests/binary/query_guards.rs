@@ -133,3 +133,41 @@ fn the_outer_row_guards_a_filter_of_a_subquery() {
         shell.ok(&format!("sql `{query}` --into out"));
     });
 }
+
+#[test]
+fn another_table_guards_every_operator_that_can_fail() {
+    let shell = Shell::empty();
+    let bad = |good, bad| format!("if(i % 2 = 0, {good}, {bad})");
+    let columns = [
+        bad("'{\"n\": 1}'", "'plain'") + " AS doc",
+        bad("'Europe/Oslo'", "'nowhere'") + " AS zone",
+        bad("i", "-9223372036854775807 - 1") + " AS least",
+        bad("i", "9223372036854775807") + " AS most",
+        bad("DATE '2027-01-01'", "DATE '9999-12-31'") + " AS day",
+    ];
+    shell.write_query_table(
+        "t",
+        &format!("SELECT i % 2 AS kind, {} FROM range(20) AS r(i)", columns.join(", ")),
+    );
+    shell.write_query_table("kinds", "SELECT i AS kind, i = 0 AS is_clean FROM range(2) AS r(i)");
+    for value in [
+        "doc ->> 'n'",
+        "json_extract_string(doc, 'n')",
+        "day::TIMESTAMP AT TIME ZONE zone",
+        "timezone(zone, day::TIMESTAMP)",
+        "abs(least)",
+        "-least",
+        "least // -1",
+        "round(most, -1)",
+        "epoch_ms(most)",
+        "epoch_ns(day)",
+        "INTERVAL (most) DAY",
+        "to_days(most)",
+        "day::TIMESTAMP_NS",
+    ] {
+        let query = format!(
+            "SELECT count(*) FROM t JOIN kinds USING (kind) WHERE is_clean AND ({value}) IS NOT NULL"
+        );
+        assert_eq!(shell.json(&format!("sql `{query}`"))["values"][0][0], "10", "{query}");
+    }
+}

@@ -128,3 +128,44 @@ fn rounding_the_greatest_double_does_not_make_it_zero() {
     shell.write_query_table("t", "SELECT 1.7976931348623157e308 AS f UNION ALL SELECT -1234.5");
     check(&shell, &[-2, -20, -308, -309].map(|it| format!("SELECT round(f, {it}) AS f FROM t")));
 }
+
+#[test]
+fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
+    let shell = Shell::empty();
+    let rows = "SELECT i % 2 AS k, nullif(i % 3, 2) AS j, ' a' || i % 3 AS s, TIMESTAMP '2027-01-01 10:00' + to_days(i % 2) AS t";
+    shell.write_query_table("t", &format!("{rows} FROM range(12) AS r(i)"));
+    let mut queries = Vec::new();
+    for (column, first, second) in [
+        ("t", "t::DATE", "date(t)"),
+        ("t", "extract(day FROM t)", "date_part('day', t)"),
+        ("t", "day(t)", "date_part('day', t)"),
+        ("t", "t AT TIME ZONE 'Europe/Oslo'", "timezone('Europe/Oslo', t)"),
+        ("j", "coalesce(j, 9)", "ifnull(j, 9)"),
+        ("j", "if(j > 0, 5, j + 1)", "CASE WHEN j > 0 THEN 5 ELSE j + 1 END"),
+        ("j", "CASE j WHEN 1 THEN 5 END", "CASE WHEN j = 1 THEN 5 ELSE NULL END"),
+        ("j", "j NOT IN (1, 5)", "NOT (j IN (1, 5))"),
+        ("j", "j NOT BETWEEN 1 AND 5", "NOT (j BETWEEN 1 AND 5)"),
+        ("j", "j <> 1", "NOT (j = 1)"),
+        ("j", "if(j > 0, 5, 6)", "IF(j > 0, 5, 6)"),
+        ("j", "j >= 1", "NOT (j < 1)"),
+        ("s", "substring(s FROM 2 FOR 1)", "substring(s, 2, 1)"),
+        ("s", "substr(s, 2)", "substring(s, 2)"),
+        ("s", "trim(LEADING ' ' FROM s)", "ltrim(s, ' ')"),
+    ] {
+        for (group, item) in [(first, second), (second, first)] {
+            queries.push(format!("SELECT {item} AS v, {column}, count(*) AS n FROM t GROUP BY ROLLUP ({group}, {column})"));
+        }
+    }
+    queries.extend([
+        "SELECT k, j FROM t GROUP BY ROLLUP (k > 0 AND j > 0, k, j) HAVING k > 0 AND j > 0",
+        "SELECT k, sum(count(*)) OVER (ORDER BY k RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING) AS n FROM t GROUP BY CUBE (k, k + 1)",
+        "SELECT t::DATE AS d, k FROM t x WHERE EXISTS (FROM t WHERE t::DATE = x.t::DATE) GROUP BY ROLLUP (x.t::DATE, k)",
+    ].map(String::from));
+    check(&shell, &queries);
+    for query in [
+        "SELECT (SELECT max(j) FROM t WHERE t::DATE = date(x.t)) FROM t x GROUP BY ROLLUP (t::DATE, t)",
+        "SELECT k AS a, k AS b FROM t GROUP BY ROLLUP (a, b)",
+    ] {
+        shell.fails(&format!("sql `{query}`"), 2, &["grouping sets", "not supported"]);
+    }
+}

@@ -8,7 +8,9 @@ use sqlparser::ast::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::failing::can_fail;
 use super::scope::Scope;
+use super::spelling::as_duckdb_parses;
 use super::term::{Term, equal, equality, explain};
 use super::{Context, Resolver, SQL_BYTES_MAX, invalid};
 use crate::template::{
@@ -27,6 +29,12 @@ impl Resolver<'_> {
     pub(super) fn condition(&mut self, clause: &str, tree: &Expr, scope: &Scope) -> Result<String> {
         let mut all = Vec::new();
         let mut conjuncts = chain(tree, &BinaryOperator::And);
+        if scope.sets.is_some()
+            && scope.groups.into_iter().flatten().any(|it| it.data_type() == DataType::Boolean)
+        {
+            // The whole may be a group.
+            conjuncts = vec![tree];
+        }
         // A subquery can be grouped by a key only if nothing else refers to the outer row.
         let factored: Vec<_>;
         if scope.context.outer.is_some() {
@@ -61,6 +69,9 @@ impl Resolver<'_> {
         }
         if let Some(term) = self.subquery(tree, false, scope)? {
             return Ok(term);
+        }
+        if let Some(tree) = scope.nearest_sets().and_then(|it| as_duckdb_parses(tree, it)) {
+            return self.term(&tree, scope, depth);
         }
         let (text, trees) = match tree {
             Expr::Value(it) if it.value == Value::Null => {
@@ -105,7 +116,10 @@ impl Resolver<'_> {
             let first = self.spellings.entry(meaning).or_insert_with(|| text.clone());
             if *first != text {
                 let text = first.clone();
-                return Ok(self.typed_call(text, kind(tree, &terms), &operands));
+                term = self.typed_call(text, kind(tree, &terms), &operands);
+            }
+            if scope.context.outer.and_then(Scope::nearest_sets).is_some() {
+                self.within_subtotals.insert(xxh3_128(term.sql.as_bytes()));
             }
         }
         if let Err(error) = &mut term.typed {
@@ -321,7 +335,7 @@ fn constant(value: &Value) -> Option<String> {
 }
 
 /// Returns `None` for syntax whose operands are not known here. The evaluator refuses more.
-fn operands(tree: &mut Expr) -> Option<Vec<&mut Expr>> {
+pub fn operands(tree: &mut Expr) -> Option<Vec<&mut Expr>> {
     use Expr::*;
     Some(match tree {
         IsNull(it) | IsNotNull(it) | IsUnknown(it) | IsNotUnknown(it) => vec![it],
@@ -387,47 +401,6 @@ fn is_compared(tree: &Expr, at: usize) -> bool {
         }
         _ => false,
     }
-}
-
-/// Whether the tree's root fails on some values. The arithmetic of times does not count, since it overflows only
-/// after thousands of years.
-fn can_fail(tree: &Expr, terms: &[Term], result: &DataType) -> bool {
-    use BinaryOperator::{DuckIntegerDivide, Minus, Modulo, Multiply, Plus};
-    const FUNCTIONS: &str =
-        "chr error make_date make_time make_timestamp mod strptime to_timestamp";
-    let converts = || terms.iter().any(|it| !it.data_type().is_temporal());
-    match tree {
-        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => {
-            let from = terms[0].data_type();
-            let widens = (from.is_signed_integer() && *result == DataType::Int64)
-                || (from.is_numeric() && *result == DataType::Float64)
-                || fits_decimal(&from, result);
-            converts() && !widens && *result != DataType::Utf8
-        }
-        Expr::BinaryOp { op: DuckIntegerDivide | Modulo, .. } => !terms[1].is_constant(),
-        Expr::BinaryOp { op: Multiply | Plus | Minus, .. } => {
-            converts() && result.is_numeric() && !result.is_floating()
-        }
-        Expr::Function(call) => match &*call.name.to_string().to_lowercase() {
-            "date" => converts(),
-            name => FUNCTIONS.split(' ').any(|it| it == name),
-        },
-        _ => false,
-    }
-}
-
-/// Whether `to` is a decimal with room for every value of `from`.
-fn fits_decimal(from: &DataType, to: &DataType) -> bool {
-    let digits = |it: &DataType| match *it {
-        DataType::Int8 => Some((3, 0)),
-        DataType::Int16 => Some((5, 0)),
-        DataType::Int32 => Some((10, 0)),
-        DataType::Int64 => Some((19, 0)),
-        DataType::Decimal128(all, scale) => Some((i16::from(all) - i16::from(scale), scale)),
-        _ => None,
-    };
-    let fits = digits(from).zip(digits(to)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1);
-    fits && !to.is_integer()
 }
 
 fn kind(tree: &Expr, terms: &[Term]) -> Kind {

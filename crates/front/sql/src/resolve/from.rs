@@ -16,7 +16,7 @@ use super::generated::Generator;
 use super::scope::{Column, Scope, unqualified};
 use super::stars::parts;
 use super::term::{Id, Term, common_type, equal};
-use super::{Context, Relation, Resolver, Scan, Unique, With, invalid};
+use super::{Context, Order, Relation, Resolver, Scan, Unique, With, invalid};
 use crate::template::{AsOf, Kind, Template, hole};
 use crate::{Result, SqlError, Table, TableName, joined, quote, unsupported};
 
@@ -26,7 +26,7 @@ const READERS: [&str; 4] = ["read_parquet", "parquet_scan", "delta_scan", "icebe
 pub struct Tables {
     pub sql: String,
     pub columns: Vec<Column>,
-    pub is_ordered: bool,
+    pub(super) order: Order,
 }
 
 /// A name or a call in the place of a table, with nothing after it but an alias.
@@ -61,7 +61,7 @@ impl Resolver<'_> {
                     Tables {
                         sql,
                         columns: [left.columns, tables.columns].concat(),
-                        is_ordered: false,
+                        order: left.order.joined().max(tables.order.joined()),
                     }
                 }
             });
@@ -134,7 +134,7 @@ impl Resolver<'_> {
         }
         let sql = format!("t{}", self.resolved.scans.len());
         self.resolved.scans.push(Scan { table, columns: ids });
-        Ok(Relation { sql, columns, is_ordered: false })
+        Ok(Relation { sql, columns, order: Order::None })
     }
 
     fn join(&mut self, left: Tables, join: &Join, context: &Context) -> Result<Tables> {
@@ -191,7 +191,12 @@ impl Resolver<'_> {
         }
         let words = if join.global { "ASOF" } else { words };
         let sql = format!("{} {words} JOIN {}{condition}", left.sql, right.sql);
-        let mut tables = Tables { sql, columns, is_ordered: false };
+        let order = match how {
+            _ if words == "CROSS" => left.order.joined().max(right.order.joined()),
+            JoinType::Right | JoinType::Full => Order::None,
+            _ => left.order.joined(),
+        };
+        let mut tables = Tables { sql, columns, order };
         for key in keys.iter().filter(|_| how.emits_pairs()) {
             self.merge(&mut tables, key, how)?;
         }
@@ -420,7 +425,7 @@ pub(super) fn named(
     own_name: Option<String>,
     alias: Option<&TableAlias>,
 ) -> Result<Tables> {
-    let (Relation { sql, columns, is_ordered }, table) = match alias {
+    let (Relation { sql, columns, order }, table) = match alias {
         Some(alias) => (renamed(relation, alias)?, Some(alias.name.value.clone())),
         None => (relation, own_name),
     };
@@ -432,7 +437,7 @@ pub(super) fn named(
         is_merged: false,
         members: Vec::new(),
     };
-    Ok(Tables { sql, columns: columns.into_iter().map(column).collect(), is_ordered })
+    Ok(Tables { sql, columns: columns.into_iter().map(column).collect(), order })
 }
 
 /// The pairs of columns of `USING` or `NATURAL`.

@@ -140,10 +140,11 @@ impl Resolver<'_> {
             [key] if takes_order(name) => Some(key),
             _ => return Err(unsupported(call)),
         };
-        if scope.is_ordered && order.is_none() && takes_order(name) {
+        if scope.order.decides(name) && order.is_none() && takes_order(name) {
             return Err(super::inherited_order(name));
         }
-        let (scope, mut terms) = (&Scope { groups: None, ..scope.clone() }, Vec::new());
+        let sets = over.and(scope.sets);
+        let (scope, mut terms) = (&Scope { groups: None, sets, ..scope.clone() }, Vec::new());
         let mut tuple = &[][..];
         for argument in arguments {
             match argument {

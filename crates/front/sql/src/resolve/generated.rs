@@ -15,7 +15,7 @@ use sqlparser::ast::{
 use super::from::{Tables, named};
 use super::scope::{Column, Scope};
 use super::term::{Id, Term};
-use super::{Context, Relation, Resolver, invalid};
+use super::{Context, Order, Relation, Resolver, invalid};
 use crate::template::{Kind, Template};
 use crate::{Result, SqlError, joined, quote, unsupported};
 
@@ -101,8 +101,7 @@ impl Resolver<'_> {
             joined(kept, ", "),
             left.sql
         );
-        let relation =
-            Relation { sql, columns: vec![(call.column(), column)], is_ordered: left.is_ordered };
+        let relation = Relation { sql, columns: vec![(call.column(), column)], order: left.order };
         let own = named(relation, Some(call.name.clone()), call.alias)?;
         Ok(Tables { columns: [left.columns, own.columns].concat(), ..own })
     }
@@ -170,7 +169,7 @@ impl Resolver<'_> {
         let clauses = format!("FROM ({sql}) WHERE {}", compute(&test, &[&value, stop, step])?.sql);
         let relation = self.project(&[(call.column(), value)], &clauses)?;
         let relation =
-            Relation { sql: format!("({})", relation.sql), is_ordered: true, ..relation };
+            Relation { sql: format!("({})", relation.sql), order: Order::Generated, ..relation };
         named(relation, Some(call.name.clone()), call.alias)
     }
 
@@ -206,7 +205,7 @@ impl Resolver<'_> {
             Ok((format!("col{at}"), term.allowed_in("VALUES", false)?))
         });
         let items = items.collect::<Result<Vec<_>>>()?;
-        Ok(Relation { is_ordered: true, ..self.project(&items, &format!("FROM ({sql})"))? })
+        Ok(Relation { order: Order::Generated, ..self.project(&items, &format!("FROM ({sql})"))? })
     }
 
     fn elements(&mut self, list: &Expr, kept: &[&Id], scope: &Scope) -> Result<Term> {

@@ -2,13 +2,14 @@
 //!
 //! DataFusion sees one plain `GROUP BY` of all the groups, and the sets as a further group.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use lazyjoin_model::GroupingSets;
 use sqlparser::ast::{Expr, GroupByExpr};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::Resolver;
-use super::expression::members;
+use super::expression::{bare, members};
 use super::scope::Scope;
 use super::select::by_position;
 use super::term::Term;
@@ -64,11 +65,14 @@ impl Resolver<'_> {
             _ => return Err(unsupported(clause)),
         };
         let (mut groups, mut sets) = (Groups::default(), vec![Set::new()]);
+        let mut spellings = HashSet::new();
         for tree in trees {
             let mut set_of = |trees: &[Expr]| {
                 let group = |tree| {
                     let term = by_position(tree, items).unwrap_or_else(|| self.value(tree, scope));
-                    Ok(groups.add(&term?.allowed_in("GROUP BY", false)?))
+                    let at = groups.add(&term?.allowed_in("GROUP BY", false)?);
+                    spellings.insert((at, bare(tree).to_string().to_lowercase()));
+                    Ok(at)
                 };
                 trees.iter().flat_map(members).map(group).collect::<Result<Set>>()
             };
@@ -100,6 +104,14 @@ impl Resolver<'_> {
         if groups.terms.iter().any(Term::is_constant) {
             return Err(SqlError::Unsupported("a constant in grouping sets".into()));
         }
+        // It also makes a group of each name, whatever its value.
+        let is_twice = |(at, term): (usize, &Term)| {
+            spellings.iter().filter(|it| it.0 == at).count() > 1
+                && items.iter().filter(|it| it.1.sql == term.sql).count() > 1
+        };
+        if groups.terms.iter().enumerate().any(is_twice) {
+            return Err(SqlError::Unsupported("one value under two names in grouping sets".into()));
+        }
         let mut repeats = HashMap::new();
         groups.sets.extend(sets.iter().map(|set| {
             let nulls: u64 =
@@ -111,6 +123,17 @@ impl Resolver<'_> {
         Ok(groups)
     }
 
+    /// DataFusion finds no group within a subquery, and would compute it from columns that a subtotal has as nulls.
+    pub(super) fn check_subqueries_of(&self, groups: &Groups) -> Result<()> {
+        let is_within = |it: &Term| self.within_subtotals.contains(&xxh3_128(it.sql.as_bytes()));
+        match !groups.sets.is_empty() && groups.terms.iter().any(is_within) {
+            true => Err(SqlError::Unsupported(
+                "an expression of grouping sets within a subquery".into(),
+            )),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn group_by(&mut self, Groups { terms, sets }: &Groups) -> String {
         let extra = self.call(Template::test("").of_kind(Kind::NoGroup(sets.clone())), &[]);
         format!(
@@ -118,6 +141,11 @@ impl Resolver<'_> {
             crate::joined([&extra].into_iter().chain(terms).map(|it| &it.sql), ", ")
         )
     }
+}
+
+pub fn has_sets(clause: &GroupByExpr) -> bool {
+    let is_sets = |it: &Expr| matches!(it, Expr::GroupingSets(_) | Expr::Rollup(_) | Expr::Cube(_));
+    matches!(clause, GroupByExpr::Expressions(trees, _) if trees.iter().any(is_sets))
 }
 
 /// The union of each of these sets with each of those.

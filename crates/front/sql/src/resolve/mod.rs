@@ -6,6 +6,7 @@
 
 mod chars;
 mod expression;
+mod failing;
 mod from;
 mod functions;
 mod generated;
@@ -16,6 +17,7 @@ mod scope;
 mod select;
 mod sets;
 mod sorted;
+mod spelling;
 mod stars;
 mod term;
 mod windows;
@@ -76,6 +78,8 @@ struct Resolver<'a> {
     /// The first template's text for each expression, by a hash that ignores how it is spelled. DataFusion
     /// finds a group in the `SELECT` list only if both have the same templates.
     spellings: HashMap<u128, String>,
+    /// The hashes of the expressions in subqueries that are computed for the rows of grouping sets.
+    within_subtotals: HashSet<u128>,
     /// What DataFusion takes for window functions in the queries that are being resolved, and whether each is an
     /// `unnest`.
     window_calls: Vec<(String, bool)>,
@@ -86,8 +90,35 @@ struct Resolver<'a> {
 struct Relation {
     sql: String,
     columns: Vec<(String, Term)>,
-    /// Whether DuckDB would pass its rows on in an order that the user has chosen.
-    is_ordered: bool,
+    order: Order,
+}
+
+/// The order in which DuckDB would pass rows on, where a statement could rely on that.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Order {
+    #[default]
+    None,
+    /// That of an `ORDER BY`, before a join.
+    Joined,
+    /// That of a series or of `VALUES`.
+    Generated,
+    Sorted,
+}
+
+impl Order {
+    fn is_some(self) -> bool {
+        self != Order::None
+    }
+
+    /// Whether it decides which row the function picks. After a join, nobody counts on that for `any_value`.
+    fn decides(self, function: &str) -> bool {
+        self.is_some() && !(self == Order::Joined && matches!(function, "any_value" | "arbitrary"))
+    }
+
+    /// What a join leaves of it, for the side that it reads row by row.
+    fn joined(self) -> Order {
+        if matches!(self, Order::Joined | Order::Sorted) { Order::Joined } else { Order::None }
+    }
 }
 
 /// What surrounds a query.
@@ -125,6 +156,7 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
         query: 0,
         copied_bytes: 0,
         spellings,
+        within_subtotals: HashSet::new(),
         window_calls,
     };
     let Relation { sql, columns, .. } = match Write::of(query)? {
@@ -185,7 +217,7 @@ impl Resolver<'_> {
                 return Err(SqlError::TooLarge);
             }
         }
-        Ok(Relation { sql: format!("{sql} {clauses}"), columns, is_ordered: false })
+        Ok(Relation { sql: format!("{sql} {clauses}"), columns, order: Order::None })
     }
 
     fn distinct(&mut self, Relation { sql, columns, .. }: Relation) -> Result<Relation> {

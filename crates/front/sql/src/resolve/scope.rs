@@ -2,11 +2,11 @@
 
 use std::collections::HashSet;
 
-use sqlparser::ast::{Expr, Ident, NamedWindowDefinition};
+use sqlparser::ast::{Expr, GroupByExpr, Ident, NamedWindowDefinition};
 
 use super::expression::bare;
 use super::term::Term;
-use super::{Context, invalid};
+use super::{Context, Order, invalid};
 use crate::{Result, SqlError, joined, quote};
 
 /// A column of a `FROM` clause.
@@ -30,9 +30,10 @@ pub struct Scope<'a> {
     pub groups: Option<&'a [Term]>,
     /// The items of `GROUP BY` as written. Present in `HAVING` and `QUALIFY`.
     pub group_by: Option<&'a [Expr]>,
+    /// Present if its expressions are those of grouping sets, or are computed from their rows.
+    pub sets: Option<&'a GroupByExpr>,
     pub windows: &'a [NamedWindowDefinition],
-    /// As for a relation.
-    pub is_ordered: bool,
+    pub(super) order: Order,
     pub(super) context: Context<'a>,
 }
 
@@ -50,8 +51,9 @@ impl<'a> Scope<'a> {
             aliases: &[],
             groups: None,
             group_by: None,
+            sets: None,
             windows: &[],
-            is_ordered: false,
+            order: Order::None,
             context: context.clone(),
         }
     }
@@ -82,6 +84,11 @@ impl<'a> Scope<'a> {
                 found => Ok(found),
             },
         }
+    }
+
+    /// Its [sets](Scope::sets), or those of an outer query.
+    pub fn nearest_sets(&self) -> Option<&GroupByExpr> {
+        self.sets.or_else(|| self.context.outer?.nearest_sets())
     }
 
     /// Whether a word such as `current_date` is a name here. As in DuckDB, no name of an outer query counts, and

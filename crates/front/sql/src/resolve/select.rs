@@ -11,10 +11,11 @@ use sqlparser::ast::{
 
 use super::expression::{bare, path};
 use super::functions::direction;
+use super::groups::has_sets;
 use super::naming::printed;
 use super::scope::Scope;
 use super::term::Term;
-use super::{Context, Relation, Resolver, invalid, refuse};
+use super::{Context, Order, Relation, Resolver, invalid, refuse};
 use crate::template::{Ceiling, Kind, Template};
 use crate::{Result, quote, unsupported};
 
@@ -23,7 +24,7 @@ struct Body<'a> {
     items: Vec<(String, Term)>,
     clauses: String,
     distinct: Option<&'a Distinct>,
-    is_ordered: bool,
+    inherited: Order,
     /// How many of the resolver's `window_calls` belong to outer queries.
     outer_calls: usize,
 }
@@ -57,13 +58,13 @@ impl Resolver<'_> {
         if let SetExpr::Select(select) = &**body {
             return self.nested(|it| it.select(select, Some(query), &context));
         }
-        let Relation { sql, columns: items, is_ordered } = self.set(body, &context)?;
+        let Relation { sql, columns: items, order } = self.set(body, &context)?;
         let scope = Scope { aliases: &items.clone(), ..Scope::new(&[], &context) };
         let body = Body {
             items,
             clauses: format!("FROM ({sql})"),
             distinct: None,
-            is_ordered,
+            inherited: order,
             outer_calls: self.window_calls.len(),
         };
         self.nested(|it| it.finish(body, Some(query), &scope))
@@ -78,8 +79,9 @@ impl Resolver<'_> {
         refuse_other_dialects(select)?;
         let (from, outer_calls) = (self.from(&select.from, context)?, self.window_calls.len());
         let scope = Scope {
+            sets: Some(&select.group_by).filter(|it| has_sets(it)),
             windows: &select.named_window,
-            is_ordered: from.is_ordered,
+            order: from.order,
             ..Scope::new(&from.columns, context)
         };
         let (mut items, mut aliases) = (Vec::new(), Vec::new());
@@ -97,7 +99,8 @@ impl Resolver<'_> {
         let mut clauses =
             if select.from.is_empty() { String::new() } else { format!("FROM {}", from.sql) };
         if let Some(condition) = &select.selection {
-            clauses += &self.condition("WHERE", condition, &scope)?;
+            clauses +=
+                &self.condition("WHERE", condition, &Scope { sets: None, ..scope.clone() })?;
         }
         let groups = self.groups(&select.group_by, &items, &scope)?;
         if !groups.is_empty() {
@@ -122,12 +125,11 @@ impl Resolver<'_> {
                 clauses += &format!(" AND {}", self.call(Template::test("true"), &[numbered]).sql);
             }
         }
-        let is_ordered = from.is_ordered && groups.is_empty();
-        self.finish(
-            Body { items, clauses, distinct: select.distinct.as_ref(), is_ordered, outer_calls },
-            query,
-            &scope,
-        )
+        let inherited = if groups.is_empty() { from.order } else { Order::None };
+        let distinct = select.distinct.as_ref();
+        let body = Body { items, clauses, distinct, inherited, outer_calls };
+        let relation = self.finish(body, query, &scope)?;
+        self.check_subqueries_of(&groups).map(|()| relation)
     }
 
     fn item(&mut self, item: &SelectItem, scope: &Scope) -> Result<Vec<(String, Term)>> {
@@ -156,7 +158,7 @@ impl Resolver<'_> {
 
     /// Applies `DISTINCT`, `ORDER BY` and `LIMIT`.
     fn finish(&mut self, body: Body, query: Option<&Query>, scope: &Scope) -> Result<Relation> {
-        let Body { items, clauses, distinct, is_ordered, outer_calls } = body;
+        let Body { items, clauses, distinct, inherited, outer_calls } = body;
         let order = self.order(query, &items, scope)?;
         let (skipped, limit) = query.map(limits).transpose()?.unwrap_or_default();
         let is_limited = skipped > 0 || limit.is_some();
@@ -172,10 +174,10 @@ impl Resolver<'_> {
             return Err(crate::SqlError::Unsupported(part.into()));
         }
         let needs_order = is_limited || !on.is_empty();
-        if needs_order && is_ordered && order.is_empty() {
+        if needs_order && inherited.is_some() && order.is_empty() {
             return Err(super::inherited_order(if is_limited { "LIMIT" } else { "DISTINCT ON" }));
         }
-        let is_ordered = is_ordered || !order.is_empty();
+        let passed_on = if order.is_empty() { inherited } else { Order::Sorted };
         let is_statement = query.is_some_and(|it| std::ptr::eq(it, self.statement));
         let numbered_rows_max = self.setting.numbered_rows_max.filter(|_| is_statement);
         let needs_order = needs_order || numbered_rows_max.is_some();
@@ -220,7 +222,7 @@ impl Resolver<'_> {
             relation = self.project(&relation.columns, &format!("FROM ({})", relation.sql))?;
         }
         self.window_calls.truncate(outer_calls);
-        Ok(Relation { is_ordered, ..relation })
+        Ok(Relation { order: passed_on, ..relation })
     }
 
     fn number_tests(&mut self, number: &Term, skipped: u64, limit: Option<u64>) -> String {

@@ -37,7 +37,7 @@ impl Resolver<'_> {
             Ok((self.set(it, context)?, self.relations - before))
         });
         let (mut branches, sizes): (Vec<_>, Vec<_>) = branches.collect::<Result<_>>()?;
-        let is_ordered = branches.iter().any(|it| it.is_ordered);
+        let order = branches.iter().map(|it| it.order).max().unwrap_or_default();
 
         use SetQuantifier::{All, AllByName, ByName, Distinct, DistinctByName};
         if matches!(quantifier, ByName | AllByName | DistinctByName) {
@@ -59,7 +59,7 @@ impl Resolver<'_> {
         };
         let all = self.project(&branches[0].columns, &format!("FROM {from}"))?;
         if matches!(quantifier, All | AllByName) {
-            Ok(Relation { is_ordered, ..all })
+            Ok(Relation { order, ..all })
         } else {
             self.distinct(all)
         }

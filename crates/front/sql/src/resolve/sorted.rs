@@ -28,8 +28,10 @@ impl Resolver<'_> {
         given: &Arguments,
         scope: &Scope,
     ) -> Result<Option<Term>> {
-        let (scope, trees) =
-            (&Scope { groups: None, ..scope.clone() }, given.trees().unwrap_or_default());
+        let (scope, trees) = (
+            &Scope { groups: None, sets: None, ..scope.clone() },
+            given.trees().unwrap_or_default(),
+        );
         let (value, fraction, is_descending) =
             match (given.name, &trees[..], &call.within_group[..]) {
                 ("string_agg" | "group_concat" | "listagg", &[value, ref separator @ ..], []) => {
@@ -118,7 +120,7 @@ impl Resolver<'_> {
         separator: Option<&str>,
         scope: &Scope,
     ) -> Result<Term> {
-        if scope.is_ordered && given.order.is_empty() {
+        if scope.order.is_some() && given.order.is_empty() {
             return Err(inherited_order(given.name));
         }
         let value = self.value(value, scope)?;

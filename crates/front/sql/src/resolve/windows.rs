@@ -3,8 +3,8 @@
 use arrow_schema::DataType;
 use lazyjoin_model::{Frame, FrameEdge, WindowFunction};
 use sqlparser::ast::{
-    BinaryOperator, Expr, Function, Ident, NamedWindowDefinition, NamedWindowExpr, UnaryOperator,
-    Value, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
+    Expr, Function, Ident, NamedWindowDefinition, NamedWindowExpr, UnaryOperator, Value,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 
 use super::expression::bare;
@@ -13,7 +13,7 @@ use super::scope::Scope;
 use super::select::whole_number;
 use super::term::{Term, common_type};
 use super::{Resolver, inherited_order, invalid};
-use crate::template::{Kind, Template, Windowing};
+use crate::template::{Kind, Template, Windowing, hole};
 use crate::{Result, SqlError, joined, quote, unsupported};
 
 /// What follows an `OVER`.
@@ -41,7 +41,10 @@ impl Resolver<'_> {
         let is_picking = matches!(name, "first" | "last" | "any_value" | "arbitrary");
         let is_aggregate = lazyjoin_rows::is_aggregate(name) && !is_picking;
         let is_rank = name.contains("rank") || name == "cume_dist";
-        if scope.is_ordered && over.order.is_empty() && !is_rank && (goes_by_rows || !is_aggregate)
+        if scope.order.decides(name)
+            && over.order.is_empty()
+            && !is_rank
+            && (goes_by_rows || !is_aggregate)
         {
             return Err(inherited_order(&format!("{name}()")));
         }
@@ -251,10 +254,13 @@ impl Resolver<'_> {
         if !is_literal || !(data_type.is_numeric() || is_dated) {
             return Ok(None);
         }
-        let op = if is_greater { BinaryOperator::Plus } else { BinaryOperator::Minus };
-        let (left, right) = (Expr::Nested(key.clone().into()).into(), distance.clone().into());
-        let bound = self.value(&Expr::BinaryOp { left, op, right }, scope)?;
+        // No template of the user's has brackets around it, so none of these can be taken for a group.
+        let (sign, steps) = (if is_greater { '+' } else { '-' }, self.value(distance, scope)?);
+        let bound =
+            self.typed_call(format!("({} {sign} {})", hole(0), steps.text), Kind::Strict, &[&own]);
+        let bound = bound.checked(format!("{key} {sign} {distance}"))?;
         let cast = common_type(&[&own, &bound]).and_then(|it| Template::cast(&it));
+        let cast = cast.map(|it| Template { text: format!("({})", it.text), ..it });
         Ok(cast.map(|cast| [own, bound].map(|it| self.call(cast.clone(), &[&it]))))
     }
 }

@@ -36,7 +36,6 @@ def difference(*statements: str, may_refuse: bool = False) -> str | None:
 
 
 @case
-@known_issue("B648", "and DuckDB")
 def a_group_of_a_rollup_is_known_by_its_meaning_and_not_its_spelling() -> str | None:
     seen = "TIMESTAMP '2027-01-01 10:00' + to_days(i % 2) AS seen"
     table("scans", f"SELECT i % 2 AS depot, nullif(i % 3, 2) AS lane, {seen} FROM range(6) t(i)")
@@ -81,7 +80,6 @@ def a_geometry_as_text_is_not_its_bytes() -> str | None:
 
 
 @case
-@known_issue("B652", "and DuckDB")
 def an_order_that_comes_through_a_join_is_kept_or_refused() -> str | None:
     table("scans", "SELECT i % 40 AS depot, i % 40 * 7 % 40 AS kg FROM range(400) t(i)")
     ranked = "(SELECT depot, sum(kg) AS kg FROM scans GROUP BY depot ORDER BY kg DESC)"
@@ -95,7 +93,6 @@ def an_order_that_comes_through_a_join_is_kept_or_refused() -> str | None:
 
 
 @case
-@known_issue("B657", "plain text")
 def a_condition_on_another_table_guards_a_field_of_json() -> str | None:
     payload = """if(i % 2 = 0, '{"parcel": "' || i % 7 || '"}', 'plain text')"""
     table("events", f"SELECT i AS id, i % 2 AS kind, {payload} AS payload FROM range(3000) t(i)")
@@ -110,7 +107,6 @@ def a_condition_on_another_table_guards_a_field_of_json() -> str | None:
 
 
 @case
-@known_issue("B658", "exited 2")
 def ignore_nulls_may_follow_the_call_of_a_function() -> str | None:
     table("readings", "SELECT i AS id, i // 2 AS day, i * 7 % 3 AS kg FROM range(8) t(i)")
     return difference(
