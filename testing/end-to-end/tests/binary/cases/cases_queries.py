@@ -7,7 +7,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
-from rig import ALONE, Outcome, arrow, case, known_issue, outcome, unless, write
+from rig import ALONE, Outcome, arrow, case, outcome, unless, write
 
 
 def table(name: str, query: str) -> None:
@@ -116,7 +116,6 @@ def ignore_nulls_may_follow_the_call_of_a_function() -> str | None:
 
 
 @case
-@known_issue("B660", "that it asked for")
 def the_memory_that_a_long_aggregate_asks_for_is_enough() -> str | None:
     table("notes", "SELECT i AS id, repeat(md5(i::VARCHAR), 3) AS note FROM range(100000) t(i)")
     query = "SELECT string_agg(note ORDER BY id) AS a, list(note ORDER BY id) AS b FROM notes"

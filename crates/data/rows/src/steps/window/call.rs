@@ -174,6 +174,12 @@ fn edges(
     Ok([edge(call.frame.start)?, edge(call.frame.end)?])
 }
 
+impl Call {
+    pub fn collection(&self) -> Option<&Collection> {
+        if let Function::Collect(it) = &self.function { Some(it) } else { None }
+    }
+}
+
 impl Evaluator<'_> {
     /// The rows at the `places` are in the `chunk`.
     pub fn values(&mut self, places: &[Place], chunk: &Chunk) -> Result<Values, JoinError> {

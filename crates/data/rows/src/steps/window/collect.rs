@@ -74,7 +74,7 @@ impl Collection {
     }
 
     /// Returns `None` if no row counts.
-    fn bytes_max(
+    pub fn bytes_max(
         &self,
         rows: Range<u64>,
         reader: &mut Reader<'_>,

@@ -138,7 +138,10 @@ impl<'a> Windowing<'a> {
             let chunk = reader.chunk(position)?;
             let batch = (position..chunk.positions.end).take(batch_rows).map(|it| places.at(it));
             let batch = batch.collect::<Result<Vec<_>, _>>()?;
-            let values = values_of_all(&mut calls, &batch, &chunk)?;
+            let values = match values_of_all(&mut calls, &batch, &chunk) {
+                Err(error @ JoinError::Unfit(_)) => self.admit_collections(tape).and(Err(error)),
+                values => values,
+            }?;
             let numbers = Vec::from_iter(batch.iter().map(|it| chunk.row(it.position) as u32));
             let mut rows = chunk.select(&numbers);
             rows.leaves.truncate(step.input_leaves);
@@ -148,6 +151,21 @@ impl<'a> Windowing<'a> {
             position += batch.len() as u64;
         }
         Ok(())
+    }
+
+    /// Measures all `string_agg`s and `list`s of every group, so that an error names the memory for the longest row.
+    fn admit_collections(&self, tape: &Rc<Tape<'a>>) -> Result<(), JoinError> {
+        let mut places = Places::new(tape, self.step.sort.kinds.len());
+        let (mut reader, mut position, mut most) = (Reader::new(tape), 0, 0);
+        while position < tape.rows {
+            self.context.exec.check()?;
+            let window = places.at(position)?.window;
+            let collections = self.step.calls.iter().filter_map(Call::collection);
+            let each =
+                collections.map(|it| Ok(it.bytes_max(window.clone(), &mut reader)?.unwrap_or(0)));
+            (most, position) = (most.max(each.sum::<Result<usize, JoinError>>()?), window.end);
+        }
+        admit(most, "`string_agg` and `list` make", "one group")
     }
 }
 
