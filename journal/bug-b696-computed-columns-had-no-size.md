@@ -15,3 +15,5 @@ The footer's size of the columns that an expression reads would have needed no r
 
 **Cost.** Planning reads the operands of 32,768 rows in each sampled split. Tables that compress over four times better than their runs get more and smaller tasks. Neither was timed.
 In the review's local runs, the sum now ends on 16 workers, and the join shuffles 109 MB, where it was 805 to 826 MB, and 107 MB with stored columns.
+
+The scans' correction also mends the first half of B703, in which well-compressed tables failed for scratch. `short_scratch_costs_a_join_of_dense_files_only_passes` shows that. Its hot key in one row group still fails.

@@ -58,7 +58,6 @@ def size(*folders: str) -> int:
 
 
 @case
-@known_issue("B703", "--scratch is used up")
 def short_scratch_costs_a_join_of_dense_files_only_passes() -> str | None:
     rows, options = 2_000_000, "COMPRESSION zstd, PARQUET_VERSION v2"
     for side in "lr":
