@@ -120,15 +120,15 @@ def a_slow_disk_gets_the_copies_that_another_keeps_spoiling() -> str | None:
 @case
 @known_issue("B701", "the refresh exited", is_a_race=True)
 def a_refresh_commits_though_two_disks_each_hang_on_one_file() -> str | None:
-    with joinable(5, rows=20_000) as nodes:
+    with joinable(5, rows=45_000) as nodes:
         nodes.must(*JOIN, "--refresh")
         nodes.kill(*nodes.workers)
         for name, other in ("w0", "w1"), ("w1", "w0"):
             if not (own := sorted(stored(name).keys() - stored(other).keys())):
                 raise Missed("the two workers share every file")
             hanging = preloading("faults.c", HUNG_INODE=stored(name)[own[len(own) // 2]].st_ino)
-            nodes.start(name, "--bandwidth=1Mbit", env=hanging)
-        nodes.add("w2", "w3", "w4", flags=("--bandwidth=1Mbit",))
+            nodes.start(name, "--bandwidth=3Mbit", env=hanging)
+        nodes.add("w2", "w3", "w4", flags=("--bandwidth=3Mbit",))
         nodes.wait_for(5)
         refresh = nodes.outcome(*JOIN, "--refresh", stall_timeout(15))
         return unless(refresh.code == 0, f"the refresh {refresh}")
