@@ -6,19 +6,11 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-from harness import Cluster, write
+from harness import Cluster, ShownError, known_issue, write
 from project import Project
 
 import lazyjoin
 from dbt.adapters.lazyjoin.connections import LazyjoinCredentials, Session
-
-
-class ShownError(Exception):
-    """The only failure that a mark accepts."""
-
-
-def known_issue(number: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(reason=number, raises=ShownError, strict=True)
 
 
 @pytest.fixture

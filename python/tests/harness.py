@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from lazyjoin import Client
 from lazyjoin._command import binary
@@ -61,6 +62,14 @@ class Cluster:
     def stop(self) -> None:
         self._process.terminate()
         self._process.communicate()
+
+
+class ShownError(Exception):
+    """The only failure that the mark of a known issue accepts."""
+
+
+def known_issue(number: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=number, raises=ShownError, strict=True)
 
 
 @contextmanager

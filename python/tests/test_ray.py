@@ -11,10 +11,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 import ray
-from harness import frozen, wait_until, write
+from harness import ShownError, frozen, known_issue, wait_until, write
 from ray.cluster_utils import Cluster as RayCluster
 
 import lazyjoin
@@ -154,6 +155,17 @@ def test_each_node_reads_the_segments_that_it_holds(nodes: Any, work_dir: Path, 
                     readers_of_remote_rows.add(metadata.node_id)
         assert node_of_scan == {}
         assert len(readers_of_remote_rows) < 2
+
+
+@known_issue("B743")
+def test_a_column_that_was_an_index_of_pandas_stays_a_column(nodes: Any, tmp_path: Path) -> None:
+    pd.DataFrame({"id": ["a"], "kg": [1]}).set_index("id").to_parquet(tmp_path / "scans.parquet")
+    with lazyjoin.ray.start(memory=MEMORY, one_copy=True) as cluster:
+        cluster.load("scans", tmp_path / "scans.parquet")
+        dataset: Any = cluster.dataset("scans")
+        columns = dataset.map_batches(lambda it: it, batch_format="pandas").take_all()[0].keys()
+    if "id" not in columns:
+        raise ShownError(columns)
 
 
 def test_a_task_that_is_run_again_on_another_node_reads_the_same_segments() -> None:

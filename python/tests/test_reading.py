@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import Cluster, children, frozen, wait_until, write
+from harness import PARCELS, Cluster, ShownError, children, frozen, known_issue, wait_until, write
 
 from lazyjoin import BadInputError, Client, FailedError, Table
 from lazyjoin._command import Run
@@ -226,6 +226,13 @@ def test_a_polars_frame_has_every_row_each_time_that_it_is_used(
     assert [it.head(3).collect().height for it in [frame, *halves]] == [3, 3, 3]
     assert frame.head(7).filter(pl.col("id") >= 5).collect().height == 2
     assert frame.select(pl.len()).collect().item() == 10
+
+
+@known_issue("B740")
+def test_a_polars_frame_has_its_rows_though_no_column_is_read(client: Client) -> None:
+    frame = client.read("parcels").to_polars().with_row_index()
+    if (last := frame.select(pl.col("index").max()).collect().item()) != PARCELS - 1:
+        raise ShownError(last)
 
 
 def test_a_filter_gives_only_its_rows_at_every_use(cluster: Cluster, big: pa.Table) -> None:

@@ -14,6 +14,7 @@ from urllib.parse import unquote, urlparse
 import lazyjoin.spark
 import psutil
 import pyarrow.parquet as pq
+import pytest
 from pyspark.sql import DataFrame, SparkSession
 
 import awkward
@@ -87,6 +88,14 @@ def setting(spark: SparkSession, **values: object) -> Iterator[None]:
     finally:
         for key, earlier in before.items():
             spark.conf.unset(key) if earlier is None else spark.conf.set(key, earlier)
+
+
+class ShownError(Exception):
+    """The only failure that the mark of a known issue accepts."""
+
+
+def known_issue(number: str, is_a_race: bool = False) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(reason=number, raises=ShownError, strict=not is_a_race)
 
 
 def plugin_off(spark: SparkSession):

@@ -4,11 +4,14 @@ import pytest
 
 from harness import (
     Joins,
+    ShownError,
     check_awkward_write,
     check_write,
     compare,
+    counting,
     explain,
     kept_zeros,
+    known_issue,
     make_tables,
     session,
     table_formats,
@@ -131,3 +134,19 @@ def test_a_cached_join_is_written_to_the_partitions_of_both_zeros(spark):
 
 def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "iceberg", "ice.db.stored")
+
+
+@known_issue("B741", is_a_race=True)
+def test_the_bounds_of_a_file_include_its_row_groups_with_a_nan(spark):
+    spark.sql("""
+        CREATE TABLE readings USING parquet AS
+        SELECT id, IF(id <= 40, 7, id % 1000) AS k, sha2(string(id), 512) AS note,
+          CASE WHEN id < 40 THEN 1e6 WHEN id = 40 THEN double('nan') ELSE id % 100 END AS kg
+        FROM range(300000)""")
+    spark.sql("CREATE TABLE routes USING parquet AS SELECT id AS k, -id AS route FROM range(1000)")
+    with counting(spark) as joins:
+        join = "SELECT * FROM readings JOIN routes USING (k)"
+        spark.sql(f"CREATE TABLE ice.db.weighed USING iceberg AS {join}")
+    assert joins == Joins(completed=1, wrote_files=1)
+    if (found := len(spark.sql("SELECT id FROM ice.db.weighed WHERE kg = 1e6").collect())) != 40:
+        raise ShownError(found)

@@ -5,7 +5,17 @@ import pytest
 from pyspark.sql import DataFrame
 
 import awkward
-from harness import Joins, compare, counting, explain, session, setting, wait_for
+from harness import (
+    Joins,
+    ShownError,
+    compare,
+    counting,
+    explain,
+    known_issue,
+    session,
+    setting,
+    wait_for,
+)
 
 ROWS = 300_000
 JOIN = "features JOIN labels USING (id)"
@@ -148,3 +158,16 @@ def test_a_join_is_handed_over_if_they_do_not(spark, query):
     with counting(spark) as joins:
         spark.sql(query).collect()
     assert joins == Joins(completed=1)
+
+
+@known_issue("B742")
+def test_a_function_that_copies_an_array_may_meet_a_null_in_it(spark):
+    sizes = "SELECT id, array(1, NULL, 3) AS size FROM range(10)"
+    spark.sql(f"CREATE TABLE sizes USING parquet AS {sizes}")
+    query = "SELECT map_from_arrays(array('w', 'h', 'd'), size) FROM sizes JOIN labels USING (id)"
+    try:
+        assert compare(spark, query) == Joins(completed=1)
+    except Exception as error:
+        if "Value at index is null" in str(error):
+            raise ShownError from error
+        raise

@@ -1,6 +1,7 @@
 """Jobs beside disks that are slow, full, hanging or wrong, while other workers are sound."""
 
 import os
+import random
 import sys
 import time
 from collections.abc import Iterator
@@ -27,6 +28,8 @@ sys.path.append(str(Path(__file__).resolve().parents[4] / "audit"))
 from disk import SHIM, WORD, Disk  # noqa: E402
 
 JOIN = ["join", "big", "small", "--on=k", "--into=out"]
+# The places of the counts of bytes in `struct meter`.
+READ, WRITTEN = 4, 6
 
 
 def disk(name: str) -> Any:
@@ -44,8 +47,8 @@ def on_a_disk(nodes: Nodes, *names: str) -> None:
     nodes.wait_until_seen("up", *names)
 
 
-def read_bytes(name: str) -> int:
-    return int(WORD.unpack_from(Path(name, "meter").read_bytes(), 4 * WORD.size)[0])
+def metered(name: str, word: int) -> int:
+    return int(WORD.unpack_from(Path(name, "meter").read_bytes(), word * WORD.size)[0])
 
 
 def stored(name: str) -> dict[str, os.stat_result]:
@@ -145,10 +148,10 @@ def the_last_copies_on_a_very_slow_disk_are_sent_before_it_reads_back_the_rest()
         last = sum(file.st_size for name, file in stored("w1").items() if name in lost)
         for name in nodes.workers:
             disk(name).set_rate(1e5 if name == "w1" else 3e6)
-        before, refresh = read_bytes("w1"), nodes.begin(*JOIN, "--refresh", "--json")
+        before, refresh = metered("w1", READ), nodes.begin(*JOIN, "--refresh", "--json")
         time.sleep(4.8)
         nodes.kill("w2")
-        awaited(lambda: refresh.poll() is not None or read_bytes("w1") - before > 2.5 * last)
+        awaited(lambda: refresh.poll() is not None or metered("w1", READ) - before > 2.5 * last)
         if refresh.poll() is None:
             return f"the slow disk has read 2.5 times the {last} bytes that only it holds"
         ended = end(refresh)
@@ -165,8 +168,8 @@ def a_partitioned_result_is_not_written_again_by_a_disk_that_has_turned_slow() -
         while job.poll() is None and Path("c0.log").read_text().count("a job has ended") == ended:
             time.sleep(0.005)
         disk("w3").set_rate(5e5)
-        before = read_bytes("w3")
-        awaited(lambda: job.poll() is not None or read_bytes("w3") - before > 6e6)
+        before = metered("w3", READ)
+        awaited(lambda: job.poll() is not None or metered("w3", READ) - before > 6e6)
         if job.poll() is None:
             return "the slow disk has read 6 MB, though each of its files has another holder"
         end(job).must()
@@ -184,9 +187,9 @@ def a_refresh_that_trusts_recent_reads_does_not_wait_for_a_slow_disk() -> str | 
         time.sleep(32)
         held = sum(file.st_size for file in stored("w3").values())
         disk("w3").set_rate(held / 10)
-        before = read_bytes("w3")
+        before = metered("w3", READ)
         nodes.must(*JOIN, "--refresh", "--trust-reads-within=15s")
-        read = read_bytes("w3") - before
+        read = metered("w3", READ) - before
         return unless(read < 0.9 * held, f"the slow disk read {read} bytes, and holds {held}")
 
 
@@ -201,4 +204,21 @@ def a_burst_of_appends_to_one_table_does_not_fail_a_load_of_another() -> str | N
             load = nodes.outcome("load", "other", "rows", "--replace", "--stall-timeout=10s")
             if load.code:
                 return f"a load {load}"
+    return None
+
+
+@case
+@known_issue("B732", "the slow disk has written", is_a_race=True)
+def a_load_of_two_files_does_not_wait_for_one_slow_disk() -> str | None:
+    for number in range(2):
+        write(f"rows/{number}.parquet", pad=[random.randbytes(1000) for _ in range(10_000)])
+    with cluster(3) as nodes:
+        nodes.kill("w0")
+        on_a_disk(nodes, "w0")
+        disk("w0").set_rate(2e5)
+        load = nodes.begin("load", "t", "rows", "--json")
+        awaited(lambda: load.poll() is not None or metered("w0", WRITTEN) > 5e6)
+        if load.poll() is None:
+            return "the slow disk has written 5 MB of a load that two sound workers could take"
+        end(load).must()
     return None

@@ -1,6 +1,8 @@
 """Appends and statements that change a cluster's table in part, which must leave the rest of it as it was."""
 
 import json
+import os
+import random
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -12,12 +14,14 @@ from rig import (
     Nodes,
     Outcome,
     arrow,
+    awaited,
     case,
     cluster,
     end,
     known_issue,
     outcome,
     preloading,
+    stall_timeout,
     unless,
     write,
 )
@@ -138,3 +142,50 @@ def an_insert_reports_its_changed_rows() -> str | None:
     with loaded("t") as nodes:
         changed = nodes.must("sql", "INSERT INTO t VALUES (1), (2)").get("changed_rows")
         return unless(changed == 2, f"`changed_rows` is {changed}")
+
+
+@case
+@known_issue("B755", "two_machines")
+def an_insert_leaves_a_table_its_rule_for_copies() -> str | None:
+    write("t/0.parquet", k=range(100))
+    with cluster(4, worker_flags=lambda name: ["--rack", "a" if name < "w2" else "b"]) as nodes:
+        nodes.must("load", "t", "t")
+        nodes.outcome("sql", "INSERT INTO t VALUES (100)", "--copies-across=machines")
+        rule = nodes.tables()["t"]["redundancy"]
+        return unless(rule == "two_racks", f"the whole table's rule is now {rule}")
+
+
+@case
+@known_issue("B756", "the append exited", is_a_race=True)
+def the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed() -> str | None:
+    write("t/0.parquet", pad=[b""])
+    with cluster(2, worker_flags=lambda name: ["--drain-time=600s"]) as nodes:
+        nodes.must("load", "t", "t")
+        for name in "w2", "w3", "w4":
+            pad = [random.randbytes(1000) for _ in range(3000)]
+            write(f"{name}/input/new/{name}.parquet", pad=pad)
+            nodes.add(name, flags=("--bandwidth=4Mbit",))
+        nodes.must("attach", "new", "new", "--min-copies=1")
+        words = ["sql", "FROM new", "--into=t", "--append", "--job-id=night", "--json"]
+        append = nodes.begin(*words, stall_timeout(15))
+        awaited(lambda: "state" in nodes.outcome("job", "night"))
+        for name in nodes.workers:
+            nodes.processes[name].terminate()
+        ended = end(append)
+        return unless(ended.code == 0, f"the append {ended}")
+
+
+@case
+@known_issue("B744", "pandas reads")
+def the_export_of_an_appended_table_has_its_exact_values_in_pandas() -> str | None:
+    import pandas as pd
+
+    wanted = [2**53 + 1, 2**53 + 3]
+    for name, ids in ("t", wanted[:1]), ("new", pd.array([wanted[1], None], "Int64")):
+        os.mkdir(name)
+        pd.DataFrame({"id": ids}).to_parquet(f"{name}/0.parquet")
+    with loaded("t", "new") as nodes:
+        nodes.must("sql", "FROM new", "--into=t", "--append")
+        nodes.must("export", "t", "out")
+    found = sorted(pd.read_parquet("out")["id"].dropna().tolist())
+    return unless(found == wanted, f"pandas reads {found} for {wanted}")

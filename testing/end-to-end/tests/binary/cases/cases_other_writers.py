@@ -111,3 +111,13 @@ def a_job_into_an_iceberg_table_with_days_and_hours_commits_or_is_refused() -> s
     file.write_text(json.dumps(metadata | {"default-spec-id": 1, "last-partition-id": 1001}))
     append = outcome("sql", row, *into, "--append", stall_timeout(20))
     return unless(append.code in (0, 2), f"the append {append}")
+
+
+@case
+@known_issue("B733", "reports None")
+def a_repeat_that_finds_its_commit_in_the_table_reports_its_changed_rows() -> str | None:
+    write_deltalake("t", pa.table({"id": range(100)}))
+    delete = ["sql", "DELETE FROM t WHERE id < 7", "--job-id=erase", *ALONE]
+    outcome(*delete).must()
+    changed = outcome(*delete).must().get("changed_rows")
+    return unless(changed == 7, f"the repeat reports {changed} changed rows")

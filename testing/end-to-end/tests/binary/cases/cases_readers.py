@@ -1,9 +1,11 @@
 """Readers of a cluster's tables: those of the workers' S3 endpoint, and `export`."""
 
+import os
 import random
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
+from itertools import product
 from typing import Any
 from unittest import mock
 
@@ -12,6 +14,7 @@ import botocore.auth
 import botocore.config
 import botocore.exceptions
 import requests
+from cases_control import back_up, restore
 from cases_disks import disk, on_a_disk
 from cases_recovery import knows_of
 from rig import (
@@ -24,6 +27,7 @@ from rig import (
     end,
     known_issue,
     patience,
+    stall_timeout,
     unless,
     until,
     write,
@@ -39,7 +43,7 @@ class Endpoint:
         self.address = nodes.address("w0").replace(":7400", ":7443")
         nodes.kill("w0")
         nodes.add("w0", flags=("--s3-listen", self.address))
-        self.key = nodes.must("keys", "s3", "reader")
+        self.key = nodes.must("keys", "s3", "routing")
 
     def client(self, **options: Any) -> Any:
         options = {
@@ -190,3 +194,56 @@ def an_export_ends_beside_inserts() -> str | None:
             nodes.must("sql", "INSERT INTO t (k) VALUES (-1)")
         ended = end(export)
         return unless(ended.code == 0, f"the export {ended}")
+
+
+@contextmanager
+def attached_and_served() -> Iterator[tuple[Nodes, Endpoint]]:
+    """Each of three workers has both files of `t`."""
+    for worker, day in product(range(3), range(2)):
+        write(f"w{worker}/input/t/{day}.parquet", k=range(day, 100))
+    with cluster(3) as nodes:
+        endpoint = Endpoint(nodes)
+        nodes.must("attach", "t", "t")
+        yield nodes, endpoint
+
+
+@case
+@known_issue("B753", "is served again", is_a_race=True)
+def a_leased_version_of_a_dropped_table_is_not_served_after_a_restore() -> str | None:
+    with attached_and_served() as (nodes, endpoint):
+        nodes.must("load", "other", "w0/input/t")
+        s3, file = endpoint.client(), endpoint.file()
+        nodes.must("attach", "t", "t", "--replace")
+        back_up(nodes, "c0")
+        nodes.must("drop", "t")
+        awaited(lambda: status(s3.get_object, **file) != 200)
+        nodes.kill("c0")
+        restore("c0")
+        nodes.start("c0")
+        awaited(lambda: "recover" in nodes.outcome("tables").error)
+        nodes.must("recover")
+        is_served = until(lambda: status(s3.get_object, **file) == 200, 10)
+        return unless(not is_served, "the dropped table's file is served again")
+
+
+@case
+@known_issue("B754", "retire exited 1")
+def a_lease_on_a_file_that_has_expired_does_not_hold_up_a_retirement() -> str | None:
+    with attached_and_served() as (nodes, endpoint):
+        endpoint.file()
+        for name in nodes.workers:
+            os.remove(f"{name}/input/t/0.parquet")
+        nodes.must("attach", "t", "t", "--replace")
+        retirement = nodes.outcome("retire", nodes.address("w1"), stall_timeout(15))
+        return unless(retirement.code == 0, f"retire {retirement}")
+
+
+@case
+@known_issue("B757", "exited 2")
+def credentials_for_s3_can_be_revoked_by_name_after_a_recovery() -> str | None:
+    with served() as (nodes, endpoint):
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        endpoint.file()
+        revocation = nodes.outcome("keys", "revoke", "routing")
+        return unless(revocation.code == 0, f"they still read, and their revocation {revocation}")

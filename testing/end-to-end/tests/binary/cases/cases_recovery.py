@@ -6,12 +6,14 @@ import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from cases_control import restore
 from cases_lake import bucket
+from cases_other_writers import TABLE, sharing
 from rig import (
     BINARY,
     Missed,
@@ -39,11 +41,15 @@ def knows_of(nodes: Nodes, worker: str, other: str) -> bool:
 
 
 @contextmanager
-def table_on_a_worker_that_is_down() -> Iterator[Nodes]:
+def table_on_a_worker_that_is_down(
+    coordinators: int = 1, at_first: Callable[[Nodes], object] = id
+) -> Iterator[Nodes]:
     """Of three workers w0 is down. It has the 100 rows of `t`, and the 10 of `arrivals`."""
     write("old/0.parquet", k=range(100))
     write("arrivals/0.parquet", k=range(1000, 1010))
-    with cluster(2) as nodes:
+    with cluster(0, coordinators) as nodes:
+        at_first(nodes)
+        nodes.add("w0", "w1")
         nodes.must("load", "t", "old")
         nodes.must("load", "arrivals", "arrivals")
         awaited(lambda: len(manifests("w0")) == 2)
@@ -62,6 +68,13 @@ def recover_from_that_worker_alone(nodes: Nodes) -> None:
     awaited(lambda: nodes.outcome("recover", lost, "--stall-timeout=5s").get("tables"))
     nodes.add("w1", "w2")
     awaited(lambda: nodes.tables()["t"]["rows"] == 100)
+
+
+def undoes_the_delete(nodes: Nodes) -> str | None:
+    """Only disks that are gone knew that half of `t` was deleted, so `recover` must ask."""
+    recovery = nodes.outcome("recover", "--stall-timeout=15s")
+    rows = None if recovery.code else nodes.tables()["t"]["rows"]
+    return unless(recovery.code, f"recover {recovery}, and `t` has {rows} rows")
 
 
 @case
@@ -285,3 +298,56 @@ def a_recovery_does_not_wait_for_a_worker_that_has_retired() -> str | None:
         nodes.lose_coordinators()
         recovery = nodes.outcome("recover", stall_timeout(15))
         return unless(recovery.code == 0, f"recover {recovery}")
+
+
+@case
+@known_issue("B750", "100 rows", is_a_race=True)
+def an_ephemeral_worker_does_not_pass_for_the_lost_one_whose_address_it_has() -> str | None:
+    with table_on_a_worker_that_is_down() as nodes:
+        nodes.must("sql", "DELETE FROM t WHERE k < 50")
+        nodes.kill("c0", "w1", "w2")
+        for name in "w1", "w2":
+            shutil.rmtree(f"{name}/data")
+            words = ["worker", "--ephemeral", "--listen", nodes.address(name), "--memory=128MiB"]
+            nodes.processes[name] = nodes.begin(*words, f"--data={name}/data")
+        nodes.lose_coordinators()
+        nodes.start("w0")
+        return undoes_the_delete(nodes)
+
+
+@case
+@known_issue("B751", "100 rows", is_a_race=True)
+def a_backup_from_before_the_first_worker_does_not_hide_blank_disks() -> str | None:
+    def back_up(nodes: Nodes) -> None:
+        nodes.kill(*nodes.coordinators)
+        for name in nodes.coordinators:
+            shutil.copytree(f"{name}/data", f"{name}/backup")
+            nodes.start(name)
+
+    with table_on_a_worker_that_is_down(coordinators=3, at_first=back_up) as nodes:
+        nodes.must("sql", "DELETE FROM t WHERE k < 50")
+        nodes.kill(*nodes.processes)
+        restore(*nodes.coordinators)
+        for name in nodes.coordinators:
+            nodes.start(name)
+        for name in "w1", "w2":
+            shutil.rmtree(f"{name}/data")
+        nodes.add("w1", "w2")
+        nodes.start("w0")
+        awaited(lambda: "recover" in nodes.outcome("tables").error)
+        return undoes_the_delete(nodes)
+
+
+@case
+@known_issue("B752", "choose another --job-id")
+def a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input() -> str | None:
+    append = ["sql", "FROM arrivals", "--into", TABLE, "--append", "--job-id=night"]
+    write("rows/0.parquet", k=range(100))
+    with cluster(2, worker_flags=sharing) as nodes:
+        nodes.must("load", "arrivals", "rows")
+        nodes.must(*append)
+        nodes.must("sql", "INSERT INTO arrivals VALUES (100)")
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        repeat = nodes.outcome(*append)
+        return unless(repeat.code == 0, f"the repeat {repeat}")

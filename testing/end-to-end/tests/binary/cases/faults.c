@@ -4,7 +4,10 @@
 //   SPOILED_FILES  so many stored files have a wrong byte by the time that they get their names
 //   HUNG_INODE     reads of this file never return, under any of its names
 //   HUNG_NAME      nor does the opening of a file whose path has this text
+//   CUT            is no fault of the disk: while this file holds an IP address, nothing can be sent there
 #define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -12,6 +15,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 static unsigned long number(const char *name) { return getenv(name) ? strtoul(getenv(name), NULL, 10) : 0; }
@@ -49,3 +53,18 @@ int open64(const char *path, int flags, ...) {
     while (getenv("HUNG_NAME") && strstr(path, getenv("HUNG_NAME"))) pause();
     return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
+
+static int is_cut(int socket) {
+    struct sockaddr_in peer;
+    char host[INET_ADDRSTRLEN] = "";
+    if (!getenv("CUT") || getpeername(socket, (struct sockaddr *)&peer, &(socklen_t){sizeof peer})) return 0;
+    int file = syscall(SYS_openat, AT_FDCWD, getenv("CUT"), O_RDONLY);
+    if (file >= 0) syscall(SYS_read, file, host, sizeof host - 1), close(file);
+    return peer.sin_addr.s_addr == inet_addr(host) && (errno = EHOSTUNREACH);
+}
+
+ssize_t send(int socket, const void *from, size_t bytes, int flags) {
+    return is_cut(socket) ? -1 : syscall(SYS_sendto, socket, from, bytes, flags, NULL, 0);
+}
+
+ssize_t writev(int file, const struct iovec *parts, int count) { return is_cut(file) ? -1 : syscall(SYS_writev, file, parts, count); }

@@ -265,6 +265,34 @@ cases! {
     one_night_compacts_only_a_part_of_a_table_with_no_partitions,
     // B721
     files_that_were_compacted_are_read_only_once,
+    // B533
+    a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing,
+    // B731
+    an_append_gets_another_leader_if_its_own_is_cut_off_from_the_tables_holders,
+    // B732
+    a_load_of_two_files_does_not_wait_for_one_slow_disk,
+    // B733
+    a_repeat_that_finds_its_commit_in_the_table_reports_its_changed_rows,
+    // B734
+    a_join_that_advances_gets_another_leader_after_each_of_four_cuts,
+    // B744
+    the_export_of_an_appended_table_has_its_exact_values_in_pandas,
+    // B750
+    an_ephemeral_worker_does_not_pass_for_the_lost_one_whose_address_it_has,
+    // B751
+    a_backup_from_before_the_first_worker_does_not_hide_blank_disks,
+    // B752
+    a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input,
+    // B753
+    a_leased_version_of_a_dropped_table_is_not_served_after_a_restore,
+    // B754
+    a_lease_on_a_file_that_has_expired_does_not_hold_up_a_retirement,
+    // B755
+    an_insert_leaves_a_table_its_rule_for_copies,
+    // B756
+    the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed,
+    // B757
+    credentials_for_s3_can_be_revoked_by_name_after_a_recovery,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,

@@ -1,0 +1,87 @@
+"""Jobs whose leaders keep changing, or are cut off from workers that the other coordinators reach."""
+
+import os
+import random
+import time
+from pathlib import Path
+
+from cases_lake import bucket
+from rig import (
+    Missed,
+    Nodes,
+    case,
+    cluster,
+    end,
+    known_issue,
+    preloading,
+    unless,
+    until,
+    write,
+)
+
+
+def cut_off_the_leader(nodes: Nodes) -> str:
+    """From the workers that have `CUT`."""
+    leader: str = nodes.leader()
+    Path("cut").write_text(nodes.address(leader).partition(":")[0])
+    return leader
+
+
+@case
+@known_issue("B533", "has not ended", is_a_race=True)
+def a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing() -> str | None:
+    """A standstill is carried from leader to leader, for two stall timeouts in all."""
+    refresh = ["join", "t", "t", "--on=k", "--into=s3://lake/out/", "--refresh"]
+    write("rows/0.parquet", k=range(10))
+    with bucket() as lake, cluster(2, env=lake.env) as nodes:
+        os.environ |= lake.env
+        nodes.must("load", "t", "rows")
+        nodes.must(*refresh)
+        lake.fault = lambda request: time.sleep(3600)
+        nodes.begin(*refresh, "--stall-timeout=8s", "--job-id=night")
+        for _ in range(7):
+            nodes.leader()
+            if until(lambda: nodes.json("job", "night").get("state") in ("failed", "unknown"), 5):
+                return None
+            nodes.kill("c0")
+            nodes.start("c0")
+        return "after 35 s under leaders, a job with a stall timeout of 8 s has not ended"
+
+
+@case
+@known_issue("B731", "the append exited", is_a_race=True)
+def an_append_gets_another_leader_if_its_own_is_cut_off_from_the_tables_holders() -> str | None:
+    write("rows/0.parquet", k=range(100))
+    with cluster(0, 3) as nodes:
+        nodes.add("w0", "w1", env=preloading("faults.c", CUT="cut"))
+        nodes.must("load", "t", "rows")
+        nodes.add("w2", "w3", "w4")
+        nodes.must("load", "later", "rows")
+        cut_off_the_leader(nodes)
+        words = ["sql", "SELECT 7::BIGINT AS k", "--into=t", "--append", "--stall-timeout=30s"]
+        append = nodes.outcome(*words)
+        return unless(append.code == 0, f"the append {append}")
+
+
+@case
+@known_issue("B734", "the join exited", is_a_race=True)
+def a_join_that_advances_gets_another_leader_after_each_of_four_cuts() -> str | None:
+    for number in range(12):
+        keys = range(number * 1000, number * 1000 + 1000)
+        write(f"rows/{number}.parquet", k=keys, pad=[random.randbytes(1000) for _ in keys])
+    with cluster(0, 3) as nodes:
+        workers = ["w0", "w1", "w2"]
+        nodes.add(*workers)
+        nodes.must("load", "t", "rows")
+        nodes.kill(*workers)
+        nodes.add(*workers, flags=("--bandwidth=2Mbit",), env=preloading("faults.c", CUT="cut"))
+        words = ["join", "t", "t", "--on=k", "--suffixes=_l,_r", "--into=out", "--json"]
+        join = nodes.begin(*words, "--stall-timeout=30s")
+        for _ in range(4):
+            Path("cut").unlink(missing_ok=True)
+            if until(lambda: join.poll() is not None, 4):
+                raise Missed("the join ended before the fourth cut")
+            cut = cut_off_the_leader(nodes)
+            until(lambda old=cut: nodes.leader() != old, 25)
+        ended = end(join)
+        return unless(ended.code == 0, f"the join {ended}")
