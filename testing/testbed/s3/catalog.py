@@ -26,14 +26,16 @@ class Catalog:
         self.upgraded: set[str] = set()
         self.properties = {"uri": f"{endpoint}/catalog", "token": f"={key}/", "s3.endpoint": endpoint, "s3.access-key-id": key, "s3.secret-access-key": "-", "s3.region": "us-east-1"}
 
-    def answer(self, path, body):
+    def answer(self, path, body, method="POST"):
         """Returns a status and a JSON document."""
         name = path.rsplit("/", 1)[1]
         with self.lock:
             if name == "config":
                 return 200, {"defaults": {}, "overrides": {}}
             if name == "tables":
-                return 200, self.stage(CreateTableRequest.model_validate({"location": None, "partition-spec": None, "write-order": None} | json.loads(body)))
+                return self.create(CreateTableRequest.model_validate({"location": None, "partition-spec": None, "write-order": None} | json.loads(body)))
+            if method == "DELETE" and self.tables.pop(name, None):
+                return 200, {}
             if name == "rename":
                 source, destination = (json.loads(body)[it]["name"] for it in ["source", "destination"])
                 self.tables[destination] = self.tables.pop(source)
@@ -55,16 +57,25 @@ class Catalog:
                 table["metadata"] |= {"format-version": 3, "next-row-id": 0}
             return 200, table
 
-    def stage(self, request):
+    def create(self, request):
         spec, location = request.partition_spec or UNPARTITIONED_PARTITION_SPEC, f"s3://{self.bucket}/{request.name}"
         defaults = {"write.data.path": f"s3://{self.bucket}/elsewhere"} if request.name == "apart" else {}
-        return loaded(f"{location}/metadata/staged", new_table_metadata(request.table_schema, spec, UNSORTED_SORT_ORDER, location, defaults | request.properties))
+        metadata = new_table_metadata(request.table_schema, spec, UNSORTED_SORT_ORDER, location, defaults | request.properties)
+        if request.stage_create:
+            return 200, loaded(f"{location}/metadata/staged", metadata)
+        if request.name in self.tables:
+            return 409, {"error": {"message": request.name, "type": "AlreadyExistsException", "code": 409}}
+        self.save(request.name, metadata)
+        return 200, loaded(*self.tables[request.name])
 
     def commit(self, name, request):
         location, metadata = self.tables.get(name, (None, None))
         for requirement in request.requirements:
             requirement.validate(metadata)
         metadata = update_table_metadata(metadata or MetastoreCatalog._empty_table_metadata(), request.updates, enforce_validation=not metadata, metadata_location=location)
+        self.save(name, metadata)
+
+    def save(self, name, metadata):
         key = f"{name}/metadata/{uuid.uuid4()}.metadata.json"
         self.s3.put_object(Bucket=self.bucket, Key=key, Body=metadata.model_dump_json().encode())
         self.tables[name] = f"s3://{self.bucket}/{key}", metadata

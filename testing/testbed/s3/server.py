@@ -181,7 +181,7 @@ class Server:
 
     def pass_on(self, request, respond):
         if "catalog.body" in request:
-            status, document = self.catalog.answer(request["PATH_INFO"], request["catalog.body"])
+            status, document = self.catalog.answer(request["PATH_INFO"], request["catalog.body"], request["REQUEST_METHOD"])
             respond(f"{status} Answered", [("Content-Type", "application/json")])
             return [json.dumps(document).encode()]
         if request.get("CONTENT_LENGTH"):

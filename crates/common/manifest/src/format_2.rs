@@ -213,7 +213,7 @@ impl From<&Location> for FileLocation {
             Location::Store(segment) => FileLocation::Store(format!("{:x}", segment.serial)),
             Location::Input(path) => FileLocation::Input(path.clone()),
             Location::Object(it) => {
-                FileLocation::S3 { url: it.url.to_string(), etag: it.etag.clone() }
+                FileLocation::S3 { url: it.url.as_stored().into(), etag: it.etag.clone() }
             }
         }
     }
@@ -239,7 +239,7 @@ impl From<&Deletes> for FileDeletes {
 impl From<&DeleteFiles> for DeleteFileList {
     fn from(DeleteFiles { key, files }: &DeleteFiles) -> DeleteFileList {
         let file = |DeleteFile { object, bytes }: &DeleteFile| DeleteObject {
-            url: object.url.to_string(),
+            url: object.url.as_stored().into(),
             etag: object.etag.clone(),
             bytes: *bytes,
         };
@@ -377,7 +377,7 @@ impl DeleteFileList {
 }
 
 fn object(url: &str, etag: String) -> Result<Object, ManifestError> {
-    Ok(Object { url: Url::of_object(url).map_err(|_| damaged("it has a bad URL"))?, etag })
+    Ok(Object { url: Url::of_stored(url).map_err(|_| damaged("it has a bad URL"))?, etag })
 }
 
 fn hexadecimal(bytes: &[u8]) -> String {

@@ -3,7 +3,9 @@
 //! A URL never holds credentials, so it may be logged and shown. Its key is literal, as in Hadoop's
 //! paths: `%41` is three characters, and not an `A`.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,8 @@ const URL_BYTES_MAX: usize = 900;
 
 /// What begins `iceberg:CATALOG.NAMESPACE.TABLE`.
 pub const ICEBERG_PREFIX: &str = "iceberg:";
+/// A [bound](Url::bound_to) URL is stored as `@CATALOG.SCHEME://…`. No scheme begins so, and no catalog's name has a dot.
+const BINDING_MARK: char = '@';
 const SCHEMES: [(&str, StoreKind); 11] = [
     ("s3", StoreKind::S3),
     ("s3a", StoreKind::S3),
@@ -45,7 +49,11 @@ pub enum StoreKind {
 ///
 /// What a user names may also be a table in an Iceberg catalog. That has neither a bucket nor a key,
 /// and only the catalog knows where its files are.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+///
+/// Two servers of S3 can have a bucket of one name. So a file of a catalog's table is *bound* to that catalog, whose
+/// settings reach it. The binding passes to every URL that is derived from this one, and is sent and stored with it.
+/// It is never shown, hashed or compared, since a table's metadata names the same file without it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Url(String);
 
 impl Url {
@@ -99,8 +107,33 @@ impl Url {
         Url::of_object(&format!("file://{}", path.trim_end_matches('/')))
     }
 
+    /// The same object, as the settings of `catalog` reach it. Only S3 has such settings.
+    pub fn bound_to(&self, catalog: Option<&str>) -> Url {
+        match catalog.filter(|_| self.store() == StoreKind::S3) {
+            Some(catalog) => Url(format!("{BINDING_MARK}{catalog}.{self}")),
+            None => Url(self.to_string()),
+        }
+    }
+
+    /// The Iceberg catalog that this is bound to, or in which it names a table.
+    pub fn catalog(&self) -> Option<&str> {
+        let rest = self.0.strip_prefix(BINDING_MARK).or(self.0.strip_prefix(ICEBERG_PREFIX))?;
+        Some(rest.split_once('.')?.0)
+    }
+
     pub fn as_str(&self) -> &str {
+        let bound = self.0.strip_prefix(BINDING_MARK).and_then(|it| it.split_once('.'));
+        bound.map_or(&self.0, |(_, text)| text)
+    }
+
+    /// With its binding, for a format of lazyjoin's own that holds URLs as text.
+    pub fn as_stored(&self) -> &str {
         &self.0
+    }
+
+    pub fn of_stored(text: &str) -> Result<Url, Failure> {
+        let stored = Url(text.into());
+        Ok(Url::of_object(stored.as_str())?.bound_to(stored.catalog()))
     }
 
     /// A URL that a peer has sent with an unknown scheme counts as `file://`, which workers refuse
@@ -110,7 +143,7 @@ impl Url {
     }
 
     pub fn scheme(&self) -> &str {
-        self.0.split_once("://").unwrap_or_default().0
+        self.as_str().split_once("://").unwrap_or_default().0
     }
 
     /// The bucket in S3 or Google Cloud Storage, `CONTAINER` or `CONTAINER@HOST` in Azure, or the
@@ -127,11 +160,16 @@ impl Url {
 
     /// The URL of the whole bucket.
     pub fn root(&self) -> Url {
-        Url(format!("{}://{}", self.scheme(), self.bucket()))
+        Url(format!("{}://{}", self.scheme(), self.bucket())).bound_to(self.catalog())
     }
 
     pub fn join(&self, relative: &str) -> Url {
-        Url(format!("{self}/{relative}"))
+        self.with_suffix(&format!("/{relative}"))
+    }
+
+    /// The object whose name is this one's with `suffix` at its end.
+    pub fn with_suffix(&self, suffix: &str) -> Url {
+        Url(format!("{}{suffix}", self.0))
     }
 
     /// A whole bucket has none.
@@ -197,7 +235,33 @@ fn store_of(scheme: &str) -> Option<StoreKind> {
 
 impl fmt::Display for Url {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
+        f.pad(self.as_str())
+    }
+}
+
+impl PartialEq for Url {
+    fn eq(&self, other: &Url) -> bool {
+        self.as_str() == other.as_str()
+    }
+}
+
+impl Eq for Url {}
+
+impl PartialOrd for Url {
+    fn partial_cmp(&self, other: &Url) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Url {
+    fn cmp(&self, other: &Url) -> Ordering {
+        self.as_str().cmp(other.as_str())
+    }
+}
+
+impl Hash for Url {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_str().hash(state)
     }
 }
 
@@ -227,6 +291,28 @@ mod tests {
             assert_eq!(Url::parse(url.as_str()), Ok(url.clone()));
             assert_eq!(url.join("a/b").relative_to(&url), Some("a/b"));
         }
+    }
+
+    #[test]
+    fn a_binding_passes_to_derived_urls_and_shows_only_when_stored() {
+        let plain = Url::parse("s3://b.c/t/x").unwrap();
+        let bound = plain.bound_to(Some("dev")).bound_to(Some("prod"));
+        let derive = |it: &Url| {
+            [it.clone(), it.root(), it.parent().unwrap(), it.join("y"), it.with_suffix("-1")]
+        };
+        for (bound, plain) in derive(&bound).into_iter().zip(derive(&plain)) {
+            assert_eq!((bound.catalog(), plain.catalog()), (Some("prod"), None));
+            assert_eq!((&bound, bound.to_string()), (&plain, plain.to_string()));
+            assert_eq!((bound.store(), bound.bucket()), (StoreKind::S3, "b.c"));
+            assert_eq!(crate::digest_of([&bound]), crate::digest_of([&plain]));
+            for it in [bound, plain] {
+                assert_eq!(Url::of_stored(it.as_stored()).unwrap().as_stored(), it.as_stored());
+            }
+        }
+        assert_eq!(Url::parse("iceberg:prod.db.t").unwrap().catalog(), Some("prod"));
+        // Neither a user nor a table's metadata can choose a catalog's keys for some other file.
+        assert_eq!(Url::parse(bound.as_stored()), Err(Failure::BadUrl));
+        assert_eq!(Url::in_metadata(bound.as_stored()), Err(Failure::BadUrl));
     }
 
     #[test]

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::future::ready;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
@@ -18,7 +20,6 @@ use object_store::{
 use tokio::runtime::Handle;
 
 use crate::Result;
-use crate::delegation::{Delegations, Router};
 use crate::fault::{fault, is_below_a_file, is_denial};
 use crate::spool::{NewScratch, Spool};
 use crate::steps::{hold_fetched, step};
@@ -30,16 +31,20 @@ use crate::turns::Turns;
 const BUCKETS_MAX: usize = 16;
 const TABLE_BUCKET_SUFFIX: &str = "--table-s3";
 
-/// A bounded cache of connections, by the URL of their bucket. It is empty until a store is used.
+/// A bounded cache of connections, by their bucket and its catalog. It is empty until a store is used.
+#[derive(Clone)]
 pub struct Buckets {
     /// Each has its own lock, so that a store that does not answer holds up no other.
-    known: Mutex<BTreeMap<Url, Arc<Mutex<Option<Bucket>>>>>,
+    known: Arc<Mutex<BTreeMap<String, Slot>>>,
+    /// The catalog to which it binds a URL that has none.
+    catalog: Option<String>,
     environment: Arc<Environment>,
-    delegations: Arc<Delegations>,
-    pub(crate) turns: Turns,
+    pub(crate) turns: Arc<Turns>,
     /// For the looks for a job's commit, for which a failed job's client waits only seconds.
-    pub(crate) looks: Turns,
+    pub(crate) looks: Arc<Turns>,
 }
+
+type Slot = Arc<Mutex<Option<Bucket>>>;
 
 /// A client for one bucket, Azure container or HDFS name service, or for the shared folders. Clones
 /// share their connections.
@@ -49,8 +54,10 @@ pub struct Bucket {
     pub(crate) multipart: Arc<dyn ObjectStore>,
     pub(crate) levels: Levels,
     pub(crate) renames: Option<Renames>,
-    /// Present if a catalog's credentials could be used for it. All of its requests then go through this.
-    pub(crate) router: Option<Router>,
+    /// The server of S3 that the settings name, unless it is Amazon's.
+    pub(crate) endpoint: Option<Arc<str>>,
+    /// Whether its catalog has been seen to write to this very server.
+    pub(crate) is_proved: Arc<AtomicBool>,
     root: Url,
     pub(crate) environment: Arc<Environment>,
 }
@@ -75,17 +82,22 @@ impl Buckets {
             Environment { shared: shared.into(), runtime: Handle::try_current().ok(), scratch };
         let turns = Turns::default();
         Buckets {
-            known: Mutex::default(),
-            delegations: Arc::default(),
-            looks: turns.beside(),
-            turns,
+            known: Arc::default(),
+            catalog: None,
+            looks: turns.beside().into(),
+            turns: turns.into(),
             environment: environment.into(),
         }
     }
 
-    /// Names all the Iceberg tables whose catalogs may be asked for credentials.
-    pub fn follow_catalog_tables(&self, tables: &[Url]) {
-        self.delegations.follow(tables);
+    /// The same connections, for the URLs in the metadata of `table`.
+    pub(crate) fn for_table(&self, table: &Url) -> Buckets {
+        Buckets { catalog: table.catalog().map(String::from), ..self.clone() }
+    }
+
+    /// Lets any worker reach `url` as these connections do.
+    pub(crate) fn bind(&self, url: &Url) -> Url {
+        url.bound_to(url.catalog().or(self.catalog.as_deref()))
     }
 
     pub fn shared_folders(&self) -> &[PathBuf] {
@@ -99,26 +111,25 @@ impl Buckets {
             return Err(Fault::Unreadable("it names a table in a catalog, not a folder".into()));
         }
         let (root, mut known) =
-            (url.root(), self.known.lock().unwrap_or_else(PoisonError::into_inner));
-        if known.len() == BUCKETS_MAX && !known.contains_key(&root) {
+            (self.bind(&url.root()), self.known.lock().unwrap_or_else(PoisonError::into_inner));
+        if known.len() == BUCKETS_MAX && !known.contains_key(root.as_stored()) {
             known.clear();
         }
-        let slot = known.entry(root.clone()).or_default().clone();
+        let slot = known.entry(root.as_stored().into()).or_default().clone();
         drop(known);
         let mut slot = slot.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(bucket) = &*slot {
             return Ok(bucket.clone());
         }
-        let own = stores::connect(&root, &self.environment)?;
-        let router = Router::around(&own, root.bucket(), &self.delegations);
-        let stores::Client { store, multipart, levels, renames, .. } =
-            router.as_ref().map_or(own, Router::client);
+        let stores::Client { store, multipart, levels, renames, endpoint } =
+            stores::connect(&root, &self.environment)?;
         let bucket = Bucket {
             store,
             multipart,
             levels,
             renames,
-            router,
+            endpoint: endpoint.map(Arc::from),
+            is_proved: Arc::default(),
             root,
             environment: self.environment.clone(),
         };
@@ -127,15 +138,6 @@ impl Buckets {
 }
 
 impl Bucket {
-    /// For looks around `folder` that may well be denied. Unless the folder itself needs a catalog's credentials, those
-    /// ask no catalog, whose outage would hold up a job that has nothing to do with it.
-    pub(crate) async fn around(&self, folder: &Url) -> Result<Bucket> {
-        let Some(router) = &self.router else { return Ok(self.clone()) };
-        let Some(own) = router.own_client_for(folder).await? else { return Ok(self.clone()) };
-        let stores::Client { store, multipart, levels, .. } = own;
-        Ok(Bucket { store, multipart, levels, router: None, ..self.clone() })
-    }
-
     pub(crate) fn spool(&self) -> Spool {
         Spool::new(self.environment.scratch.clone())
     }
@@ -155,6 +157,16 @@ impl Bucket {
     /// Returns `None` if the object does not exist.
     pub(crate) async fn meta(&self, url: &Url) -> Result<Option<ObjectMeta>> {
         Ok(if_present(self.store.head(&path(url)?).await)?.inspect(|_| step()))
+    }
+
+    /// The same by a listing, which takes another right.
+    pub(crate) async fn listed(&self, url: &Url) -> Result<Option<ObjectMeta>> {
+        let (own, Some(folder)) = (path(url)?, url.parent()) else { return Ok(None) };
+        let mut before = own.filename().unwrap_or_default().to_owned();
+        before.pop();
+        let entries = self.entries_after(&folder, Some(before))?;
+        let entries = entries.try_filter(|it| ready(it.meta.location == own));
+        Ok(pin!(entries).try_next().await?.map(|it| it.meta))
     }
 
     /// Streams a range of an object of `size` bytes. Fails with [`Fault::Changed`] if its ETag or

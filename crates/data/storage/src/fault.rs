@@ -48,15 +48,6 @@ pub(crate) fn transient(reason: &str) -> Error {
     Error::Generic { store: "file", source: reason.into() }
 }
 
-/// The error that [`fault`] turns back into this one, or into a refusal with its text.
-pub(crate) fn as_store_error(fault: Fault) -> Error {
-    match fault {
-        Fault::StorageUnavailable(reason) => transient(&reason),
-        Fault::StorageRefused(reason) => refusal(reason),
-        other => refusal(other.to_string()),
-    }
-}
-
 /// A permanent error becomes [`Fault::StorageRefused`], and one that is worth retrying becomes
 /// [`Fault::StorageUnavailable`].
 pub(crate) fn fault(error: Error) -> Fault {
@@ -105,23 +96,6 @@ pub(crate) fn is_below_a_file(error: &Error) -> bool {
 pub(crate) fn is_denial(fault: &Fault) -> bool {
     let signs = ["AccessDenied", "403", "AuthorizationPermissionMismatch", "Permission denied"];
     matches!(fault, Fault::StorageRefused(it) if signs.iter().any(|sign| it.starts_with(sign)))
-}
-
-/// Whether S3 has not carried out a request that other credentials, or another server, might get through.
-pub(crate) fn is_turned_away(error: &Error) -> bool {
-    let text = || error.to_string();
-    match error {
-        Error::NotFound { .. } => text().contains("<Code>NoSuchBucket<"),
-        Error::AlreadyExists { .. } | Error::Precondition { .. } => false,
-        // The second is the answer for one of many deletions.
-        _ if ["<Code>ExpiredToken<", "(code: AccessDenied)"]
-            .iter()
-            .any(|it| text().contains(it)) =>
-        {
-            true
-        }
-        _ => matches!(fault_in_text(&text()), Some(Fault::StorageRefused(_))),
-    }
 }
 
 /// Classifies an error by its text, because the library keeps the status and the body of a response

@@ -31,8 +31,7 @@ impl Bucket {
     /// allow it to check.
     pub(crate) async fn check_above(&self, input: &Url) -> Result<Option<Url>> {
         check_names(input)?;
-        let folders = std::iter::successors(input.parent(), Url::parent);
-        self.around(input).await?.check_each(folders, not_plain).await
+        self.check_each(std::iter::successors(input.parent(), Url::parent), not_plain).await
     }
 
     /// Fails if `folder`, which is to hold files of the table at `own`, lies in any other table.
@@ -58,7 +57,7 @@ impl Bucket {
             it.store() == own.store() && it.bucket() == own.bucket() && it.key() == own.key()
         };
         let folders = std::iter::successors(Some(real), Url::parent).filter(|it| !is_own(it));
-        Ok(self.around(folder).await?.check_each(folders, refusal).await?.map(|above| {
+        Ok(self.check_each(folders, refusal).await?.map(|above| {
             format!(
                 "the credentials do not allow listing `{above}`, so `{folder}` is written without a \
                  check that it is no part of another table"

@@ -5,12 +5,11 @@
 //! A worker gets a [`Bucket`] from [`Buckets`], and calls its async methods for the leader. A
 //! bucket is only a connection, and keeps no state between calls.
 //!
-//! Credentials and endpoints come from this process's environment or from a table's catalog, and appear in no error.
-//! Every call ends after a few retries. Whether to try again after that is for the leader to decide.
+//! Credentials and endpoints come from this process's environment, and appear in no error. Every
+//! call ends after a few retries. Whether to try again after that is for the leader to decide.
 
 mod answers;
 mod bucket;
-mod delegation;
 mod deletion_vector;
 mod delta;
 mod fault;

@@ -80,14 +80,12 @@ fn unknown_outcome(name: &str, table: &Url, why: &str) -> CliError {
     CliError::new(Exit::Unknown, message)
 }
 
-/// Deletes what the job has written and not published, if it has ended. That may fail, since no
+/// Deletes what job `name` has written and not published, if it has ended. That may fail, since no
 /// reader sees those objects. With `is_hurried`, it is given only a few seconds.
-pub async fn delete_orphans(client: &Client, request: &JobRequest, is_hurried: bool) {
+pub async fn delete_orphans(client: &Client, name: &str, is_hurried: bool) {
     let deletion = async {
-        let orphans = client.job(&request.name).await.ok()?.orphans?;
-        let buckets = Buckets::new(&["/".into()]);
-        buckets.follow_catalog_tables(request.destination().as_slice());
-        let bucket = buckets.of(&orphans.folder).ok()?;
+        let orphans = client.job(name).await.ok()?.orphans?;
+        let bucket = Buckets::new(&["/".into()]).of(&orphans.folder).ok()?;
         // The job has lived in this process only, so nobody else can have committed it.
         bucket.delete_orphans(&orphans, async { Ok(None) }).await.ok()
     };

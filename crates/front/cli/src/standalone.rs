@@ -295,8 +295,12 @@ impl Standalone {
                     Err(error) if self.is_dry_run => return Err(error),
                     Err(error) => delta::resolve_outcome(client, &request, table, error).await,
                 };
-                delta::delete_orphans(client, &request, summary.is_err() || signal.is_cancelled())
-                    .await;
+                delta::delete_orphans(
+                    client,
+                    &request.name,
+                    summary.is_err() || signal.is_cancelled(),
+                )
+                .await;
                 Ok(summary::report(
                     &JobRequest { write: request.write.clone(), ..self.request.clone() },
                     &summary?,

@@ -11,7 +11,6 @@ import boto3
 from moto.s3.models import s3_backends
 from moto.server import create_backend_app
 from pyiceberg.manifest import DataFile, DataFileContent, ManifestContent, ManifestWriterV2
-from pyiceberg.table.metadata import TableMetadataUtil
 from pyiceberg.typedef import Record
 from werkzeug import Request, Response
 from werkzeug.serving import make_server
@@ -40,10 +39,12 @@ class Service:
             if answer := self.hook(request):
                 return answer
         if request.path.startswith("/catalog/"):
-            status, document = self.catalog.answer(request.path, body)
+            status, document = self.catalog.answer(request.path, body, request.method)
             return Response(json.dumps(document), status)
+        return self.store(request.environ | {"wsgi.input": io.BytesIO(body)})
+
+    def store(self, environ):
         with self.lock:
-            environ = request.environ | {"wsgi.input": io.BytesIO(body)}
             return Response.from_app(self.moto, environ, buffered=True)
 
     def put(self, key, body):
@@ -74,12 +75,6 @@ class Service:
         catalog = RestCatalog("lake", **self.catalog.properties)
         catalog.create_table_transaction(f"db.{name}", schema).commit_transaction()
         return self.catalog.table(name)
-
-    def keep(self, name, staged):
-        """Creates a table as it was staged, with its first metadata file."""
-        location, metadata = staged["metadata-location"], staged["metadata"]
-        self.put(location.split("/", 3)[3], json.dumps(metadata).encode())
-        self.catalog.tables[name] = location, TableMetadataUtil.parse_obj(metadata)
 
     def add(self, table, key, *columns):
         """Commits a data file, or with only its ids a file of equality deletes."""
@@ -225,9 +220,7 @@ def without_staging(service, request):
         return refusal("Stage create is not supported")
     if asked.get("location") != f"s3://{service.bucket}/{asked['name']}":
         return refusal("Location information cannot be null")
-    _, staged = service.catalog.answer(request.path, request.data)
-    service.keep(asked["name"], staged)
-    return Response(json.dumps(staged))
+    return None
 
 
 def glue():

@@ -341,10 +341,7 @@ impl Process {
             // No simulated input crashes a worker, so there is nothing to isolate.
             Order::IsolateNext => {}
             Order::DrainComplete => self.is_drain_complete = true,
-            Order::CatalogTables(_)
-            | Order::Coordinators(_)
-            | Order::EarlierRecords(_)
-            | Order::Revoked(_) => {}
+            Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
             Order::RollCall(_) => unreachable!("the quorum calls the roll, and not the leader"),
             Order::InputHistory(_) | Order::Landmarks(_) => {}
             // Simulated clients never read rows from a worker.

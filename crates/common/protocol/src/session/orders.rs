@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Address, FileStats, InputHistory, JobId, KeyId, Landmark, Location, SegmentId, Url, WorkerId,
+    Address, FileStats, InputHistory, JobId, KeyId, Landmark, Location, SegmentId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,4 @@ pub enum Order {
 
     /// Asks whether the worker still follows this leader. It answers with [`Event::Present`](super::Event::Present).
     RollCall(u64),
-    /// All the tables in Iceberg catalogs that are in use, which the worker may ask those for credentials.
-    CatalogTables(Arc<[Url]>),
 }

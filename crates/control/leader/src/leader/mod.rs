@@ -26,7 +26,7 @@ use crate::handover::{self, Handover};
 use crate::interface::{Action, Settings, Ticket};
 use crate::jobs::Jobs;
 use crate::jobs::attach::note_input_state;
-use crate::objects::{CatalogTables, OrphanCleanup};
+use crate::objects::OrphanCleanup;
 use crate::submit::{Analysis, Mode, Submissions};
 use crate::tables::authorization::Authorization;
 use crate::tables::keepers::Keepers;
@@ -65,7 +65,6 @@ pub struct Leader {
     leases: Leases,
     temporary_tables: TemporaryTables,
     cleanup: OrphanCleanup,
-    catalog_tables: CatalogTables,
     handover: Handover,
 }
 
@@ -88,7 +87,6 @@ impl Leader {
             leases: Leases::default(),
             temporary_tables: TemporaryTables::default(),
             cleanup: OrphanCleanup::default(),
-            catalog_tables: CatalogTables::default(),
             handover: Handover::default(),
         }
     }
@@ -141,9 +139,7 @@ impl Leader {
     pub fn take_actions(&mut self) -> Vec<Action> {
         let Cluster { log, fleet, outbox, arrivals, .. } = &mut self.cluster;
         log.advance(fleet, arrivals.expected(fleet.now()), outbox);
-        let (actions, submitted) = (outbox.take_actions(), self.submissions.requests());
-        let actions = self.catalog_tables.announce(actions, submitted, log.catalog(), fleet.now());
-        self.reads.guard(actions, outbox, log.catalog())
+        self.reads.guard(outbox.take_actions(), outbox, log.catalog())
     }
 
     /// The catalog as this leader has it, with the commands that are not logged yet.
@@ -326,7 +322,6 @@ impl Leader {
         self.maintenance.forget(worker);
         self.authorization.end_session(worker);
         self.departures.end_session(worker);
-        self.catalog_tables.end_session(worker);
     }
 
     fn hang_up(&mut self, worker: WorkerId) {

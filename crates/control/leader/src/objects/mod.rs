@@ -5,7 +5,6 @@
 //! small files merged while it is `Finishing`, and ends with `Publishing`. `OrphanCleanup` then deletes
 //! the objects that it uploaded but did not publish.
 
-mod catalog_tables;
 mod cleanup;
 mod compacting;
 mod file_sizes;
@@ -25,7 +24,6 @@ mod searches;
 mod stamping;
 mod turns;
 
-pub(crate) use catalog_tables::CatalogTables;
 pub(crate) use cleanup::OrphanCleanup;
 pub(crate) use file_sizes::Conditions;
 pub(crate) use finishing::{Finishing, merging_ahead, seal};

@@ -162,10 +162,6 @@ impl Submissions {
         self.review(jobs, cluster);
     }
 
-    pub fn requests(&self) -> impl Iterator<Item = &JobRequest> {
-        self.pending.iter().map(|it| &it.request)
-    }
-
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         self.relistings.hear(worker, heartbeat, cluster);
     }

@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::{env, fs};
 
+use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 use yaml_rust2::parser::{MarkedEventReceiver, Parser};
 use yaml_rust2::scanner::{Marker, TScalarStyle};
 use yaml_rust2::{Event, Yaml, YamlLoader};
 
 use crate::Result;
+use crate::stores::s3_endpoint;
 
 const VARIABLE_PREFIX: &str = "pyiceberg_catalog__";
 const FILE_NAME: &str = ".pyiceberg.yaml";
@@ -27,6 +29,8 @@ const S3_VARIABLES: [(&str, &str); 5] = [
 
 /// By their dotted names in lower case, such as `s3.access-key-id`.
 pub(super) type Properties = BTreeMap<String, String>;
+/// By the names of their `AWS_*` variables.
+type Settings = BTreeMap<String, String>;
 
 /// The properties of one catalog, which are sure to include its `uri`.
 pub(super) fn catalog(name: &str) -> Result<Properties> {
@@ -57,34 +61,61 @@ pub(super) fn catalog(name: &str) -> Result<Properties> {
 }
 
 /// Adds to the `AWS_*` settings of a bucket what the catalogs' `s3.*` properties say about it.
-///
-/// A scan knows only its file's URL, and not which catalog named it. So a catalog decides for the
-/// bucket of its warehouse. For any other bucket the variables decide, and the first catalog with
-/// such properties supplies the endpoint, the region or the keys if they are missing.
-pub(crate) fn add_s3_settings(bucket: &str, settings: &mut BTreeMap<String, String>) {
-    // A mistake in the file is reported to those who name a catalog.
-    merge_s3_settings(&catalogs().unwrap_or_default(), bucket, settings);
+pub(crate) fn add_s3_settings(bucket: &Url, settings: &mut Settings) -> Result<()> {
+    // A mistake in the file is reported to those who use a catalog.
+    let catalogs =
+        if bucket.catalog().is_some() { catalogs()? } else { catalogs().unwrap_or_default() };
+    merge_s3_settings(&catalogs, bucket, settings)
 }
 
+/// A file of a catalog's table has the settings of that catalog, and of no other.
+///
+/// A plain URL has those of a catalog whose warehouse is in its bucket. With no such catalog the variables decide,
+/// and the catalogs supply the endpoint, the region or the keys if they are missing. None is chosen among
+/// catalogs that would lead to different servers.
 fn merge_s3_settings(
     catalogs: &BTreeMap<String, Properties>,
-    bucket: &str,
-    settings: &mut BTreeMap<String, String>,
-) {
-    let variables = |properties: &Properties| {
-        let variable = |(name, variable): (&str, &str)| {
-            let find = |prefix| properties.get(&format!("{prefix}.{name}"));
-            Some((variable.to_owned(), find("s3").or(find("client"))?.clone()))
-        };
-        BTreeMap::from_iter(S3_VARIABLES.into_iter().filter_map(variable))
+    bucket: &Url,
+    settings: &mut Settings,
+) -> Result<()> {
+    if let Some(name) = bucket.catalog() {
+        overlay(
+            catalogs.get(&normalised(name)).map(s3_variables).unwrap_or_default(),
+            settings,
+            true,
+        );
+        return Ok(());
+    }
+    let is_owner = |properties: &Properties| {
+        properties.get("warehouse").is_some_and(|it| it.split('/').nth(2) == Some(bucket.bucket()))
     };
-    let is_owner = |properties: &&Properties| {
-        properties.get("warehouse").is_some_and(|it| it.split('/').nth(2) == Some(bucket))
+    let relevant = catalogs.iter().filter(|(_, it)| !s3_variables(it).is_empty());
+    let has_owner = relevant.clone().any(|(_, it)| is_owner(it));
+    let mut choices = relevant.filter(|(_, it)| is_owner(it) == has_owner).map(|(name, it)| {
+        let mut merged = settings.clone();
+        overlay(s3_variables(it), &mut merged, has_owner);
+        (name, merged)
+    });
+    let Some((first, chosen)) = choices.next() else { return Ok(()) };
+    match choices.find(|(_, it)| s3_endpoint(it) != s3_endpoint(&chosen)) {
+        None => *settings = chosen,
+        Some(_) if s3_endpoint(settings).is_some() => {}
+        Some((second, _)) => {
+            return Err(Fault::StorageRefused(format!(
+                "the bucket may be on the server of the catalog `{first}` or of `{second}`; name the table \
+                 as iceberg:CATALOG.NAMESPACE.TABLE, attaching it again if need be, or set AWS_ENDPOINT_URL"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn s3_variables(properties: &Properties) -> Settings {
+    let variable = |(name, variable): (&str, &str)| {
+        let find = |prefix| properties.get(&format!("{prefix}.{name}"));
+        Some((variable.to_owned(), find("s3").or(find("client"))?.clone()))
     };
-    let mut relevant = catalogs.values().filter(|it| !variables(it).is_empty());
-    let owner = relevant.clone().find(is_owner);
-    let added = owner.or(relevant.next()).map(variables).unwrap_or_default();
-    overlay(added, settings, owner.is_some());
+    S3_VARIABLES.into_iter().filter_map(variable).collect()
 }
 
 /// The `AWS_*` settings by which requests to a catalog are signed. Its `client.*` properties come first.
@@ -228,10 +259,33 @@ mod tests {
             let own =
                 [("AWS_ACCESS_KEY_ID", "own"), ("AWS_SESSION_TOKEN", "t"), ("AWS_REGION", "r")];
             let mut settings = own.map(|(name, value)| (name.into(), value.into())).into();
-            merge_s3_settings(&catalogs, bucket, &mut settings);
+            merge_s3_settings(&catalogs, &Url::parse(bucket).unwrap(), &mut settings).unwrap();
             Vec::from_iter(settings.into_values()).join(" ")
         };
-        assert_eq!(merged("ice"), "17 http://lake r b");
-        assert_eq!(merged("other"), "own http://lake r t");
+        assert_eq!(merged("s3://ice"), "17 http://lake r b");
+        assert_eq!(merged("s3://other"), "own http://lake r t");
+    }
+
+    #[test]
+    fn no_bucket_gets_the_settings_of_one_of_several_catalogs_by_chance() {
+        for warehouse in ["s3://ice", "main"] {
+            let entry = |name| {
+                format!(
+                    "  {name}: {{ warehouse: {warehouse}, s3.endpoint: {name}, s3.access-key-id: {name} }}\n"
+                )
+            };
+            let yaml = format!("catalog:\n{}{}  plain: {{ uri: u }}", entry("dev"), entry("prod"));
+            let merged = |catalog, own: &[&str]| {
+                let bucket = Url::parse("s3://ice").unwrap().bound_to(catalog);
+                let mut settings =
+                    own.iter().map(|&it| ("AWS_ENDPOINT_URL".into(), it.into())).collect();
+                let outcome = merge_s3_settings(&from_yaml(&yaml).unwrap(), &bucket, &mut settings);
+                outcome.ok().map(|()| settings.remove("AWS_ENDPOINT_URL").unwrap_or_default())
+            };
+            assert_eq!(merged(Some("Prod"), &["own"]).unwrap(), "prod");
+            assert_eq!(merged(Some("plain"), &[]).unwrap(), "");
+            assert_eq!(merged(None, &["own"]).unwrap(), "own");
+            assert_eq!(merged(None, &[]), None);
+        }
     }
 }

@@ -24,7 +24,7 @@ use super::input::check_format;
 use super::metadata::Metadata;
 use super::ranges::{Column, Range};
 use super::{unreadable, unsupported, url};
-use crate::Result;
+use crate::{Buckets, Result};
 
 /// A scan's order names every delete file that applies to it, so there must be a limit.
 const DELETE_FILES_PER_FILE_MAX: usize = 20_000;
@@ -33,6 +33,7 @@ const DELETE_FILE_BYTES: usize = 300;
 
 /// Add every delete file first, and then ask about each data file.
 pub(super) struct DeleteIndex<'a> {
+    buckets: &'a Buckets,
     metadata: &'a Metadata,
     /// The schema that the table is read by.
     schema: &'a Schema,
@@ -89,12 +90,14 @@ struct Candidate {
 
 impl<'a> DeleteIndex<'a> {
     pub fn new(
+        buckets: &'a Buckets,
         metadata: &'a Metadata,
         schema: &'a Schema,
         columns: &'a Columns,
     ) -> DeleteIndex<'a> {
         let (vectors, files, lists, keys, key_columns, memory_bytes) = Default::default();
         DeleteIndex {
+            buckets,
             metadata,
             schema,
             columns,
@@ -150,7 +153,7 @@ impl<'a> DeleteIndex<'a> {
             (list, newest) = (self.list(Vec::new())?, sequence_number);
             ranges = Vec::from_iter((!is_for_one_file).then_some(paths));
         }
-        let object = Object::immutable(url(file.file_path())?);
+        let object = Object::immutable(self.buckets.bind(&url(file.file_path())?));
         let file = DeleteFile { object, bytes: file.file_size_in_bytes() };
         self.files.entry(scope).or_insert_with(|| Vec::with_capacity(1)).push(Candidate {
             file,
@@ -229,8 +232,10 @@ impl<'a> DeleteIndex<'a> {
             place.zip(file.referenced_data_file()).ok_or_else(|| {
                 unreadable(format!("the entry of a deletion vector in `{path}` is malformed"))
             })?;
-        let (rows, file) =
-            (file.record_count(), Location::Object(Box::new(Object::immutable(url(path)?))));
+        let (rows, file) = (
+            file.record_count(),
+            Location::Object(Box::new(Object::immutable(self.buckets.bind(&url(path)?)))),
+        );
         let vector = DeletionVector { rows, file, file_bytes, offset, bytes };
         match self.vectors.insert(data_file.clone(), (sequence_number, vector)) {
             Some(_) => Err(unreadable(format!("`{data_file}` has two deletion vectors"))),

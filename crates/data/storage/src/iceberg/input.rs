@@ -39,6 +39,7 @@ pub async fn list_iceberg(
     pinned: Option<Origin>,
     found: &mut Found,
 ) -> Result<Option<Listed>> {
+    let buckets = &buckets.for_table(name);
     let Some((table, wanted)) = Table::find(buckets, name).await? else { return Ok(None) };
     let listing = list(buckets, table, wanted, filter, pinned, found);
     buckets.turns.run(name, listing).await.map(Some)
@@ -51,6 +52,7 @@ pub(crate) async fn list_destination(
     origin: Origin,
     found: &mut Found,
 ) -> Result<Listed> {
+    let buckets = &buckets.for_table(&write.table);
     let listing = list(buckets, destination(write).await?, None, None, Some(origin), found);
     buckets.turns.run(&write.table, listing).await
 }
@@ -98,7 +100,7 @@ async fn list(
     let (of_data, of_deletes) =
         manifests.into_iter().partition(|it| it.content == ManifestContentType::Data);
 
-    let mut deletes = DeleteIndex::new(&metadata, &iceberg_schema, &columns);
+    let mut deletes = DeleteIndex::new(buckets, &metadata, &iceberg_schema, &columns);
     let types = manifest::all_columns(&metadata);
     let mut manifests = pin!(manifest::read_in_parts(buckets, &metadata, of_deletes, &types));
     while let Some((manifest, entries)) = manifests.try_next().await? {
@@ -130,7 +132,7 @@ async fn list(
                 return Err(unreadable(format!("a manifest of data lists the deletes `{path}`")));
             }
             check_format(file)?;
-            let object = Object::immutable(url(file.file_path())?);
+            let object = Object::immutable(buckets.bind(&url(file.file_path())?));
             // An entry keeps this id when its manifest is rewritten, and version 1 has no sequence numbers.
             let added_by = entry.snapshot_id.unwrap_or_default() as u64;
             let stated = SnapshotFile {

@@ -52,7 +52,7 @@ pub(super) struct Metadata {
     pub named_manifests: HashMap<i64, Vec<String>>,
     /// The members that have the partition specs, if those were [restated](void_fields). A commit writes these back.
     pub stated_specs: Vec<(&'static str, Value)>,
-    /// The `s3.endpoint` that a catalog has stated for this table.
+    /// The `s3.endpoint` that a catalog has stated for this table. No request is sent there.
     pub endpoint: Option<String>,
 }
 

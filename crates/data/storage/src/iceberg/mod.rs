@@ -2,7 +2,7 @@
 //! and `write` commits a job's files as a new snapshot.
 //!
 //! ```text
-//! REST catalog, or a folder's version hint            rest, config, table, restrictions, grants
+//! REST catalog, or a folder's version hint            rest, config, table, restrictions
 //!   -> metadata file: schemas, specs, snapshots       metadata, columns
 //!     -> manifest list: a partition range for each    manifest, pruning
 //!       -> manifests: data files and delete files     manifest, pruning, deletes, input
@@ -16,7 +16,6 @@ mod avro;
 mod columns;
 mod config;
 mod deletes;
-mod grants;
 mod input;
 mod manifest;
 mod metadata;
@@ -37,7 +36,6 @@ use lazyjoin_model::Url;
 use lazyjoin_protocol::Fault;
 
 pub(crate) use self::config::add_s3_settings;
-pub(crate) use self::grants::{Grant, load_folders, load_grants};
 pub(crate) use self::input::list_destination;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;

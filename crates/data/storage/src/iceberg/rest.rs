@@ -30,24 +30,17 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(60);
 const REASON_CHARS_MAX: usize = 300;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 const JSON: &str = "application/json";
-const DELEGATION_HEADER: &str = "x-iceberg-access-delegation";
 
 pub(super) struct RestCatalog {
     name: String,
     properties: Properties,
+    /// The `s3.endpoint` that the server itself has stated. No request is sent there.
+    pub stated_endpoint: Option<String>,
     client: HttpClient,
     /// What the last login has granted.
     granted: Mutex<Option<String>>,
     /// The credentials and the region, once a request has been signed.
     aws_identity: OnceCell<(AwsCredentialProvider, String)>,
-}
-
-/// By whose credentials a table's files are to be reached. Some catalogs refuse to load a table for which they cannot
-/// hand out any, so they are asked only when there is a need.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Access {
-    Own,
-    Delegated,
 }
 
 pub(super) struct Response {
@@ -71,8 +64,10 @@ impl RestCatalog {
         let warehouse =
             catalog.property("warehouse").map(|it| format!("?warehouse={}", escaped(it)));
         let url = format!("{}/config{}", catalog.root(), warehouse.unwrap_or_default());
-        let response = catalog.ask(&url, None, Access::Own).await?;
+        let response = catalog.ask(&url, None).await?;
         let ServerConfig { defaults, overrides } = catalog.parsed(response)?;
+        let stated = [&overrides, &defaults].into_iter().flatten();
+        catalog.stated_endpoint = stated.filter_map(|it| it.get("s3.endpoint")).next().cloned();
         let own = std::mem::take(&mut catalog.properties);
         catalog.properties =
             [defaults, Some(own), overrides].into_iter().flatten().flatten().collect();
@@ -87,30 +82,8 @@ impl RestCatalog {
         body: Option<&Value>,
     ) -> Result<Response> {
         let table = table.map(|it| format!("/{}", escaped(it))).unwrap_or_default();
-        self.request_under_tables(namespace, &table, body, Access::Own).await
-    }
-
-    /// Loads a table without its old snapshots.
-    pub async fn load_briefly(
-        &self,
-        namespace: &[String],
-        table: &str,
-        access: Access,
-    ) -> Result<Response> {
-        let path = format!("/{}?snapshots=refs", escaped(table));
-        self.request_under_tables(namespace, &path, None, access).await
-    }
-
-    /// `path` is what follows the URL of the namespace's tables.
-    pub async fn request_under_tables(
-        &self,
-        namespace: &[String],
-        path: &str,
-        body: Option<&Value>,
-        access: Access,
-    ) -> Result<Response> {
-        let url = format!("{}/tables{path}", self.namespace_url(namespace));
-        let response = self.ask(&url, body, access).await?;
+        let url = format!("{}/tables{table}", self.namespace_url(namespace));
+        let response = self.ask(&url, body).await?;
         // A gateway that has no route says so too, but without the protocol's type of error.
         let is_catalogs = || {
             super::metadata::parse_json(&response.body)
@@ -125,9 +98,15 @@ impl RestCatalog {
         }
     }
 
+    /// Takes a table out of the catalog, and leaves its files. Returns whether this request has done so.
+    pub async fn drop_table(&self, namespace: &[String], table: &str) -> Result<bool> {
+        let url = format!("{}/tables/{}", self.namespace_url(namespace), escaped(table));
+        Ok(self.send(Method::DELETE, &url, JSON, Vec::new()).await?.status.is_success())
+    }
+
     /// The folder for a namespace's tables, if the catalog tells of one.
     pub async fn namespace_location(&self, namespace: &[String]) -> Result<Option<String>> {
-        let response = self.ask(&self.namespace_url(namespace), None, Access::Own).await?;
+        let response = self.ask(&self.namespace_url(namespace), None).await?;
         match self.parsed::<Value>(response) {
             Err(Fault::StorageRefused(_)) => Ok(None),
             loaded => Ok(loaded?["properties"]["location"].as_str().map(String::from)),
@@ -177,6 +156,7 @@ impl RestCatalog {
         Ok(RestCatalog {
             name,
             properties,
+            stated_endpoint: None,
             client,
             granted: None.into(),
             aws_identity: OnceCell::new(),
@@ -184,10 +164,10 @@ impl RestCatalog {
     }
 
     /// A request that is answered with 401 or 419 was not carried out, so even a commit may be repeated.
-    async fn ask(&self, url: &str, body: Option<&Value>, access: Access) -> Result<Response> {
+    async fn ask(&self, url: &str, body: Option<&Value>) -> Result<Response> {
         let send = async || match body {
-            Some(body) => self.send(Method::POST, url, JSON, body.to_string().into(), access).await,
-            None => self.send(Method::GET, url, JSON, Vec::new(), access).await,
+            Some(body) => self.send(Method::POST, url, JSON, body.to_string().into()).await,
+            None => self.send(Method::GET, url, JSON, Vec::new()).await,
         };
         let response = send().await?;
         if !matches!(response.status.as_u16(), 401 | 419) || self.granted().is_none() {
@@ -229,27 +209,15 @@ impl RestCatalog {
         let form = Serializer::new(String::new()).extend_pairs(pairs).finish();
         let own = format!("{}/oauth/tokens", self.root());
         let url = self.property("oauth2-server-uri").or(oauth("token_url")).unwrap_or(&own);
-        let response = self.send(
-            Method::POST,
-            url,
-            "application/x-www-form-urlencoded",
-            form.into(),
-            Access::Own,
-        );
+        let response =
+            self.send(Method::POST, url, "application/x-www-form-urlencoded", form.into());
         let granted: Value = self.parsed(response.await?)?;
         let token = granted["access_token"].as_str().unwrap_or_default();
         *self.granted() = Some(token.into());
         Ok(())
     }
 
-    async fn send(
-        &self,
-        method: Method,
-        url: &str,
-        kind: &str,
-        body: Vec<u8>,
-        access: Access,
-    ) -> Result<Response> {
+    async fn send(&self, method: Method, url: &str, kind: &str, body: Vec<u8>) -> Result<Response> {
         let name = &self.name;
         let mut request =
             http::Request::builder().method(method).uri(url).header(CONTENT_TYPE, kind);
@@ -267,10 +235,6 @@ impl RestCatalog {
         };
         url::Url::parse(url).map_err(|_| malformed())?;
         let mut request = request.body(body.into()).map_err(|_| malformed())?;
-        if access == Access::Delegated {
-            let mechanism = http::HeaderValue::from_static("vended-credentials");
-            request.headers_mut().insert(DELEGATION_HEADER, mechanism);
-        }
         if self.property("rest.sigv4-enabled").is_some_and(|it| it.eq_ignore_ascii_case("true")) {
             self.sign(&mut request).await?;
         }

@@ -117,24 +117,33 @@ impl Table {
                 None => Ok(None),
             },
             Table::InCatalog { catalog, namespace, name } => {
-                let response = catalog.request(namespace, Some(name), None).await?;
-                let mode = catalog.property(PLANNING_MODE).map(String::from);
-                match response.status {
-                    StatusCode::OK => {}
-                    StatusCode::NOT_FOUND => return Ok(None),
-                    _ => return Err(catalog.refusal(&response)),
-                }
-                parse(move || {
-                    let loaded = Members::of(&response.body)?;
-                    if purpose == Purpose::Scan {
-                        restrictions::check(&loaded, mode.as_deref())?;
-                    }
-                    metadata_in(&loaded, purpose).map(Some)
-                })
-                .await
+                load_from_catalog(purpose, catalog, namespace, name).await
             }
         }
     }
+}
+
+pub(super) async fn load_from_catalog(
+    purpose: Purpose,
+    catalog: &RestCatalog,
+    namespace: &[String],
+    name: &str,
+) -> Result<Option<Metadata>> {
+    let response = catalog.request(namespace, Some(name), None).await?;
+    let mode = catalog.property(PLANNING_MODE).map(String::from);
+    match response.status {
+        StatusCode::OK => {}
+        StatusCode::NOT_FOUND => return Ok(None),
+        _ => return Err(catalog.refusal(&response)),
+    }
+    parse(move || {
+        let loaded = Members::of(&response.body)?;
+        if purpose == Purpose::Scan {
+            restrictions::check(&loaded, mode.as_deref())?;
+        }
+        metadata_in(&loaded, purpose).map(Some)
+    })
+    .await
 }
 
 pub(super) async fn load_file(buckets: &Buckets, url: &Url) -> Result<Option<Metadata>> {

@@ -230,7 +230,7 @@ impl Bucket {
     /// creating a temporary object twice. Some servers accept the condition and ignore it, which
     /// would let two writers commit the same version.
     pub(crate) async fn probe(&self, prefix: &Url) -> Result<()> {
-        let object = temporary(prefix)?;
+        let object = temporary(prefix);
         // S3 answers 409 to a write that meets another, and may then store neither.
         if !self.create(&object, b"1".to_vec()).await? && !self.exists(&object).await? {
             return Err(Fault::StorageUnavailable("it reports a conflict between writes".into()));
@@ -249,7 +249,7 @@ impl Bucket {
 
     /// Whether the store can replace an object on a condition, as tried with a temporary one at `prefix`.
     pub(crate) async fn can_put_over(&self, prefix: &Url) -> Result<bool> {
-        let object = temporary(prefix)?;
+        let object = temporary(prefix);
         self.create(&object, b"1".to_vec()).await?;
         let outcome = async {
             let seen = self.version(&object).await?;
@@ -263,9 +263,9 @@ impl Bucket {
     }
 }
 
-fn temporary(prefix: &Url) -> Result<Url> {
+fn temporary(prefix: &Url) -> Url {
     let nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-    Ok(Url::of_object(&format!("{prefix}-{nanos}"))?)
+    prefix.with_suffix(&format!("-{nanos}"))
 }
 
 /// Says why `write` may not replace a table that exists, and whose rows are from `last_refresh`. It must hold

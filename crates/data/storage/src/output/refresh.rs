@@ -68,6 +68,17 @@ impl StoredRecord {
         (record_name(&bytes), bytes)
     }
 
+    /// Whoever wrote the record may have known the table's catalog by another name.
+    fn bound_to(mut self, catalog: Option<&str>) -> StoredRecord {
+        let of_index = self.index.iter_mut().map(|file| &mut file.location);
+        for location in self.record.locations_mut().chain(of_index) {
+            if let Location::Object(object) = location {
+                object.url = object.url.bound_to(catalog);
+            }
+        }
+        self
+    }
+
     /// `table` has the files that are live now, and `stored` those of the record as the store has them.
     fn check(self, output: &Output, table: &Table, stored: &HashMap<Url, ListedObject>) -> Base {
         let Self { record, mut layout, index } = self;
@@ -249,7 +260,9 @@ impl<'a> HiddenFiles<'a> {
                     intact.and_then(|it| zstd::decode_all(it).ok()).ok_or(Reason::Damaged)?;
                 serde_json::from_slice(&json).map_err(|_| Reason::OtherRelease)
             };
-            records.push(blocking(move || Ok(parse())).await?);
+            let record: std::result::Result<StoredRecord, _> =
+                blocking(move || Ok(parse())).await?;
+            records.push(record.map(|it| it.bound_to(self.folder.catalog())));
         }
         Ok(records)
     }

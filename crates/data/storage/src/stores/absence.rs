@@ -49,7 +49,7 @@ impl<S: ObjectStore + PaginatedListStore> ProvenAbsence<S> {
             match self.0.get(location).await {
                 Ok(_) => return Ok(false),
                 Err(error) if is_unexplained(&error) => {}
-                // Unlike the answer to the HEAD, it says whether the object or the bucket is missing.
+                Err(Error::NotFound { .. }) => return Ok(true),
                 Err(error) => return Err(error),
             }
         }

@@ -35,7 +35,6 @@ use std::time::Duration;
 use hdfs_native::ClientBuilder;
 use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
-use object_store::aws::AwsCredentialProvider;
 use object_store::list::PaginatedListStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use tokio::runtime::Handle;
@@ -43,7 +42,7 @@ use tokio::runtime::Handle;
 use self::absence::ProvenAbsence;
 use self::levels::Levels;
 use self::renames::Renames;
-pub(crate) use self::s3::{Server, aws_identity, connect_delegated, connect_elsewhere};
+pub(crate) use self::s3::{aws_identity, s3_endpoint};
 use self::shared_folders::SharedFolders;
 use crate::Result;
 
@@ -70,20 +69,19 @@ pub(crate) struct Environment {
 #[derive(Clone)]
 pub(crate) struct UploadBytes(pub u64);
 
-#[derive(Clone)]
 pub(crate) struct Client {
     pub store: Arc<dyn ObjectStore>,
     /// For uploads in parts. It differs from `store` only where those need other settings.
     pub multipart: Arc<dyn ObjectStore>,
     pub levels: Levels,
     pub renames: Option<Renames>,
-    /// Present if the store is S3.
-    pub aws_credentials: Option<AwsCredentialProvider>,
+    /// The server of S3 that the settings name.
+    pub endpoint: Option<String>,
 }
 
 impl Client {
     fn new(store: Arc<dyn ObjectStore>, levels: Levels) -> Client {
-        Client { multipart: store.clone(), store, levels, renames: None, aws_credentials: None }
+        Client { multipart: store.clone(), store, levels, renames: None, endpoint: None }
     }
 
     fn paged(store: impl ObjectStore + PaginatedListStore, renames: Option<Renames>) -> Client {
@@ -99,14 +97,10 @@ pub(crate) fn connect(url: &Url, environment: &Environment) -> Result<Client> {
     if url.store() == StoreKind::SharedFolder {
         return configure(url, environment);
     }
-    with_descriptors(|| configure(url, environment))
-}
-
-/// The libraries take a file that they cannot open for one that is absent. They then refuse the
-/// configuration, or make a client without it, which would be kept.
-fn with_descriptors(configure: impl FnOnce() -> Result<Client>) -> Result<Client> {
+    // The libraries take a file that they cannot open for one that is absent. They then refuse the
+    // configuration, or make a client without it, which would be kept.
     check_descriptors()?;
-    let client = configure();
+    let client = configure(url, environment);
     check_descriptors()?;
     client.map_err(|fault| match fault {
         Fault::StorageRefused(it) if is_lack_of_descriptors(&it) => Fault::StorageUnavailable(it),
@@ -129,7 +123,7 @@ fn check_descriptors() -> Result<()> {
 fn configure(url: &Url, Environment { shared, runtime, .. }: &Environment) -> Result<Client> {
     let variables = variables();
     Ok(match url.store() {
-        StoreKind::S3 => s3::connect(url.bucket(), variables)?,
+        StoreKind::S3 => s3::connect(url, variables)?,
         StoreKind::Gcs => {
             Client::paged(gcs::connect(url.bucket(), &variables)?, Some(Renames::Google))
         }

@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use object_store::StaticCredentialProvider;
+use lazyjoin_model::Url;
 use object_store::aws::{
-    AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential, AwsCredentialProvider,
+    AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredentialProvider,
 };
 
 use super::aws_profile::Profile;
@@ -17,67 +17,15 @@ use crate::Result;
 const DIRECTORY_SUFFIX: &str = "--x-s3";
 const DEFAULT_REGION: &str = "us-east-1";
 
-/// Where a catalog says that a table's bucket is. The variables decide what it leaves open.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Server {
-    pub endpoint: Option<String>,
-    pub region: Option<String>,
-}
-
-pub(super) fn connect(bucket: &str, mut variables: Variables) -> Result<Client> {
-    crate::iceberg::add_s3_settings(bucket, &mut variables);
-    connect_with(bucket, variables, None)
-}
-
-/// A client with a catalog's credentials. No other catalog's properties count, so those go only to a server that
-/// this catalog or the variables name. It blocks.
-pub(crate) fn connect_delegated(
-    bucket: &str,
-    Server { endpoint, region }: Server,
-    credentials: AwsCredentialProvider,
-) -> Result<Client> {
-    let mut variables = super::variables();
-    variables.remove("AWS_SKIP_SIGNATURE");
-    if let Some(endpoint) = endpoint {
-        set_endpoint(&mut variables, endpoint);
-    }
-    variables.extend(region.map(|it| ("AWS_REGION".into(), it)));
-    super::with_descriptors(|| connect_with(bucket, variables, Some(credentials)))
-}
-
-/// The process's own client, but for `endpoint`. It is `None` if that is where its requests go anyway. It blocks.
-pub(crate) fn connect_elsewhere(bucket: &str, endpoint: String) -> Result<Option<Client>> {
-    let mut variables = super::variables();
-    crate::iceberg::add_s3_settings(bucket, &mut variables);
-    let usual =
-        ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"].iter().find_map(|it| variables.get(*it));
-    if usual.is_some_and(|it| it.trim_end_matches('/') == endpoint) {
-        return Ok(None);
-    }
-    set_endpoint(&mut variables, endpoint);
-    super::with_descriptors(|| connect_with(bucket, variables, None)).map(Some)
-}
-
-fn set_endpoint(variables: &mut Variables, endpoint: String) {
-    variables.retain(|it, _| !it.starts_with("AWS_ENDPOINT") && !it.starts_with("AWS_VIRTUAL"));
-    variables.insert("AWS_ENDPOINT_URL".into(), endpoint);
-}
-
-fn connect_with(
-    bucket: &str,
-    mut variables: Variables,
-    credentials: Option<AwsCredentialProvider>,
-) -> Result<Client> {
+pub(super) fn connect(url: &Url, mut variables: Variables) -> Result<Client> {
+    let bucket = url.bucket();
+    crate::iceberg::add_s3_settings(url, &mut variables)?;
     let checksum = take_checksum(&mut variables);
-    let mut builder = configured(bucket, &mut variables)?;
-    if let Some(credentials) = credentials.or_else(|| unused_credentials(&variables)) {
-        builder = builder.with_credentials(credentials);
-    }
+    let builder = configured(bucket, &mut variables)?;
     let client = |store: AmazonS3| {
         let renames = Renames::DirectoryBucket(store.credentials().clone());
-        let (aws_credentials, is_directory) =
-            (Some(store.credentials().clone()), bucket.ends_with(DIRECTORY_SUFFIX));
-        Client { aws_credentials, ..Client::paged(store, is_directory.then_some(renames)) }
+        let client = Client::paged(store, bucket.ends_with(DIRECTORY_SUFFIX).then_some(renames));
+        Client { endpoint: s3_endpoint(&variables).map(String::from), ..client }
     };
     let Some(checksum) = checksum else { return build(builder).map(client) };
     let store = build(builder.clone().with_config(Key::Checksum, checksum))?;
@@ -87,15 +35,6 @@ fn connect_with(
     // To complete an upload with checksums, S3 demands the customer's key, which the library does not send then.
     let multipart = Arc::new(build(builder.with_credentials(store.credentials().clone()))?);
     Ok(Client { multipart, ..client(store) })
-}
-
-/// A client that signs nothing lacks nothing, so the machine's role is not sought for it.
-fn unused_credentials(variables: &Variables) -> Option<AwsCredentialProvider> {
-    let skips = variables.get("AWS_SKIP_SIGNATURE")?.to_ascii_lowercase();
-    let none = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
-    ["1", "true", "on", "yes", "y"]
-        .contains(&&*skips)
-        .then(|| Arc::new(StaticCredentialProvider::new(none)) as _)
 }
 
 /// The credentials and the region with which other services of Amazon's are asked, found as for S3. It blocks.
@@ -138,10 +77,15 @@ fn take_checksum(variables: &mut Variables) -> Option<String> {
     (!chosen.eq_ignore_ascii_case("none")).then_some(chosen)
 }
 
+/// It is `None` for Amazon's own servers.
+pub(crate) fn s3_endpoint(variables: &Variables) -> Option<&str> {
+    let names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT"];
+    names.iter().find_map(|it| variables.get(*it)).map(|it| it.trim_end_matches('/'))
+}
+
 /// Only Amazon has those.
 fn is_directory_bucket(bucket: &str, variables: &Variables) -> bool {
-    let endpoints = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"];
-    bucket.ends_with(DIRECTORY_SUFFIX) && !endpoints.iter().any(|it| variables.contains_key(*it))
+    bucket.ends_with(DIRECTORY_SUFFIX) && s3_endpoint(variables).is_none()
 }
 
 #[cfg(test)]
@@ -157,7 +101,8 @@ mod tests {
                 ("AWS_SECRET_ACCESS_KEY", "b"),
             ];
             let variables = basic.iter().chain(more).map(|&(name, it)| (name.into(), it.into()));
-            let Client { store, multipart, .. } = connect("lake", variables.collect()).unwrap();
+            let lake = Url::parse("s3://lake").unwrap();
+            let Client { store, multipart, .. } = connect(&lake, variables.collect()).unwrap();
             [store, multipart].map(|it| format!("{it:?}").contains("checksum: Some(SHA256)"))
         };
         assert_eq!(checksums(&[]), [true, true]);

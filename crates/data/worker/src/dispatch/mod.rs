@@ -229,7 +229,6 @@ impl Dispatcher {
             }
             Order::InputHistory(history) => node.mount.recall(history),
             Order::Landmarks(landmarks) => crate::landmarks::look_for(&node, landmarks),
-            Order::CatalogTables(tables) => node.objects.buckets.follow_catalog_tables(&tables),
             Order::Scrub => node.store.request_scrub(),
             Order::DrainComplete => self.is_drain_complete = true,
             // The session has already applied these.

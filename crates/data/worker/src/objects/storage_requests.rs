@@ -201,7 +201,6 @@ pub fn discard_listing(name: &Url, shared: &[PathBuf], steps: &Steps) -> Option<
     let (mut found, mut files) = Found::channel();
     let listing = async move {
         let buckets = &Buckets::new(shared);
-        buckets.follow_catalog_tables(std::slice::from_ref(name));
         if list_iceberg(buckets, name, None, None, &mut found).await?.is_none() {
             list_delta(buckets, &buckets.of(name)?, name, None, None, &mut found).await?;
         }

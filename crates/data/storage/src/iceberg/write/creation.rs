@@ -4,21 +4,18 @@
 //! cannot stage. There the job first creates a *placeholder*, which has its columns and no snapshot, and then commits
 //! to that as to any table. A placeholder outlasts a failed job, and later ones take it for a free name.
 //!
-//! A job that needs the catalog's credentials makes a placeholder too. Those of a staged table go only to the worker
-//! that has staged it, and the protocol has no way to renew them.
+//! A job makes one too if nothing else can show that its worker reaches the catalog's [server](super::server).
 
 use std::collections::BTreeMap;
 
 use http::StatusCode;
 use iceberg::spec::{FormatVersion, PartitionSpec, Schema, TableMetadata, TableProperties};
-use lazyjoin_model::STAGING_FOLDER;
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 
-use super::{Base, data_folder, refused};
-use crate::iceberg::grants::has_grants;
+use super::{Base, refused, server};
 use crate::iceberg::parse;
-use crate::iceberg::rest::{Access, Response, RestCatalog};
+use crate::iceberg::rest::{Response, RestCatalog};
 use crate::iceberg::table::parse_loaded;
 use crate::{Buckets, Result};
 
@@ -32,13 +29,6 @@ pub(in crate::iceberg) fn is_placeholder(table: &TableMetadata) -> bool {
         && table.last_sequence_number() == 0
 }
 
-/// A table that does not exist yet.
-pub(super) struct Staged {
-    pub base: Base,
-    /// The `s3.endpoint` that its catalog has stated for it.
-    pub endpoint: Option<String>,
-}
-
 /// Returns what the staged table would be, or `None` if a table of that name exists now.
 pub(super) async fn create(
     buckets: &Buckets,
@@ -46,7 +36,7 @@ pub(super) async fn create(
     (catalog, namespace, name): (&RestCatalog, &[String], &str),
     schema: &Schema,
     spec: &PartitionSpec,
-) -> Result<Option<Staged>> {
+) -> Result<Option<Base>> {
     let version = schema.calc_min_compatible_format().max(FormatVersion::V2) as u8;
     let mut body = json!({
         "name": name,
@@ -56,20 +46,12 @@ pub(super) async fn create(
         "stage-create": true,
     });
     let mut response = catalog.request(namespace, None, Some(&body)).await?;
-    let mut needs_credentials = false;
     if response.status == StatusCode::OK {
-        let staged = staged_in(std::mem::take(&mut response.body)).await?;
-        if may_write_alone(buckets, write, &staged.base).await? {
-            return Ok(Some(staged));
-        }
-        let again = catalog.request_under_tables(namespace, "", Some(&body), Access::Delegated);
-        response = again.await?;
-        match response.status {
-            StatusCode::OK if has_grants(&response.body)? => needs_credentials = true,
-            // The catalog may have forgotten what it staged before.
-            StatusCode::OK => return staged_in(response.body).await.map(Some),
-            StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN => return Ok(Some(staged)),
-            _ => {}
+        let body = std::mem::take(&mut response.body);
+        let staged = parse(move || parse_loaded(&body)).await?;
+        let base = Base { stated_endpoint: staged.endpoint, ..base_of(&staged.table) };
+        if server::proves_staged(buckets, write, (catalog, namespace), &base).await? {
+            return Ok(Some(base));
         }
     }
     let complains_of = |response: &Response, word: &str| {
@@ -77,7 +59,7 @@ pub(super) async fn create(
             && String::from_utf8_lossy(&response.body).to_lowercase().contains(word)
     };
     // Glue chooses no location, and may complain of that before it looks at anything else.
-    let cannot_stage = needs_credentials
+    let cannot_stage = response.status == StatusCode::OK
         || ["stage", "staging", "location"].iter().any(|it| complains_of(&response, it));
     if cannot_stage && write.is_dry_run {
         let why = "its catalog cannot say what a new table would be without creating it, which a dry \
@@ -103,18 +85,6 @@ pub(super) async fn create(
     }
 }
 
-/// Whether the worker's own credentials can write the files of a staged table.
-async fn may_write_alone(buckets: &Buckets, write: &TableWrite, staged: &Base) -> Result<bool> {
-    let folder = data_folder(&staged.location, staged.properties.get("write.data.path").cloned())?;
-    let Some(router) = buckets.of(&folder)?.router else { return Ok(true) };
-    router.may_write_alone(&folder.folder_of(write.job).join(STAGING_FOLDER).join("own")).await
-}
-
-async fn staged_in(staged: Vec<u8>) -> Result<Staged> {
-    let metadata = parse(move || parse_loaded(&staged)).await?;
-    Ok(Staged { base: base_of(&metadata.table), endpoint: metadata.endpoint })
-}
-
 fn base_of(staged: &TableMetadata) -> Base {
     let is_stored =
         |(name, _): &(String, _)| !TableProperties::RESERVED_PROPERTIES.contains(&&**name);
@@ -125,6 +95,7 @@ fn base_of(staged: &TableMetadata) -> Base {
         spec: PartitionSpec::clone(staged.default_partition_spec()),
         existing: None,
         takes_vectors: false,
+        stated_endpoint: None,
         properties: BTreeMap::from_iter(staged.properties().clone().into_iter().filter(is_stored)),
     }
 }

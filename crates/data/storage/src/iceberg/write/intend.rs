@@ -52,6 +52,7 @@ pub(crate) async fn intend(
     Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
     let (base, table): (Base, _) = (decode(&output.base)?, destination(write).await?);
+    let buckets = &buckets.for_table(&write.table);
     let metadata = rivals::load_final(buckets, &table).await?;
     if let Some(metadata) = &metadata
         && let Some(commit) = committed_earlier(write, metadata)?
@@ -63,6 +64,11 @@ pub(crate) async fn intend(
     let current = metadata.as_ref().map(|it| &it.table);
     check_definition(write, &base, current)?;
     current.map(|it| check_defaults(write, it)).transpose()?;
+    // This worker may not be the one that has prepared the job, and its server is the one that has the files.
+    match &metadata {
+        Some(metadata) => server::check_table(buckets, write, &table, metadata).await?,
+        None => server::check_staged(buckets, write, &table, &base).await?,
+    }
     match (&base.existing, &metadata) {
         (None, None) => check_site(buckets, write, &table, &output.folder, &base).await?,
         (None, Some(it)) => check_created_meanwhile(buckets, write, &table, it).await?,

@@ -84,6 +84,9 @@ struct Base {
     /// Those that the catalog gives a new table.
     #[serde(default)]
     properties: BTreeMap<String, String>,
+    /// The `s3.endpoint` that the catalog has stated for a new table.
+    #[serde(default)]
+    stated_endpoint: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

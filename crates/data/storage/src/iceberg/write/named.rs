@@ -81,6 +81,7 @@ pub(crate) async fn find_commit(
     buckets: &Buckets,
     write: &ForgottenWrite,
 ) -> Result<Option<Commit>> {
+    let buckets = &buckets.for_table(&write.table);
     let Some((metadata, _)) = load(buckets, write).await? else { return Ok(None) };
     let table = &metadata.table;
     if let Some(StandIn::Unchanged { table: identity, author, .. }) = write.stand_in {

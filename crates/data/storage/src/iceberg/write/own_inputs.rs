@@ -85,6 +85,7 @@ async fn successor(buckets: &Buckets, write: &TableWrite, input: Origin) -> Resu
 }
 
 async fn look_up(buckets: &Buckets, name: &Url) -> Result<Successor> {
+    let buckets = &buckets.for_table(name);
     let metadata = match Table::find(buckets, name).await? {
         Some((_, Some(branch))) if branch != MAIN_BRANCH => return Ok(Successor::NotSought),
         Some((table, _)) => table.load_for(Purpose::Scan, buckets).await?,

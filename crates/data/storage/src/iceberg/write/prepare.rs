@@ -16,7 +16,7 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
-use super::creation::{Staged, create, is_placeholder};
+use super::creation::{create, is_placeholder};
 use super::hint::STAGED_HINT;
 use super::lineage::{begins_a_history, last_refresh};
 use super::own_inputs::own_inputs;
@@ -38,7 +38,7 @@ pub(crate) async fn prepare(
     buckets: &Buckets,
     write: &TableWrite,
 ) -> Result<Found<(Output, Option<Standing>)>> {
-    let table = destination(write).await?;
+    let (buckets, table) = (&buckets.for_table(&write.table), destination(write).await?);
     let (mut warnings, mut spreads_files, mut standing) = (Vec::new(), false, None);
     let mut metadata = match write.is_dry_run {
         true => table.load(buckets).await?,
@@ -51,7 +51,7 @@ pub(crate) async fn prepare(
             metadata = table.load(buckets).await?;
         }
     }
-    let (base, data_path, endpoint) = match metadata {
+    let (base, data_path) = match metadata {
         Some(metadata) => {
             let is_managed = is_managed(buckets, &table, &metadata).await?;
             if let Some(commit) = find_earlier_run(buckets, write, &metadata).await? {
@@ -93,18 +93,17 @@ pub(crate) async fn prepare(
                 takes_deletes: metadata.table.format_version() > FormatVersion::V1,
             })
             .filter(|_| !is_placeholder(&metadata.table));
-            (base, property("write.data.path").cloned(), metadata.endpoint.clone())
+            (base, property("write.data.path").cloned())
         }
         None => {
             let not_yet = || Fault::StorageUnavailable("the new table is not visible yet".into());
-            let Staged { base, endpoint } = staged.ok_or_else(not_yet)?;
+            let base = staged.ok_or_else(not_yet)?;
             let data_path = base.properties.get("write.data.path").cloned();
-            (base, data_path, endpoint)
+            (base, data_path)
         }
     };
-    let folder = data_folder(&base.location, data_path)?;
-    server::check_endpoint(buckets, write, &table, &folder, endpoint.as_deref()).await?;
-    warnings.extend(check_outside_tables(buckets, &table, &folder, &base).await?);
+    let folder = buckets.bind(&data_folder(&base.location, data_path)?);
+    warnings.extend(check_outside_tables(buckets, &folder, &base).await?);
     let layout = Layout {
         schema: Columns::for_writing().declare(base.schema.as_struct().fields())?,
         partition_by: definition::partition_fields(&base.spec, &base.schema)
@@ -141,24 +140,12 @@ pub(super) async fn check_site(
     if let Table::InFolder(own) = table {
         check_vacant(buckets, write, own).await?;
     }
-    check_outside_tables(buckets, table, folder, base).await.map(drop)
+    check_outside_tables(buckets, folder, base).await.map(drop)
 }
 
 /// Returns the warnings of what could not be checked.
-async fn check_outside_tables(
-    buckets: &Buckets,
-    table: &Table,
-    folder: &Url,
-    base: &Base,
-) -> Result<Vec<String>> {
+async fn check_outside_tables(buckets: &Buckets, folder: &Url, base: &Base) -> Result<Vec<String>> {
     let (own, bucket) = (url(base.location.trim_end_matches('/'))?, buckets.of(folder)?);
-    // A catalog's credentials end at the table's folders, which it has thereby given to this table.
-    if let Table::InCatalog { .. } = table
-        && let Some(router) = bucket.router.as_ref().filter(|_| !bucket.is_managed())
-        && router.is_delegated(folder).await?
-    {
-        return Ok(Vec::new());
-    }
     let mut warnings = Vec::from_iter(bucket.check_outside_tables(folder, &own).await?);
     if folder.relative_to(&own).is_none() {
         warnings.extend(buckets.of(&own)?.check_outside_tables(&own, &own).await?);
@@ -328,6 +315,7 @@ fn existing_table(
         existing: Some(existing),
         takes_vectors,
         properties: BTreeMap::new(),
+        stated_endpoint: None,
     })
 }
 
@@ -365,14 +353,14 @@ fn defaults(write: &TableWrite, schema: &Schema) -> Result<Vec<(String, Vec<u8>)
 }
 
 /// `None` if the table exists now.
-async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Option<Staged>> {
+async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Result<Option<Base>> {
     let schema = definition::schema(&write.result, None).map_err(|why| refused(write, why))?;
     let spec =
         definition::spec(&write.partition_by, &schema, None).map_err(|why| refused(write, why))?;
     let Table::InCatalog { catalog, namespace, name } = table else {
         check_vacant(buckets, write, &write.table).await?;
         let (uuid, location) = (Uuid::new_v4().to_string(), write.table.to_string());
-        let base = Base {
+        return Ok(Some(Base {
             uuid,
             location,
             schema,
@@ -380,8 +368,8 @@ async fn new_table(buckets: &Buckets, write: &TableWrite, table: &Table) -> Resu
             existing: None,
             takes_vectors: false,
             properties: BTreeMap::new(),
-        };
-        return Ok(Some(Staged { base, endpoint: None }));
+            stated_endpoint: None,
+        }));
     };
     create(buckets, write, (catalog, namespace, name), &schema, &spec).await
 }

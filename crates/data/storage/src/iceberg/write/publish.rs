@@ -49,6 +49,7 @@ pub(crate) async fn publish(
     edit: impl Future<Output = Result<Edit>>,
 ) -> Result<StorageResponse> {
     let (proposal, table): (Proposal, _) = (decode(&intent.token)?, destination(write).await?);
+    let buckets = &buckets.for_table(&write.table);
     let is_due = |metadata: Option<&Metadata>| match metadata {
         // A branch may have been put back since the commit, so that it would fit again.
         Some(it) if has_trace(write, &it.table) => Ok(false),

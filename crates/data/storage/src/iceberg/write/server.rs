@@ -1,65 +1,112 @@
-//! Finds out whether a table's files go to another server of S3 than its catalog's. A worker has one server for each
-//! name of a bucket, and a catalog commits files without looking for them.
+//! Proves that the server to which a worker writes a table's files is its catalog's. Two servers can have a bucket of
+//! one name, and a catalog commits files without looking for them.
 //!
-//! The catalog writes each metadata file to its own server, so one that is missing from ours shows the mistake. A
-//! staged table has none before its commit, and a fresh copy of the bucket has them all. For those, only the
-//! catalog's `s3.endpoint` can show it in time. See journal/bug-b512-a-result-on-the-wrong-server.md.
+//! The proof is a metadata file that the catalog has written, seen through the worker's own endpoint. No request goes
+//! to an address that a catalog names. A staged table has no such file yet, and a copy of the bucket has them all. For
+//! those the catalog is asked for a *probe*: an empty table, which is dropped at once.
+//!
+//! See journal/proving-a-catalogs-server.md.
 
-use lazyjoin_model::{STAGING_FOLDER, StoreKind, Url};
+use std::sync::atomic::Ordering::Relaxed;
+
+use http::StatusCode;
+use lazyjoin_model::{StoreKind, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
-use uuid::Uuid;
+use serde_json::json;
 
-use super::refused;
-use crate::iceberg::grants::is_endpoint;
-use crate::iceberg::metadata::Metadata;
-use crate::iceberg::table::Table;
-use crate::iceberg::url;
-use crate::{Buckets, Result};
+use super::creation::{CREATED_BY, is_placeholder};
+use super::{Base, refused};
+use crate::bucket::path;
+use crate::fault::is_denial;
+use crate::iceberg::metadata::{Metadata, Purpose};
+use crate::iceberg::rest::RestCatalog;
+use crate::iceberg::table::{Table, load_from_catalog, parse_loaded};
+use crate::iceberg::{parse, url};
+use crate::{Bucket, Buckets, Result};
 
-const ADVICE: &str = "set AWS_ENDPOINT_URL and the keys to that server's";
+/// All jobs use one name, so a namespace has one at most, however many are killed or may not drop it.
+const PROBE: &str = "lazyjoin_probe";
+/// A metadata file that was stored this much later than its commit may be a copy.
+const COPY_DELAY_MILLIS_MIN: i64 = 60_000;
+const ADVICE: &str =
+    "give the catalog its server's `s3.endpoint` and keys, or set AWS_ENDPOINT_URL";
 
-/// Refuses a job if the server at the table's `endpoint`, or else at its catalog's, shows itself to be another.
-pub(super) async fn check_endpoint(
-    buckets: &Buckets,
-    write: &TableWrite,
-    table: &Table,
-    folder: &Url,
-    endpoint: Option<&str>,
-) -> Result<()> {
-    let probe = folder.folder_of(write.job).join(STAGING_FOLDER).join(&probe_name());
-    if let Table::InCatalog { catalog, .. } = table
-        && let Some(endpoint) = endpoint.or(catalog.property("s3.endpoint"))
-        && is_endpoint(endpoint)
-        && let Some(router) = buckets.of(folder)?.router
-        && router.writes_apart_from(endpoint, &probe).await?
-    {
-        let why = format!(
-            "the bucket `{}` is reached on another server than its catalog's `s3.endpoint`, where \
-             readers would miss its files; {ADVICE}",
-            folder.bucket()
-        );
-        return Err(refused(write, why));
-    }
-    Ok(())
+type Namespace<'a> = (&'a RestCatalog, &'a [String]);
+
+/// What the worker's server shows of a file.
+#[derive(Clone, Copy, PartialEq)]
+enum Sight {
+    Present {
+        stored_at_millis: i64,
+    },
+    Missing,
+    /// S3 denies a look for a missing file to those who may not list.
+    Denied,
 }
 
-/// Refuses a job whose table's metadata file is missing. Call it only once the job is known not to have committed.
+/// Refuses a job unless this worker reaches the server of its table. Call it only once the job is known not to have
+/// committed, and before any conclusion is drawn from a file that is missing.
 pub(super) async fn check_table(
     buckets: &Buckets,
     write: &TableWrite,
     table: &Table,
-    Metadata { location, .. }: &Metadata,
+    metadata: &Metadata,
 ) -> Result<()> {
-    if !is_missing(buckets, table, location).await? {
-        return Ok(());
+    let Table::InCatalog { catalog, namespace, name } = table else { return Ok(()) };
+    let Some(bucket) = ambiguous_bucket(buckets, metadata.table.location())? else { return Ok(()) };
+    let mut sight = look(buckets, &metadata.location).await?;
+    if let (Sight::Denied, Some(snapshot)) = (sight, metadata.table.current_snapshot())
+        && let present @ Sight::Present { .. } = look(buckets, snapshot.manifest_list()).await?
+    {
+        sight = present;
     }
-    // A catalog may delete a metadata file once it has a newer one.
-    if table.load(buckets).await?.is_none_or(|it| it.location != *location) {
-        return Err(Fault::StorageUnavailable("the table changed while it was read".into()));
+    let is_stated = is_stated(&bucket, catalog, metadata.endpoint.as_deref());
+    match sight {
+        Sight::Missing => Err(missing(write, (catalog, namespace), name, metadata).await?),
+        _ if is_stated == Some(true) => Ok(()),
+        Sight::Denied => Err(unproved(write, &format!("`{}` may not be read", metadata.location))),
+        Sight::Present { stored_at_millis } => {
+            let delay = stored_at_millis.saturating_sub(metadata.table.last_updated_ms());
+            let may_be_copy = is_stated.is_some() || delay >= COPY_DELAY_MILLIS_MIN;
+            // One who may not create a table has no better proof than the file.
+            if may_be_copy && !write.is_dry_run {
+                probe(buckets, write, (catalog, namespace), &bucket).await?;
+            }
+            Ok(())
+        }
     }
-    let why = format!("`{location}` is missing, so its catalog seems to use another server");
-    Err(refused(write, format!("{why}; {ADVICE}")))
+}
+
+/// The same for a table that does not exist yet.
+pub(super) async fn check_staged(
+    buckets: &Buckets,
+    write: &TableWrite,
+    table: &Table,
+    base: &Base,
+) -> Result<()> {
+    match table {
+        Table::InCatalog { catalog, namespace, .. }
+            if !proves_staged(buckets, write, (catalog, namespace), base).await? =>
+        {
+            Err(unproved(write, &format!("the table `{PROBE}` may not be created or read")))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns false if there is no proof either way. A dry run, which may create no probe, needs none.
+pub(super) async fn proves_staged(
+    buckets: &Buckets,
+    write: &TableWrite,
+    namespace: Namespace<'_>,
+    base: &Base,
+) -> Result<bool> {
+    let Some(bucket) = ambiguous_bucket(buckets, &base.location)? else { return Ok(true) };
+    let is_stated = is_stated(&bucket, namespace.0, base.stated_endpoint.as_deref());
+    Ok(is_stated == Some(true)
+        || write.is_dry_run
+        || probe(buckets, write, namespace, &bucket).await?)
 }
 
 /// Whoever reports a commit calls this first. The catalog's file and the job's must be on one server. If not, the
@@ -70,9 +117,12 @@ pub(super) async fn check_commit(
     metadata: &Metadata,
     snapshot_id: u64,
 ) -> Result<()> {
+    let Table::InCatalog { .. } = table else { return Ok(()) };
     let list = metadata.table.snapshot_by_id(snapshot_id as i64).map(|it| it.manifest_list());
     for file in [&*metadata.location].into_iter().chain(list) {
-        if is_missing(buckets, table, file).await? {
+        if ambiguous_bucket(buckets, file)?.is_some()
+            && look(buckets, file).await? == Sight::Missing
+        {
             return Err(Fault::StorageUnavailable(format!(
                 "the catalog has the commit, but its files seem to be on another server; copy \
                  them to the catalog's, and {ADVICE}; `{file}` is missing"
@@ -82,19 +132,110 @@ pub(super) async fn check_commit(
     Ok(())
 }
 
-/// Whether a file of a catalog's table is surely not on the server to which the worker's own credentials write.
-async fn is_missing(buckets: &Buckets, table: &Table, file: &str) -> Result<bool> {
-    if let (Table::InCatalog { .. }, Ok(file)) = (table, url(file))
-        && file.store() == StoreKind::S3
-        && let (Some(router), Some(folder)) = (buckets.of(&file)?.router, file.parent())
-        && router.own_server_lacks(&file).await?
-    {
-        // Otherwise the job's files go with the catalog's credentials, and so to its server.
-        return router.may_write_alone(&folder.hidden_folder().join(&probe_name())).await;
+/// Has the catalog write a file now. It fails if `bucket` lacks that, and returns false if it cannot be tried.
+async fn probe(
+    buckets: &Buckets,
+    write: &TableWrite,
+    (catalog, namespace): Namespace<'_>,
+    bucket: &Bucket,
+) -> Result<bool> {
+    if bucket.is_proved.load(Relaxed) {
+        return Ok(true);
     }
-    Ok(false)
+    let column = json!({ "id": 1, "name": "unused", "type": "long", "required": false });
+    let body = json!({
+        "name": PROBE,
+        "schema": { "type": "struct", "schema-id": 0, "fields": [column] },
+        "properties": { CREATED_BY: write.job_name },
+        "stage-create": false,
+    });
+    let response = catalog.request(namespace, None, Some(&body)).await?;
+    let probe = match response.status {
+        StatusCode::OK => parse(move || parse_loaded(&response.body)).await?,
+        StatusCode::CONFLICT => match load((catalog, namespace), PROBE).await {
+            Err(Fault::StorageRefused(_)) => return Ok(false),
+            loaded => loaded?.ok_or_else(changed)?,
+        },
+        _ => match catalog.refusal(&response) {
+            Fault::StorageRefused(_) => return Ok(false),
+            outage => return Err(outage),
+        },
+    };
+    if !is_placeholder(&probe.table) {
+        return Ok(false);
+    }
+    let outcome = match look(buckets, &probe.location).await {
+        Ok(Sight::Missing) => {
+            missing(write, (catalog, namespace), PROBE, &probe).await.and_then(Err)
+        }
+        sight => sight.map(|it| it != Sight::Denied),
+    };
+    // A writer need not be allowed to delete.
+    if catalog.drop_table(namespace, PROBE).await? && outcome == Ok(true) {
+        let file = url(&probe.location)?;
+        buckets.of(&file)?.delete(vec![path(&file)?]).await.ok();
+    }
+    bucket.is_proved.fetch_or(outcome == Ok(true), Relaxed);
+    outcome
 }
 
-fn probe_name() -> String {
-    format!("server-{}", Uuid::new_v4())
+/// The bucket of `location`, if only the worker's settings say on which server that is.
+fn ambiguous_bucket(buckets: &Buckets, location: &str) -> Result<Option<Bucket>> {
+    let is_ambiguous = |it: &Url| {
+        it.store() == StoreKind::S3 || it.store() == StoreKind::Azure && !it.bucket().contains('@')
+    };
+    url(location).ok().filter(is_ambiguous).map(|it| buckets.of(&it)).transpose()
+}
+
+/// Whether the catalog states the very address of `bucket`, if it states any. Another may be of the same server.
+fn is_stated(bucket: &Bucket, catalog: &RestCatalog, of_table: Option<&str>) -> Option<bool> {
+    let stated = of_table.or(catalog.stated_endpoint.as_deref())?;
+    Some(bucket.endpoint.as_deref() == Some(stated.trim_end_matches('/')))
+}
+
+async fn look(buckets: &Buckets, file: &str) -> Result<Sight> {
+    let Ok(file) = url(file) else { return Ok(Sight::Denied) };
+    let bucket = buckets.of(&file)?;
+    let found = match bucket.meta(&file).await {
+        // Those who may not read a metadata file may still see it in a listing.
+        Err(denial) if is_denial(&denial) => bucket.listed(&file).await,
+        found => found,
+    };
+    match found {
+        Ok(Some(it)) => {
+            Ok(Sight::Present { stored_at_millis: it.last_modified.timestamp_millis() })
+        }
+        Ok(None) => Ok(Sight::Missing),
+        Err(denial) if is_denial(&denial) => Ok(Sight::Denied),
+        Err(fault) => Err(fault),
+    }
+}
+
+/// Why a job ends whose server lacks the file of `metadata`. That may have been deleted since it was current.
+async fn missing(
+    write: &TableWrite,
+    namespace: Namespace<'_>,
+    name: &str,
+    metadata: &Metadata,
+) -> Result<Fault> {
+    let Metadata { location, table, .. } = metadata;
+    let is_same = |it: Metadata| it.location == *location && it.table.uuid() == table.uuid();
+    if !load(namespace, name).await?.is_some_and(is_same) {
+        return Ok(changed());
+    }
+    let why = format!("`{location}` is missing, so its catalog seems to use another server");
+    Ok(refused(write, format!("{why}; {ADVICE}")))
+}
+
+async fn load((catalog, namespace): Namespace<'_>, name: &str) -> Result<Option<Metadata>> {
+    load_from_catalog(Purpose::Commit, catalog, namespace, name).await
+}
+
+fn changed() -> Fault {
+    Fault::StorageUnavailable("the table changed while it was read".into())
+}
+
+fn unproved(write: &TableWrite, why: &str) -> Fault {
+    let remedy = "allow that, or have the catalog state your `s3.endpoint`";
+    refused(write, format!("{why}, so its catalog may use another server; {remedy}"))
 }

@@ -1,0 +1,35 @@
+# Proving that a worker reaches its catalog's server
+
+**The problem.** `s3://warehouse/t` does not say on which server it is, and a catalog commits whatever paths it is given. [B512](bug-b512-a-result-on-the-wrong-server.md) and
+[B661](bug-b661-a-sound-table-taken-for-damaged.md) wrote unreadable tables with exit code 0. The one thing that a catalog puts on its server is a metadata file, so that is the proof.
+
+## A table that has no file yet
+
+| Option | Verdict |
+|---|---|
+| Compare the addresses | One server often has several, as inside and outside a container, and many catalogs state none. Equal addresses do count as a proof. |
+| Write an object, and seek it at the address that the catalog states | The first fix. It sends our signature to any host that a catalog names, and proves nothing if that is absent or unreachable. |
+| Look only after the commit | The table is then broken, and the job can only exit with 3. It stays as the last check. |
+| Look at another table of the namespace | There may be none, and a copy of the bucket has its files too. |
+| Create the table empty first | A failed job would leave it, for every user whose catalog states no endpoint. It is what we do if the probe is forbidden. |
+| Create it, look, drop it, and stage it again | A drop has no condition, so it could take a rival's commit with it. |
+| **Create another empty table, look for its file, and drop it** | Chosen. It needs the right that the job needs anyway, and nobody writes to that table. |
+
+The probe has one name, `lazyjoin_probe`. With random names, each killed job, and each job that may not drop, would leave one more. A probe that is found there serves as well, and is dropped.
+A table of that name that lacks our mark, or has a snapshot, is left alone.
+
+## A copy of the bucket
+
+A copy has the table's metadata file until the next commit. A probe would show it, but one for every append would surprise the owners of Glue and S3 Tables, which have quotas.
+So an existing table is probed only on a sign of doubt: the catalog states another address, or the file was stored a minute or more after its commit. A false sign costs only the probe.
+
+## What it costs
+
+Counted from the code, for a table in S3 or under `az://`:
+
+| Job | More requests |
+|---|---|
+| Any | one `HEAD` before the intent, besides those before the join and after the commit |
+| One that probes | a create, a `HEAD`, a drop and a delete, once for each worker's process, catalog and bucket |
+
+The probe is visible for those requests. If the servers differ, its one metadata file stays on the catalog's. Credentials that can neither read nor list any file of the table's metadata are now refused.

@@ -1,0 +1,212 @@
+"""The cases of `two_servers.rs`, which follow those of `services.py`."""
+# ruff: noqa: F821
+
+import sys
+
+PROBE = "lazyjoin_probe"
+
+
+class Server(Service):
+    """Moto has one set of buckets, so each server keeps `services` under a name of its own."""
+
+    def __init__(self):
+        self.own = f"services-{random.getrandbits(64)}"
+        super().__init__()
+        self.url, self.stated = self.env["AWS_ENDPOINT_URL"], {}
+        plain = self.catalog.answer
+
+        def answer(path, *rest):
+            status, document = plain(path, *rest)
+            return status, document | {"config": self.stated}
+
+        self.catalog.answer = answer
+
+    def store(self, environ):
+        moved = {it: environ[it].replace("/services", f"/{self.own}", 1) for it in ["PATH_INFO", "RAW_URI"]}
+        return super().store(environ | moved)
+
+    def ids(self, name):
+        return sorted(self.catalog.table(name).scan().to_arrow()["id"].to_pylist())
+
+    def keys(self):
+        return {it["Key"] for it in self.s3.list_objects_v2(Bucket="services").get("Contents", [])}
+
+    def fill(self, name, ids):
+        self.add(self.create(name), f"{name}/data/0.parquet", ids, ids)
+
+
+def store_error(status, code):
+    return Response(f"<Error><Code>{code}</Code><Message>No.</Message></Error>", status)
+
+
+def dev_and_prod(warehouse="s3://services"):
+    """Both have a table `t`, with a file of the same name and size. No variable names a server."""
+    dev, prod = Server(), Server()
+    dev.fill("t", [1, 2])
+    prod.fill("t", [2, 3])
+    del dev.env["AWS_ENDPOINT_URL"]
+    for name, it in [("DEV", dev), ("PROD", prod)]:
+        settings = {"URI": f"{it.url}/catalog", "WAREHOUSE": warehouse, "S3__ENDPOINT": it.url}
+        settings |= {"S3__ACCESS_KEY_ID": name, "S3__SECRET_ACCESS_KEY": "-"}
+        dev.env |= {f"PYICEBERG_CATALOG__{name}__{key}": value for key, value in settings.items()}
+        it.hook = lambda request, name=name: (
+            request.path.startswith("/services")
+            and f"={name}/" not in request.headers["Authorization"]
+            and store_error(403, "InvalidAccessKeyId")
+        )
+    return dev, prod
+
+
+def two_catalogs():
+    for warehouse in ["s3://services", "main"]:
+        dev, prod = dev_and_prod(warehouse)
+        before = dev.keys()
+        prod.add(prod.catalog.table("t"), "t/data/deletes.parquet", [2])
+        assert dev.read("iceberg:prod.db.t") == [3]
+        dev.run("sql", "FROM 'iceberg:dev.db.t' JOIN (SELECT id + 1 AS id FROM 'iceberg:dev.db.t' GROUP BY id) USING (id)", "--into=iceberg:prod.db.new")
+        dev.run("sql", "INSERT INTO 'iceberg:prod.db.t' FROM 'iceberg:dev.db.t'")
+        dev.run("sql", "DELETE FROM 'iceberg:prod.db.t' WHERE id = 1")
+        assert prod.ids("new") == [2] and dev.read("iceberg:prod.db.t") == [2, 3]
+        assert dev.keys() == before and not [it for it in prod.keys() if "_staging" in it]
+    dev.run("sql", "FROM 's3://services/t/data/0.parquet'", "--into=s3://services/plain", code=2, says="`dev` or of `prod`")
+
+    # The record of a refresh outlasts the name by which its catalog was known.
+    prod.fill("big", list(range(5000)))
+    join = ["join", "iceberg:prod.db.big", "iceberg:dev.db.t", "--on=id", "--how=anti", "--refresh"]
+    dev.run(*join, "--into=iceberg:prod.db.fresh")
+    dev.env |= {key.replace("__PROD__", "__LIVE__"): it for key, it in dev.env.items()}
+    dev.add(dev.catalog.table("t"), "t/data/1.parquet", [7], [7])
+    dev.run(*join, "--into=iceberg:live.db.fresh", says='"incremental"')
+    assert prod.ids("fresh") == [it for it in range(5000) if it not in (1, 2, 7)]
+
+
+def misdirected():
+    right, wrong = Server(), Server()
+    right.fill("full", [1])
+    right.create("empty")
+    right.env["AWS_ENDPOINT_URL"] = wrong.url
+    return right, wrong
+
+
+def assert_all_refused(right, wrong, names=("new", "empty", "full")):
+    before = wrong.keys()
+    for name in names:
+        for mode in ["--append", "--replace"]:
+            right.write([5], f"iceberg:lake.db.{name}", mode, "--stall-timeout=20s", code=2, says="another server")
+    assert wrong.keys() == before and PROBE not in right.catalog.tables
+    assert [right.catalog.history(it) for it in ["new", "empty", "full"]] == [[], [], [""]]
+
+
+def wrong_server():
+    right, wrong = misdirected()
+    for right.stated in [{}, {"s3.endpoint": right.url}]:
+        assert_all_refused(right, wrong)
+        assert "new" not in right.catalog.tables
+    right.write([5], "iceberg:lake.db.full", "--replace", "--dry-run", code=2, says="another server")
+    right.hook = lambda request: without_staging(right, request)
+    assert_all_refused(right, wrong, ["new"])
+
+
+def blind_credentials():
+    right, wrong = misdirected()
+    wrong.hook = lambda it: it.method in ("GET", "HEAD") and store_error(403, "AccessDenied")
+    assert_all_refused(right, wrong)
+
+
+def copied():
+    right, wrong = misdirected()
+    for key in right.keys():
+        wrong.put(key, right.s3.get_object(Bucket="services", Key=key)["Body"].read())
+    return right, wrong
+
+
+def copied_bucket():
+    right, wrong = copied()
+    right.stated = {"s3.endpoint": right.url}
+    assert_all_refused(right, wrong)
+
+    def stored_later(request):
+        answer = wrong.store(request.environ | {"wsgi.input": io.BytesIO(request.data)})
+        answer.headers["Last-Modified"] = "Fri, 01 Jan 2100 00:00:00 GMT"
+        return answer
+
+    right.stated, wrong.hook = {}, stored_later
+    assert_all_refused(right, wrong)
+
+
+def exact_copy():
+    right, wrong = copied()
+    # However long the copying took, the catalog's times are no earlier than the copy's.
+    location, metadata = right.catalog.tables["full"]
+    now = {"last_updated_ms": int(__import__("time").time() * 1000)}
+    right.catalog.tables["full"] = location, metadata.model_copy(update=now)
+    assert_all_refused(right, wrong, ["full"])
+
+
+def right_server():
+    server, other = Server(), Server()
+    addresses = [server.url + "/", server.url.replace("127.0.0.1", "localhost"), other.url, "no address", None]
+    for at, address in enumerate(addresses):
+        server.stated = {"s3.endpoint": address} if address else {}
+        server.write([1], f"iceberg:lake.db.t{at}", "--dry-run")
+        assert not [it for it in server.seen if PROBE.encode() in it.data]
+        for ids in [1], [2]:
+            server.write(ids, f"iceberg:lake.db.t{at}", "--append")
+            probes = [it for it in server.seen if it.path.endswith("/tables") and PROBE.encode() in it.data]
+            assert len(probes) <= (at > 0)
+        assert server.ids(f"t{at}") == [1, 2]
+    assert not other.seen and PROBE not in server.catalog.tables
+    assert not [it for it in server.keys() if PROBE in it]
+
+
+def troubled_probes():
+    server = Server()
+    forbidden = Response(json.dumps({"error": {"type": "ForbiddenException"}}), 403)
+    server.hook = lambda it: PROBE.encode() in it.data and forbidden
+    server.stated = {"s3.endpoint": "http://inside"}
+    for ids in [1], [2]:
+        server.write(ids, "iceberg:lake.db.a", "--append")
+
+    server.hook = lambda it: it.method == "DELETE" and PROBE in it.path and forbidden
+    for name in "bc":
+        server.write([1], f"iceberg:lake.db.{name}")
+    assert set(server.catalog.tables) == {"a", "b", "c", PROBE}
+
+    def rival_first(request):
+        if PROBE in request.path and request.path.endswith(".json") and not deleted:
+            deleted.append(request.path)
+            del server.catalog.tables[PROBE]
+        return request.path in deleted and store_error(404, "NoSuchKey")
+
+    server.hook, deleted = rival_first, []
+    server.write([1], "iceberg:lake.db.d")
+    assert deleted and PROBE not in server.catalog.tables
+
+    server.fill(PROBE, [9])
+    server.write([1], "iceberg:lake.db.e")
+    assert [server.ids(it) for it in [*"abcde", PROBE]] == [[1, 2], [1], [1], [1], [1], [9]]
+
+
+def metadata_files_that_prove_nothing():
+    service, into = Service(), "iceberg:lake.db.t"
+    service.hook = lambda it: (
+        it.path.endswith(".metadata.json") and store_error(403, "AccessDenied")
+    )
+    for ids in [1], [2]:
+        service.write(ids, into, "--append")
+
+    def commit_and_clean(request):
+        if request.path.endswith(".metadata.json") and not deleted:
+            service.catalog.table("t").append(pa.table({"id": [3]}))
+            deleted.append(request.path)
+        return request.path in deleted and store_error(404, "NoSuchKey")
+
+    service.hook, deleted = commit_and_clean, []
+    service.write([4], into, "--append")
+    assert deleted and service.read(into) == [1, 2, 3, 4]
+
+
+def serve_cluster():
+    dev, _ = sys.servers = dev_and_prod()
+    with open("env.json", "w") as file:
+        json.dump(list(dev.env.items()), file)

@@ -1,0 +1,74 @@
+//! Two servers of S3 that have a bucket of one name, each with an Iceberg catalog.
+
+use std::fs;
+
+use lazyjoin_asserts::known_issue;
+use lazyjoin_testbed::{Cluster, ClusterSpec};
+
+use crate::harness::spec;
+use crate::s3::Lake;
+use crate::writing::{case_among, case_in};
+
+fn cases() -> String {
+    let catalog = include_str!("../../../testbed/s3/catalog.py");
+    [catalog, include_str!("services.py"), include_str!("two_servers.py")].join("\n")
+}
+
+#[test]
+fn each_catalogs_tables_are_read_and_written_on_its_own_server() {
+    case_among(&cases(), "two_catalogs");
+}
+
+#[test]
+fn no_kind_of_table_is_committed_through_another_server() {
+    case_among(&cases(), "wrong_server");
+}
+
+#[test]
+fn nor_with_credentials_that_are_not_told_what_is_missing() {
+    case_among(&cases(), "blind_credentials");
+}
+
+#[test]
+fn nor_through_a_copy_of_the_bucket() {
+    case_among(&cases(), "copied_bucket");
+}
+
+#[test]
+fn nor_through_a_copy_that_has_kept_its_times_if_the_catalog_names_no_server() {
+    known_issue("B790", "the catalog has the commit", || case_among(&cases(), "exact_copy"));
+}
+
+#[test]
+fn the_right_server_is_accepted_by_any_address_and_no_other_is_contacted() {
+    case_among(&cases(), "right_server");
+}
+
+#[test]
+fn a_probe_that_is_forbidden_left_behind_or_raced_stops_no_join() {
+    case_among(&cases(), "troubled_probes");
+}
+
+#[test]
+fn a_metadata_file_that_is_denied_or_replaced_stops_no_join() {
+    case_among(&cases(), "metadata_files_that_prove_nothing");
+}
+
+#[test]
+fn an_attached_table_keeps_its_catalog_through_restarts() {
+    let lake = Lake::alone();
+    case_in(&lake, &cases(), "serve_cluster");
+    let env = serde_json::from_slice(&fs::read(lake.shell.path("env.json")).unwrap()).unwrap();
+    let cluster = Cluster::start(ClusterSpec { env, ..spec(3) }).unwrap();
+    let (s3, shell) = (lake.s3, lake.shell.on(&cluster));
+    shell.ok("attach a iceberg:prod.db.t");
+    for node in cluster.workers().chain([cluster.leader().unwrap()]) {
+        cluster.restart(node).unwrap();
+    }
+    cluster.wait_until_up().unwrap();
+    for into in ["iceberg:prod.db.both", "iceberg:dev.db.both"] {
+        shell.ok(&format!("join a iceberg:dev.db.t --on id --how semi --into {into}"));
+    }
+    let check = "assert [it.ids('both') for it in __import__('sys').servers] == [[2], [2]]";
+    s3.run_python(&shell.path(""), check).unwrap();
+}
