@@ -18,7 +18,11 @@ A join into a new table wrote to the first, committed through the catalog and ex
 
 **Tests.** `two_servers.rs`: `no_kind_of_table_is_committed_through_another_server`, the three after it, and `the_right_server_is_accepted_by_any_address_and_no_other_is_contacted`.
 
-**Cost.** It is in the design's entry. What is left is [B790](bug-b790-an-exact-copy-of-the-bucket.md).
+**Cost.** It is in the design's entry.
+
+## What is left
+
+An exact copy of the bucket can still pass for the catalog's: [B790](bug-b790-an-exact-copy-of-the-bucket.md).
 
 ## B513 to B518
 

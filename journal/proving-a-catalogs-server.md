@@ -18,6 +18,9 @@
 The probe has one name, `lazyjoin_probe`. With random names, each killed job, and each job that may not drop, would leave one more. A probe that is found there serves as well, and is dropped.
 A table of that name that lacks our mark, or has a snapshot, is left alone.
 
+We first believed a drop's answer, and took any probe with no file for a proof of another server. The audit's catalog then ignored drops, so one probe lost its file and refused every later job.
+Only a probe that the job has just created can now refuse it.
+
 ## A copy of the bucket
 
 A copy has the table's metadata file until the next commit. A probe would show it, but one for every append would surprise the owners of Glue and S3 Tables, which have quotas.
@@ -30,6 +33,6 @@ Counted from the code, for a table in S3 or under `az://`:
 | Job | More requests |
 |---|---|
 | Any | one `HEAD` before the intent, besides those before the join and after the commit |
-| One that probes | a create, a `HEAD`, a drop and a delete, once for each worker's process, catalog and bucket |
+| One that probes | a create, a `HEAD`, a drop, a load and a delete, once for each worker's process, catalog and bucket |
 
 The probe is visible for those requests. If the servers differ, its one metadata file stays on the catalog's. Credentials that can neither read nor list any file of the table's metadata are now refused.

@@ -60,7 +60,7 @@ class Fault:
 def carry_out(machine, request, note=""):
     head, method, path = [], request["REQUEST_METHOD"], request["PATH_INFO"]
     if path.startswith("/catalog/"):
-        status, document = AS_AUDITOR.submit(CATALOG.answer, path, request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))).result()
+        status, document = AS_AUDITOR.submit(CATALOG.answer, path, request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0)), method).result()
         return f"{status} -", [("Content-Type", "application/json")], json.dumps(document).encode()
     with ATOMIC:
         body = b"".join(MOTO(request, lambda *parts: head.extend(parts[:2])))

@@ -176,6 +176,7 @@ impl<'a> Fields<'a> {
             token: None,
             input_versions: Default::default(),
             statement_tables: Vec::new(),
+            binding: None,
             name: self.get("job")?,
             into: self.get("into")?,
             replace: self.flag("replace"),

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, Layout, MatchCounts, PartitionField, Sides, Url};
+use crate::{Checksum, JobId, Layout, MatchCounts, Origin, PartitionField, Sides, Url};
 
 /// What the user has said about the table that a join writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,6 +22,15 @@ pub struct WriteOptions {
     pub partition_by: Vec<PartitionField>,
     /// The size to which small files are merged, however long that takes.
     pub file_bytes: Option<u64>,
+}
+
+/// The Delta or Iceberg table that a statement changes, as its planner has read it. The job writes to that very
+/// table, with those very columns, or fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Binding {
+    pub origin: Origin,
+    /// A hash of the columns' names, and of what each name stands for in the table's files.
+    pub columns: Checksum,
 }
 
 /// Which adapter states the layout and commits the files.

@@ -61,6 +61,9 @@ pub struct JobRequest {
     /// longer than a pass of the scrub. See journal/a-night-at-full-size.md.
     #[serde(default)]
     pub trusts_reads_within: Option<Duration>,
+    /// Present if a statement changes a table in a store. A repeat need not share it.
+    #[serde(default)]
+    pub binding: Option<crate::Binding>,
 }
 
 impl JobRequest {
@@ -86,6 +89,7 @@ impl JobRequest {
             input_versions: BTreeMap::new(),
             statement_tables: Vec::new(),
             trusts_reads_within: None,
+            binding: None,
         }
     }
 

@@ -70,7 +70,7 @@ pub use cover::{Cover, Extent};
 pub use cuts::{Cuts, EarlierCuts};
 pub use deletes::{DeleteFile, DeleteFiles, Deletes, DeletionVector};
 pub use destination::{
-    Commit, Compaction, FileLists, Intent, OrphanObjects, Output, OutputFormat, WriteMode,
+    Binding, Commit, Compaction, FileLists, Intent, OrphanObjects, Output, OutputFormat, WriteMode,
     WriteOptions,
 };
 pub use effort::Effort;

@@ -267,6 +267,8 @@ impl Hash for Url {
 
 #[cfg(test)]
 mod tests {
+    use std::hash::{BuildHasher, RandomState};
+
     use super::*;
 
     #[test]
@@ -297,6 +299,7 @@ mod tests {
     fn a_binding_passes_to_derived_urls_and_shows_only_when_stored() {
         let plain = Url::parse("s3://b.c/t/x").unwrap();
         let bound = plain.bound_to(Some("dev")).bound_to(Some("prod"));
+        let hasher = RandomState::new();
         let derive = |it: &Url| {
             [it.clone(), it.root(), it.parent().unwrap(), it.join("y"), it.with_suffix("-1")]
         };
@@ -304,7 +307,7 @@ mod tests {
             assert_eq!((bound.catalog(), plain.catalog()), (Some("prod"), None));
             assert_eq!((&bound, bound.to_string()), (&plain, plain.to_string()));
             assert_eq!((bound.store(), bound.bucket()), (StoreKind::S3, "b.c"));
-            assert_eq!(crate::digest_of([&bound]), crate::digest_of([&plain]));
+            assert_eq!(hasher.hash_one(&bound), hasher.hash_one(plain.as_str()));
             for it in [bound, plain] {
                 assert_eq!(Url::of_stored(it.as_stored()).unwrap().as_stored(), it.as_stored());
             }

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Checksum, Commit, Compaction, DeletionVector, Encodings, FileLists, FileStats, Intent, JobId,
-    Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part, PartitionField,
-    Reason, Record, Schema, Sides, Table, TableFile, TableIdentity, Url, WriteMode,
+    Binding, Checksum, Commit, Compaction, DeletionVector, Encodings, FileLists, FileStats, Intent,
+    JobId, Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part,
+    PartitionField, Reason, Record, Schema, Sides, Table, TableFile, TableIdentity, Url, WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -193,6 +193,9 @@ pub struct TableWrite {
     pub input_files: Vec<(Origin, Url)>,
     /// The name by which each such input was attached, if that was before the job.
     pub input_names: Vec<(Origin, Url)>,
+    /// The columns with which each such input was read.
+    pub input_columns: Vec<(Origin, Schema)>,
+    pub binding: Option<Binding>,
     /// See [`JobRequest::statement_order`](lazyjoin_model::JobRequest::statement_order).
     pub statement_order: Vec<usize>,
     pub result: Schema,

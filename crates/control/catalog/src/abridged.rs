@@ -32,8 +32,8 @@ pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
     };
     let write = WriteOptions { format, partition_by: Vec::new(), ..request.write };
     let (name, into) = (request.name.clone(), request.into.clone());
-    let (input_versions, statement_tables) = Default::default();
-    JobRequest { work, write, name, into, input_versions, statement_tables, ..*request }
+    let (input_versions, statement_tables, binding) = Default::default();
+    JobRequest { work, write, name, into, input_versions, statement_tables, binding, ..*request }
 }
 
 /// Roughly what a request takes to keep. The catalog stores a sum of these, so no release may give

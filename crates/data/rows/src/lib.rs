@@ -118,9 +118,9 @@ pub use scan::{
     with_row_ids,
 };
 pub use schema::{
-    DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError, SchemaError,
-    StoredAs, columns, declare, evolved_column, logical_type, merge_schema_into, partition_columns,
-    plain_variant, scalar_text, self_describing_nodes, unify,
+    ColumnIdentity, DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError,
+    SchemaError, StoredAs, column_identities, columns, declare, evolved_column, logical_type,
+    merge_schema_into, partition_columns, plain_variant, scalar_text, self_describing_nodes, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use steps::{

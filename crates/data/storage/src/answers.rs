@@ -41,6 +41,7 @@ const CODES: [(Meaning, &[&str]); 4] = [
             "RequestTimeout",
             "RequestTimeoutException",
             "ExpiredToken",
+            "ExpiredTokenException",
         ],
     ),
     // A part that was sent twice is invalid if the copy whose answer was not awaited has landed last.

@@ -34,12 +34,12 @@ pub use self::iceberg::{find_local_iceberg, list_iceberg};
 pub use bucket::{Bucket, Buckets};
 pub use deletion_vector::decode_deletion_vector;
 pub use delta::{
-    ServedFile, ServedLog, ServedLogWriter, find_local_delta, list_delta, vector_file,
+    ServedFile, ServedLog, ServedLogWriter, find_local_delta, list_delta, split_zone, vector_file,
 };
 pub use file_list::parse_file_list;
 pub use found::Found;
 pub use output::{
-    DataFiles, IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece,
+    DataFiles, IndexEntry, JobFolder, ListedFile, Place, PlannedFile, SourcePiece, bind,
     declare_that_jobs_have_no_copy, parse_layout,
 };
 pub use steps::counting_steps;

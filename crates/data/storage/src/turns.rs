@@ -346,6 +346,8 @@ mod tests {
                 other_inputs: Vec::new(),
                 input_files: Vec::new(),
                 input_names: Vec::new(),
+                input_columns: Vec::new(),
+                binding: None,
                 job: JobId(1),
                 job_name: "j".into(),
                 is_name_generated: false,

@@ -7,10 +7,11 @@ use std::time::SystemTime;
 use futures::future::join_all;
 use lazyjoin_client::{Client, Error, Timeouts};
 use lazyjoin_model::{
-    AttachOptions, Checks, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType, KeyCounts,
-    Marks, Origin, OutputFormat, Work,
+    AttachOptions, Binding, Checks, Failure, JobId, JobRequest, JoinRequest, JoinSpec, JoinType,
+    KeyCounts, Marks, Origin, Work,
 };
 use lazyjoin_sql::{Compiled, Setting, SqlError, Table, TableName};
+use lazyjoin_storage::split_zone;
 
 use crate::args::SqlArgs;
 use crate::file_lists;
@@ -44,6 +45,8 @@ pub struct Compilation<'a> {
     marks: Marks,
     lookup_bytes_max: Option<u64>,
     inputs: Vec<Input>,
+    /// The table that the statement changes.
+    target: Option<TableName>,
     temporary_tables: Vec<String>,
     pub warnings: Vec<String>,
 }
@@ -95,9 +98,17 @@ pub fn request(args: &mut SqlArgs) -> CliResult<JoinRequest> {
             TableName::Location(location) => location,
             TableName::Empty => unreachable!("a statement names its target"),
         };
-        (run.into, run.write.of_statement) = (Some(location.clone()), Some(mode));
+        (run.into, run.write.of_statement) = (Some(table_of(location).into()), Some(mode));
     }
     Ok(join)
+}
+
+/// Without what says only how the table's present state is to be read. A slash at the end keeps a folder's own `@`.
+fn table_of(location: &str) -> &str {
+    match split_zone(location) {
+        (table, Some(_)) if !location.ends_with('/') => table,
+        _ => location.strip_suffix("@main").unwrap_or(location),
+    }
 }
 
 /// The cluster calls a scan's filter by the flag of `join`.
@@ -118,7 +129,7 @@ impl<'a> Compilation<'a> {
         marks: Marks,
         lookup_bytes_max: Option<u64>,
     ) -> Self {
-        let (inputs, temporary_tables, warnings) = Default::default();
+        let (inputs, target, temporary_tables, warnings) = Default::default();
         Compilation {
             client,
             job,
@@ -126,6 +137,7 @@ impl<'a> Compilation<'a> {
             marks,
             lookup_bytes_max,
             inputs,
+            target,
             temporary_tables,
             warnings,
         }
@@ -149,6 +161,9 @@ impl<'a> Compilation<'a> {
                 status.lookup_bytes_max.min(most)
             }
         };
+        self.target = lazyjoin_sql::check_syntax(&written.query.sql)
+            .map_err(CliError::bad_input)?
+            .map(|it| it.0);
         self.forget_withdrawn().await.map_err(&explain)?;
         let now = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
         let checks = written.query.checks;
@@ -199,23 +214,34 @@ impl<'a> Compilation<'a> {
         }
     }
 
-    /// The job's table and its format are fixed before the cluster is asked, so one that is read too may prove them wrong.
+    fn target(&self) -> Option<&Input> {
+        self.inputs
+            .iter()
+            .find(|it| self.target.as_ref().is_some_and(|name| it.names.contains(name)))
+    }
+
+    /// The job's table is fixed before the cluster is asked, so what is read by that name may prove it wrong.
     fn advice_on_target(&self) -> Option<String> {
-        let JobRequest { into, write, .. } = self.job;
-        write.mode.filter(|it| it.keeps_rows())?;
-        self.inputs.iter().find_map(|Input { source, table, origin, .. }| match source {
-            Source::Table(it) if it == into && table.name != *into => {
+        let (into, Input { source, table, origin, .. }) = (&self.job.into, self.target()?);
+        match source {
+            Source::Table(_) if table.name != *into => {
                 Some(format!("the cluster spells `{into}` as `{}`; write it so", table.name))
             }
-            Source::Folder(it)
-                if it.trim_end_matches('/') == into.trim_end_matches('/')
-                    && origin.is_some_and(|it| it.name.is_some())
-                    && write.format != OutputFormat::Iceberg =>
-            {
-                Some(format!("`{into}` is an Iceberg table; pass --format iceberg"))
-            }
+            Source::Folder(_) | Source::List(_) if origin.is_none() => Some(format!(
+                "`{into}` is no Delta table or Iceberg table, or names an earlier state of one, so no \
+                 statement can change it"
+            )),
             _ => None,
-        })
+        }
+    }
+
+    /// The table in a store that the planned statement changes.
+    pub fn binding(&self) -> Option<Binding> {
+        let target = self.target().filter(|it| matches!(it.source, Source::Folder(_)))?;
+        Some(
+            lazyjoin_storage::bind(target.origin?, &target.table.schema)
+                .expect("it has been compiled"),
+        )
     }
 
     /// Counts only improve the plan. Whatever keeps them from being made is reported by the job.
@@ -236,6 +262,7 @@ impl<'a> Compilation<'a> {
         // A table may have been read under two spellings. The earlier counts, since it is current only if both are.
         let versions = self.inputs.iter().rev().map(|it| (it.table.name.clone(), it.version));
         (request.input_versions, request.statement_tables) = (versions.collect(), self.tables());
+        request.binding = self.binding();
     }
 
     /// Forgets those of an earlier plan's tables whose versions are gone.

@@ -15,9 +15,9 @@ use std::time::{Instant, SystemTime};
 use lazyjoin_client::{Client, Error, Part, Staging, Timeouts};
 use lazyjoin_coordinator::Coordinator;
 use lazyjoin_model::{
-    AttachOptions, Checksum, Failure, JobRequest, JoinRequest, Location, Marks, PartitionValues,
-    Reason, RefreshKind, Refreshed, Side, Sides, StoreKind, Summary, Table, Url, Work,
-    WriteOptions, is_hidden,
+    AttachOptions, Binding, Checksum, Failure, JobRequest, JoinRequest, Location, Marks,
+    PartitionValues, Reason, RefreshKind, Refreshed, Side, Sides, StoreKind, Summary, Table, Url,
+    Work, WriteOptions, is_hidden,
 };
 use lazyjoin_rows::{FormatCheck, Glob, GlobMatch, Roots};
 use lazyjoin_sql::{SqlError, TableName};
@@ -78,6 +78,7 @@ pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> Cli
         resources,
         is_dry_run,
         fingerprint,
+        binding: Cell::default(),
     };
     match output {
         _ if standalone.request.is_printed() => standalone.print(args.arrow),
@@ -107,6 +108,8 @@ struct Standalone {
     is_dry_run: bool,
     /// Tells a retry into a folder from another job of its name. It is known once the inputs are attached.
     fingerprint: Cell<u64>,
+    /// Known once a statement that changes a table is compiled.
+    binding: Cell<Option<Binding>>,
 }
 
 enum Ended {
@@ -285,8 +288,12 @@ impl Standalone {
                         names.replace(run.inputs().cloned().zip(shown.inputs().cloned()).collect());
                     }
                     let statement_tables = if self.join.is_query() { tables } else { Vec::new() };
-                    self.run(client, &JobRequest { work, statement_tables, ..request.clone() })
-                        .await
+                    let binding = self.binding.get();
+                    self.run(
+                        client,
+                        &JobRequest { work, statement_tables, binding, ..request.clone() },
+                    )
+                    .await
                 };
                 let ended = signal.run_until_cancelled(jobs).await;
                 let summary = match ended.unwrap_or_else(|| Err(CliError::interrupted())) {
@@ -390,6 +397,7 @@ impl Standalone {
         );
         let plan = query.plan(locate, |error| in_user_terms(error, &self.inputs.borrow())).await?;
         ProgressDisplay::new().warn(&query.warnings);
+        self.binding.set(query.binding());
         self.shown.replace(query.in_user_terms(&plan));
         Ok((Work::Join(plan), query.tables()))
     }

@@ -7,7 +7,7 @@ use clap::ValueEnum;
 use lazyjoin_model::{
     DELTA_LOG_FOLDER, ICEBERG_PREFIX, OutputFormat, PartitionField, Url, WriteMode, WriteOptions,
 };
-use lazyjoin_storage::find_local_iceberg;
+use lazyjoin_storage::{find_local_delta, find_local_iceberg};
 
 use crate::outcome::{CliError, CliResult};
 use crate::units::parse_size;
@@ -112,6 +112,10 @@ impl WriteArgs {
         } else if is_delta {
             return Err(CliError::bad_input(format!(
                 "`{into}` exists, and is a Delta table; pass --append, or --replace with --format delta"
+            )));
+        } else if !Path::new(into).exists() && find_local_delta(into).is_some() {
+            return Err(CliError::bad_input(format!(
+                "`{into}` names a state of another table; to write to that, leave out the part from `@`"
             )));
         } else if changes_part {
             return Err(CliError::bad_input(format!(

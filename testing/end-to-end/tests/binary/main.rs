@@ -14,6 +14,7 @@ mod attaching_again;
 mod audit;
 mod bad_input;
 mod bandwidth;
+mod bindings;
 mod browser;
 mod busy;
 mod cases;

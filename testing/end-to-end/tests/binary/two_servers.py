@@ -13,22 +13,25 @@ class Server(Service):
         self.own = f"services-{random.getrandbits(64)}"
         super().__init__()
         self.url, self.stated = self.env["AWS_ENDPOINT_URL"], {}
-        plain = self.catalog.answer
 
-        def answer(path, *rest):
-            status, document = plain(path, *rest)
-            return status, document | {"config": self.stated}
-
-        self.catalog.answer = answer
+    def serve(self, request):
+        """pyiceberg would go to the endpoint that is `stated`, so only lazyjoin is told of it."""
+        answer = super().serve(request)
+        if request.path.startswith("/catalog/") and "Authorization" not in request.headers:
+            answer.data = json.dumps(json.loads(answer.data) | {"config": self.stated})
+        return answer
 
     def store(self, environ):
-        moved = {it: environ[it].replace("/services", f"/{self.own}", 1) for it in ["PATH_INFO", "RAW_URI"]}
+        moved = {
+            it: environ[it].replace("/services", f"/{self.own}", 1)
+            for it in ["PATH_INFO", "RAW_URI"]
+        }
         return super().store(environ | moved)
 
     def ids(self, name):
         return sorted(self.catalog.table(name).scan().to_arrow()["id"].to_pylist())
 
-    def keys(self):
+    def objects(self):
         return {it["Key"] for it in self.s3.list_objects_v2(Bucket="services").get("Contents", [])}
 
     def fill(self, name, ids):
@@ -60,15 +63,25 @@ def dev_and_prod(warehouse="s3://services"):
 def two_catalogs():
     for warehouse in ["s3://services", "main"]:
         dev, prod = dev_and_prod(warehouse)
-        before = dev.keys()
+        before = dev.objects()
         prod.add(prod.catalog.table("t"), "t/data/deletes.parquet", [2])
         assert dev.read("iceberg:prod.db.t") == [3]
-        dev.run("sql", "FROM 'iceberg:dev.db.t' JOIN (SELECT id + 1 AS id FROM 'iceberg:dev.db.t' GROUP BY id) USING (id)", "--into=iceberg:prod.db.new")
+        dev.run(
+            "sql",
+            "FROM 'iceberg:dev.db.t' JOIN (SELECT id + 1 AS id FROM 'iceberg:dev.db.t' GROUP BY id) USING (id)",
+            "--into=iceberg:prod.db.new",
+        )
         dev.run("sql", "INSERT INTO 'iceberg:prod.db.t' FROM 'iceberg:dev.db.t'")
         dev.run("sql", "DELETE FROM 'iceberg:prod.db.t' WHERE id = 1")
         assert prod.ids("new") == [2] and dev.read("iceberg:prod.db.t") == [2, 3]
-        assert dev.keys() == before and not [it for it in prod.keys() if "_staging" in it]
-    dev.run("sql", "FROM 's3://services/t/data/0.parquet'", "--into=s3://services/plain", code=2, says="`dev` or of `prod`")
+        assert dev.objects() == before and not [it for it in prod.objects() if "_staging" in it]
+    dev.run(
+        "sql",
+        "FROM 's3://services/t/data/0.parquet'",
+        "--into=s3://services/plain",
+        code=2,
+        says="`dev` or of `prod`",
+    )
 
     # The record of a refresh outlasts the name by which its catalog was known.
     prod.fill("big", list(range(5000)))
@@ -89,20 +102,30 @@ def misdirected():
 
 
 def assert_all_refused(right, wrong, names=("new", "empty", "full")):
-    before = wrong.keys()
+    before = wrong.objects()
     for name in names:
         for mode in ["--append", "--replace"]:
-            right.write([5], f"iceberg:lake.db.{name}", mode, "--stall-timeout=20s", code=2, says="another server")
-    assert wrong.keys() == before and PROBE not in right.catalog.tables
+            right.write(
+                [5],
+                f"iceberg:lake.db.{name}",
+                mode,
+                "--stall-timeout=20s",
+                code=2,
+                says="another server",
+            )
+    assert wrong.objects() == before and PROBE not in right.catalog.tables
     assert [right.catalog.history(it) for it in ["new", "empty", "full"]] == [[], [], [""]]
 
 
 def wrong_server():
     right, wrong = misdirected()
-    for right.stated in [{}, {"s3.endpoint": right.url}]:
+    for stated in [{}, {"s3.endpoint": right.url}]:
+        right.stated = stated
         assert_all_refused(right, wrong)
         assert "new" not in right.catalog.tables
-    right.write([5], "iceberg:lake.db.full", "--replace", "--dry-run", code=2, says="another server")
+    right.write(
+        [5], "iceberg:lake.db.full", "--replace", "--dry-run", code=2, says="another server"
+    )
     right.hook = lambda request: without_staging(right, request)
     assert_all_refused(right, wrong, ["new"])
 
@@ -115,7 +138,7 @@ def blind_credentials():
 
 def copied():
     right, wrong = misdirected()
-    for key in right.keys():
+    for key in right.objects():
         wrong.put(key, right.s3.get_object(Bucket="services", Key=key)["Body"].read())
     return right, wrong
 
@@ -145,25 +168,35 @@ def exact_copy():
 
 def right_server():
     server, other = Server(), Server()
-    addresses = [server.url + "/", server.url.replace("127.0.0.1", "localhost"), other.url, "no address", None]
+    addresses = [
+        server.url + "/",
+        server.url.replace("127.0.0.1", "localhost"),
+        other.url,
+        "no address",
+        None,
+    ]
     for at, address in enumerate(addresses):
         server.stated = {"s3.endpoint": address} if address else {}
         server.write([1], f"iceberg:lake.db.t{at}", "--dry-run")
         assert not [it for it in server.seen if PROBE.encode() in it.data]
         for ids in [1], [2]:
             server.write(ids, f"iceberg:lake.db.t{at}", "--append")
-            probes = [it for it in server.seen if it.path.endswith("/tables") and PROBE.encode() in it.data]
+            probes = [
+                it
+                for it in server.seen
+                if it.path.endswith("/tables") and PROBE.encode() in it.data
+            ]
             assert len(probes) <= (at > 0)
         assert server.ids(f"t{at}") == [1, 2]
     assert not other.seen and PROBE not in server.catalog.tables
-    assert not [it for it in server.keys() if PROBE in it]
+    assert not [it for it in server.objects() if PROBE in it]
 
 
 def troubled_probes():
     server = Server()
     forbidden = Response(json.dumps({"error": {"type": "ForbiddenException"}}), 403)
     server.hook = lambda it: PROBE.encode() in it.data and forbidden
-    server.stated = {"s3.endpoint": "http://inside"}
+    server.stated = {"s3.endpoint": "http://127.0.0.1:1"}
     for ids in [1], [2]:
         server.write(ids, "iceberg:lake.db.a", "--append")
 
@@ -171,6 +204,9 @@ def troubled_probes():
     for name in "bc":
         server.write([1], f"iceberg:lake.db.{name}")
     assert set(server.catalog.tables) == {"a", "b", "c", PROBE}
+
+    server.s3.delete_object(Bucket="services", Key=server.catalog.tables[PROBE][0].split("/", 3)[3])
+    server.write([1], "iceberg:lake.db.f")
 
     def rival_first(request):
         if PROBE in request.path and request.path.endswith(".json") and not deleted:

@@ -2,8 +2,7 @@
 
 use std::fs;
 
-use lazyjoin_asserts::known_issue;
-use lazyjoin_testbed::{Cluster, ClusterSpec};
+use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
 
 use crate::harness::spec;
 use crate::s3::Lake;

@@ -271,6 +271,7 @@ impl Setting {
             token: None,
             input_versions: Default::default(),
             statement_tables: Vec::new(),
+            binding: None,
             trusts_reads_within: None,
             name: format!("{name}-{scenario}"),
             into,

@@ -109,6 +109,8 @@ pub(super) fn table_write(
     let read = sides.chain(other_inputs.iter().copied());
     let first_file = |it: &Table| Some((it.origin?, it.objects().next()?.url.clone()));
     let input_files = read.clone().filter_map(first_file).collect();
+    let columns = |it: &Table| Some((it.origin?, it.schema.clone()));
+    let input_columns = read.clone().filter_map(columns).collect();
     let input_names =
         read.filter_map(|it| Some((it.origin?, attached_from(it, catalog)?))).collect();
     let inputs = inputs.map(|&(digest, input)| (digest, table(input).and_then(|it| it.origin)));
@@ -122,6 +124,8 @@ pub(super) fn table_write(
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
         input_files,
         input_names,
+        input_columns,
+        binding: request.binding,
         statement_order: request.statement_order(),
         result: result.clone(),
         table: request.destination().expect("the job has a destination"),

@@ -20,6 +20,7 @@ mod entries;
 mod evolution;
 mod fitting;
 pub(crate) mod hint;
+mod identity;
 mod in_place;
 mod int128;
 mod key;
@@ -58,6 +59,7 @@ pub(crate) use entries::{Entries, EntryFormat};
 pub(crate) use evolution::Evolution;
 pub use evolution::{evolved_column, unify};
 pub use fitting::{Fitting, partition_columns};
+pub use identity::{ColumnIdentity, column_identities};
 pub use in_place::InPlace;
 pub(crate) use key::{
     Cast, DAY_NANOS, Unjoinable, common_key, is_stored_unaltered, key_source, unit_nanos,

@@ -138,12 +138,19 @@ impl Definition {
     fn obstacle_to_rewrite(&self) -> Option<&'static str> {
         let has = |key: &str| self.schema_string().contains(&format!("\"{key}\""));
         let obstacles = [
-            (is_enabled(&self.metadata, "delta.enableChangeDataFeed"), "a change data feed"),
+            (self.has_change_feed(), "a change data feed"),
             (is_enabled(&self.metadata, "delta.enableRowTracking"), "row tracking"),
             (has("CURRENT_DEFAULT"), "column defaults"),
             (has("delta.identity.start"), "an identity column"),
         ];
         obstacles.into_iter().find_map(|(is_there, what)| is_there.then_some(what))
+    }
+
+    /// Spark still honours the property's old name, unless the new one is set.
+    fn has_change_feed(&self) -> bool {
+        let mut names = ["delta.enableChangeDataFeed", "delta.enableChangeDataCapture"].into_iter();
+        let name = names.find(|it| !self.metadata["configuration"][it].is_null());
+        name.is_some_and(|it| is_enabled(&self.metadata, it))
     }
 
     /// A new table, which has no columns yet.
@@ -215,7 +222,7 @@ impl Definition {
                 "lazyjoin cannot replace the schema of a table with column mapping or clustering";
             return Err(refusal(reason.into()));
         }
-        if is_enabled(&self.metadata, "delta.enableChangeDataFeed")
+        if self.has_change_feed()
             && let Some(name) =
                 FEED_COLUMNS.iter().find(|it| find_column(&result.json, it).is_some())
         {

@@ -250,7 +250,7 @@ impl Log {
     }
 
     /// The versions from `first` to this one that change rows of the `replaced` files. A compaction
-    /// changes none, but it does move the rows of files that are to be kept.
+    /// changes none, but it does move the rows of files that are to be kept. A rewrite relies on all rows.
     pub fn versions_changing(&self, first: u64, replaced: &Replaced) -> Result<Vec<u64>> {
         let (last, mut versions) = (self.snapshot.version(), Vec::new());
         if first > last || matches!(replaced, Replaced::Nothing) {
@@ -267,7 +267,8 @@ impl Log {
             while !changes && let Some(batch) = guarded(|| batches.next().transpose())? {
                 for file in json_rows(batch)?.iter().flat_map(|row| [&row["add"], &row["remove"]]) {
                     changes |= match replaced {
-                        Replaced::AllButKept | Replaced::Named => file.is_object(),
+                        Replaced::AllButKept => file.is_object(),
+                        Replaced::Named => file.is_object() && file["dataChange"] != false,
                         _ => {
                             file["dataChange"] == true && replaced.has(&file["partitionValues"])?
                         }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::log::{Add, Log};
 use super::opened::Opened;
 use crate::Result;
-use crate::output::{origins, origins_in, place, read_version};
+use crate::output::{origins_in, place, read_version, seen_origins};
 
 /// The first bits of every [`identity`]. They spare [`Log::identities_in`] its looks at old versions.
 const TAG: u64 = 0xde17;
@@ -89,11 +89,12 @@ impl Opened<'_> {
 impl Log {
     /// The version and the files of each input that has come from this table's folder.
     fn own_inputs(&self, write: &TableWrite) -> Result<BTreeSet<(u64, Option<Checksum>)>> {
-        let known = self.identities_in(&write.table, origins(write))?;
+        let seen = seen_origins(write);
+        let known = self.identities_in(&write.table, seen.clone())?;
         let mut bare = origins_in(write, &write.table);
         // Such an identity names its folder. If that is another, the input is a shallow clone.
         bare.retain(|it| it.is_bare() && it.table.0 >> HASH_BITS != TAG);
-        let own = origins(write).filter(|it| known.contains(&it.table) || bare.contains(it));
+        let own = seen.into_iter().filter(|it| known.contains(&it.table) || bare.contains(it));
         Ok(own.map(|it| (it.version, it.files)).collect())
     }
 

@@ -240,6 +240,11 @@ async fn add_vector_file_sizes(buckets: &Buckets, files: &mut [File]) -> Result<
 }
 
 impl Bucket {
+    /// The root of the table that a reader would take `name` for.
+    pub(crate) async fn delta_table_meant_by(&self, name: &Url) -> Result<Option<Url>> {
+        Ok(self.find_wanted(name).await?.map(|it| it.table))
+    }
+
     async fn find_wanted(&self, name: &Url) -> Result<Option<Wanted>> {
         let (rest, zone) = split_zone(name.as_str());
         let zoned = zone.and_then(|zone| Some((Url::parse(rest).ok()?, Some(zone))));

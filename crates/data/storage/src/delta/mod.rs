@@ -46,6 +46,7 @@ pub(crate) use self::statistics::{INDEXED_COLUMNS, statistics_json};
 pub(crate) use self::vectors::encode_vectors;
 pub use self::vectors::vector_file;
 pub(crate) use self::write::{find_commit, intend, named_files, prepare, publish};
+pub use self::zone::split_zone;
 use crate::blocking;
 
 const VERSION_DIGITS: usize = 20;

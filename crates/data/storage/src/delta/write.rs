@@ -2,8 +2,8 @@
 //!
 //! An append conflicts only with a change of the table's columns or partitioning. An overwrite also
 //! conflicts with any commit since the job began that changed rows which it would remove, because
-//! nobody who asked for the overwrite has seen those. A rewrite, or a refresh that keeps files, conflicts with every change
-//! of files or vectors, since even a compaction would bring struck rows back. Whatever does not conflict is committed on top
+//! nobody who asked for the overwrite has seen those. A rewrite conflicts with any change of rows, and needs the files
+//! that it removes. A refresh that keeps files conflicts with every change of files or vectors, since even a compaction would bring struck rows back. Whatever does not conflict is committed on top
 //! of the other writers' versions.
 
 use std::collections::HashSet;
@@ -33,10 +33,10 @@ use super::replaced::Replaced;
 use super::rivals::{
     RECENT_VERSIONS, Survey, can_be_overwritten, final_version, outlast_drafts, records,
 };
-use super::{blocking, checkpoint, symlinks, version_url};
+use super::{blocking, checkpoint, columns, symlinks, version_url};
 use crate::output::{
-    Edit, Found, Matches, Named, Notes, Receipt, Standing, check_refreshable, intent_for,
-    refuse_rival,
+    Edit, Found, Matches, Named, Notes, Present, Receipt, Standing, check_binding,
+    check_refreshable, intent_for, is_bound, refuse_rival,
 };
 use crate::{Bucket, Result};
 
@@ -103,6 +103,11 @@ pub(crate) async fn prepare(
     if let Some(commit) = earlier_run(&opened).await? {
         return Ok(Found::CommittedEarlier(commit));
     }
+    if is_bound(write) {
+        opened
+            .read(|write, log| check_binding(write, log.map(|it| present(write, it)).transpose()?))
+            .await?;
+    }
     let (old_jobs, losses) = match latest {
         Some(latest) => look_back(&opened, latest).await?,
         None => check_vacant(bucket, table).await.map(|()| Default::default())?,
@@ -137,6 +142,13 @@ pub(crate) async fn prepare(
     let base = postcard::to_stdvec(&(base, old_jobs)).expect("it is plain data");
     let warnings = losses.into_iter().chain(warning).chain(unchecked).collect();
     Ok(Found::Ready((Output::new(table.clone(), layout, base, warnings), standing)))
+}
+
+/// It blocks.
+fn present(write: &TableWrite, log: &Log) -> Result<Present> {
+    let mode = log.snapshot.table_configuration().column_mapping_mode();
+    let columns = columns::declare(&log.snapshot.schema(), mode)?;
+    Ok(Present { table: identity(&write.table), version: log.snapshot.version(), columns })
 }
 
 /// It builds the whole commit once, because a job cannot fail while it is bound to publish.
@@ -259,7 +271,7 @@ fn check_same_table(
         return Err(conflict(write, version, reason));
     };
     let is_another = then.is_some() && then != log.map(|it| it.incarnation(&write.table));
-    match is_another && write.mode != WriteMode::Append {
+    match is_another && (write.mode != WriteMode::Append || write.binding.is_some()) {
         true => Err(conflict(write, version, "it is another table of the same name")),
         false => Ok(target),
     }

@@ -39,7 +39,7 @@ pub(super) fn unstated(what: &str) -> Fault {
 }
 
 /// Splits `TABLE@tz=Europe/Paris` into the table and the name of the zone.
-pub(super) fn split_zone(name: &str) -> (&str, Option<&str>) {
+pub fn split_zone(name: &str) -> (&str, Option<&str>) {
     let split = name.rsplit_once(ZONE_LABEL);
     split.map_or((name, None), |(table, zone)| (table.trim_end_matches('/'), Some(zone)))
 }

@@ -50,8 +50,8 @@ pub(super) struct Metadata {
     fields: HashMap<i32, NestedFieldRef>,
     /// The manifests of each snapshot that names them itself, as version 1 allows, and so has no list.
     pub named_manifests: HashMap<i64, Vec<String>>,
-    /// The members that have the partition specs, if those were [restated](void_fields). A commit writes these back.
-    pub stated_specs: Vec<(&'static str, Value)>,
+    /// The partition specs, if those were [restated](void_fields). A commit writes these back.
+    pub stated_specs: Option<Vec<Value>>,
     /// The `s3.endpoint` that a catalog has stated for this table. No request is sent there.
     pub endpoint: Option<String>,
 }
@@ -185,12 +185,10 @@ impl Metadata {
         if purpose == Purpose::Scan && version == "1" {
             restated.extend(with_lists(&json, &mut named_manifests)?.map(|it| ("snapshots", it)));
         }
-        let mut stated_specs = Vec::new();
+        let mut stated_specs = None;
         if has_void && let Some(specs) = void_fields::with_present_sources(&json)? {
             restated.push(("partition-specs", specs));
-            for name in ["partition-specs", "partition-spec"] {
-                stated_specs.extend(json.get::<Option<Value>>(name)?.map(|it| (name, it)));
-            }
+            stated_specs = json.get("partition-specs")?;
         }
         for name in ["partition-specs", "sort-orders"] {
             let earlier = restated.iter().find(|it| it.0 == name).map(|it| it.1.clone());

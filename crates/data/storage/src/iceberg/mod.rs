@@ -39,6 +39,7 @@ pub(crate) use self::config::add_s3_settings;
 pub(crate) use self::input::list_destination;
 pub use self::input::list_iceberg;
 pub use self::table::find_local_iceberg;
+pub(crate) use self::table::names_a_snapshot;
 pub(crate) use self::write::{
     data_folder_of, encode_deletes, find_commit, intend, named_files, prepare, publish,
 };

@@ -46,6 +46,8 @@ pub(super) struct RestCatalog {
 pub(super) struct Response {
     pub status: StatusCode,
     pub body: Vec<u8>,
+    /// Amazon's services may name an error only in a header.
+    error_name: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
@@ -84,10 +86,10 @@ impl RestCatalog {
         let table = table.map(|it| format!("/{}", escaped(it))).unwrap_or_default();
         let url = format!("{}/tables{table}", self.namespace_url(namespace));
         let response = self.ask(&url, body).await?;
-        // A gateway that has no route says so too, but without the protocol's type of error.
+        // A gateway that has no route says so too, but names no error. OneLake has the name in `code`.
         let is_catalogs = || {
             super::metadata::parse_json(&response.body)
-                .is_ok_and(|it| it["error"]["type"].is_string())
+                .is_ok_and(|it| it["error"]["type"].is_string() || it["error"]["code"].is_string())
         };
         match response.status == StatusCode::NOT_FOUND && !is_catalogs() {
             true => Err(Fault::StorageUnavailable(format!(
@@ -98,10 +100,12 @@ impl RestCatalog {
         }
     }
 
-    /// Takes a table out of the catalog, and leaves its files. Returns whether this request has done so.
+    /// Takes a table out of the catalog, and leaves its files. Returns whether it is gone.
     pub async fn drop_table(&self, namespace: &[String], table: &str) -> Result<bool> {
         let url = format!("{}/tables/{}", self.namespace_url(namespace), escaped(table));
-        Ok(self.send(Method::DELETE, &url, JSON, Vec::new()).await?.status.is_success())
+        self.send(Method::DELETE, &url, JSON, Vec::new()).await?;
+        // A gateway may answer for the catalog.
+        Ok(self.request(namespace, Some(table), None).await?.status == StatusCode::NOT_FOUND)
     }
 
     /// The folder for a namespace's tables, if the catalog tells of one.
@@ -121,7 +125,7 @@ impl RestCatalog {
     }
 
     /// The fault for an answer that is not a success.
-    pub fn refusal(&self, Response { status, body }: &Response) -> Fault {
+    pub fn refusal(&self, Response { status, body, error_name }: &Response) -> Fault {
         let body = super::metadata::parse_json(body).unwrap_or_default();
         let said = [
             &body["error"]["message"],
@@ -132,8 +136,8 @@ impl RestCatalog {
         let reason =
             self.redacted(said.into_iter().find_map(Value::as_str).unwrap_or("no reason given"));
         let text = format!("the Iceberg catalog `{}` answered {status}: {reason}", self.name);
-        // Amazon's services name an error in their own way.
-        let code = body["error"]["type"].as_str().or(body["__type"].as_str());
+        let code =
+            error_name.as_deref().or(body["error"]["type"].as_str()).or(body["__type"].as_str());
         match (answers::of_catalog(status.as_u16(), code), status.as_u16()) {
             (Meaning::Passing, _) => Fault::StorageUnavailable(text),
             (_, 401 | 403) => {
@@ -249,6 +253,9 @@ impl RestCatalog {
         };
         let response = self.client.execute(request).await.map_err(unreachable)?;
         let (status, mut body) = (response.status(), Vec::new());
+        // A URL may follow the name.
+        let header = response.headers().get("x-amzn-errortype").and_then(|it| it.to_str().ok());
+        let error_name = header.and_then(|it| it.split(':').next()).map(String::from);
         let mut pieces = response.into_body().bytes_stream();
         while let Some(piece) = pieces.try_next().await.map_err(unreachable)? {
             hold_fetched(piece.len() as u64)?;
@@ -260,7 +267,7 @@ impl RestCatalog {
                 return Err(super::unreadable("the catalog's answer is too large"));
             }
         }
-        Ok(Response { status, body })
+        Ok(Response { status, body, error_name })
     }
 
     /// Signs a request as AWS Glue and S3 Tables demand.

@@ -49,6 +49,11 @@ pub fn find_local_iceberg(path: &str) -> Option<PathBuf> {
     })
 }
 
+/// Whether a reader would take `name` for `TABLE@SNAPSHOT`.
+pub(crate) async fn names_a_snapshot(buckets: &Buckets, name: &Url) -> Result<bool> {
+    Ok(Table::find(buckets, name).await?.is_some_and(|(_, snapshot)| snapshot.is_some()))
+}
+
 impl Table {
     /// Returns the table and what follows its `@`, or `None` if `name` is not an Iceberg table.
     pub async fn find<'a>(

@@ -8,6 +8,7 @@
 //! - `publish` makes that write, and reads whether it is this job's that is in the table. It says so,
 //!   or that a rival's is, only on the word of something that it has parsed. All else is an error.
 
+mod binding;
 mod blocks;
 mod data_files;
 mod edit;
@@ -37,6 +38,8 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Publication, Refreshable, StorageResponse, TableWrite};
 use lazyjoin_rows::{LayoutError, ResolvedLayout};
 
+pub use self::binding::bind;
+pub(crate) use self::binding::{Present, check_binding, is_bound};
 pub use self::data_files::DataFiles;
 pub(crate) use self::edit::{Edit, Kept};
 pub use self::files::{ListedFile, parse_layout};
@@ -44,7 +47,7 @@ pub(crate) use self::fingerprint::Run;
 pub use self::flags::declare_that_jobs_have_no_copy;
 pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
-pub(crate) use self::own_input::{origins, origins_in, place, read_version};
+pub(crate) use self::own_input::{origins_in, place, read_version, seen_origins};
 pub(crate) use self::receipt::{Matches, Receipt};
 pub(crate) use self::refresh::Standing;
 pub(crate) use self::rivals::{CommitRecords, refuse_rival};
@@ -73,6 +76,7 @@ impl Buckets {
     /// Commits nothing, so it also serves a dry run.
     pub async fn prepare(&self, write: &Arc<TableWrite>) -> Result<StorageResponse> {
         let finding = async {
+            self.check_name(write).await?;
             match &write.format {
                 OutputFormat::Delta => delta::prepare(&self.of(&write.table)?, write).await,
                 OutputFormat::Iceberg => iceberg::prepare(self, write).await,

@@ -1,14 +1,23 @@
 //! Tells whether a job reads the table that it writes. Such a job may remove only rows that it has read.
 
-use lazyjoin_model::{Origin, Side, StoreKind, Url};
+use lazyjoin_model::{Origin, Side, StoreKind, Url, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 
 use crate::formats::without_links;
 
 /// The versions of Delta and Iceberg tables that a job reads.
-pub(crate) fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
+fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
     let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
     sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin)
+}
+
+/// Those that may be what a job has seen of its own table. A rewrite has marked rows in the version that it was
+/// bound to, whatever else it reads.
+pub(crate) fn seen_origins(write: &TableWrite) -> Vec<Origin> {
+    match write.binding {
+        Some(binding) if write.mode == WriteMode::Rewrite => vec![binding.origin],
+        _ => origins(write).collect(),
+    }
 }
 
 /// The inputs that have files in `folder`.

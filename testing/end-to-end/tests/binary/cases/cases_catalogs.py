@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from cases_lake import Answer, bucket
-from rig import ALONE, Outcome, case, known_issue, outcome, stall_timeout, unless, write
+from rig import ALONE, Outcome, case, outcome, stall_timeout, unless, write
 
 sys.path.append(str(Path(__file__).resolve().parents[4] / "testbed/s3"))
 APPEND = ["--into=iceberg:lake.db.t", "--append"]
@@ -70,7 +70,6 @@ def glue() -> Iterator[Glue]:
 
 
 @case
-@known_issue("B666", "the table has ['id'] and the partitions []")
 def an_append_keeps_what_an_owner_has_added_to_the_empty_table_of_a_failed_job() -> str | None:
     from pyiceberg.types import StringType
 
@@ -88,7 +87,6 @@ def an_append_keeps_what_an_owner_has_added_to_the_empty_table_of_a_failed_job()
 
 
 @case
-@known_issue("B669", "Rate exceeded")
 def one_throttling_answer_of_glue_fails_no_job() -> str | None:
     kind = {"x-amzn-ErrorType": "ThrottlingException"}
     throttling = [answer(400, {"message": "Rate exceeded"}, kind)]
@@ -102,7 +100,6 @@ def one_throttling_answer_of_glue_fails_no_job() -> str | None:
 
 
 @case
-@known_issue("B671", "format version is v2")
 def the_empty_table_of_a_failed_job_does_not_keep_nanoseconds_out() -> str | None:
     """pyiceberg cannot write version 3, so it is enough that the job asks for it."""
     asked = []
@@ -123,7 +120,6 @@ def the_empty_table_of_a_failed_job_does_not_keep_nanoseconds_out() -> str | Non
 
 
 @case
-@known_issue("B671", "the job exited")
 def a_table_is_missing_if_its_catalog_says_so_with_no_type() -> str | None:
     missing = answer(404, {"error": {"code": "NotFound", "message": "The table has no metadata."}})
     with glue() as it:

@@ -50,7 +50,6 @@ def merge_around(nodes: Nodes, statement: str, rival: Callable[[], object]) -> O
 
 
 @case
-@known_issue("B665", "has the key 2 times")
 def a_merge_that_also_reads_its_table_by_an_attached_name_sees_a_rivals_commit() -> str | None:
     upsert = "MERGE INTO t USING ({}) n ON t.id = n.id WHEN NOT MATCHED THEN INSERT VALUES (n.id)"
     with cluster(2, worker_flags=sharing) as nodes:
@@ -68,7 +67,6 @@ def a_merge_that_also_reads_its_table_by_an_attached_name_sees_a_rivals_commit()
 
 
 @case
-@known_issue("B670", "changed rows")
 def a_compaction_of_another_partition_does_not_fail_a_merge() -> str | None:
     for first in 0, 10:
         rows = pa.table({"id": [first, first + 1], "day": [1, 2], "seen": [0, 0]})
@@ -83,7 +81,6 @@ def a_compaction_of_another_partition_does_not_fail_a_merge() -> str | None:
 
 
 @case
-@known_issue("B667", "wrote no changes")
 def a_delete_honours_a_change_feed_under_its_old_property() -> str | None:
     feed = {"delta.enableChangeDataFeed": "true"}
     write_deltalake("t", pa.table({"id": range(40)}), configuration=feed)
@@ -95,8 +92,7 @@ def a_delete_honours_a_change_feed_under_its_old_property() -> str | None:
 
 
 @case
-@known_issue("B668", "exited 3")
-def a_job_into_an_iceberg_table_with_days_and_hours_commits_or_is_refused() -> str | None:
+def a_job_into_an_iceberg_table_with_days_and_hours_commits() -> str | None:
     """The table gets the spec that Spark makes for `ADD PARTITION FIELD hours(ts)` beside `days(ts)`."""
     into = ["--into=t", "--format=iceberg", "--sole-writer", *ALONE]
     row = "SELECT TIMESTAMPTZ '2027-01-01' AS ts"
@@ -110,7 +106,7 @@ def a_job_into_an_iceberg_table_with_days_and_hours_commits_or_is_refused() -> s
     metadata["partition-specs"].append({"spec-id": 1, "fields": fields})
     file.write_text(json.dumps(metadata | {"default-spec-id": 1, "last-partition-id": 1001}))
     append = outcome("sql", row, *into, "--append", stall_timeout(20))
-    return unless(append.code in (0, 2), f"the append {append}")
+    return unless(append.code == 0, f"the append {append}")
 
 
 @case

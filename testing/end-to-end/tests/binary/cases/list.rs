@@ -199,7 +199,7 @@ cases! {
     // B667
     a_delete_honours_a_change_feed_under_its_old_property,
     // B668
-    a_job_into_an_iceberg_table_with_days_and_hours_commits_or_is_refused,
+    a_job_into_an_iceberg_table_with_days_and_hours_commits,
     // B669
     one_throttling_answer_of_glue_fails_no_job,
     // B670

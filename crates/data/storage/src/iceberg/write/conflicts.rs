@@ -206,7 +206,7 @@ impl<'a> Replaced<'a> {
     /// Whether any snapshot after `base` has added or removed rows that this would remove. One that
     /// cannot be examined any more is taken to have done so. A compaction changes no rows, and of two
     /// joins that replace the whole table the later one simply wins, unless it `reads_table`.
-    /// A rewrite, or a refresh that keeps files, relies on all of them, so for it every snapshot counts.
+    /// A rewrite relies on all rows, and a refresh that keeps files on all files.
     pub async fn is_changed_since(
         &self,
         base: Option<i64>,
@@ -216,10 +216,8 @@ impl<'a> Replaced<'a> {
     ) -> Result<bool> {
         let columns = match self {
             Replaced::Nothing => return Ok(false),
-            Replaced::AllBut(_) | Replaced::Named(_) => {
-                return Ok(metadata.table.current_snapshot_id() != base);
-            }
-            Replaced::Everything => ColumnTypes::new(),
+            Replaced::AllBut(_) => return Ok(metadata.table.current_snapshot_id() != base),
+            Replaced::Everything | Replaced::Named(_) => ColumnTypes::new(),
             Replaced::Partitions { sources, .. } => {
                 sources.iter().map(|it| (it.id, it.kind.clone())).collect()
             }
@@ -240,7 +238,9 @@ impl<'a> Replaced<'a> {
             if snapshot.summary().operation == Operation::Replace || is_superseded {
                 continue;
             }
-            if self.is_changed_by(snapshot, &columns, buckets, metadata).await? {
+            if matches!(self, Replaced::Named(_))
+                || self.is_changed_by(snapshot, &columns, buckets, metadata).await?
+            {
                 return Ok(true);
             }
         }

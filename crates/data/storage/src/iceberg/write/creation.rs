@@ -22,11 +22,22 @@ use crate::{Buckets, Result};
 /// The property that marks a placeholder. The first commit removes it, since users copy properties to new tables.
 pub(super) const CREATED_BY: &str = "lazyjoin.created-by";
 
-/// Whether a job has created this table, and nothing was ever committed to it.
+/// Whether a job has created this table, and nobody has given it rows, columns, partitions or an order since.
 pub(in crate::iceberg) fn is_placeholder(table: &TableMetadata) -> bool {
     table.properties().contains_key(CREATED_BY)
         && table.snapshots().len() == 0
         && table.last_sequence_number() == 0
+        && table.schemas_iter().len() == 1
+        && table.partition_specs_iter().len() == 1
+        && table.default_sort_order().is_unsorted()
+}
+
+/// The version that `table` has once a job has given it `schema`. Only a placeholder's ever changes.
+pub(super) fn format_version(table: &TableMetadata, schema: &Schema) -> FormatVersion {
+    match is_placeholder(table) {
+        true => table.format_version().max(schema.calc_min_compatible_format()),
+        false => table.format_version(),
+    }
 }
 
 /// Returns what the staged table would be, or `None` if a table of that name exists now.

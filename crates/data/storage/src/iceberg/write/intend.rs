@@ -15,10 +15,11 @@ use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
-use super::creation::{CREATED_BY, is_placeholder};
+use super::creation::{CREATED_BY, format_version, is_placeholder};
 use super::deletes::describe_deletes;
 use super::lineage::{last_refresh, marked_refresh, refresh_numbers};
 use super::manifests::{ManifestsWriter, describe, files_per_manifest};
+use super::next_file::next_file;
 use super::prepare::{check_created_meanwhile, check_right_to_commit, check_site, destination};
 use super::publish::Proposal;
 use super::{
@@ -28,6 +29,7 @@ use super::{
 };
 use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
+use crate::iceberg::table::Table;
 use crate::iceberg::unreadable;
 use crate::output::{Edit, Found, Matches, Notes, Receipt, Run, check_refreshable, removed_by};
 use crate::{Buckets, Result};
@@ -105,7 +107,7 @@ pub(crate) async fn intend(
     };
     let version = current
         .map_or(base.schema.calc_min_compatible_format().max(FormatVersion::V2), |it| {
-            it.format_version()
+            format_version(it, &base.schema)
         });
     let folder =
         current.map_or(Ok(format!("{}/metadata", base.location)), |it| it.metadata_location());
@@ -230,6 +232,13 @@ pub(crate) async fn intend(
         sequence_number,
         first_row_id,
     };
+    if let Table::InFolder(_) = table {
+        // A job cannot fail while it is bound to publish.
+        next_file(metadata, &proposal.updates, &base).map_err(|fault| match fault {
+            Fault::Unreadable(why) => refused(write, why),
+            fault => fault,
+        })?;
+    }
     Ok(Found::Ready(Intent {
         version: snapshot_id as u64,
         time_millis,
@@ -408,10 +417,10 @@ fn definition_updates(
     const JUST_ADDED: i32 = -1;
     let (Base { schema, spec, .. }, mut updates) = (base, Vec::new());
     if current.is_none() {
-        updates.extend([
-            json!({ "action": "assign-uuid", "uuid": base.uuid }),
-            json!({ "action": "upgrade-format-version", "format-version": version }),
-        ]);
+        updates.push(json!({ "action": "assign-uuid", "uuid": base.uuid }));
+    }
+    if current.is_none_or(|it| it.format_version() != version) {
+        updates.push(json!({ "action": "upgrade-format-version", "format-version": version }));
     }
     let mut define = |is_known: bool, add: Value, action: &str, key: &str, id: i32| {
         updates.extend((!is_known).then_some(add));

@@ -19,6 +19,7 @@ mod intend;
 mod lineage;
 mod manifests;
 mod named;
+mod next_file;
 mod own_inputs;
 mod prepare;
 mod publish;

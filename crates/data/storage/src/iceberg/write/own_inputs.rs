@@ -12,7 +12,7 @@ use super::refused;
 use crate::iceberg::metadata::{Metadata, Purpose};
 use crate::iceberg::table::Table;
 use crate::iceberg::url;
-use crate::output::{origins, origins_in};
+use crate::output::{origins_in, seen_origins};
 use crate::{Buckets, Result};
 
 /// What the name of an attached input means now.
@@ -59,7 +59,7 @@ pub(super) async fn own_inputs(
     };
     let has_rows = metadata.table.current_snapshot_id().is_some();
     let mut own = Vec::new();
-    for input in Vec::from_iter(origins(write)) {
+    for input in seen_origins(write) {
         if input.table == own_identity || has_rows && is_forerunner(input).await? {
             own.push(input.version);
         }

@@ -16,7 +16,7 @@ use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
-use super::creation::{create, is_placeholder};
+use super::creation::{create, format_version, is_placeholder};
 use super::hint::STAGED_HINT;
 use super::lineage::{begins_a_history, last_refresh};
 use super::own_inputs::own_inputs;
@@ -28,7 +28,7 @@ use crate::iceberg::columns::Columns;
 use crate::iceberg::metadata::{Metadata, Purpose};
 use crate::iceberg::table::{Table, VERSION_HINT, is_metadata_file, latest_file, version_hint};
 use crate::iceberg::{file_bytes_max, parse, url};
-use crate::output::{Found, Standing, read_version};
+use crate::output::{Found, Present, Standing, check_binding, is_bound, read_version};
 use crate::stores::is_being_written;
 use crate::{Buckets, Result};
 
@@ -46,6 +46,7 @@ pub(crate) async fn prepare(
     };
     let mut staged = None;
     if metadata.is_none() {
+        check_binding(write, None)?;
         staged = new_table(buckets, write, &table).await?;
         if staged.is_none() {
             metadata = table.load(buckets).await?;
@@ -68,6 +69,9 @@ pub(crate) async fn prepare(
                 return Ok(Found::CommittedEarlier(commit));
             } else if is_managed {
                 return Err(refused(write, MANAGED));
+            }
+            if is_bound(write) {
+                check_binding(write, Some(present(&metadata)?))?;
             }
             server::check_table(buckets, write, &table, &metadata).await?;
             super::check_defaults(write, &metadata.table)?;
@@ -113,6 +117,15 @@ pub(crate) async fn prepare(
         rules: Rules { constants: defaults(write, &base.schema)?, ..Rules::default() }.into(),
     };
     Ok(Found::Ready((Output::new(folder, layout, encode(&base), warnings), standing)))
+}
+
+fn present(metadata: &Metadata) -> Result<Present> {
+    Ok(Present {
+        table: metadata.identity(MAIN_BRANCH),
+        version: metadata.table.current_snapshot_id().unwrap_or(0) as u64,
+        columns: Columns::for_writing()
+            .declare(metadata.table.current_schema().as_struct().fields())?,
+    })
 }
 
 /// Makes those checks of an existing table that `prepare` could not, since it found none.
@@ -269,7 +282,7 @@ fn existing_table(
             schema = definition::schema(&write.result, Some(table)).map_err(refused)?;
             spec = definition::spec(wanted, &schema, Some(table)).map_err(refused)?;
             schema
-                .check_format_compatibility(table.format_version())
+                .check_format_compatibility(format_version(table, &schema))
                 .map_err(|it| refused(it.message().into()))?;
             if table.format_version() == FormatVersion::V1
                 && spec.spec_id() != table.default_partition_spec_id()
@@ -306,7 +319,7 @@ fn existing_table(
         spec_id: table.default_partition_spec_id(),
     };
     let (uuid, location) = (table.uuid().to_string(), table.location().to_owned());
-    let takes_vectors = table.format_version() >= FormatVersion::V3;
+    let takes_vectors = format_version(table, &schema) >= FormatVersion::V3;
     Ok(Base {
         uuid,
         location,

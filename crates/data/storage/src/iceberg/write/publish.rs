@@ -5,22 +5,22 @@
 //! absence of its snapshot is no proof: snapshots expire.
 
 use http::StatusCode;
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, TableMetadata};
-use iceberg::{TableRequirement, TableUpdate};
+use iceberg::TableRequirement;
+use iceberg::spec::{FormatVersion, TableMetadata};
 use lazyjoin_model::{Intent, Output, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{StorageResponse, TableWrite};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::hint::update_hint;
 use super::named::names_a_file_of;
+use super::next_file::next_file;
 use super::prepare::{check_site, destination};
 use super::rivals::load_final;
-use super::{Base, Numbered, decode, encode, receipt, secure, server, snapshot_id};
+use super::{Base, Numbered, decode, receipt, secure, server, snapshot_id};
 use crate::formats::is_free;
-use crate::iceberg::metadata::{Members, Metadata};
+use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::{Table, file_number, load_file, parse_loaded};
 use crate::iceberg::{parse, unreadable, url};
 use crate::output::Edit;
@@ -260,52 +260,8 @@ impl Proposal {
         metadata: Option<Metadata>,
         base: &Base,
     ) -> Result<()> {
-        let mut refs = json!(metadata.as_ref().map(|it| &it.refs));
-        let stated_specs = metadata.as_ref().map(|it| it.stated_specs.clone()).unwrap_or_default();
-        let (version, earlier, updates) = match metadata {
-            Some(Metadata { table, location, .. }) => (
-                file_number(&location).expect("the file was found by its number") + 1,
-                table.into_builder(Some(location)),
-                &self.updates[..],
-            ),
-            // The updates before the snapshot say what `base` does.
-            None => {
-                let start = self.updates.iter().position(|it| it["action"] == "add-snapshot");
-                (1, empty_table(base)?.into_builder(None), &self.updates[start.unwrap_or(0)..])
-            }
-        };
-        let apply = |builder, update| {
-            TableUpdate::deserialize(update).map_err(unreadable)?.apply(builder).map_err(unreadable)
-        };
-        let next = updates.iter().try_fold(earlier, apply)?.build().map_err(unreadable)?.metadata;
-        // Other writers would look for the name with this table's compression, and not find ours.
-        let is_compressed = next
-            .properties()
-            .get("write.metadata.compression-codec")
-            .is_some_and(|it| it.eq_ignore_ascii_case("gzip"));
-        // The crate leaves out the branches and tags of version 1.
-        let refs = (next.format_version() == FormatVersion::V1).then(|| {
-            refs[MAIN_BRANCH]["type"] = "branch".into();
-            refs[MAIN_BRANCH]["snapshot-id"] = json!(next.current_snapshot_id());
-            refs
-        });
-        lazyjoin_rows::make_room_for_metadata();
-        let mut bytes = encode(&MetadataFile { table: next, refs });
-        sort_snapshots(&mut bytes)?;
-        if !stated_specs.is_empty() {
-            bytes = Members::of(&bytes)?.with(stated_specs);
-        }
-        let infix = if is_compressed { ".gz" } else { "" };
-        if is_compressed {
-            let mut compressed = Vec::new();
-            std::io::Read::read_to_end(
-                &mut flate2::read::GzEncoder::new(&bytes[..], Default::default()),
-                &mut compressed,
-            )
-            .map_err(unreadable)?;
-            bytes = compressed;
-        }
-        let url = folder.join(&format!("metadata/v{version}{infix}.metadata.json"));
+        let (name, bytes) = next_file(metadata, &self.updates, base)?;
+        let url = folder.join(&name);
         let check_table = async {
             let Some(built_on) = &self.built_on else { return Ok(()) };
             match load_file(buckets, &crate::iceberg::url(built_on)?).await? {
@@ -316,63 +272,6 @@ impl Proposal {
         };
         buckets.of(folder)?.create_version(&url, bytes.into(), check_table).await.map(drop)
     }
-}
-
-#[derive(Serialize)]
-struct MetadataFile {
-    #[serde(flatten)]
-    table: TableMetadata,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    refs: Option<Value>,
-}
-
-/// Puts the snapshots of a metadata file in the order of their commits. The crate writes them in none,
-/// but other libraries keep that order, and their users take the last snapshot for the newest.
-fn sort_snapshots(file: &mut [u8]) -> Result<()> {
-    #[derive(Deserialize)]
-    struct File<'a> {
-        #[serde(borrow, default)]
-        snapshots: Vec<&'a RawValue>,
-    }
-    #[derive(Deserialize)]
-    #[serde(rename_all = "kebab-case")]
-    struct Snapshot {
-        sequence_number: Option<i64>,
-        timestamp_ms: i64,
-    }
-    let File { snapshots } = serde_json::from_slice(file).map_err(unreadable)?;
-    let mut texts = Vec::from_iter(snapshots.into_iter().map(RawValue::get));
-    let Some(start) = texts.first().map(|it| it.as_ptr().addr() - file.as_ptr().addr()) else {
-        return Ok(());
-    };
-    texts.sort_by_cached_key(|text| {
-        decode(text.as_bytes()).ok().map(|it: Snapshot| (it.sequence_number, it.timestamp_ms))
-    });
-    // The file has no spaces, so they take the same room in any order.
-    let sorted = texts.join(",");
-    file[start..][..sorted.len()].copy_from_slice(sorted.as_bytes());
-    Ok(())
-}
-
-/// The crate's own constructor would number the fields afresh.
-fn empty_table(Base { uuid, location, schema, spec, .. }: &Base) -> Result<TableMetadata> {
-    let json = json!({
-        "format-version": schema.calc_min_compatible_format().max(FormatVersion::V2),
-        "table-uuid": uuid,
-        "location": location,
-        "last-sequence-number": 0,
-        "last-updated-ms": 0,
-        "last-column-id": schema.highest_field_id(),
-        "schemas": [schema],
-        "current-schema-id": schema.schema_id(),
-        "partition-specs": [spec],
-        "default-spec-id": spec.spec_id(),
-        "last-partition-id": spec.highest_field_id().unwrap_or(999),
-        "sort-orders": [{ "order-id": 0, "fields": [] }],
-        "default-sort-order-id": 0,
-        "next-row-id": 0,
-    });
-    serde_json::from_value(json).map_err(unreadable)
 }
 
 fn unknown(why: &str) -> Fault {

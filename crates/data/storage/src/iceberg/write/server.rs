@@ -63,7 +63,10 @@ pub(super) async fn check_table(
     }
     let is_stated = is_stated(&bucket, catalog, metadata.endpoint.as_deref());
     match sight {
-        Sight::Missing => Err(missing(write, (catalog, namespace), name, metadata).await?),
+        Sight::Missing if is_current((catalog, namespace), name, metadata).await? => {
+            Err(elsewhere(write, metadata))
+        }
+        Sight::Missing => Err(changed()),
         _ if is_stated == Some(true) => Ok(()),
         Sight::Denied => Err(unproved(write, &format!("`{}` may not be read", metadata.location))),
         Sight::Present { stored_at_millis } => {
@@ -150,6 +153,7 @@ async fn probe(
         "stage-create": false,
     });
     let response = catalog.request(namespace, None, Some(&body)).await?;
+    let is_own = response.status == StatusCode::OK;
     let probe = match response.status {
         StatusCode::OK => parse(move || parse_loaded(&response.body)).await?,
         StatusCode::CONFLICT => match load((catalog, namespace), PROBE).await {
@@ -164,19 +168,26 @@ async fn probe(
     if !is_placeholder(&probe.table) {
         return Ok(false);
     }
-    let outcome = match look(buckets, &probe.location).await {
-        Ok(Sight::Missing) => {
-            missing(write, (catalog, namespace), PROBE, &probe).await.and_then(Err)
+    let sight = look(buckets, &probe.location).await?;
+    let is_current =
+        sight == Sight::Missing && is_current((catalog, namespace), PROBE, &probe).await?;
+    let is_dropped = catalog.drop_table(namespace, PROBE).await?;
+    match sight {
+        Sight::Denied => Ok(false),
+        Sight::Missing if is_current && is_own => Err(elsewhere(write, &probe)),
+        // Someone may have cleaned away the file of a probe that was left behind, so only a new one can tell.
+        Sight::Missing if is_current && !is_dropped => Ok(false),
+        Sight::Missing => Err(changed()),
+        Sight::Present { .. } => {
+            if is_dropped {
+                // A writer need not be allowed to delete.
+                let file = url(&probe.location)?;
+                buckets.of(&file)?.delete(vec![path(&file)?]).await.ok();
+            }
+            bucket.is_proved.store(true, Relaxed);
+            Ok(true)
         }
-        sight => sight.map(|it| it != Sight::Denied),
-    };
-    // A writer need not be allowed to delete.
-    if catalog.drop_table(namespace, PROBE).await? && outcome == Ok(true) {
-        let file = url(&probe.location)?;
-        buckets.of(&file)?.delete(vec![path(&file)?]).await.ok();
     }
-    bucket.is_proved.fetch_or(outcome == Ok(true), Relaxed);
-    outcome
 }
 
 /// The bucket of `location`, if only the worker's settings say on which server that is.
@@ -211,24 +222,20 @@ async fn look(buckets: &Buckets, file: &str) -> Result<Sight> {
     }
 }
 
-/// Why a job ends whose server lacks the file of `metadata`. That may have been deleted since it was current.
-async fn missing(
-    write: &TableWrite,
-    namespace: Namespace<'_>,
-    name: &str,
-    metadata: &Metadata,
-) -> Result<Fault> {
-    let Metadata { location, table, .. } = metadata;
-    let is_same = |it: Metadata| it.location == *location && it.table.uuid() == table.uuid();
-    if !load(namespace, name).await?.is_some_and(is_same) {
-        return Ok(changed());
-    }
-    let why = format!("`{location}` is missing, so its catalog seems to use another server");
-    Ok(refused(write, format!("{why}; {ADVICE}")))
+/// A metadata file that is no longer current may have been deleted.
+async fn is_current(namespace: Namespace<'_>, name: &str, metadata: &Metadata) -> Result<bool> {
+    let is_same =
+        |it: Metadata| it.location == metadata.location && it.table.uuid() == metadata.table.uuid();
+    Ok(load(namespace, name).await?.is_some_and(is_same))
 }
 
 async fn load((catalog, namespace): Namespace<'_>, name: &str) -> Result<Option<Metadata>> {
     load_from_catalog(Purpose::Commit, catalog, namespace, name).await
+}
+
+fn elsewhere(write: &TableWrite, Metadata { location, .. }: &Metadata) -> Fault {
+    let why = format!("`{location}` is missing, so its catalog seems to use another server");
+    refused(write, format!("{why}; {ADVICE}"))
 }
 
 fn changed() -> Fault {
