@@ -36,7 +36,7 @@ The first build gained little: 29% of its time was in `memcmp`, for strings of l
 
 **The order of joins** changes only in statements that aggregate. A refresh can follow any other, and would join in full whenever a sample changed its plan.
 
-**`approx_count_distinct` is the exact count.** DuckDB gives 102 for the numbers below 100, and 101 for the same numbers as text. Only a copy of its hashes for every type would reproduce that.
+**`approx_count_distinct` was the exact count,** until it was taken out as a new feature, with `MERGE … USING (columns)`. [This patch](runs/sql-features-of-0.2.0.patch.xz) has both. DuckDB gives 102 for the numbers below 100, and 101 for the same numbers as text. Only a copy of its hashes for every type would reproduce that.
 A sketch of our own would give a third answer, and refusing stops models that only need a good count. The exact one is within any estimate's error, and costs a shuffle of the distinct values.
 
 ## What is left

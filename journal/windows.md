@@ -49,7 +49,7 @@ DuckDB's interpolation was found by trying formulas on 300 random cases for each
 
 With either obvious formula, one decimal in a hundred would have been off by a cent. A fused multiplication is rounded in one defined way, so it is the same on every worker.
 
-`approx_count_distinct` stayed refused, and is [now an exact count](cpu-of-statements.md). DuckDB gives 102 for the numbers below 100, and only its own hash would reproduce that.
+`approx_count_distinct` stayed refused, and was [an exact count for a while](cpu-of-statements.md). DuckDB gives 102 for the numbers below 100, and only its own hash would reproduce that.
 
 ## Generated rows
 

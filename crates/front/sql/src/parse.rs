@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use lazyjoin_predicate::{BoundedDialect, excerpt};
-use sqlparser::ast::{Expr, JoinConstraint, Query};
-use sqlparser::dialect::DuckDbDialect;
+use sqlparser::ast::Query;
 use sqlparser::keywords::Keyword;
-use sqlparser::parser::{IsOptional, Parser, ParserError};
+use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::template::HOLE;
@@ -18,7 +17,6 @@ const TEXT_BYTES_MAX: usize = 256 << 10;
 const TOKENS_MAX: usize = 20_000;
 const BRACKETS_MAX: i32 = 40;
 const PARSER_DEPTH_MAX: usize = 200;
-const MERGE_KEYS: &str = "\0using";
 
 pub fn parse(text: &str) -> Result<Box<Query>> {
     let invalid = |error| match error {
@@ -39,7 +37,6 @@ pub fn parse(text: &str) -> Result<Box<Query>> {
     check_size(&tokens)?;
     check_is_one_query(&tokens)?;
     replace_keywords(&mut tokens);
-    replace_merge_keys(&mut tokens);
     let tokens = with_closed_arguments(with_filter_keywords(&with_select_lists(&tokens)));
 
     let dialect = BoundedDialect::new(tokens.len());
@@ -106,37 +103,6 @@ fn replace_keywords(tokens: &mut [TokenWithSpan]) {
             };
         }
     }
-}
-
-/// The parser takes only `MERGE … ON`, so `USING (a, b)` in its place becomes `ON` a call that nobody can write.
-fn replace_merge_keys(tokens: &mut Vec<TokenWithSpan>) {
-    let mut depth = 0;
-    let outermost = (0..tokens.len()).filter(|&at| {
-        depth += i32::from(tokens[at].token == Token::LParen);
-        depth -= i32::from(tokens[at].token == Token::RParen);
-        depth == 0
-    });
-    let is = |at: usize, wanted| tokens.get(at).is_some_and(|it| keyword(it) == wanted);
-    let merge = outermost.skip_while(|&at| !(is(at, Keyword::MERGE) && is(at + 1, Keyword::INTO)));
-    if let Some(at) = merge.filter(|&at| is(at, Keyword::USING)).nth(1)
-        && tokens.get(at + 1).is_some_and(|it| it.token == Token::LParen)
-    {
-        let words = [Token::make_keyword("ON"), Token::make_word(MERGE_KEYS, None)];
-        tokens.splice(at..=at, words.map(TokenWithSpan::wrap));
-    }
-}
-
-/// The names in the `USING` of a `MERGE`, if that stands in the place of this `ON`.
-pub fn merge_keys(on: &Expr) -> Option<Result<JoinConstraint>> {
-    let names = on.to_string().strip_prefix(MERGE_KEYS)?.to_owned();
-    let parsed = Parser::new(&DuckDbDialect).try_with_sql(&names).and_then(|mut parser| {
-        let names = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?;
-        parser.expect_token(&Token::EOF).map(|_| names)
-    });
-    let names = parsed.map_err(|_| SqlError::Syntax("USING takes the names of columns".into()));
-    Some(
-        names.map(|all| JoinConstraint::Using(all.into_iter().map(|it| vec![it].into()).collect())),
-    )
 }
 
 /// Puts `SELECT *` before each query that has only a `FROM`, after which the parser would take no `WHERE`.

@@ -51,14 +51,6 @@ fn no_damaged_statement_panics() {
 }
 
 #[test]
-fn a_merge_may_read_a_column_that_is_named_using() {
-    for keys in ["ON a.k = s.using", "ON a.k = s.k", "USING (k)"] {
-        let merge = format!("MERGE INTO a USING s {keys} WHEN MATCHED THEN UPDATE SET a = s.using");
-        assert!(lazyjoin_sql::check_syntax(&merge).is_ok(), "{merge}");
-    }
-}
-
-#[test]
 fn a_write_within_another_statement_is_refused_even_if_nothing_reads_it() {
     let writes = [
         "DELETE FROM a",

@@ -105,11 +105,10 @@ fn a_limit_ends_the_scans_and_joins_that_feed_it() {
 }
 
 #[test]
-fn distinct_counts_share_a_shuffle_and_the_approximate_one_is_exact() {
+fn distinct_counts_share_a_shuffle() {
     let shell = Shell::empty();
     shell.write_query_table("a", "SELECT i, i % 100 AS j, i % 7 AS k FROM range(1000) AS r(i)");
-    let query =
-        "SELECT approx_count_distinct(i), count(DISTINCT j), count(DISTINCT k), count(*) FROM a";
+    let query = "SELECT count(DISTINCT i), count(DISTINCT j), count(DISTINCT k), count(*) FROM a";
     assert_eq!(
         shell.json(&format!("sql `{query}`"))["values"],
         serde_json::json!([["1000", "100", "7", "1000"]])
@@ -185,8 +184,7 @@ fn what_is_not_supported_or_not_valid_is_refused_by_name() {
         ("SELECT list(t) FROM (FROM a ORDER BY id)", "takes its order"),
         ("SELECT median(d) FROM a", "of other than numbers"),
         ("SELECT quantile_cont(f, 1.5) FROM a", "from 0 to 1"),
-        ("SELECT approx_count_distinct(*) FROM a", "approx_count_distinct"),
-        ("SELECT approx_count_distinct() FROM a", "approx_count_distinct"),
+        ("SELECT approx_count_distinct(k) FROM a", "approx_count_distinct"),
         ("SELECT unnest(place) FROM odd", "no column of lists"),
         ("SELECT unnest(tags), rank() OVER () FROM odd", "beside a window function"),
         ("SELECT tags.x FROM odd", "not a struct"),

@@ -53,12 +53,7 @@ impl Writer {
         .choose(&mut self.rng)
         .unwrap();
         let filter = self.pick(&["", "", "", "", "WHERE k < 0"]);
-        // DuckDB's own estimate is not exact.
-        let near = self.pick(&[
-            "true",
-            "abs(approx_count_distinct(t) - count(DISTINCT t)) <= 2 + count(DISTINCT t) / 4",
-        ]);
-        format!("SELECT {shown} {calls}, {near} AS near FROM {rows} {filter} {groups}")
+        format!("SELECT {shown} {calls} FROM {rows} {filter} {groups}")
     }
 
     /// Which rows the limit takes is open, but there must be so many, and none more often than without it.

@@ -11,12 +11,6 @@ KEYS = [
     "t.id = s.id AND s.price > 3",
     "t.note = s.note",
 ]
-USING = {
-    "t.k = s.k": "USING (k)",
-    "t.id = s.id": 'USING ("id", ID)',
-    "t.k = s.k AND t.day = s.day": "USING (day, k)",
-    "t.note = s.note": "USING (note)",
-}
 OF_ONE = [
     "{0}.k % 3 = 0",
     "{0}.k IS NULL",
@@ -113,10 +107,8 @@ class Drawing(random.Random):
                 clauses.append(f"WHEN {kind} {test and 'AND ' + test} THEN {action}")
                 acts += [f"WHEN {test or 'true'} THEN {action != 'DO NOTHING'}"] * (tables == "ts")
         changes = f"CASE {' '.join(acts)} END" if acts else "false"
-        # This takes no draw, so it leaves a seed's other statements as they are.
-        written = USING.get(on, f"ON {on}") if len(clauses) % 2 else f"ON {on}"
         return Statement(
-            f"MERGE INTO t USING {source} {written} {' '.join(clauses)}", twice(source, on, changes)
+            f"MERGE INTO t USING {source} ON {on} {' '.join(clauses)}", twice(source, on, changes)
         )
 
     def action(self, tables: str) -> str:

@@ -202,8 +202,6 @@ def refusals(options: argparse.Namespace, home: Path) -> None:
             ("UPDATE t SET other = 1", "no column `other`"),
             ("UPDATE t SET k = id * 4000000000", "4000000000"),
             ("UPDATE t SET k = sum(id)", "SET"),
-            ("MERGE INTO t USING first USING (z) WHEN MATCHED THEN DELETE", "no column `z`"),
-            ("MERGE INTO t USING first USING (k) OR true WHEN MATCHED THEN DELETE", "names of"),
             (
                 "MERGE INTO t USING (SELECT id FROM first) AS s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *",
                 "list the columns",

@@ -210,7 +210,7 @@ impl Resolver<'_> {
     }
 
     /// The `ON` that a `USING` stands for.
-    pub(super) fn on_equal(&mut self, keys: &[Sides<&Column>], written: &str) -> Result<String> {
+    fn on_equal(&mut self, keys: &[Sides<&Column>], written: &str) -> Result<String> {
         let mut condition = String::new();
         for Sides { left, right } in self.comparable_pairs(keys) {
             let test = self.call(equal(&left, &right, false, written)?, &[&left, &right]);
@@ -441,7 +441,7 @@ pub(super) fn named(
 }
 
 /// The pairs of columns of `USING` or `NATURAL`.
-pub(super) fn using<'a>(
+fn using<'a>(
     constraint: &JoinConstraint,
     tables: Sides<&'a [Column]>,
 ) -> Result<Vec<Sides<&'a Column>>> {

@@ -75,12 +75,7 @@ impl Resolver<'_> {
     pub(super) fn special_call(&mut self, call: &Function, scope: &Scope) -> Result<Option<Term>> {
         let name = call.name.to_string().to_lowercase();
         let name = if name == "count_star" { "count" } else { &name };
-        let mut given = Arguments::of(call, name).ok_or_else(|| unsupported(call))?;
-        // The exact count is within any estimate's error, and does not depend on a hash.
-        if name == "approx_count_distinct" && given.list.len() == 1 {
-            (given.name, given.is_distinct) = ("count", true);
-        }
-        let name = given.name;
+        let given = Arguments::of(call, name).ok_or_else(|| unsupported(call))?;
         match &call.over {
             Some(window) => self.window(call, window, &given, scope).map(Some),
             None if lazyjoin_rows::is_aggregate(name) => {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use arrow_schema::DataType;
-use lazyjoin_model::{Rewrite, Schema, Sides};
+use lazyjoin_model::{Rewrite, Schema};
 use lazyjoin_predicate::{AS_STORED, char_length};
 use sqlparser::ast::{
     Assignment, AssignmentTarget, Expr, Insert, MergeAction, MergeClause, MergeClauseKind,
@@ -13,12 +13,11 @@ use sqlparser::ast::{
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
 
-use super::from::{Tables, named, using};
+use super::from::{Tables, named};
 use super::scope::{Column, Scope};
 use super::stars::parts;
 use super::term::Term;
 use super::{Context, Relation, Resolver, invalid};
-use crate::parse::merge_keys;
 use crate::template::{Kind, Template, hole};
 use crate::writes::{Change, Write};
 use crate::{Result, SqlError, Table, joined, quote, unsupported};
@@ -164,13 +163,7 @@ impl Resolver<'_> {
         context: &Context,
     ) -> Result<Relation> {
         let both = [&target.tables.columns[..], &source.columns].concat();
-        let on = match merge_keys(on).transpose()? {
-            Some(names) => {
-                let tables = Sides { left: &target.tables.columns[..], right: &source.columns };
-                self.on_equal(&using(&names, tables)?, "USING")?
-            }
-            None => self.condition("ON", on, &Scope::new(&both, context))?,
-        };
+        let on = self.condition("ON", on, &Scope::new(&both, context))?;
         let (truth, is_there) =
             (self.call(Template::test("true"), &[]), self.column("source", DataType::Boolean, 0)?);
         let marked = format!(
