@@ -7,8 +7,8 @@ An independent review by a model found it. With `ROLLUP (seen::DATE, seen)`, `da
 **Fix.** Under grouping sets the resolver gives them that form too (`resolve/spelling.rs`). A `HAVING` stays whole if it could be a group, and the bounds of a `RANGE` have templates that no user can write.
 Two rare forms are refused: a grouped expression within a subquery, and one value under two names.
 Comparing the evaluator's own trees was the wrong rule. It takes `day(t)` for `date_part('day', t)`, and DuckDB does not.
-My guesses at its parser were wrong in three places, which the test showed: `extract` is not `date_part`, `NOT (a < b)` is not `a >= b`, and `if` becomes `CASE` only outside `GROUP BY`.
+My guesses at its parser were wrong in three places, which the test showed: `extract` has its part in capitals, `NOT (a < b)` is not `a >= b`, and macros such as `if` are expanded only outside `GROUP BY`.
 
 **Test.** `under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb`. Other statements' plans are unchanged.
 
-**Left.** `a AND b` is not taken for the group `b AND a`, nor `position(a IN b)` for the call of that name.
+**Left.** The list rests on a comparison of 55 pairs of spellings with DuckDB, in both orders. The second half of those added seven forms, so there may be more.

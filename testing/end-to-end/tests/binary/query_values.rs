@@ -138,6 +138,13 @@ fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
     for (column, first, second) in [
         ("t", "t::DATE", "date(t)"),
         ("t", "extract(day FROM t)", "date_part('day', t)"),
+        ("t", "extract(days FROM t)", "date_part('DAY', t)"),
+        ("t", "t > DATE '2027-01-02'", "t > '2027-01-02'::DATE"),
+        ("t", "t + INTERVAL 1 DAYS", "date_add(t, INTERVAL 1 DAY)"),
+        ("j", "nullif(j, 1)", "CASE WHEN j = 1 THEN NULL ELSE j END"),
+        ("j", "TRY_CAST(j AS INT)", "TRY_CAST(j AS INTEGER)"),
+        ("j", "j IS NULL", "j IS UNKNOWN"),
+        ("s", "trim('a' FROM s)", "trim(s, 'a')"),
         ("t", "day(t)", "date_part('day', t)"),
         ("t", "t AT TIME ZONE 'Europe/Oslo'", "timezone('Europe/Oslo', t)"),
         ("j", "coalesce(j, 9)", "ifnull(j, 9)"),

@@ -102,6 +102,7 @@ impl Resolver<'_> {
         }
         let operator = match tree {
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, .. } => "::".into(),
+            Expr::Cast { .. } => "try_cast".into(),
             _ if terms.is_empty() => text.clone(),
             _ => text.to_lowercase(),
         };

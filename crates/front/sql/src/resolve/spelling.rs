@@ -3,15 +3,28 @@
 //! Under grouping sets that decides values. With `ROLLUP (seen::DATE, seen)`, an expression that is the first group
 //! has the day in a day's subtotal, and any other is computed from a `seen` that is null.
 
-use sqlparser::ast::{BinaryOperator, CaseWhen, Expr, GroupByExpr, TrimWhereField, UnaryOperator};
+use sqlparser::ast::{
+    BinaryOperator, CaseWhen, DateTimeField, Expr, GroupByExpr, Interval, TrimWhereField,
+    UnaryOperator,
+};
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
 
 use super::expression::{bare, operands};
 use crate::joined;
+use crate::template::literal;
 
 /// Returns `None` if the tree's root has that form already.
 pub fn as_duckdb_parses(tree: &Expr, groups: &GroupByExpr) -> Option<Expr> {
+    if let Expr::TypedString(it) = tree {
+        return parsed(&format!(
+            "{}::{}",
+            literal(&it.value.value.clone().into_string()?),
+            it.data_type
+        ));
+    }
+    // These are macros, which are expanded only if they are no group.
+    let expands = || !lower(groups).contains(&lower(tree));
     let mut own = tree.clone();
     let mut parts = Vec::from_iter(operands(&mut own)?.into_iter().map(|it| it.clone()));
     let call = |name: &str, count| format!("{name}({})", joined(vec!["x"; count], ", "));
@@ -39,15 +52,35 @@ pub fn as_duckdb_parses(tree: &Expr, groups: &GroupByExpr) -> Option<Expr> {
             _ if it.over.is_some() || it.filter.is_some() => return None,
             ("date", 1) => "x::DATE".into(),
             ("ifnull", 2) => call("coalesce", 2),
-            // This is a macro, which is expanded only if it is no group.
-            ("if", 3) if !lower(groups).contains(&lower(tree)) => {
+            ("date_add", 2) if expands() => "x + x".into(),
+            ("nullif", 2) if expands() => {
+                let (left, right) =
+                    (Expr::Nested(parts[0].clone().into()), Expr::Nested(parts[1].clone().into()));
+                let is_equal = Expr::BinaryOp {
+                    left: left.into(),
+                    op: BinaryOperator::Eq,
+                    right: right.into(),
+                };
+                parts = vec![is_equal, parsed("NULL")?, parts.swap_remove(0)];
                 "CASE WHEN x THEN x ELSE x END".into()
             }
+            ("if", 3) if expands() => "CASE WHEN x THEN x ELSE x END".into(),
             _ => return None,
         },
         Expr::Substring { special: false, shorthand: false, substring_from: Some(_), .. } => {
             call("substring", parts.len())
         }
+        Expr::IsUnknown(_) => "x IS NULL".into(),
+        Expr::IsNotUnknown(_) => "x IS NOT NULL".into(),
+        Expr::Interval(Interval { leading_field: Some(unit), last_field: None, value, .. }) => {
+            let amount = if let Expr::Nested(_) = **value { "(x)" } else { "1" };
+            format!("INTERVAL {amount} {}", unit.to_string().strip_suffix('S')?)
+        }
+        Expr::Extract { field, .. } if !matches!(field, DateTimeField::Custom(_)) => {
+            parts.insert(0, parsed(&literal(field.to_string().trim_end_matches('S')))?);
+            call("date_part", 2)
+        }
+        Expr::Trim { trim_where: None, trim_what: Some(_), .. } => call("trim", 2),
         Expr::AtTimeZone { .. } => {
             parts.reverse();
             call("timezone", 2)

@@ -7,7 +7,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
-from rig import ALONE, Outcome, arrow, case, outcome, unless, write
+from rig import ALONE, Outcome, arrow, case, known_issue, outcome, unless, write
 
 
 def table(name: str, query: str) -> None:
@@ -125,3 +125,17 @@ def the_memory_that_a_long_aggregate_asks_for_is_enough() -> str | None:
         return unless(first.code == 0, f"the statement {first}")
     second = outcome(*words, "--memory", named[1])
     return unless(second.code == 0, f"with the {named[1]} that it asked for, it {second}")
+
+
+@case
+@known_issue("B780", "and DuckDB")
+def a_time_with_a_zone_keeps_its_offset_as_text() -> str | None:
+    table("shifts", "SELECT TIMETZ '10:00:00+00' AS starts")
+    return difference("SELECT starts::VARCHAR FROM shifts", may_refuse=True)
+
+
+@case
+@known_issue("B781", "and DuckDB")
+def the_least_timestamp_is_finite() -> str | None:
+    write("times/0.parquet", t=pa.array([-(2**63)], pa.timestamp("us")))
+    return difference("SELECT isfinite(t) FROM times", may_refuse=True)

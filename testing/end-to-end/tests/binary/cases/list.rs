@@ -293,6 +293,10 @@ cases! {
     the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed,
     // B757
     credentials_for_s3_can_be_revoked_by_name_after_a_recovery,
+    // B780
+    a_time_with_a_zone_keeps_its_offset_as_text,
+    // B781
+    the_least_timestamp_is_finite,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
