@@ -230,6 +230,17 @@ def other_tables(site, tools):
     site.check("a plain read", plain_reads(tools, "nanos")[0](), table("nanos"))
 
 
+def a_frame_keeps_its_version(site, tools):
+    """Known issue B685. Its fix asserts that the sums stay as they were."""
+    rows = "SELECT i AS id, i % 3 AS p, i % 5 AS q FROM range(15000) t(i)"
+    site.run("sql", rows, "--into=moved", "--partition-by=p")
+    frame = eval(tools.example("spark", "moved").splitlines()[-1], {"spark": tools.session})
+    assert tuple(frame.selectExpr("sum(p)", "sum(q)").first()) == (15000, 30000)
+    site.run("sql", "FROM moved", "--into=moved", "--replace", "--partition-by=q")
+    sums = tuple(frame.selectExpr("sum(p)", "sum(q)").first())
+    assert sums == (30000, None), f"known issue B685 did not show as expected: {sums}"
+
+
 def every_tool(options, home):
     with Site(options, home) as site:
         names = ["duckdb", "polars", "deltalake", "spark"]
@@ -237,6 +248,7 @@ def every_tool(options, home):
         tools = Tools(options, site, {name: it.endpoint for name, it in valves.items()})
         try:
             other_tables(site, tools)
+            a_frame_keeps_its_version(site, tools)
             results(site, tools, valves)
         finally:
             tools.session.stop()
