@@ -4,7 +4,8 @@
 //! Hive, Impala and Trino write Parquet under other suffixes or none, so a name alone never rules
 //! out a finished file: its rows would go missing with no error. Nor do a file's bytes show that it has no
 //! rows, since a note can be a table of one column. So a file that is not Parquet is left out only if its
-//! name says that it is a side file, and is an error otherwise.
+//! name says that it is a side file, and is an error otherwise. A name can mislead, so the user is told of each side
+//! file that [could hold rows](could_hold_rows).
 
 use crate::JOB_FOLDER_PREFIX;
 
@@ -35,6 +36,8 @@ const SIDE_EXTENSIONS: &str = "adoc bib cff doc docx htm html md odt pdf pptx rs
      ipynb jar java py pyc r scala sh sql avsc cfg conf config ddl dvc ini properties proto qmd qml thrift toml yaml \
      yml asc crc crc32 md5 sha1 sha256 sha512 sig complete ctl done err flag lock log ok pid ready stderr stdout \
      success trg changelog compact delta snapshot sst puffin";
+/// Those of them under which programs also write rows.
+const DUMP_EXTENSIONS: &str = "err htm html log sql stderr stdout yaml yml";
 const CODECS: [&str; 14] = [
     "gz", "gzip", "bz2", "xz", "zst", "zstd", "lz4", "lzo", "snappy", "sz", "br", "brotli",
     "deflate", "zip",
@@ -120,6 +123,23 @@ pub fn is_table_file(name: &str, head: &[u8]) -> Result<bool, &'static str> {
     }
 }
 
+/// Whether a file that [`is_table_file`] has left out is a finished one in a form that a table can have.
+pub fn could_hold_rows(name: &str, head: &[u8]) -> bool {
+    let is_unfinished = UNFINISHED_SUFFIXES.iter().any(|it| name.ends_with(it));
+    let name = name.to_ascii_lowercase();
+    let unpacked = name.rsplit_once('.').filter(|(_, it)| CODECS.contains(it)).map(|it| it.0);
+    let name = unpacked.unwrap_or(&name);
+    let extension = name.rsplit_once('.').map_or("", |it| it.1);
+    let has_other_form = is_in(SIDE_EXTENSIONS, extension) && !is_in(DUMP_EXTENSIONS, extension);
+    !(head.is_empty() || is_unfinished || has_other_form || is_checkpoint(name, head))
+}
+
+/// Spark's streams number the entries of a checkpoint, which often lies in the table's folder. The first for
+/// Kafka begins with a zero.
+fn is_checkpoint(name: &str, head: &[u8]) -> bool {
+    is_number(name) && [&b"v1\n"[..], b"v2\n", b"\0v1\n"].iter().any(|it| head.starts_with(it))
+}
+
 /// Whether a file says that it has no rows of the table, as a manifest or a checksum does. `name` is in lower
 /// case, and lacks the suffix of any codec.
 fn is_side_file(name: &str, is_compressed: bool, head: &[u8]) -> bool {
@@ -128,16 +148,12 @@ fn is_side_file(name: &str, is_compressed: bool, head: &[u8]) -> bool {
     let has_rows = is_orc
         || OTHER_MARKERS.iter().any(|it| head.starts_with(it))
         || OTHER_EXTENSIONS.contains(&extension);
-    // Spark's streams number the entries of a checkpoint, which often lies in the table's folder. The first for
-    // Kafka begins with a zero.
-    let is_checkpoint =
-        is_number(name) && [&b"v1\n"[..], b"v2\n", b"\0v1\n"].iter().any(|it| head.starts_with(it));
     // Windows, GDAL and Synology's servers put more than one suffix after a file's name.
     let is_beside_parquet = is_named_parquet(stem)
         || !is_in(ROWS_EXTENSIONS, extension)
             && [".parquet:", ".parquet.aux.", ".parquet@"].iter().any(|it| name.contains(it));
     !has_rows
-        && (is_checkpoint
+        && (is_checkpoint(name, head)
             || is_beside_parquet
             || is_about_the_table(stem)
             || is_in(SIDE_EXTENSIONS, extension)
@@ -349,6 +365,19 @@ mod tests {
             ("0", b"\0v1\n{}"),
         ] {
             assert_eq!(is_table_file(name, head), Ok(false), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_side_file_could_hold_rows_unless_its_form_rules_that_out() {
+        let rows = "shipping_manifest.csv cargo_manifest.csv.gz product_metadata.jsonl access.LOG \
+                    notes.txt stats.csv 0.parquet.csv dump.sql orders_schema.xlsx manifest";
+        for name in rows.split(' ') {
+            assert_eq!(is_table_file(name, b"1\n"), Ok(false), "{name}");
+            assert!(could_hold_rows(name, b"1\n") && !could_hold_rows(name, b""), "{name}");
+        }
+        for name in ["README.md", "0.parquet.crc", "logo.png", "rows.csv.tmp", "load.py", "0"] {
+            assert!(!could_hold_rows(name, b"v1\n"), "{name}");
         }
     }
 

@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, WorkerId};
+use crate::{Address, Inode, WorkerId};
 
 /// Further refused workers are not recorded. That is safe, since one is enough to stop every
 /// attach.
 const REFUSED_MAX: usize = 1024;
+/// How many of one worker's [`MountedDisk`]s are remembered.
+pub const MOUNTED_DISKS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum InputState {
@@ -127,6 +129,15 @@ impl InputHistory {
     }
 }
 
+/// A file system that is mounted at or below `--input`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MountedDisk {
+    /// Its mount point, relative to `--input` and with no links in it.
+    pub path: String,
+    /// Its top folder, which outlasts a reboot. Another disk has another.
+    pub root: Inode,
+}
+
 /// The catalog's record of the workers' inputs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inputs {
@@ -135,6 +146,9 @@ pub struct Inputs {
     /// Such a worker is not on the roster, so an attach would otherwise not notice that its files
     /// are absent.
     refused: BTreeMap<String, Address>,
+    /// Those that attaches have met.
+    #[serde(default)]
+    disks: BTreeMap<WorkerId, Vec<MountedDisk>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,6 +162,7 @@ pub enum InputChange {
     Resolved {
         path: String,
     },
+    Disks(WorkerId, Vec<MountedDisk>),
 }
 
 impl Inputs {
@@ -159,12 +174,18 @@ impl Inputs {
             }
             InputChange::Refused { .. } => {}
             InputChange::Resolved { path } => drop(self.refused.remove(&path)),
+            InputChange::Disks(worker, disks) => drop(self.disks.insert(worker, disks)),
         }
     }
 
     /// The id of a retired worker is reused, and its next owner must not inherit this history.
     pub fn forget(&mut self, worker: WorkerId) {
         self.histories.remove(&worker);
+        self.disks.remove(&worker);
+    }
+
+    pub fn disks(&self, worker: WorkerId) -> &[MountedDisk] {
+        self.disks.get(&worker).map_or(&[], Vec::as_slice)
     }
 
     pub fn has_history(&self, worker: WorkerId) -> bool {

@@ -25,6 +25,7 @@ mod input;
 mod job;
 mod join;
 mod keys;
+mod left_out;
 mod maps;
 mod membership;
 mod objects;
@@ -79,8 +80,8 @@ pub use failure::{
     FAILURE_UNCHECKED, FAILURE_UNWITNESSED, Failure, ForgottenState, TABLE_UNASKED, abridge,
 };
 pub use folders::{
-    MARKER_BYTES, STORE_CLAIM, WORKER_STAMP, is_hidden, is_job_folder, is_left_out,
-    is_named_parquet, is_parquet, is_table_file,
+    MARKER_BYTES, STORE_CLAIM, WORKER_STAMP, could_hold_rows, is_hidden, is_job_folder,
+    is_left_out, is_named_parquet, is_parquet, is_table_file,
 };
 pub use formats::{Marks, TableFormat, has_uuid, split_version};
 pub use groups::Groups;
@@ -88,10 +89,13 @@ pub use ids::{
     Address, ClusterId, Incarnation, JobId, Place, Promise, SegmentId, SplitId, WitnessedPosition,
     WorkerId,
 };
-pub use input::{InputChange, InputContents, InputHistory, InputState, Inputs};
+pub use input::{
+    InputChange, InputContents, InputHistory, InputState, Inputs, MOUNTED_DISKS_MAX, MountedDisk,
+};
 pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work, as_try};
 pub use join::{Encodings, JoinSpec, JoinType, KeyPair, Policy};
 pub use keys::{KeyId, KeyInfo, KeyRecord, Role};
+pub use left_out::LeftOut;
 pub use maps::{ClassMap, HashRange, Listing, MappedFile};
 pub use membership::Membership;
 pub use objects::{

@@ -22,8 +22,8 @@ impl Location {
 }
 
 /// Shows that a worker still has the file system on which an attach found its files, and no earlier
-/// image of it. It is the file that was made there last, or changed last: a new disk lacks it, a restore makes
-/// another inode of it, and an image that lacks any of the other files lacks one of those two.
+/// image of it. It is the file that was made there last, changed last, or moved in last with its folder: a new disk
+/// lacks it, a restore makes another inode of it, and an image that lacks any other file lacks one of those three.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Landmark {
     /// All of those files are below it. Both paths are relative to `--input`.
@@ -37,7 +37,7 @@ pub struct Landmark {
 }
 
 /// What a file keeps for life, and no copy of it has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Inode {
     pub number: u64,
     /// Its time of change, if the file system keeps no time of birth.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use lazyjoin_model::{
     Binding, Checksum, Commit, Compaction, DeletionVector, Encodings, FileLists, FileStats, Intent,
-    JobId, Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part,
+    JobId, LeftOut, Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part,
     PartitionField, Reason, Record, Schema, Sides, Table, TableFile, TableIdentity, Url, WriteMode,
 };
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,7 @@ pub struct Listed {
     pub snapshot: Option<Snapshot>,
     /// A folder above the input that the credentials do not allow to be checked for a table's log.
     pub unseen: Option<Url>,
+    pub left_out: LeftOut,
     /// The version of a Delta table, or the snapshot id of an Iceberg table, which is 0 if it has none.
     pub version: Option<u64>,
     /// Absent if the name itself fixes the version, as `TABLE@v3` does.

@@ -28,7 +28,7 @@ pub struct Replica {
     /// In the table's files.
     position: u32,
     /// The workers that have been seen with the file under their `--input`, though it may be gone now.
-    /// Only they can show that the user has deleted it.
+    /// It takes the word of all of them to show that the user has deleted it.
     pub owners: Vec<WorkerId>,
     /// The workers that have a managed copy. Each is among the file's holders.
     pub stores: Vec<WorkerId>,
@@ -95,6 +95,59 @@ impl Replicas {
             }
         }
         Some(file)
+    }
+
+    /// Whether the table counts on the worker's `--input` for this file.
+    pub fn counts_on_input(&self, file: &TableFile, worker: WorkerId) -> bool {
+        file.holders.contains(&worker) && !self.of(file).stores.contains(&worker)
+    }
+
+    /// Whether both have the user's copy of this file on one disk, so that it is a single copy.
+    pub fn share_a_disk(&self, file: &TableFile, workers: [WorkerId; 2]) -> bool {
+        let [ours, theirs] =
+            workers.map(|it| self.landmarks.get(&it).map_or(&[][..], Vec::as_slice));
+        let is_shared = |own: &Landmark| {
+            theirs.iter().any(|it| (&it.path, it.file) == (&own.path, own.file))
+                && own.covers(&file.location.to_string())
+        };
+        workers.iter().all(|&it| self.counts_on_input(file, it)) && ours.iter().any(is_shared)
+    }
+
+    fn is_owner(&self, worker: WorkerId) -> bool {
+        self.files.values().any(|it| it.owners.contains(&worker))
+    }
+
+    /// Its earlier landmarks are older than these files, so a disk that has only those may never have had them.
+    pub(crate) fn add_owner<'a>(
+        &mut self,
+        worker: WorkerId,
+        files: impl Iterator<Item = &'a TableFile>,
+        landmarks: Vec<Landmark>,
+    ) {
+        let new = Vec::from_iter(files.filter(|it| !self.of(it).owners.contains(&worker)));
+        if new.is_empty() {
+            return;
+        }
+        // One that has lost its landmarks gets none that would vouch for its other files too.
+        let mut own = self.landmarks.remove(&worker);
+        if !self.is_owner(worker) {
+            own = Some(Vec::new());
+        }
+        if let Some(mut own) = own.filter(|_| !landmarks.is_empty()) {
+            own.extend(landmarks);
+            self.landmarks.insert(worker, own);
+        }
+        new.into_iter().for_each(|file| self.of_mut(file).owners.push(worker));
+    }
+
+    /// Its files may have lived on only there. So another owner that has none of its own by now loses its say.
+    pub(crate) fn note_owner_leaves(&mut self, worker: WorkerId, table: &Table) {
+        for Replica { position, owners, stores } in self.files.values_mut() {
+            if owners.contains(&worker) {
+                let holders = &table.files[*position as usize].holders;
+                owners.retain(|it| holders.contains(it) && !stores.contains(it));
+            }
+        }
     }
 
     pub(crate) fn remove_worker(&mut self, worker: WorkerId) {

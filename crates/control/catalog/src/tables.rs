@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
-    CommitOrder, Failure, JobId, Location, Record, Redundancy, Roster, SegmentId, Table, TableFile,
-    WorkerId, fallback_name, is_fallback_name,
+    CommitOrder, Failure, JobId, Landmark, Location, Record, Redundancy, Roster, SegmentId, Table,
+    TableFile, WorkerId, fallback_name, is_fallback_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -372,17 +372,17 @@ impl Tables {
     }
 
     /// Adds a holder to the files at these positions of a version, also where a view lists them.
-    pub(crate) fn add_holder(&mut self, version: JobId, positions: &[u32], worker: WorkerId) {
+    pub(crate) fn add_holder(
+        &mut self,
+        version: JobId,
+        positions: &[u32],
+        worker: WorkerId,
+        landmarks: Vec<Landmark>,
+    ) {
         let Some(Version { table, replicas, .. }) = self.versions.get_mut(&version) else { return };
         let found = positions.iter().filter_map(|&at| table.files.get(at as usize));
         if let Some(replicas) = replicas {
-            for file in found.clone() {
-                if !replicas.of(file).owners.contains(&worker) {
-                    replicas.of_mut(file).owners.push(worker);
-                    // They are older than this file, so a disk that has them may never have had it.
-                    replicas.landmarks.remove(&worker);
-                }
-            }
+            replicas.add_owner(worker, found.clone(), landmarks);
         }
         let found = BTreeMap::from_iter(found.map(|it| (it.location.clone(), it.stats.checksum)));
         for file in self.views.values_mut().chain([table]).flat_map(Table::all_files_mut) {
@@ -390,6 +390,12 @@ impl Tables {
             if is_found && !file.holders.contains(&worker) {
                 file.holders.push(worker);
             }
+        }
+    }
+
+    pub(crate) fn note_owner_leaves(&mut self, worker: WorkerId) {
+        for Version { table, replicas, .. } in self.versions.values_mut() {
+            replicas.iter_mut().for_each(|it| it.note_owner_leaves(worker, table));
         }
     }
 

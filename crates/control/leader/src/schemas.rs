@@ -75,6 +75,23 @@ impl Schemas {
         true
     }
 
+    /// Adds a file that no worker has listed, from the `table` that has it, once [`Schemas::unify_some`] is done.
+    /// It counts only for the next [`Schemas::table`].
+    pub fn inherit(&mut self, table: &Table, file: &TableFile) {
+        let own = lazyjoin_rows::without_partition_columns(&table.schema, &file.partition_values);
+        let (name, listed) = (file.location.to_string(), self.unified.take());
+        let other = self.variants.first().map_or(&name, |it| &it.file).clone();
+        let disagree = |error: lazyjoin_rows::SchemaError| Failure::SchemasDisagree {
+            files: [name.clone(), other.clone()],
+            reason: error.to_string(),
+        };
+        let unified = own.map_err(disagree).and_then(|own| match listed {
+            Some((_, listed)) => lazyjoin_rows::unify(&own, &listed?).map_err(disagree),
+            None => Ok(own),
+        });
+        self.unified = Some((self.variants.len(), unified));
+    }
+
     /// Makes a table of the files under `folder`, once [`Schemas::unify_some`] is done. It fails unless
     /// their schemas could be unified.
     pub fn table(

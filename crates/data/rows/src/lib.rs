@@ -105,7 +105,9 @@ pub use oversized::{
     oversized_bytes_max, oversized_reserve, oversized_reserve_for, row_bytes_max,
     set_oversized_bytes_max, set_oversized_reserve,
 };
-pub use partition_values::{add_partition_columns, partition_value_arrays, with_plain_names};
+pub use partition_values::{
+    add_partition_columns, partition_value_arrays, with_plain_names, without_partition_columns,
+};
 pub use refresh::{ClassSet, Guide, KeyTest, ListPiece, SortedClasses, VECTOR_MAGIC, read_classes};
 pub use resolved::{
     AnalysisError, CLASS_COLUMN, FileFilter, FilterColumn, ResolvedJoin, check_syntax, split_items,

@@ -107,6 +107,16 @@ pub fn add_partition_columns(
     Ok((schema, partition_values.iter().map(|own| own.renamed(kept_name)).collect()))
 }
 
+/// The columns that a table's files store, without those that [`add_partition_columns`] gave these values.
+pub fn without_partition_columns(
+    schema: &Schema,
+    values: &PartitionValues,
+) -> Result<Schema, SchemaError> {
+    let mut fields = schema::decode(schema)?;
+    fields.retain(|field| field.partition_value(values).is_none());
+    schema::encode(&fields).map_err(|_| SchemaError::Malformed)
+}
+
 /// A column's value among the folders of a path, all of whose names have escapes.
 fn of_folder<'a>(folders: &'a PartitionValues, column: &str) -> Option<&'a str> {
     folders.iter().filter(|it| PartitionValues::column_name(it.0) == column).last().map(|it| it.1)

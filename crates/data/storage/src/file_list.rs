@@ -103,7 +103,17 @@ pub fn parse_file_list(json: &[u8]) -> Result<(Url, Listed)> {
     }
     let snapshot = Some(Snapshot { schema, files, delete_files });
     let location = Url::parse(&list.location).map_err(|error| format!("its location: {error}"))?;
-    Ok((location, Listed { objects, snapshot, unseen: None, version: None, origin: None }))
+    Ok((
+        location,
+        Listed {
+            objects,
+            snapshot,
+            unseen: None,
+            left_out: Default::default(),
+            version: None,
+            origin: None,
+        },
+    ))
 }
 
 /// Spark's JSON for a schema is also Delta's, whose column mapping has all that a list needs.

@@ -7,8 +7,8 @@ use std::pin::pin;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Failure, MARKER_BYTES, Marks, Object, StoreKind, TableFormat, Url, is_left_out,
-    is_named_parquet, is_parquet, is_table_file,
+    Failure, LeftOut, MARKER_BYTES, Marks, Object, StoreKind, TableFormat, Url, could_hold_rows,
+    is_left_out, is_named_parquet, is_parquet, is_table_file,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{Listed, ListedObject};
@@ -37,8 +37,15 @@ struct Candidates<'a> {
     found: &'a mut Found,
     unchecked: Vec<ListedObject>,
     marked: MarkedFolders,
+    left_out: LeftOut,
     /// It is reported last, since a later key may show that the folder is no plain table at all.
     fault: Option<Fault>,
+}
+
+enum Checked {
+    Data(ListedObject),
+    CouldHoldRows(Url),
+    Ignored,
 }
 
 impl Candidates<'_> {
@@ -53,13 +60,15 @@ impl Candidates<'_> {
     async fn check(&mut self) -> Result<()> {
         self.fault.take().map_or(Ok(()), Err)?;
         let (bucket, objects) = (self.bucket, std::mem::take(&mut self.unchecked));
-        let checks = stream::iter(objects).map(|file| bucket.if_table_file(file));
+        let checks = stream::iter(objects).map(|file| bucket.check_object(file));
         let mut checks = checks.buffered(CONCURRENT_CHECKS_MAX);
         while let Some(checked) = checks.try_next().await? {
-            if let Some(file) = checked
-                && self.marked.admit(bucket, &file.object.url).await?
-            {
-                self.found.add(file, None).await?;
+            match checked {
+                Checked::Data(file) if self.marked.admit(bucket, &file.object.url).await? => {
+                    self.found.add(file, None).await?
+                }
+                Checked::CouldHoldRows(url) => self.left_out.add(url.to_string()),
+                _ => {}
             }
         }
         Ok(())
@@ -70,10 +79,11 @@ impl Bucket {
     /// Lists the plain Parquet files under `folder`, with their sizes. It may also name a single
     /// object, or be a glob.
     pub async fn list(&self, folder: &Url, marks: Marks, mut found: Found) -> Result<Listed> {
-        let plain = |unseen| Listed {
+        let plain = |unseen, left_out| Listed {
             objects: vec![],
             snapshot: None,
             unseen,
+            left_out,
             version: None,
             origin: None,
         };
@@ -81,20 +91,27 @@ impl Bucket {
             let (shared, start) = (self.environment.shared.clone(), folder.clone());
             return blocking_at(folder, move || list_on_disk(&shared, &start, marks, found))
                 .await
-                .map(|()| plain(None));
+                .map(|left_out| plain(None, left_out));
         }
-        let (unchecked, marked) = (Vec::new(), MarkedFolders::new(marks));
-        let mut candidates =
-            Candidates { bucket: self, found: &mut found, unchecked, marked, fault: None };
+        let (unchecked, marked, left_out) =
+            (Vec::new(), MarkedFolders::new(marks), LeftOut::default());
+        let mut candidates = Candidates {
+            bucket: self,
+            found: &mut found,
+            unchecked,
+            marked,
+            left_out,
+            fault: None,
+        };
         self.find_under(folder, &mut candidates).await?;
         let unseen = self.check_above(folder).await?;
         candidates.check().await?;
         if !candidates.found.is_empty() {
-            return Ok(plain(unseen));
+            return Ok(plain(unseen, candidates.left_out));
         }
         if let Some(file) = self.single_file(folder).await? {
             if candidates.marked.admit(self, folder).await? {
-                found.add(file, None).await?;
+                candidates.found.add(file, None).await?;
             }
         } else if let Some((base, pattern)) = Glob::split(folder.as_str()) {
             let base = Url::of_object(base).expect("a bucket has no wildcard");
@@ -102,7 +119,7 @@ impl Bucket {
             self.find_matches(&base, &glob, &mut candidates).await?;
             candidates.check().await?;
         }
-        Ok(plain(unseen))
+        Ok(plain(unseen, candidates.left_out))
     }
 
     /// Adds the visible objects under a folder, at any depth.
@@ -195,12 +212,7 @@ impl Bucket {
         Ok(Some(file))
     }
 
-    /// Returns the object if it is one of the table's data files, and `None` if it should be
-    /// ignored.
-    async fn if_table_file(
-        &self,
-        ListedObject { object, bytes }: ListedObject,
-    ) -> Result<Option<ListedObject>> {
+    async fn check_object(&self, ListedObject { object, bytes }: ListedObject) -> Result<Checked> {
         let key = object.url.key();
         let name = key.rsplit_once('/').map_or(key, |(_, name)| name);
         if bytes == 0 {
@@ -209,19 +221,25 @@ impl Bucket {
                     "`{}` is empty, and so is not Parquet",
                     object.url
                 ))),
-                false => Ok(None),
+                false => Ok(Checked::Ignored),
             };
         }
-        let is_wanted = is_named_parquet(name) || {
-            is_table_file(name, &self.head(&object, bytes).await?)
-                .map_err(|why| Fault::Unreadable(format!("`{}`: {why}", object.url)))?
-        };
-        if is_wanted && object.url.store() == StoreKind::Hdfs {
+        if !is_named_parquet(name) {
+            let head = self.head(&object, bytes).await?;
+            let unclear = |why| Fault::Unreadable(format!("`{}`: {why}", object.url));
+            if !is_table_file(name, &head).map_err(unclear)? {
+                return Ok(match could_hold_rows(name, &head) {
+                    true => Checked::CouldHoldRows(object.url),
+                    false => Checked::Ignored,
+                });
+            }
+        }
+        if object.url.store() == StoreKind::Hdfs {
             // A listing does not show a file's blocks.
             let meta = self.store.head(&path(&object.url)?).await.map_err(read_fault)?;
-            return listed(object.url, meta).map(Some);
+            return listed(object.url, meta).map(Checked::Data);
         }
-        Ok(is_wanted.then_some(ListedObject { object, bytes }))
+        Ok(Checked::Data(ListedObject { object, bytes }))
     }
 
     /// The first bytes of an object, which show whether it is Parquet.
@@ -232,7 +250,12 @@ impl Bucket {
 }
 
 /// A shared folder has links, and so is searched as any other disk is. Blocks.
-fn list_on_disk(shared: &[PathBuf], folder: &Url, marks: Marks, mut found: Found) -> Result<()> {
+fn list_on_disk(
+    shared: &[PathBuf],
+    folder: &Url,
+    marks: Marks,
+    mut found: Found,
+) -> Result<LeftOut> {
     let start = Path::new("/").join(folder.key());
     let (roots, failure) = (Roots::around(&start, shared), OnceCell::new());
     let mut add = |file: PathBuf| {

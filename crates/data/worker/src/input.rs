@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use lazyjoin_model::Marks;
+use lazyjoin_model::{LeftOut, Marks};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{DiskFile, PathError, PathFault, Roots, check_above_links, open_real_file};
 
@@ -180,9 +180,9 @@ impl Input {
         marks: Marks,
         go_on: &dyn Fn() -> bool,
         enter: &dyn Fn(String),
-    ) -> Result<PackedPaths, (String, Fault)> {
+    ) -> Result<(PackedPaths, LeftOut), (String, Fault)> {
         let start = match self.locate(folder) {
-            Err(Fault::Missing) if self.0.is_none() => return Ok(PackedPaths::default()),
+            Err(Fault::Missing) if self.0.is_none() => return Ok(Default::default()),
             start => start.map_err(|fault| (folder.to_owned(), fault))?,
         };
         self.0.as_deref().map_or(Ok(()), check_above_links).map_err(|error| start.named(error))?;
@@ -192,8 +192,8 @@ impl Input {
         };
         let visit = &mut |it: PathBuf| files.push(&start.relative(&it));
         let found = start.roots.visit_with_folders(&start.path, marks, go_on, &enter, visit);
-        found.map_err(|error| start.named(error))?;
-        Ok(files)
+        let left_out = found.map_err(|error| start.named(error))?;
+        Ok((files, left_out))
     }
 
     /// Whether `folder` is empty, or the nearest folder above it that exists is.
@@ -273,7 +273,9 @@ mod tests {
     }
 
     fn list(input: &Input, folder: &str) -> Result<Vec<String>, (String, Fault)> {
-        input.list(folder, Marks::Refused, &|| true, &drop).map(|paths| paths.unpack().collect())
+        input
+            .list(folder, Marks::Refused, &|| true, &drop)
+            .map(|(paths, _)| paths.unpack().collect())
     }
 
     #[test]

@@ -38,12 +38,16 @@ pub struct InputStamp {
 impl InputStamp {
     /// The stamp of a file that was opened after `opening_at`, if any later write is sure to change it.
     pub fn settled(metadata: &Metadata, is_local: bool, opening_at: SystemTime) -> Option<Self> {
-        let changed = (metadata.ctime(), metadata.ctime_nsec());
+        let stamp = InputStamp::of(metadata);
         let limit = opening_at.duration_since(UNIX_EPOCH + SETTLED_AFTER).ok()?;
-        let is_settled = changed < (limit.as_secs() as i64, limit.subsec_nanos().into());
+        let is_settled = stamp.changed < (limit.as_secs() as i64, limit.subsec_nanos().into());
+        (is_local && is_settled).then_some(stamp)
+    }
+
+    pub fn of(metadata: &Metadata) -> InputStamp {
         let (inode, bytes) = (metadata.ino(), metadata.len());
         let modified = (metadata.mtime(), metadata.mtime_nsec());
-        (is_local && is_settled).then_some(InputStamp { inode, bytes, modified, changed })
+        InputStamp { inode, bytes, modified, changed: (metadata.ctime(), metadata.ctime_nsec()) }
     }
 }
 

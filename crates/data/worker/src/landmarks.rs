@@ -7,16 +7,15 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::Metadata;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::UNIX_EPOCH;
 
-use lazyjoin_model::{Inode, Landmark};
-use lazyjoin_protocol::session::{Ground, Recognition, Sighting};
+use lazyjoin_model::Landmark;
+use lazyjoin_protocol::session::{FileState, Ground, Recognition, Sighting};
 
 use crate::input::Input;
 use crate::node::Node;
+use crate::place::{MountId, Place, state_of};
 use crate::pool::lock;
 
 /// A folder on more file systems gets no landmark, so that no deletion in it is believed.
@@ -28,32 +27,23 @@ const BORDERS_MAX: usize = 4096;
 /// The landmarks that this process has seen, each with its folder as it was then, and its file's mount.
 /// The latest is first.
 #[derive(Default)]
-pub struct Landmarks(Mutex<VecDeque<(Landmark, (Place, Mount))>>);
+pub struct Landmarks(Mutex<VecDeque<(Landmark, (Place, MountId))>>);
 
 /// Follows one listing, and notes which file systems it crosses. All calls block.
 pub struct Survey<'a> {
     landmarks: &'a Landmarks,
     input: &'a Input,
     /// Those of the recognized landmarks and their folders, which differ behind a link.
-    mounts: BTreeSet<Mount>,
+    mounts: BTreeSet<MountId>,
     sighting: RefCell<Sighting>,
 }
-
-#[derive(Clone, Copy)]
-struct Place {
-    identity: Inode,
-    mount: Mount,
-}
-
-/// A device, and the id of a mount of it. A folder that is bound elsewhere can go missing by itself.
-type Mount = (u64, Option<u64>);
 
 impl Survey<'_> {
     pub fn enter(&self, folder: &str) {
         self.note(folder, place_of(self.input, folder).map(|it| it.mount));
     }
 
-    fn note(&self, path: &str, mount: Option<Mount>) {
+    fn note(&self, path: &str, mount: Option<MountId>) {
         let is_recognized = mount.is_some_and(|it| self.mounts.contains(&it));
         let ground = if is_recognized { Ground::Recognized } else { Ground::Foreign };
         let mut sighting = self.sighting.borrow_mut();
@@ -74,31 +64,42 @@ impl Survey<'_> {
         }
     }
 
-    /// One or two landmarks for each mount that has any of the files.
+    /// Up to three landmarks for each mount that has any of the files.
     fn choose(&self, attached: &str, files: impl Iterator<Item = String>) -> Option<Vec<Landmark>> {
         let input = self.input;
-        let mut by_mount = BTreeMap::<_, [Landmark; 2]>::new();
+        let mut by_mount = BTreeMap::<_, ([Landmark; 3], u64)>::new();
+        let mut last_folder = None::<(String, u64)>;
         for path in files {
             let real_path = input.real_path(&path).ok()?;
             let metadata = real_path.metadata().ok()?;
-            let mount = (metadata.dev(), mount_id(&real_path));
+            let mount = MountId::of(&real_path, &metadata);
             self.note(&path, Some(mount));
             let own = landmark_at(path, &metadata);
-            let [changed, born] =
-                by_mount.entry(mount).or_insert_with(|| [own.clone(), own.clone()]);
+            last_folder.take_if(|it| it.0 != own.folder);
+            let moved = || (own.folder.clone(), moved_at(input, attached, &own.folder));
+            let own_arrival = last_folder.get_or_insert_with(moved).1.max(own.changed_at);
+            let ([changed, born, arrived], last_arrival) =
+                by_mount.entry(mount).or_insert_with(|| ([(); 3].map(|()| own.clone()), 0));
             // A `chmod` changes an old file, and may do so again on an image that lacks the newer ones.
-            *changed = merge(changed, &own, |it| it.changed_at);
-            *born = merge(born, &own, |it| it.file.born_at);
+            *changed = merge(changed, &own, [changed.changed_at, own.changed_at]);
+            *born = merge(born, &own, [born.file.born_at, own.file.born_at]);
+            // A file keeps all its times when its folder is renamed into the table.
+            let arrivals = [(*last_arrival, arrived.changed_at), (own_arrival, own.changed_at)];
+            (*arrived, *last_arrival) =
+                (merge(arrived, &own, arrivals), own_arrival.max(*last_arrival));
             if by_mount.len() > FILE_SYSTEMS_MAX {
                 return None;
             }
         }
         let mut chosen = Vec::new();
-        for (mount, latest) in by_mount {
+        for (mount, (latest, _)) in by_mount {
             let folder = top_folder(input, attached, &latest[0].folder, mount);
-            chosen.extend(latest.map(|it| Landmark { folder: folder.clone(), ..it }));
+            for landmark in latest.map(|it| Landmark { folder: folder.clone(), ..it }) {
+                if !chosen.contains(&landmark) {
+                    chosen.push(landmark);
+                }
+            }
         }
-        chosen.dedup();
         chosen.iter().for_each(|it| _ = self.landmarks.recognize(input, it));
         Some(chosen)
     }
@@ -118,12 +119,12 @@ impl Landmarks {
     }
 
     /// Remembers it, if it is there. Returns the mounts of its folder and its file too.
-    fn recognize(&self, input: &Input, landmark: &Landmark) -> Option<(Recognition, [Mount; 2])> {
+    fn recognize(&self, input: &Input, landmark: &Landmark) -> Option<(Recognition, [MountId; 2])> {
         let now = place_of(input, &landmark.folder)?;
         // A `chmod` can make an old file the landmark. An earlier image has it too, as it was before.
         let is_it =
-            |it: Metadata| identity(&it) == landmark.file && changed_at(&it) >= landmark.changed_at;
-        let is_there = input.metadata(&landmark.path).is_ok_and(is_it);
+            |it: FileState| it.inode == landmark.file && it.changed_at >= landmark.changed_at;
+        let is_there = input.metadata(&landmark.path).is_ok_and(|it| is_it(state_of(&it)));
         let file = is_there.then(|| place_of(input, &landmark.path)).flatten();
         let mut seen = lock(&self.0);
         let earlier = seen.iter().position(|it| it.0 == *landmark).and_then(|at| seen.remove(at));
@@ -151,28 +152,42 @@ pub fn look_for(node: &Arc<Node>, landmarks: Vec<Landmark>) {
 /// The landmark of a file system that has only this file.
 fn landmark_at(path: String, metadata: &Metadata) -> Landmark {
     let folder = path.rsplit_once('/').map_or("", |it| it.0).to_owned();
-    let file = identity(metadata);
-    Landmark { folder, path, file, changed_at: changed_at(metadata), oldest_born_at: file.born_at }
+    let FileState { inode: file, changed_at, .. } = state_of(metadata);
+    Landmark { folder, path, file, changed_at, oldest_born_at: file.born_at }
 }
 
-/// Its file is the one whose `time` is later.
-fn merge(a: &Landmark, b: &Landmark, time: fn(&Landmark) -> u64) -> Landmark {
+/// Its file is the one whose time is later.
+fn merge<T: Ord>(a: &Landmark, b: &Landmark, [time_of_a, time_of_b]: [T; 2]) -> Landmark {
     let shared = a.folder.split('/').zip(b.folder.split('/')).take_while(|it| it.0 == it.1);
     let folder = Vec::from_iter(shared.map(|it| it.0)).join("/");
     let oldest_born_at = a.oldest_born_at.min(b.oldest_born_at);
-    let is_a_newer = (time(a), &a.path) > (time(b), &b.path);
+    let is_a_newer = (time_of_a, &a.path) > (time_of_b, &b.path);
     Landmark { folder, oldest_born_at, ..if is_a_newer { a } else { b }.clone() }
 }
 
 /// The highest folder from `folder` up to the attached one that is on this mount. Those below it
 /// are partitions, which come and go.
-fn top_folder(input: &Input, attached: &str, folder: &str, mount: Mount) -> String {
-    let attached = attached.split('/').filter(|name| !["", "."].contains(name));
-    let shared = attached.zip(folder.split('/')).take_while(|it| it.0 == it.1);
-    let limit = PathBuf::from_iter(shared.map(|it| it.0));
+fn top_folder(input: &Input, attached: &str, folder: &str, mount: MountId) -> String {
+    let limit = attached_part(attached, folder);
     let above = Path::new(folder).ancestors().take_while(|it| it.starts_with(&limit));
     let is_on_mount = |it: &&str| place_of(input, it).is_some_and(|it| it.mount == mount);
     above.filter_map(Path::to_str).take_while(is_on_mount).last().unwrap_or(folder).to_owned()
+}
+
+/// The leading part of `folder` that the attached folder or glob spells out.
+fn attached_part(attached: &str, folder: &str) -> PathBuf {
+    let attached = attached.split('/').filter(|name| !["", "."].contains(name));
+    attached.zip(folder.split('/')).take_while(|it| it.0 == it.1).map(|it| it.0).collect()
+}
+
+/// When this folder, or one between it and the attached one, may last have been renamed. That moves its time of
+/// change past that of its modification, which a new or deleted file does not.
+fn moved_at(input: &Input, attached: &str, folder: &str) -> u64 {
+    let limit = attached_part(attached, folder);
+    let above =
+        Path::new(folder).ancestors().take_while(|it| *it != limit).filter_map(Path::to_str);
+    let states = above.flat_map(|it| input.metadata(it)).map(|it| state_of(&it));
+    states.filter(|it| it.changed_at > it.modified_at).map(|it| it.changed_at).max().unwrap_or(0)
 }
 
 /// Whether anything on the way to the landmark has changed since it did, as a folder does when a file is deleted.
@@ -180,44 +195,13 @@ fn top_folder(input: &Input, attached: &str, folder: &str, mount: Mount) -> Stri
 fn may_be_deleted(input: &Input, landmark: &Landmark) -> bool {
     let above = Path::new(&landmark.path).ancestors();
     let above = above.take_while(|it| it.starts_with(&landmark.folder)).filter_map(Path::to_str);
-    above.flat_map(|it| input.metadata(it)).any(|it| changed_at(&it) >= landmark.changed_at)
+    above
+        .flat_map(|it| input.metadata(it))
+        .any(|it| state_of(&it).changed_at >= landmark.changed_at)
 }
 
 fn place_of(input: &Input, folder: &str) -> Option<Place> {
-    let path = input.real_path(folder).ok()?;
-    let metadata = path.metadata().ok()?;
-    // A folder's time of change moves with every file in it.
-    let identity = Inode { number: metadata.ino(), born_at: born_at(&metadata).unwrap_or(0) };
-    Some(Place { identity, mount: (metadata.dev(), mount_id(&path)) })
-}
-
-fn identity(metadata: &Metadata) -> Inode {
-    let born_at = born_at(metadata).unwrap_or_else(|| changed_at(metadata));
-    Inode { number: metadata.ino(), born_at }
-}
-
-fn born_at(metadata: &Metadata) -> Option<u64> {
-    let nanoseconds = metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos();
-    (nanoseconds > 0).then_some(nanoseconds as u64)
-}
-
-fn changed_at(metadata: &Metadata) -> u64 {
-    let seconds = metadata.ctime().max(0) as u64;
-    seconds.saturating_mul(1_000_000_000).saturating_add(metadata.ctime_nsec() as u64)
-}
-
-#[cfg(target_os = "linux")]
-fn mount_id(path: &Path) -> Option<u64> {
-    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-    /// `STATX_MNT_ID_UNIQUE`. Kernels before 6.8 give an id that a later mount may have again.
-    const NEVER_REUSED: StatxFlags = StatxFlags::from_bits_retain(0x4000);
-    let about = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID | NEVER_REUSED);
-    about.ok().map(|it| it.stx_mnt_id)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn mount_id(_: &Path) -> Option<u64> {
-    None
+    Place::of(&input.real_path(folder).ok()?).ok()
 }
 
 #[cfg(test)]
@@ -249,7 +233,7 @@ mod tests {
         let (input, landmarks) = (Input(Some(root.path().into())), Landmarks::default());
         let folder = input.metadata("t").unwrap();
         let seen_after = |nanoseconds| {
-            let changed_at = changed_at(&folder) + nanoseconds;
+            let changed_at = state_of(&folder).changed_at + nanoseconds;
             let landmark = Landmark { changed_at, ..landmark_at("t/gone".into(), &folder) };
             let then = place_of(&input, "t").unwrap();
             lock(&landmarks.0).push_front((landmark.clone(), (then, then.mount)));

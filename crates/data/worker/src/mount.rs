@@ -5,7 +5,6 @@
 //! history in `--data` too, for a catalog that has to be recovered.
 
 use std::ffi::OsStr;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,11 +15,14 @@ use lazyjoin_protocol::Fault;
 
 use crate::disk::Disk;
 use crate::node::{Node, Notice};
+use crate::place::Place;
 use crate::pool::{Pool, lock};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// The suffix keeps it apart from whatever else an operator has in `--data`.
 const HISTORY_FILE: &str = "input-history.lazyjoin";
+/// An input with more names than this holds something.
+const EMPTY_FOLDERS_MAX: usize = 256;
 const RETRY_GAP: Duration = Duration::from_secs(30);
 
 pub struct Mount {
@@ -31,13 +33,7 @@ pub struct Mount {
     saved: Mutex<InputHistory>,
     /// The folder that was last seen to hold files. The lock is held throughout a refresh, so that
     /// an older result never overwrites a newer one.
-    occupied: Mutex<Option<FolderId>>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-struct FolderId {
-    device: u64,
-    inode: u64,
+    occupied: Mutex<Option<Place>>,
 }
 
 impl Mount {
@@ -129,7 +125,7 @@ impl Mount {
 
     /// Returns what `look` has found, and the state in which the folder was meanwhile. Blocks.
     pub fn observe<T>(&self, look: impl FnOnce(&InputState) -> T) -> (InputState, T) {
-        let id = || folder_id(self.root.as_ref()?).ok();
+        let id = || Place::of(self.root.as_ref()?).ok();
         let (before, state) = (id(), self.refresh());
         let found = look(&state);
         match id() == before {
@@ -177,11 +173,11 @@ async fn report_changes(node: &Arc<Node>) -> ! {
     }
 }
 
-fn inspect(root: &Path, occupied: &mut Option<FolderId>) -> io::Result<InputState> {
+fn inspect(root: &Path, occupied: &mut Option<Place>) -> io::Result<InputState> {
     let (is_empty, id) = loop {
-        let (id, is_empty) = (folder_id(root)?, is_empty(root)?);
+        let (id, is_empty) = (Place::of(root)?, is_empty(root)?);
         // Otherwise an unmount between the two calls would pass for the removal of the files.
-        if folder_id(root)? == id {
+        if Place::of(root)? == id {
             break (is_empty, id);
         }
     };
@@ -195,7 +191,7 @@ fn inspect(root: &Path, occupied: &mut Option<FolderId>) -> io::Result<InputStat
     };
     Ok(InputState::Folder {
         path: absolute(root),
-        is_mount_point: folder_id(&root.join(".."))?.device != id.device,
+        is_mount_point: Place::of(&root.join(".."))?.mount.device != id.mount.device,
         contents,
     })
 }
@@ -206,17 +202,52 @@ fn absolute(path: &Path) -> String {
     PathBuf::from_iter(path.components()).display().to_string()
 }
 
-fn folder_id(path: &Path) -> io::Result<FolderId> {
-    path.metadata().map(|about| FolderId { device: about.dev(), inode: about.ino() })
+/// Whether it has nothing but empty folders, such as are made beneath a mount point before its disk is mounted.
+fn is_empty(root: &Path) -> io::Result<bool> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(root)? {
+        let entry = entry?;
+        if counts_as_content(&entry.file_name()) {
+            if folders.len() == EMPTY_FOLDERS_MAX || !entry.file_type().is_ok_and(|it| it.is_dir())
+            {
+                return Ok(false);
+            }
+            folders.push(PathBuf::from(entry.file_name()));
+        }
+    }
+    Ok(folders.is_empty() || are_bare(root, folders).unwrap_or(false))
 }
 
-fn is_empty(folder: &Path) -> io::Result<bool> {
-    for entry in fs::read_dir(folder)? {
-        if counts_as_content(&entry?.file_name()) {
-            return Ok(false);
+/// It fails at anything but a folder, and at a mount point, whose disk may hang.
+#[cfg(target_os = "linux")]
+fn are_bare(root: &Path, mut folders: Vec<PathBuf>) -> io::Result<bool> {
+    use std::os::unix::ffi::OsStrExt;
+
+    use rustix::fs::{Dir, Mode, OFlags, ResolveFlags, openat2};
+    let (root, mut met) = (fs::File::open(root)?, folders.len());
+    while let Some(folder) = folders.pop() {
+        let (flags, within) = (
+            OFlags::DIRECTORY | OFlags::CLOEXEC,
+            ResolveFlags::NO_XDEV | ResolveFlags::NO_SYMLINKS,
+        );
+        for entry in Dir::new(openat2(&root, &folder, flags, Mode::empty(), within)?)? {
+            let entry = entry?;
+            let name = OsStr::from_bytes(entry.file_name().to_bytes());
+            if counts_as_content(name) {
+                met += 1;
+                if met > EMPTY_FOLDERS_MAX {
+                    return Ok(false);
+                }
+                folders.push(folder.join(name));
+            }
         }
     }
     Ok(true)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn are_bare(_: &Path, _: Vec<PathBuf>) -> io::Result<bool> {
+    Ok(false)
 }
 
 /// A placeholder such as `.keep` does not count, nor does what `mkfs` leaves on a new disk.

@@ -17,6 +17,7 @@ use crate::compute::ClassSets;
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::{Input, InputThreads};
+use crate::input_checks::Unreadable;
 use crate::landmarks::Landmarks;
 use crate::members::Members;
 use crate::metrics::Metrics;
@@ -51,6 +52,7 @@ pub struct Node {
     pub input_threads: InputThreads,
     pub mount: Arc<Mount>,
     pub landmarks: Landmarks,
+    pub unreadable_inputs: Unreadable,
     /// The executable in which to try suspect files. See [`crate::Config::program`].
     pub program: Option<PathBuf>,
     pub store: Arc<Store>,
@@ -132,6 +134,7 @@ impl Node {
             s3_endpoint: OnceLock::new(),
             witness: Witness::load(disk.clone(), tenure)?,
             landmarks: Landmarks::default(),
+            unreadable_inputs: Unreadable::default(),
             members: Members::new(disk.clone()),
             class_sets: ClassSets::default(),
             sieves: Sieves::default(),

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Address, FileStats, InputState, JobId, Landmark, Location, Marks, Schema, WorkerId,
+    Address, FileStats, InputState, JobId, Landmark, Marks, MountedDisk, Schema, WorkerId,
 };
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question};
+use lazyjoin_protocol::session::{Answer, Described, DescribedFile, FileState, Question};
 use lazyjoin_rows::{
     CHUNK_BYTES, ChunkSums, Description, cancellable, checksum_range, describe_summed,
     describe_with, merge_schema_into,
@@ -23,10 +23,13 @@ use crate::compute::{
 };
 use crate::disk::{read_fault, write_fault};
 use crate::input::OpenFile;
+use crate::input_checks::{presence, verify};
+use crate::mounted_disks::DiskCheck;
 use crate::node::Node;
 use crate::parts::{PackedPaths, Parts};
+use crate::place::state_of;
 use crate::pool::Lane;
-use crate::reader::{CheckedReader, cancellation};
+use crate::reader::cancellation;
 use crate::store::{Draft, ManifestDrafts, Records};
 use crate::waits::InputWatch;
 use crate::{census, objects, store};
@@ -53,8 +56,8 @@ pub async fn answer(
 ) -> Answer {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
     let answer = match question {
-        Question::Describe { job, folder, marks, landmarks } => {
-            let wanted = Wanted { folder, marks, landmarks };
+        Question::Describe { job, folder, marks, landmarks, disks } => {
+            let wanted = Wanted { folder, marks, landmarks, disks };
             match describe(&node, job, wanted, is_suspect, &watch, &mut parts).await {
                 Ok(described) => Ok(Answer::Described(described)),
                 Err((file, fault)) => Ok(Answer::Failed { file: Some(file), fault }),
@@ -92,6 +95,18 @@ pub async fn answer(
         Question::StrikeMarked(task) => strike_marked(&node, *task, &watch).await,
         Question::VerifyInputs(files) => {
             Ok(Answer::InputsVerified(verify(&node, files, &watch).await))
+        }
+        Question::Locate(paths) => {
+            let located = with_paths(&node, &watch, paths, |node, paths| {
+                paths.map(|it| presence(node, &it)).collect()
+            });
+            Ok(Answer::Located(located.await))
+        }
+        Question::Landmarks { folder, paths } => {
+            let chosen = with_paths(&node, &watch, paths, move |node, paths| {
+                node.landmarks.survey(&node.input, Vec::new()).finish(&folder, paths).landmarks
+            });
+            Ok(Answer::Landmarks(chosen.await))
         }
         Question::Witness(position, facts) => {
             let witness = move || {
@@ -161,7 +176,7 @@ async fn list(
     })
     .await;
     let mut batches =
-        stream::iter(paths.map_err(|(_, fault)| fault)?.unpack()).chunks(SIZES_AT_ONCE);
+        stream::iter(paths.map_err(|(_, fault)| fault)?.0.unpack()).chunks(SIZES_AT_ONCE);
     while let Some(paths) = batches.next().await {
         let sizes = search(node, watch, &folder, move |node, _, _| {
             let with_size = |path: String| node.input.bytes(&path).map(|bytes| (path, bytes));
@@ -173,21 +188,18 @@ async fn list(
     Ok(Answer::Listed(Vec::new(), input))
 }
 
-/// Whether each of these input files can be read, and is as it was when it was attached.
-async fn verify(
+/// Runs `look` on the threads of these paths, which are of one table, with a step for each.
+async fn with_paths<T: Send + 'static>(
     node: &Arc<Node>,
-    files: Vec<(String, FileStats)>,
     watch: &InputWatch,
-) -> Vec<Result<(), Fault>> {
-    let checks = stream::iter(files).map(|(path, stats)| {
-        let shared = node.clone();
-        let read = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
-            CheckedReader::open(shared.clone(), Location::Input(path.clone()), stats)?
-                .verify(cancelled)
-        });
-        read.map(|outcome| outcome.map(drop))
-    });
-    checks.buffered(node.budget.workspaces).collect().await
+    paths: Vec<String>,
+    look: impl FnOnce(&Node, &mut dyn Iterator<Item = String>) -> T + Send + 'static,
+) -> T {
+    let first = paths.first().cloned().unwrap_or_default();
+    let look = |node: &Node, _: &str, go_on: &dyn Fn() -> bool| {
+        look(node, &mut paths.into_iter().take_while(|_| go_on()))
+    };
+    search(node, watch, &first, look).await
 }
 
 /// What a [`Question::Describe`] is about.
@@ -196,22 +208,36 @@ struct Wanted {
     folder: String,
     marks: Marks,
     landmarks: Option<Vec<Landmark>>,
+    disks: Vec<MountedDisk>,
 }
 
 /// Returns the paths to describe, and an answer that lacks only their descriptions.
 fn find_files(
     node: &Node,
-    Wanted { folder, marks, landmarks }: Wanted,
+    Wanted { folder, marks, landmarks, disks }: Wanted,
     go_on: &dyn Fn() -> bool,
 ) -> Result<(PackedPaths, Described), (String, Fault)> {
     let find = || {
         let survey = landmarks.map(|earlier| node.landmarks.survey(&node.input, earlier));
-        let enter = |folder: String| survey.iter().for_each(|it| it.enter(&folder));
-        let (paths, is_empty_folder) =
+        let check = DiskCheck::new(&node.input, disks);
+        let enter = |folder: String| {
+            check.enter(&folder);
+            survey.iter().for_each(|it| it.enter(&folder));
+        };
+        let ((paths, left_out), is_empty_folder) =
             (node.input.list(&folder, marks, go_on, &enter)?, node.input.is_empty_at(&folder)?);
         let files = || paths.clone().unpack().take_while(|_| go_on());
         let sighting = survey.map(|it| it.finish(&folder, files())).unwrap_or_default();
-        Ok((paths, Described { is_empty_folder, sighting, ..Described::default() }))
+        Ok((
+            paths,
+            Described {
+                is_empty_folder,
+                sighting,
+                left_out,
+                disks: check.finish(),
+                ..Described::default()
+            },
+        ))
     };
     let is_folder = |input: &InputState| matches!(input, InputState::Folder { .. });
     let (input, found) = node.mount.observe(|input| is_folder(input).then(find));
@@ -270,10 +296,11 @@ async fn describe(
         })
         .buffered(2 * node.budget.workspaces);
     while let Some((description, path)) = descriptions.next().await {
-        let (stats, schema) = description.map_err(|fault| (path.clone(), fault))?;
+        let (stats, schema, state) = description.map_err(|fault| (path.clone(), fault))?;
         let schema_index = merge_schema(&mut described.schemas, schema).await;
         let schema_index = schema_index.map_err(|fault| (path.clone(), fault))?;
-        let file = DescribedFile { path: path.clone(), stats, schema_index };
+        let state = wanted.landmarks.is_some().then_some(state);
+        let file = DescribedFile { path: path.clone(), stats, schema_index, state };
         parts.add(|part| part.described.push(file)).await.map_err(|fault| (path, fault))?;
     }
     if let Some(records) = records.clone() {
@@ -302,28 +329,28 @@ async fn describe_file(
     marks: Marks,
     is_suspect: bool,
     watch: &InputWatch,
-) -> Result<(FileStats, Schema), Fault> {
+) -> Result<(FileStats, Schema, FileState), Fault> {
     let (shared, steps) = (node.clone(), watch.steps().clone());
     let (own, earlier) = (relative.clone(), records.clone());
     let opening = for_question(node, Lane::InOrder, watch).run(move |cancelled| {
         let (file, path) = OpenFile::of_input(&shared, &own, |_, fault| fault)?;
-        let stamp = file.stamp;
+        let (stamp, state) = (file.stamp, state_of(&file.metadata));
         if let Some(recalled) =
             earlier.as_ref().zip(stamp).and_then(|(it, stamp)| it.recall(&own, stamp))
         {
-            return Ok((Opened::Described(recalled), path, stamp));
+            return Ok((Opened::Described(recalled), path, stamp, state));
         }
         if is_suspect {
             try_isolated(&shared, Input::Disk(&path, None), Work::Describe, cancelled, &steps)?;
         }
         if file.metadata.len() > 2 * PART_BYTES {
-            return Ok((Opened::Large(file), path, stamp));
+            return Ok((Opened::Large(file), path, stamp, state));
         }
         let page_spiller = page_spiller(&shared, Default::default());
         let description = cancellable(cancelled, || describe_with(&file, &page_spiller));
-        Ok((Opened::Described(description.map_err(file_fault)?), path, stamp))
+        Ok((Opened::Described(description.map_err(file_fault)?), path, stamp, state))
     });
-    let (opened, path, stamp) = opening.await?;
+    let (opened, path, stamp, state) = opening.await?;
     let description = match opened {
         Opened::Described(description) => description,
         Opened::Large(file) => describe_in_parts(node, file, watch).await?,
@@ -338,7 +365,7 @@ async fn describe_file(
     }
     description.mark.check(&path.to_string_lossy(), marks).map_err(Fault::Marked)?;
     node.sums.insert(description.sums);
-    Ok((description.stats, description.schema))
+    Ok((description.stats, description.schema, state))
 }
 
 enum Opened {

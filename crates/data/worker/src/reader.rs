@@ -1,7 +1,7 @@
 //! Reads a table's file from start to end, and checks it against its checksum. A stored segment
 //! whose bytes are wrong is taken out of service. All calls block.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -9,12 +9,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use lazyjoin_model::{FileStats, Location};
+use lazyjoin_model::{Checksum, FileStats, Location};
 use lazyjoin_protocol::Fault;
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, DiskFile};
 
 use crate::disk::read_fault;
 use crate::input::OpenFile;
+use crate::input_checks::report_unreadable;
+use crate::input_stamp::InputStamp;
 use crate::node::{Node, Notice};
 use crate::store::StoredCopy;
 
@@ -63,7 +65,12 @@ impl CheckedReader {
     ) -> Result<CheckedReader, Fault> {
         let (file, path) = match &location {
             Location::Input(relative) => {
-                OpenFile::of_input(&node, relative, |node, fault| node.mount.explain(fault))?
+                let opened =
+                    OpenFile::of_input(&node, relative, |node, fault| node.mount.explain(fault));
+                if matches!(opened, Err(Fault::Disk(_))) {
+                    report_unreadable(&node, relative);
+                }
+                opened?
             }
             Location::Store(segment) => {
                 let path = node.store.path(*segment, &stats);
@@ -177,14 +184,13 @@ impl CheckedReader {
 
     /// Takes a stored segment out of service, or reports an input. Returns the fault that showed the damage.
     pub fn report_damaged(&self, fault: Fault) -> Fault {
-        let Node { store, descriptions, notices, .. } = &*self.node;
         match &self.location {
             Location::Store(segment) => {
-                store.inventory.set_aside(StoredCopy::new(*segment, &self.stats), self.inode)
+                let copy = StoredCopy::new(*segment, &self.stats);
+                self.node.store.inventory.set_aside(copy, self.inode)
             }
             Location::Input(path) => {
-                descriptions.disprove(path, self.stats.checksum);
-                notices.send(Notice::InputDiffers(path.clone(), self.stats.checksum)).ok();
+                report_changed_input(&self.node, path, self.stats.checksum, &self.file.metadata)
             }
             Location::Object(_) => {}
         }
@@ -200,9 +206,23 @@ impl CheckedReader {
                 self.node.store.inventory.mark_suspect(StoredCopy::new(segment, &self.stats));
                 fault
             }
+            (fault, Location::Input(path)) if fault != cancellation() => {
+                report_unreadable(&self.node, path);
+                fault
+            }
             (fault, _) => fault,
         }
     }
+}
+
+/// The file at `path` has turned out not to have this checksum.
+pub fn report_changed_input(node: &Node, path: &str, checksum: Checksum, file: &Metadata) {
+    if node.descriptions.disprove(path, checksum) {
+        let (store, shared) = (node.store.clone(), node.descriptions.clone());
+        let (path, stamp) = (path.to_owned(), InputStamp::of(file));
+        node.disk.file_ops.detach(move || shared.erase(&store, &path, stamp));
+    }
+    node.notices.send(Notice::InputDiffers(path.into(), checksum)).ok();
 }
 
 /// The error that cancelled work returns. Nobody is left to receive it.

@@ -162,12 +162,14 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> CliResult {
             signal.run_until_cancelled(Files::inspect(&args.paths, args.input.marks())).await;
         let files = files.ok_or_else(CliError::interrupted)??;
         let request = JobRequest { work: files.work(), ..request.clone() };
+        let left_out = Vec::from_iter(files.left_out.warning());
+        ProgressDisplay::new().warn(&left_out);
         let load = async {
             let mut display = ProgressDisplay::new();
             let job = client.submit(&request).await?;
             client.load(job, &files, |progress| display.show(progress)).await
         };
-        let summary = match signal.run_until_cancelled(load).await {
+        let mut summary = match signal.run_until_cancelled(load).await {
             Some(summary) => summary.map_err(|error| allow_for_earlier_runs(error, &args.job))?,
             None => match timeout(CANCEL_TIME, client.cancel_own(&request)).await {
                 Ok(Ok(job)) => client.follow(job, |_| {}).await?,
@@ -177,6 +179,7 @@ pub fn load(args: LoadArgs, cluster: &Cluster) -> CliResult {
                 _ => return Err(detached(name)),
             },
         };
+        summary.warnings.extend(left_out);
         Ok(summary::report(&request, &summary))
     });
     outcome.map_err(|error| error.of_job(name))

@@ -79,6 +79,7 @@ pub fn join(join: JoinRequest, lookup_bytes: Option<u64>, args: &RunArgs) -> Cli
         is_dry_run,
         fingerprint,
         binding: Cell::default(),
+        input_warnings: RefCell::default(),
     };
     match output {
         _ if standalone.request.is_printed() => standalone.print(args.arrow),
@@ -110,6 +111,8 @@ struct Standalone {
     fingerprint: Cell<u64>,
     /// Known once a statement that changes a table is compiled.
     binding: Cell<Option<Binding>>,
+    /// Those of the attaches, which have been shown, and belong in the summary too.
+    input_warnings: RefCell<Vec<String>>,
 }
 
 enum Ended {
@@ -370,7 +373,8 @@ impl Standalone {
             };
             let attach = self.inner_job(&tables[side], Work::Attach { folder, options });
             let attached = jobs::submit_and_follow(client, &attach).await;
-            attached.map_err(|error| in_user_terms(error, &self.inputs.borrow()))?;
+            let summary = attached.map_err(|error| in_user_terms(error, &self.inputs.borrow()))?;
+            self.input_warnings.borrow_mut().extend(summary.warnings);
         }
         let names = vec![tables.left.clone(), tables.right.clone()];
         Ok((Work::Join(JoinRequest { tables, ..self.join.clone() }), names))
@@ -398,6 +402,7 @@ impl Standalone {
         let plan = query.plan(locate, |error| in_user_terms(error, &self.inputs.borrow())).await?;
         ProgressDisplay::new().warn(&query.warnings);
         self.binding.set(query.binding());
+        self.input_warnings.replace(query.warnings.clone());
         self.shown.replace(query.in_user_terms(&plan));
         Ok((Work::Join(plan), query.tables()))
     }
@@ -410,7 +415,8 @@ impl Standalone {
             let shown = JobRequest { work: self.shown.borrow().clone(), ..self.request.clone() };
             return dry_run::report(&shown, &forecast).map(Ended::Forecast);
         }
-        let summary = jobs::submit_and_follow(client, job).await.map_err(in_user_terms)?;
+        let mut summary = jobs::submit_and_follow(client, job).await.map_err(in_user_terms)?;
+        summary.warnings.extend(self.input_warnings.take());
         Ok(Ended::Committed(summary.into()))
     }
 

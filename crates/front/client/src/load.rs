@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{
-    Failure, FileStats, Marks, Outcome, PartitionValues, Schema, Summary, TableFile, Work,
+    Failure, FileStats, LeftOut, Marks, Outcome, PartitionValues, Schema, Summary, TableFile, Work,
     digest_of,
 };
 use lazyjoin_protocol::client::{JobState, JobStatus, Progress, Request};
@@ -31,12 +31,15 @@ pub struct Files {
     pub(crate) files: Vec<(PathBuf, FileStats)>,
     /// The hive-style partition values of each of `files`, in the same order.
     partition_values: Vec<PartitionValues>,
+    /// The user is to be told of these.
+    pub left_out: LeftOut,
 }
 
 impl Files {
     /// Each path is a file, or a folder that is searched for Parquet files.
     pub async fn inspect(paths: &[PathBuf], marks: Marks) -> Result<Files, Error> {
-        let (found, below): (Vec<_>, Vec<_>) = find(paths, marks)?.into_iter().unzip();
+        let (found, left_out) = find(paths, marks)?;
+        let (found, below): (Vec<_>, Vec<_>) = found.into_iter().unzip();
 
         let read = |path: PathBuf| tokio::task::spawn_blocking(|| (describe(&path), path));
         let mut descriptions = stream::iter(found).map(read).buffered(READS_AT_ONCE);
@@ -51,6 +54,7 @@ impl Files {
                 schema: description.schema.clone(),
                 files: vec![],
                 partition_values: vec![],
+                left_out: left_out.clone(),
             });
             if table.schema != description.schema {
                 table.schema = unify(&table.schema, &description.schema).map_err(|reason| {
@@ -98,13 +102,13 @@ impl Files {
                 let files = files.map(|file| self.files[file].0.display().to_string());
                 Failure::SchemasDisagree { files, reason: reason.to_string() }
             })?;
-        Ok(Files { schema, partition_values, files: self.files })
+        Ok(Files { schema, partition_values, ..self })
     }
 }
 
 /// The Parquet files under `paths`, each as the user would spell it, and relative to the folder that
 /// holds all of `paths`.
-fn find(paths: &[PathBuf], marks: Marks) -> Result<Vec<(PathBuf, String)>, Error> {
+fn find(paths: &[PathBuf], marks: Marks) -> Result<(Vec<(PathBuf, String)>, LeftOut), Error> {
     let absolute = |path: &PathBuf| {
         Error::require_local(path)?;
         path.metadata().and_then(|_| without_parent_steps(path)).map_err(Error::reading(path))
@@ -112,7 +116,7 @@ fn find(paths: &[PathBuf], marks: Marks) -> Result<Vec<(PathBuf, String)>, Error
     let starts = paths.iter().map(absolute).collect::<Result<Vec<_>, _>>()?;
     let holds_all = |folder: &&Path| starts.iter().all(|start| start.starts_with(folder));
     let Some(base) = starts.first().and_then(|first| first.ancestors().find(holds_all)) else {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     };
     let roots = Roots::everywhere();
     let mut search = Search::below(&roots, base, marks)?;
@@ -130,7 +134,8 @@ fn find(paths: &[PathBuf], marks: Marks) -> Result<Vec<(PathBuf, String)>, Error
         let (start, path) = start.expect("the search began there");
         (path.iter().chain(file.iter().skip(start.iter().count())).collect(), below)
     };
-    Ok(search.finish()?.into_iter().map(as_given).collect())
+    let left_out = search.left_out.clone();
+    Ok((search.finish()?.into_iter().map(as_given).collect(), left_out))
 }
 
 impl Client {

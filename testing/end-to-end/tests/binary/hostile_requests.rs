@@ -105,8 +105,9 @@ async fn a_load_with_a_deep_schema_or_absurd_file_sizes_is_refused() {
     }
     let list = DeleteFiles { key: Some(table.schema.clone()), files: Vec::new() };
     let snapshot = Snapshot { schema: table.schema, files: vec![], delete_files: vec![list; 1000] };
-    let (objects, unseen, version, origin) = Default::default();
-    let listed = Listed { objects, snapshot: Some(snapshot), unseen, version, origin }.into();
+    let (objects, unseen, left_out, version, origin) = Default::default();
+    let listed =
+        Listed { objects, snapshot: Some(snapshot), unseen, left_out, version, origin }.into();
     assert_refused(ask(client, Request::Listed { name, listed }).await, "different keys");
     assert_eq!(shell.tables(), ["parcels"]);
     cluster.ensure_none_ended().unwrap();
@@ -253,9 +254,9 @@ async fn a_long_list_whose_files_share_many_delete_files_is_decoded() {
         deletes,
         addition: Default::default(),
     };
-    let (schema, delete_files, objects, unseen, version, origin) = Default::default();
+    let (schema, delete_files, objects, unseen, left_out, version, origin) = Default::default();
     let snapshot = Some(Snapshot { schema, files: vec![file; 5000], delete_files });
-    let listed = Listed { objects, snapshot, unseen, version, origin }.into();
+    let listed = Listed { objects, snapshot, unseen, left_out, version, origin }.into();
     let reply = ask(client, Request::Listed { name: "j".into(), listed }).await;
     assert!(!format!("{reply:?}").contains("once it is decoded"), "{reply:?}");
     assert_refused(reply, "");

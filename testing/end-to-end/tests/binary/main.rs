@@ -9,6 +9,7 @@
 mod access;
 mod addresses;
 mod atomic_renames;
+mod attach_custody;
 mod attach_inputs;
 mod attaching_again;
 mod audit;
@@ -128,6 +129,7 @@ mod scrubbing;
 mod selective_joins;
 mod services;
 mod shared_folders;
+mod side_files;
 mod signed_urls;
 mod spark_types;
 mod spreading;

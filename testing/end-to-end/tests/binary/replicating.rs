@@ -16,10 +16,10 @@ use crate::harness::{
 };
 use crate::recovering::lose_coordinators;
 
-const ATTACH: &str = "attach scans scans --replicate --replace";
+pub const ATTACH: &str = "attach scans scans --replicate --replace";
 
 /// Each of the first three workers has two of the six files, and no other has those.
-fn replicated(workers: usize) -> (Cluster, Shell) {
+pub fn replicated(workers: usize) -> (Cluster, Shell) {
     let (cluster, shell) = cluster(workers);
     place_scans(&cluster, &shell, "scans", [&[0], &[1], &[2]]);
     shell.fails("attach scans scans", 1, &["on only one worker", "--replicate"]);
@@ -28,11 +28,11 @@ fn replicated(workers: usize) -> (Cluster, Shell) {
     (cluster, shell)
 }
 
-fn copied_and_kept(summary: &Value) -> Value {
+pub fn copied_and_kept(summary: &Value) -> Value {
     json!([summary["replicated"]["copied_files"], summary["replicated"]["kept_files"]])
 }
 
-fn managed_copies(cluster: &Cluster, shell: &Shell) -> Vec<PathBuf> {
+pub fn managed_copies(cluster: &Cluster, shell: &Shell) -> Vec<PathBuf> {
     let version = shell.json("describe scans")["version"].as_str().unwrap().to_owned();
     let running =
         cluster.workers().filter(|&it| cluster.is_running(it) && cluster.data_dir(it).exists());
@@ -42,7 +42,7 @@ fn managed_copies(cluster: &Cluster, shell: &Shell) -> Vec<PathBuf> {
         .collect()
 }
 
-fn wait_until_whole_with(copies: usize, cluster: &Cluster, shell: &Shell) {
+pub fn wait_until_whole_with(copies: usize, cluster: &Cluster, shell: &Shell) {
     wait_until(|| {
         managed_copies(cluster, shell).len() == copies && shell.json("status")["short"] == json!([])
     });
@@ -237,7 +237,7 @@ fn a_file_whose_managed_copies_are_all_on_absent_workers_is_not_left_out() {
 }
 
 /// The first worker has all six files, of 2,000 rows each, in a folder that this returns.
-fn with_one_owner(workers: usize) -> (Cluster, Shell, PathBuf) {
+pub fn with_one_owner(workers: usize) -> (Cluster, Shell, PathBuf) {
     let (cluster, shell) = cluster(workers);
     place_scans(&cluster, &shell, "scans", [&[0], &[0], &[0]]);
     shell.ok(ATTACH);
@@ -245,22 +245,22 @@ fn with_one_owner(workers: usize) -> (Cluster, Shell, PathBuf) {
     (cluster, shell, folder)
 }
 
-fn restart_owner(cluster: &Cluster, meanwhile: impl FnOnce()) {
+pub fn restart_owner(cluster: &Cluster, meanwhile: impl FnOnce()) {
     cluster.kill(Node::Worker(0));
     meanwhile();
     cluster.start_node(Node::Worker(0)).unwrap();
     cluster.wait_until_up().unwrap();
 }
 
-fn file(folder: &Path, number: usize) -> PathBuf {
+pub fn file(folder: &Path, number: usize) -> PathBuf {
     folder.join(format!("{number}.parquet"))
 }
 
-fn delete(folder: &Path, files: Range<usize>) {
+pub fn delete(folder: &Path, files: Range<usize>) {
     files.for_each(|it| fs::remove_file(file(folder, it)).unwrap());
 }
 
-fn restore(shell: &Shell, folder: &Path, files: Range<usize>) {
+pub fn restore(shell: &Shell, folder: &Path, files: Range<usize>) {
     fs::create_dir_all(folder).unwrap();
     for number in files {
         fs::copy(file(&shell.path("scans"), number), file(folder, number)).unwrap();
@@ -313,13 +313,27 @@ fn a_backup_does_not_replace_a_file_that_was_written_again_after_it() {
     assert_has_rows_of(&shell, "scans", "scans");
 }
 
+/// A restore that has only begun looks the same.
 #[test]
-fn a_folder_that_is_written_anew_with_fewer_files_needs_no_flag() {
+fn a_folder_that_is_replaced_under_its_worker_shows_no_deletion() {
+    let (cluster, shell, folder) = with_one_owner(3);
+    fs::rename(&folder, shell.path("away")).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
+    let accept = format!("--accept-deletions {}", cluster.address(Node::Worker(0)));
+    shell.fails(ATTACH, 1, &["only 1 of the 6 files", &accept]);
+    assert_eq!(shell.json(&format!("{ATTACH} {accept}"))["rows"], 2_000);
+}
+
+#[test]
+fn a_folder_that_is_written_anew_under_its_old_names_needs_no_flag() {
     let (_cluster, shell, folder) = with_one_owner(3);
     fs::remove_dir_all(&folder).unwrap();
     fs::create_dir(&folder).unwrap();
-    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
-    assert_eq!(shell.json(ATTACH)["rows"], 2_000);
+    for number in 0..7 {
+        fs::copy(file(&shell.path("scans"), (number + 1) % 6), file(&folder, number)).unwrap();
+    }
+    assert_eq!(shell.json(ATTACH)["rows"], 14_000);
 }
 
 #[test]
@@ -379,7 +393,7 @@ fn an_image_from_before_a_worker_was_given_some_files_does_not_show_their_deleti
 }
 
 /// Starts the spare worker with the folder `input`, in a namespace in which this command has run.
-fn start_after(mount: &str, cluster: &Cluster, shell: &Shell) -> Running {
+pub fn start_after(mount: &str, cluster: &Cluster, shell: &Shell) -> Running {
     let address = cluster.address(Node::Worker(2));
     let line = format!("worker --listen {address} --data data --input input --machine own");
     let (worker, mut unshare) = (shell.command(&line), Command::new("unshare"));

@@ -38,6 +38,7 @@ impl ObjectStorage {
                     objects,
                     snapshot,
                     unseen,
+                    left_out: Default::default(),
                     version: None,
                     origin: None,
                 })

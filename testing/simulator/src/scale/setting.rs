@@ -251,6 +251,7 @@ impl Setting {
                         path: path.clone(),
                         stats,
                         schema_index: 0,
+                        state: None,
                     });
                 }
                 turn += 1;

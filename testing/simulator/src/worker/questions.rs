@@ -1,8 +1,10 @@
 //! A simulated worker's answers to the leader's questions.
 
-use lazyjoin_model::{InputContents, InputState, Location};
+use lazyjoin_model::{Inode, InputContents, InputState, Location};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Question, StoredCopy};
+use lazyjoin_protocol::session::{
+    Answer, Described, DescribedFile, Presence, Question, StoredCopy,
+};
 
 use super::store::Store;
 use crate::data;
@@ -24,6 +26,17 @@ pub fn answer(
             let sizes = files.map(|(path, file)| (path.clone(), file.content.stats.bytes));
             Answer::Listed(sizes.collect(), input_state(hardware))
         }),
+        Question::Locate(paths) => {
+            let is_readable = hardware.try_read(env).is_ok();
+            let inode = Inode { number: hardware.spec.number as u64, born_at: 0 };
+            let presence = |path| match hardware.disk.inputs.get(path) {
+                _ if !is_readable => Presence::Unknown,
+                Some(file) => Presence::Present { bytes: file.content.stats.bytes, inode },
+                None => Presence::Absent,
+            };
+            Ok(Answer::Located(paths.iter().map(presence).collect()))
+        }
+        Question::Landmarks { .. } => Ok(Answer::Landmarks(Vec::new())),
         Question::Ping => Ok(Answer::Pong),
         Question::Probe(mut peers) => {
             let Condition { cut_from, closed_ports, .. } = &hardware.condition;
@@ -83,7 +96,7 @@ pub fn answer(
         Question::StrikeMarked(task) => store.strike(&task, hardware, env),
         Question::VerifyInputs(files) => {
             let verify = |(path, stats): (String, _)| {
-                let read = store.read(&Location::Input(path.clone()), stats, hardware, env);
+                let read = store.read_at(&Location::Input(path.clone()), stats, hardware, env);
                 env.history
                     .verified_inputs
                     .extend(read.is_ok().then_some((path, hardware.spec.number)));
@@ -141,6 +154,7 @@ fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
             path: path.clone(),
             stats: file.content.stats,
             schema_index: 0,
+            state: None,
         });
     }
     Ok(Answer::Described(described))

@@ -56,7 +56,17 @@ impl Store {
         hardware: &mut Hardware,
         env: &mut Environment,
     ) -> Result<Rc<Content>, Fault> {
-        let location = &hardware.disk.resolve(location, stats);
+        self.read_at(&hardware.disk.resolve(location, stats), stats, hardware, env)
+    }
+
+    /// No managed copy stands in for an input.
+    pub fn read_at(
+        &mut self,
+        location: &Location,
+        stats: FileStats,
+        hardware: &mut Hardware,
+        env: &mut Environment,
+    ) -> Result<Rc<Content>, Fault> {
         let fault = match hardware.disk.file(location) {
             Some(file) if hardware.disk.has_sound(location, stats) => {
                 return Ok(file.content.clone());

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use lazyjoin_model::{FileStats, InputState, Landmark, Schema};
+use lazyjoin_model::{FileStats, Inode, InputState, Landmark, LeftOut, MountedDisk, Schema};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -15,6 +15,16 @@ pub struct Described {
     /// The folder is empty, or the nearest one above it that exists is.
     pub is_empty_folder: bool,
     pub sighting: Sighting,
+    pub disks: DiskReport,
+    pub left_out: LeftOut,
+}
+
+/// The mounts that a listing has met.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub mounted: Vec<MountedDisk>,
+    /// Those of the question's disks that it should have met, and has not.
+    pub gone: Vec<MountedDisk>,
 }
 
 /// Which file systems a listing was of. It is empty unless the question had landmarks.
@@ -58,4 +68,26 @@ pub struct DescribedFile {
     pub stats: FileStats,
     /// A position in [`Described::schemas`].
     pub schema_index: u32,
+    /// As it was when the file was opened. Present if the question had landmarks.
+    pub state: Option<FileState>,
+}
+
+/// What a file's inode says. Times are in nanoseconds, by the file system's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileState {
+    pub inode: Inode,
+    pub modified_at: u64,
+    pub changed_at: u64,
+}
+
+/// What lies at one path under `--input`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Presence {
+    Present {
+        bytes: u64,
+        inode: Inode,
+    },
+    Absent,
+    /// The worker could not look.
+    Unknown,
 }

@@ -31,7 +31,9 @@ pub use heartbeat::{
     Arrival, Computation, DOWN_AFTER, FAILURES_REPORTED_FOR, Flow, Heartbeat, HeartbeatTimes, Usage,
 };
 pub use hello::{Capacity, Hello, HelloReply};
-pub use inputs::{Described, DescribedFile, Ground, Recognition, Sighting};
+pub use inputs::{
+    Described, DescribedFile, DiskReport, FileState, Ground, Presence, Recognition, Sighting,
+};
 pub use jobs::{
     JobDescriptor, JobEvent, JobOrder, RetainedJob, RetainedWork, SieveDescriptor, StageDescriptor,
 };

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use lazyjoin_model::{
     Address, DeletionVector, Estimate, Fact, FileStats, InputState, JobId, KeySample, Landmark,
-    Marks, SegmentId, TableFile, WitnessedPosition, WorkerId,
+    Marks, MountedDisk, SegmentId, TableFile, WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Described, Link, Recut, Sample, StoredCopy, StrikeMarked};
+use super::{Described, Link, Presence, Recut, Sample, StoredCopy, StrikeMarked};
 use crate::Fault;
 use crate::objects::StorageRequest;
 use crate::objects::StorageResponse;
@@ -32,14 +32,23 @@ pub enum Question {
         marks: Marks,
         /// Present if the attach replicates, with the worker's landmarks in the version that it replaces.
         landmarks: Option<Vec<Landmark>>,
+        /// Those that earlier attaches have met on this worker.
+        disks: Vec<MountedDisk>,
     },
     /// Lists the same files with their sizes, and reads none.
     List {
         folder: String,
         marks: Marks,
     },
-    /// Reads these files under `--input` against their checksums.
+    /// Looks up these paths under `--input`, and reads none.
+    Locate(Vec<String>),
+    /// Reads these files under `--input` from their disks, against their checksums. No managed copy stands in.
     VerifyInputs(Vec<(String, FileStats)>),
+    /// Chooses the landmarks among these files of an attached folder.
+    Landmarks {
+        folder: String,
+        paths: Vec<String>,
+    },
 
     // Planning
     /// Looks for repeated keys in some rows of a split, for a join that is about to be planned.
@@ -110,6 +119,10 @@ pub enum Answer {
     Listed(Vec<(String, u64)>, InputState),
     /// For each file that was asked about, whether it could be read and has its checksum.
     InputsVerified(Vec<Result<(), Fault>>),
+    /// In the order of the question's paths.
+    Located(Vec<Presence>),
+    /// None, if a file has gone meanwhile.
+    Landmarks(Vec<Landmark>),
 
     // Planning
     Sampled(KeySample),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazyjoin_ledger::Rejection;
-use lazyjoin_model::{JobId, SegmentId, WorkerId};
+use lazyjoin_model::{JobId, Landmark, SegmentId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
@@ -31,13 +31,22 @@ pub enum TableCommand {
     /// The operator's word that the files of this job, which belong to no table, may be deleted.
     Discard(JobId),
     /// The worker has read sound copies of these attached files, given by their positions in the version.
-    FoundInputs { version: JobId, worker: WorkerId, files: Vec<u32> },
+    FoundInputs {
+        version: JobId,
+        worker: WorkerId,
+        files: Vec<u32>,
+        /// Chosen among the replicated files of which it was no owner until now.
+        #[serde(default)]
+        landmarks: Vec<Landmark>,
+    },
     /// Keeps a version after its replacement, until [`TableCommand::EndLease`] or a drop of its table.
     Lease { version: JobId, length: Duration },
     /// Nobody has read this replaced version for the length of its lease.
     EndLease(JobId),
     /// The worker's `--input` no longer has these files of a replicated version, given by their positions.
     LostInputs { version: JobId, worker: WorkerId, files: Vec<u32> },
+    /// This worker is about to retire, and so can never show that its replicated files were deleted.
+    OwnerLeaves(WorkerId),
 }
 
 impl Subject for TableCommand {
@@ -51,6 +60,7 @@ impl Subject for TableCommand {
             | Self::SetHolder { .. }
             | Self::FoundInputs { .. }
             | Self::LostInputs { .. }
+            | Self::OwnerLeaves(_)
             | Self::Lease { .. }
             | Self::MayHaveCommitted(_) => Witnessing::NotNeeded,
         }
@@ -79,14 +89,15 @@ impl Catalog {
             Trim { segment, surplus, retained } => self.trim(segment, surplus, retained)?,
             MayHaveCommitted(job) => self.tables.forget_doubtful(job),
             Discard(job) => self.discard(job),
-            FoundInputs { version, worker, files } => {
+            FoundInputs { version, worker, files, landmarks } => {
                 if self.roster.get(worker).is_some() {
-                    self.tables.add_holder(version, &files, worker);
+                    self.tables.add_holder(version, &files, worker, landmarks);
                 }
             }
             LostInputs { version, worker, files } => {
                 self.tables.remove_inputs(version, &files, worker)
             }
+            OwnerLeaves(worker) => self.tables.note_owner_leaves(worker),
             Lease { version, length } => self.tables.lease(version, length),
             EndLease(version) => {
                 self.tables.end_leases(|it| it.table.job == version);

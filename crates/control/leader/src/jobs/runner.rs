@@ -110,6 +110,7 @@ impl Runner {
             (Runner::Attach(attach), Subject::Files) => {
                 attach.described(worker, answer, &mut contention.progress, cluster)
             }
+            (Runner::Attach(attach), Subject::ReadBack) => attach.read(worker, &answer, cluster),
             (Runner::Attach(attach), Subject::Replicas) => attach.shown(worker, answer, cluster),
             (Runner::Adoption(it), Subject::Files) => it.linked(worker, answer, cluster),
             (Runner::Marking(it), Subject::Errand(number)) => {

@@ -6,7 +6,7 @@ mod shared;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, WorkerCommand};
+use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, TableCommand, WorkerCommand};
 use lazyjoin_model::{
     Address, Failure, KeyInfo, Role, SegmentId, WitnessedPosition, WorkerId, WorkerState,
 };
@@ -367,6 +367,7 @@ impl Leader {
                 tracing::info!(%worker, address = %self.cluster.observer().address(worker), "a worker has retired");
                 self.hang_up(worker);
                 self.cluster.arrivals.stop_awaiting(worker);
+                self.cluster.log.must_apply(TableCommand::OwnerLeaves(worker));
                 self.cluster.log.must_apply(WorkerCommand::Retire(worker));
                 self.cluster.outbox.broadcast(members(self.cluster.log.catalog()));
             }

@@ -194,6 +194,7 @@ impl Listing {
     fn take_list(&mut self, listed: Listed) {
         (self.schemas.snapshot, self.version, self.origin) =
             (listed.snapshot, listed.version, listed.origin);
+        self.warnings.extend(listed.left_out.warning());
         self.warnings.extend(listed.unseen.map(|above| {
             format!(
                 "the credentials do not allow listing `{above}`, so `{}` is read as plain \

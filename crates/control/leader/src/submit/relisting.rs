@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Version};
 use lazyjoin_model::{
-    AttachOptions, FileStats, JobRequest, Location, Marks, Table, TableFile, Url, Work, WorkerId,
+    AttachOptions, FileStats, JobRequest, Location, Marks, TableFile, Url, Work, WorkerId,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Refusal;
@@ -61,7 +61,7 @@ impl Relistings {
             return Some(Ok(()));
         };
         let (id, relisting) = self.resume(request, ticket, now, || Relisting::new(version, now))?;
-        let verdict = relisting.verdict(request, options, &version.table, cluster.observer());
+        let verdict = relisting.verdict(request, options, version, cluster.observer());
         match verdict {
             Some(_) => self.stop(id, cluster.outbox),
             None => relisting.ask(folder, options.marks, id, cluster.fleet, cluster.outbox),
@@ -166,7 +166,7 @@ impl Relisting {
         &self,
         request: &JobRequest,
         options: &AttachOptions,
-        table: &Table,
+        Version { table, replicas, .. }: &Version,
         cluster: Observer,
     ) -> Option<Result<(), Refusal>> {
         let changed = |change| Some(Err(outdated(request, change).into()));
@@ -186,8 +186,17 @@ impl Relisting {
         let is_unproven = |it: &&_| path(it).is_some_and(|it| self.unproven.contains_key(it));
         let holders = table.files.iter().filter(is_unproven).flat_map(|it| &it.holders);
         gaps.extend(holders.filter(|it| self.doubts.contains_key(it)));
+        // An attach keeps a file that nobody lists from its managed copies, unless every owner has looked.
+        let is_kept = |file: &TableFile| {
+            let replica = replicas.as_ref().map(|it| it.of(file));
+            path(file).is_some_and(|it| self.unproven.get(it) == Some(&false))
+                && replica.is_some_and(|it| {
+                    !it.stores.is_empty() && it.owners.iter().any(|it| gaps.contains(it))
+                })
+        };
+        let open = Vec::from_iter(table.files.iter().filter(is_unproven).filter(|it| !is_kept(it)));
         // One copy that differs may only be damaged, so all of them must have been looked at.
-        for file in table.files.iter().filter(|it| !it.holders.iter().any(|it| gaps.contains(it))) {
+        for file in open.iter().filter(|it| !it.holders.iter().any(|it| gaps.contains(it))) {
             match path(file).and_then(|it| self.unproven.get_key_value(it)) {
                 Some((path, true)) => {
                     return changed(format!("`{path}` was rewritten"));
@@ -198,7 +207,7 @@ impl Relisting {
         }
         // A worker that has not looked may have a new file. The attach's own options say how many
         // such workers there may be.
-        if self.unproven.is_empty() {
+        if open.is_empty() {
             gaps.retain(|&it| !options.accepted_inputs.contains(&cluster.address(it)));
             if options.allows_absent || gaps.len() < options.min_copies.unwrap_or(1).max(1) as usize
             {

@@ -1,28 +1,24 @@
 //! Finds copies of attached files that their attach did not see, as on a worker that was down then.
 //!
-//! A worker lists the folder of each table in turn, and reads the files that are new to the catalog against
-//! their checksums. It is credited with all of a table's at once. So a worker that has any has been
-//! searched, and only a scrub has it look again.
+//! A worker is [searched](super::table_search) for each table in turn. It is credited with all of a table's files at
+//! once. So a worker that has any has been searched, and only a scrub has it look again.
 //!
-//! A replicated table counts on the user's own copies, so their workers list its folder regularly, and read its
-//! files at a scrub. A copy that is gone or differs no longer counts, and a managed one takes its place.
+//! A replicated table counts on the user's own copies, so their workers look them up regularly, and read them
+//! at a scrub. A copy that is gone or differs no longer counts, and a managed one takes its place.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Replicas, TableCommand, Version};
-use lazyjoin_model::{
-    Checksum, FileStats, InputState, JobId, Location, Marks, SegmentId, TableFile, WorkerId,
-};
-use lazyjoin_protocol::session::{Answer, Order, Question};
-use lazyjoin_protocol::{Fault, is_io_error};
+use lazyjoin_catalog::{TableCommand, Version};
+use lazyjoin_model::{Checksum, InputState, JobId, Location, SegmentId, WorkerId};
+use lazyjoin_protocol::session::{Answer, Order};
 
+use super::table_search::{Scope, TableSearch, counts_on_own_copy, position};
 use crate::cluster::log::Log;
 use crate::cluster::outbox::Topic;
-use crate::cluster::read_back::batch;
 use crate::cluster::views::{Decider, Observer};
 
-/// The time between two listings of the replicated tables. It is 17 minutes for a million files.
+/// The time between two look-ups of the replicated tables. It is 17 minutes for a million files.
 const RELISTING_GAP: Duration = Duration::from_secs(30);
 const RELISTING_GAP_PER_FILE: Duration = Duration::from_millis(1);
 
@@ -38,27 +34,8 @@ pub(crate) struct InputSearch {
     has_loss: bool,
 }
 
-/// The tables whose folders a worker lists.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Scope {
-    /// Those of which it has had a file that is replicated. Only a file that has no holder
-    /// left is read. The other scopes include these tables.
-    #[default]
-    Replicated,
-    WithNoFileHere,
-    WithAnyFileElsewhere,
-}
-
-/// It always has one open question, which is about the last of `tables`.
-#[derive(Default)]
-struct Search {
-    /// Each with its folder.
-    tables: Vec<(JobId, String)>,
-    unread: VecDeque<(String, FileStats)>,
-    sound: Vec<String>,
-    unsound: Vec<String>,
-    scope: Scope,
-}
+/// It always has one open question, which is about the last of its tables.
+type Search = Vec<TableSearch>;
 
 impl InputSearch {
     pub(super) fn schedule(&mut self, worker: WorkerId, scope: Scope) {
@@ -83,25 +60,25 @@ impl InputSearch {
 
     /// The worker's file at `path` does not have this checksum.
     pub fn differs(&mut self, worker: WorkerId, path: String, checksum: Checksum, log: &mut Log) {
-        let location = Location::Input(path.clone());
-        let is_it =
-            |it: &&Version| it.file_at(&location).is_some_and(|it| it.stats.checksum == checksum);
-        let versions = log.catalog().tables().versions().filter(is_it);
-        for version in Vec::from_iter(versions.map(|it| it.table.job)) {
-            self.uncredit(worker, version, vec![path.clone()], log);
+        let location = Location::Input(path);
+        let versions = log.catalog().tables().versions();
+        let found = versions.filter_map(|it| Some((it, position(it, &location)?)));
+        let found =
+            found.filter(|(it, at)| it.table.files[*at as usize].stats.checksum == checksum);
+        for (version, at) in Vec::from_iter(found.map(|(it, at)| (it.table.job, at))) {
+            self.uncredit(worker, version, vec![at], log);
         }
     }
 
     /// The worker could not show its own copy of the file whose managed copies have this name.
     pub fn lacks(&mut self, worker: WorkerId, name: SegmentId, log: &mut Log) {
-        let file = log.catalog().tables().version(name.job).and_then(|it| it.stored(name));
-        let paths = Vec::from_iter(file.map(|it| it.location.to_string()));
-        self.uncredit(worker, name.job, paths, log);
+        let version = log.catalog().tables().version(name.job);
+        let at = version.and_then(|it| position(it, &it.stored(name)?.location));
+        self.uncredit(worker, name.job, Vec::from_iter(at), log);
     }
 
-    fn uncredit(&mut self, worker: WorkerId, version: JobId, paths: Vec<String>, log: &mut Log) {
+    fn uncredit(&mut self, worker: WorkerId, version: JobId, mut files: Vec<u32>, log: &mut Log) {
         let Some(table) = log.catalog().tables().version(version) else { return };
-        let mut files = positions(paths, table);
         files.retain(|&at| counts_on_own_copy(table, &table.table.files[at as usize], worker));
         if !files.is_empty() {
             tracing::warn!(%worker, %version, files = files.len(), "attached files are missing or have changed");
@@ -135,15 +112,14 @@ impl InputSearch {
         };
         let due = self.due.extract_if(.., |worker, _| !self.searches.contains_key(worker));
         let due = due.filter(|&(worker, _)| has_input(worker));
-        let mut due = Vec::from_iter(
-            due.map(|(worker, scope)| (worker, scope, Search { scope, ..Search::default() })),
-        );
+        let mut due = Vec::from_iter(due.map(|(worker, scope)| (worker, scope, Search::new())));
         if due.is_empty() {
             return;
         }
-        for version in catalog.tables().versions() {
-            let Some(folder) = common_folder(&version.table.files) else { continue };
-            let folder = version.replicas.as_ref().map_or(folder, |it| &it.folder);
+        let is_attached = |it: &&Version| {
+            it.table.files.first().is_some_and(|it| matches!(it.location, Location::Input(_)))
+        };
+        for version in catalog.tables().versions().filter(is_attached) {
             let replicas = version
                 .replicas
                 .iter()
@@ -159,7 +135,7 @@ impl InputSearch {
                     Scope::WithAnyFileElsewhere => version.table.files.len(),
                 };
                 if owners.contains(worker) || *held.get(worker).unwrap_or(&0) < enough {
-                    search.tables.push((version.table.job, folder.to_owned()));
+                    search.push(TableSearch::new(version.table.job, *worker, *scope));
                 }
             }
         }
@@ -176,106 +152,25 @@ impl InputSearch {
 
     pub fn answered(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Decider) {
         let mut search = self.searches.remove(&worker).expect("a question ends with its session");
-        let &(version, _) = search.tables.last().expect("it was asked about a table");
-        match (answer, cluster.catalog().tables().version(version)) {
-            (Answer::Listed(listed, _), Some(version)) => {
-                search.unsound = unlisted(&listed, worker, version);
-                search.unread = unproven(listed, worker, version, search.scope);
-            }
-            (Answer::Failed { fault, .. }, Some(version)) if search.unread.is_empty() => {
-                if fault == Fault::Missing || matches!(&fault, Fault::Disk(it) if is_io_error(it)) {
-                    search.unsound = unlisted(&[], worker, version);
-                }
-            }
-            (Answer::InputsVerified(verdicts), Some(_)) => {
-                let read = search.unread.drain(..verdicts.len().min(search.unread.len()));
-                for ((path, _), verdict) in read.zip(verdicts) {
-                    if verdict.is_ok() { &mut search.sound } else { &mut search.unsound }
-                        .push(path);
-                }
-            }
-            _ => search.unread.clear(),
-        }
-        self.uncredit(worker, version, std::mem::take(&mut search.unsound), cluster.log);
-        if search.unread.is_empty() {
-            search.tables.pop();
-            let paths = std::mem::take(&mut search.sound);
-            let files = cluster.catalog().tables().version(version).map(|it| {
-                let mut files = positions(paths, it);
-                files.retain(|&at| !it.table.files[at as usize].holders.contains(&worker));
-                files
-            });
-            if let Some(files) = files.filter(|it| !it.is_empty()) {
-                tracing::info!(%worker, %version, files = files.len(), "attached files are found");
-                cluster.log.must_apply(TableCommand::FoundInputs { version, worker, files });
-            }
+        let table = search.last_mut().expect("it was asked about a table");
+        if let Some(version) = cluster.catalog().tables().version(table.version) {
+            let lost = table.answered(answer, version, cluster.fleet);
+            self.uncredit(worker, table.version, lost, cluster.log);
         }
         self.go_on(worker, search, cluster);
     }
 
-    fn go_on(&mut self, worker: WorkerId, search: Search, cluster: &mut Decider) {
-        let Some((_, folder)) = search.tables.last() else { return };
-        let question = match search.unread.is_empty() {
-            true => Question::List { folder: folder.clone(), marks: Marks::Ignored },
-            false => Question::VerifyInputs(batch(search.unread.iter().cloned())),
-        };
-        cluster.outbox.ask(worker, question, Topic::InputSearch);
-        self.searches.insert(worker, search);
+    fn go_on(&mut self, worker: WorkerId, mut search: Search, cluster: &mut Decider) {
+        while let Some(mut table) = search.pop() {
+            let Some(version) = cluster.catalog().tables().version(table.version) else { continue };
+            if let Some(question) = table.next_question(version) {
+                search.push(table);
+                self.searches.insert(worker, search);
+                return cluster.outbox.ask(worker, question, Topic::InputSearch);
+            }
+            let (id, (doubles, found)) = (table.version, table.finish(version));
+            self.uncredit(worker, id, doubles, cluster.log);
+            found.into_iter().for_each(|it| cluster.log.must_apply(it));
+        }
     }
-}
-
-/// The deepest folder that has all of these sorted files, if they lie under `--input`. A lone file
-/// stands for itself, since the user may have named one that the listing of its folder leaves out.
-fn common_folder(files: &[TableFile]) -> Option<&str> {
-    let [Location::Input(first), Location::Input(last)] =
-        [files.first()?, files.last()?].map(|it| &it.location)
-    else {
-        return None;
-    };
-    if files.len() == 1 {
-        return Some(first);
-    }
-    let mut slashes = first.rmatch_indices('/').map(|(at, _)| at);
-    Some(slashes.find(|&at| last.starts_with(&first[..=at])).map_or(".", |at| &first[..at]))
-}
-
-/// Whether a replicated version counts on the worker's `--input` for this file.
-fn counts_on_own_copy(version: &Version, file: &TableFile, worker: WorkerId) -> bool {
-    let is_own = |replicas: &Replicas| !replicas.of(file).stores.contains(&worker);
-    file.holders.contains(&worker) && version.replicas.as_ref().is_some_and(is_own)
-}
-
-/// The copies that count in a replicated version, and are not in their worker's listing.
-fn unlisted(listed: &[(String, u64)], worker: WorkerId, version: &Version) -> Vec<String> {
-    let listed = BTreeSet::from_iter(listed.iter().map(|(path, bytes)| (path.as_str(), *bytes)));
-    let files = version.table.files.iter().filter(|it| counts_on_own_copy(version, it, worker));
-    let files = files.map(|file| (file.location.to_string(), file.stats.bytes));
-    files
-        .filter(|(path, bytes)| !listed.contains(&(path.as_str(), *bytes)))
-        .map(|it| it.0)
-        .collect()
-}
-
-fn unproven(
-    listed: Vec<(String, u64)>,
-    worker: WorkerId,
-    version: &Version,
-    scope: Scope,
-) -> VecDeque<(String, FileStats)> {
-    let candidate = |(path, bytes): (String, u64)| {
-        let file = version.file_at(&Location::Input(path.clone()))?;
-        let is_due = match scope {
-            Scope::Replicated => file.holders.is_empty(),
-            _ if !file.holders.contains(&worker) => true,
-            Scope::WithNoFileHere => false,
-            Scope::WithAnyFileElsewhere => counts_on_own_copy(version, file, worker),
-        };
-        (file.stats.bytes == bytes && is_due).then_some((path, file.stats))
-    };
-    listed.into_iter().filter_map(candidate).collect()
-}
-
-fn positions(paths: Vec<String>, version: &Version) -> Vec<u32> {
-    let find = |location| version.table.files.binary_search_by(|it| it.location.cmp(&location));
-    paths.into_iter().map(Location::Input).flat_map(find).map(|at| at as u32).collect()
 }

@@ -14,8 +14,9 @@ use lazyjoin_protocol::client::Balance;
 use lazyjoin_protocol::session::{Answer, Heartbeat, Order, Question, StoredCopy};
 use lazyjoin_scheduler::Step;
 
-use super::input_search::{InputSearch, Scope};
+use super::input_search::InputSearch;
 use super::repairs::Repairs;
+use super::table_search::Scope;
 use super::trimming::Trimming;
 use crate::cluster::log::Log;
 use crate::cluster::outbox::{Outbox, Topic};

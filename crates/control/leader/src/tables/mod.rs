@@ -13,5 +13,6 @@ mod placement;
 mod repairs;
 pub mod rules;
 pub mod showing;
+mod table_search;
 pub mod temporary;
 mod trimming;

@@ -205,8 +205,12 @@ fn are_enough(
     attainable: &Attainable,
     catalog: &Catalog,
 ) -> bool {
-    let rule = catalog.tables().version(segment.job).and_then(|version| version.rule());
+    let version = catalog.tables().version(segment.job);
+    let rule = version.and_then(|version| version.rule());
+    // A recovery makes holders of all owners, until each has been searched.
+    let replicated = version.and_then(|it| Some((it.replicas.as_ref()?, it.stored(segment)?)));
     catalog.are_enough_holders(segment, retained)
+        && !replicated.is_some_and(|(replicas, file)| replicas.share_a_disk(file, retained))
         && rule.is_some_and(|rule| catalog.roster().spreads(attainable.demanded(rule), retained))
 }
 

@@ -166,8 +166,9 @@ impl Departures {
         let are_manifests_safe =
             retiring.manifests_left == 0 && !Keepers::is_listing(cluster.observer());
 
-        let files =
-            Vec::from_iter(self.unsafe_files(worker, losses, cluster.observer()).map(|it| it.1));
+        let files = Vec::from_iter(
+            self.unsafe_files(worker, losses, cluster.observer()).map(|it| (it.0, it.1)),
+        );
         let is_ready = cluster.log.is_witnessed(cluster.log.to_witness())
             && !cluster.catalog().witnesses().contains(&worker)
             && self.job_in_the_way(worker, jobs, cluster.observer()).is_none()
@@ -262,7 +263,8 @@ impl Departures {
         let stays =
             |worker: &WorkerId| *worker != leaver && roster.stays(*worker) && is_there(worker);
         let is_sound = |it| {
-            fleet.is_live(it) && copies.is_some_and(|all| all.is_sound(it, file, cluster.outbox))
+            fleet.is_live(it)
+                && copies.is_some_and(|all| all.is_sound(it, version, file, cluster.outbox))
         };
         let is_lacking = |it| copies.is_some_and(|all| all.is_lacking(it, file));
         let others = || file.holders.iter().copied().filter(stays);

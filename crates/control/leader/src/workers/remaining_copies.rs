@@ -1,12 +1,13 @@
 //! Verifies the copies that are to remain when one worker has retired.
 //!
-//! The catalog only says who had a file once. So each holder reads its copy against the checksum,
+//! The catalog only says who had a file once. So each holder reads its copy from the disk,
 //! after the retirement has begun. If the retirement then has to wait for long, they do so again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_model::{Checksum, FileStats, Location, TableFile, WorkerId};
+use lazyjoin_catalog::Version;
+use lazyjoin_model::{Checksum, FileStats, Location, SegmentId, TableFile, WorkerId};
 use lazyjoin_protocol::session::{Answer, Question};
 use lazyjoin_scheduler::Fleet;
 
@@ -53,8 +54,14 @@ impl RemainingCopies {
         RemainingCopies { leaver, began_at: now, holders: BTreeMap::new() }
     }
 
-    pub fn is_sound(&self, holder: WorkerId, file: &TableFile, outbox: &Outbox) -> bool {
-        if let Some(segment) = file.location.segment() {
+    pub fn is_sound(
+        &self,
+        holder: WorkerId,
+        version: &Version,
+        file: &TableFile,
+        outbox: &Outbox,
+    ) -> bool {
+        if let Some(segment) = name_in_store(holder, version, file) {
             return outbox.read_back.has_read_in_session(
                 holder,
                 (segment, file.stats),
@@ -93,7 +100,7 @@ impl RemainingCopies {
     /// safe. Pass them to [`RemainingCopies::ask`].
     pub fn due<'a>(
         &self,
-        files: impl Iterator<Item = &'a TableFile>,
+        files: impl Iterator<Item = (&'a Version, &'a TableFile)>,
         cluster: Observer,
     ) -> BTreeMap<WorkerId, Vec<(Location, FileStats)>> {
         let (roster, fleet) = (cluster.catalog().roster(), cluster.fleet);
@@ -103,31 +110,36 @@ impl RemainingCopies {
         });
         let overdue = BTreeSet::from_iter(overdue.map(|(holder, _)| holder));
         let mut due: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
-        for file in files {
+        for (version, file) in files {
             let is_due = |&holder: &WorkerId| {
                 roster.stays(holder)
                     && fleet.is_live(holder)
                     && !overdue.contains(&holder)
-                    && !self.is_sound(holder, file, cluster.outbox)
+                    && !self.is_sound(holder, version, file, cluster.outbox)
                     && self.retry_at(holder, file).is_none_or(|at| at <= fleet.now())
             };
             let mut holders = Vec::from_iter(file.holders.iter().copied().filter(is_due));
             // One copy of an attached file is enough, and every worker may have one.
-            if file.location.segment().is_none() {
+            if version.rule().is_none() {
                 let turn = file.stats.checksum.0 as usize % holders.len().max(1);
                 holders.rotate_left(turn);
                 holders =
                     Vec::from_iter(holders.into_iter().min_by_key(|&it| self.retry_at(it, file)));
             }
-            holders.into_iter().for_each(|holder| due.entry(holder).or_default().push(file));
+            for holder in holders {
+                due.entry(holder).or_default().push((name_in_store(holder, version, file), file));
+            }
         }
         due.retain(|holder, _| self.holders.get(holder).is_none_or(|it| it.asked.is_none()));
-        let first_batch = |(holder, mut files): (WorkerId, Vec<&TableFile>)| {
-            files.sort_by_cached_key(|file| self.retry_at(holder, file));
-            let is_stored = |file: &TableFile| file.location.segment().is_some();
-            let alike = files.iter().filter(|file| is_stored(file) == is_stored(files[0]));
-            (holder, batch(alike.map(|file| (file.location.clone(), file.stats))))
-        };
+        let first_batch =
+            |(holder, mut files): (WorkerId, Vec<(Option<SegmentId>, &TableFile)>)| {
+                files.sort_by_cached_key(|(_, file)| self.retry_at(holder, file));
+                let alike = files.iter().filter(|(name, _)| name.is_some() == files[0].0.is_some());
+                let located = |&(name, file): &(Option<_>, &TableFile)| {
+                    (name.map_or_else(|| file.location.clone(), Location::Store), file.stats)
+                };
+                (holder, batch(alike.map(located)))
+            };
         due.into_iter().map(first_batch).collect()
     }
 
@@ -185,4 +197,12 @@ impl RemainingCopies {
             }
         }
     }
+}
+
+/// `None` if the holder's copy is the user's own.
+fn name_in_store(holder: WorkerId, version: &Version, file: &TableFile) -> Option<SegmentId> {
+    let is_managed =
+        version.replicas.as_ref().is_some_and(|it| it.of(file).stores.contains(&holder));
+    let is_stored = is_managed || file.location.segment().is_some();
+    is_stored.then(|| file.location.name_in_store(version.table.job, &file.stats))?
 }

@@ -13,7 +13,12 @@ use crate::script::{Script, ask, request, schema_of, submit};
 fn attach(script: &mut Script, table: &str, columns: usize, files: usize) {
     let columns = String::from_iter((0..columns).map(|it| format!("optional int64 c{it};")));
     let stats = FileStats { rows: 1, bytes: 100, ..FileStats::default() };
-    let file = |it| DescribedFile { path: format!("{table}/{it}.parquet"), stats, schema_index: 0 };
+    let file = |it| DescribedFile {
+        path: format!("{table}/{it}.parquet"),
+        stats,
+        schema_index: 0,
+        state: None,
+    };
     let files = (0..files).map(file).collect();
     let described = Described { schemas: vec![schema_of(&columns)], files, ..Default::default() };
     script.feed([submit(table, Work::attach(table))]);
@@ -159,7 +164,8 @@ fn no_join_makes_room_for_one_whose_input_has_no_holder_that_is_up() {
     )]);
     let columns = String::from_iter((0..2000).map(|it| format!("optional int64 c{it};")));
     let stats = FileStats { rows: 1, bytes: 100, ..FileStats::default() };
-    let files = vec![DescribedFile { path: "away/0.parquet".into(), stats, schema_index: 0 }];
+    let files =
+        vec![DescribedFile { path: "away/0.parquet".into(), stats, schema_index: 0, state: None }];
     let described = Described { schemas: vec![schema_of(&columns)], files, ..Default::default() };
     let describes = |it: &Question| matches!(it, Question::Describe { .. });
     script.witness_and_confirm();

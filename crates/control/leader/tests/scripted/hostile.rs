@@ -28,7 +28,12 @@ fn single_copies() -> Work {
 }
 
 fn one_file(schema: Schema) -> Answer {
-    let file = DescribedFile { path: "t/a".into(), stats: FileStats::default(), schema_index: 0 };
+    let file = DescribedFile {
+        path: "t/a".into(),
+        stats: FileStats::default(),
+        schema_index: 0,
+        state: None,
+    };
     Answer::Described(Described { schemas: vec![schema], files: vec![file], ..Default::default() })
 }
 
@@ -225,8 +230,12 @@ fn many_large_schemas_are_unified_a_few_at_each_tick() {
     };
 
     let mut on_disk = Script::with_two_workers();
-    let files =
-        paths.clone().map(|(schema_index, path)| DescribedFile { path, stats, schema_index });
+    let files = paths.clone().map(|(schema_index, path)| DescribedFile {
+        path,
+        stats,
+        schema_index,
+        state: None,
+    });
     let described =
         Described { schemas: schemas.clone(), files: files.collect(), ..Default::default() };
     attach(&mut on_disk, "t", Answer::Described(described));
@@ -255,7 +264,14 @@ fn listed_object(key: &str) -> ListedObject {
 }
 
 pub fn listed(objects: Vec<ListedObject>, snapshot: Option<Snapshot>) -> Listed {
-    Listed { objects, snapshot, unseen: None, version: None, origin: None }
+    Listed {
+        objects,
+        snapshot,
+        unseen: None,
+        left_out: Default::default(),
+        version: None,
+        origin: None,
+    }
 }
 
 #[test]

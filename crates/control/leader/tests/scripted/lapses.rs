@@ -106,6 +106,7 @@ fn listing(names: &[&str]) -> Answer {
         path: format!("t/{name}.parquet"),
         stats: STATS,
         schema_index,
+        state: None,
     };
     let files = (0..).zip(names).map(file).collect();
     Answer::Described(Described { schemas, files, ..Described::default() })

@@ -14,7 +14,12 @@ impl Script {
     fn replace_table(&mut self, job: &str) {
         let job = JobRequest { into: "t".into(), replace: true, ..request(job, Work::attach("t")) };
         self.feed([ask(Request::Submit(job.into()))]);
-        let file = DescribedFile { path: "t/0.parquet".into(), stats: STATS, schema_index: 0 };
+        let file = DescribedFile {
+            path: "t/0.parquet".into(),
+            stats: STATS,
+            schema_index: 0,
+            state: None,
+        };
         let found = Described { schemas: vec![schema()], files: vec![file], ..Default::default() };
         self.answer_all(|it| matches!(it, Question::Describe { .. }), Answer::Described(found));
         self.witness_and_confirm();

@@ -258,6 +258,7 @@ fn a_listing_too_long_for_the_log_fails_its_attach() {
         path: format!("t/{number}{}", "x".repeat(1 << 20)),
         stats: FileStats::default(),
         schema_index: 0,
+        state: None,
     };
     let describes = |question: &Question| matches!(question, Question::Describe { .. });
     for (worker, count) in [(0, 130), (1, 0)] {

@@ -91,7 +91,8 @@ impl Script {
     }
 
     pub fn attach_table(&mut self, stats: FileStats) {
-        let file = DescribedFile { path: "t/0.parquet".into(), stats, schema_index: 0 };
+        let file =
+            DescribedFile { path: "t/0.parquet".into(), stats, schema_index: 0, state: None };
         let (schemas, files) = (vec![schema()], vec![file]);
         let described = Described { schemas, files, ..Default::default() };
         self.feed([submit("t", Work::attach("t"))]);

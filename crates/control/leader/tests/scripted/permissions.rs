@@ -10,7 +10,12 @@ use crate::script::{Script, schema, submit};
 #[test]
 fn no_order_has_more_than_a_mebibyte_of_names() {
     let mut script = Script::with_two_workers();
-    let file = |it| DescribedFile { path: format!("t/{it:04000}"), stats: STATS, schema_index: 0 };
+    let file = |it| DescribedFile {
+        path: format!("t/{it:04000}"),
+        stats: STATS,
+        schema_index: 0,
+        state: None,
+    };
     let (schemas, files) = (vec![schema()], (0..1000).map(file).collect());
     let described = Answer::Described(Described { schemas, files, ..Default::default() });
     script.feed([submit("t", Work::attach("t"))]);

@@ -39,8 +39,12 @@ fn but_not_that_of_a_file_which_the_lost_worker_lacks() {
     let isolated = isolated_by_next_leader(2, |script| {
         let options = AttachOptions { min_copies: Some(1), ..Default::default() };
         script.feed([submit("t", Work::Attach { folder: "t".into(), options })]);
-        let files =
-            vec![DescribedFile { path: "t/0.parquet".into(), stats: STATS, schema_index: 0 }];
+        let files = vec![DescribedFile {
+            path: "t/0.parquet".into(),
+            stats: STATS,
+            schema_index: 0,
+            state: None,
+        }];
         let described = Described { schemas: vec![schema()], files, ..Default::default() };
         let describes = |it: &Question| matches!(it, Question::Describe { .. });
         script.answer(1, describes, Answer::Described(described));

@@ -17,7 +17,12 @@ impl Script {
     }
 
     fn end_listing(&mut self) {
-        let file = DescribedFile { path: "t/0.parquet".into(), stats: STATS, schema_index: 0 };
+        let file = DescribedFile {
+            path: "t/0.parquet".into(),
+            stats: STATS,
+            schema_index: 0,
+            state: None,
+        };
         let found = Described { schemas: vec![schema()], files: vec![file], ..Default::default() };
         self.answer_all(|it| matches!(it, Question::Describe { .. }), Answer::Described(found));
     }

@@ -4,6 +4,8 @@
 //! folders. As in Spark, a folder that matches is read whole. A path that exists as it is written is
 //! never taken for a glob; callers check that first.
 
+use std::path::Path;
+
 use globset::GlobBuilder;
 use regex::Regex;
 
@@ -45,6 +47,21 @@ impl Glob {
         };
         let names = pattern.split('/').filter(|name| !name.is_empty()).map(name);
         Ok(Glob { names: names.collect::<Result<_, _>>()? })
+    }
+
+    /// Whether a search for this folder or glob could take a file at a path. A name with a wildcard stands for
+    /// itself on a disk that has it, and that disk may be gone, so every such reading counts.
+    pub fn selection(named: &str) -> impl Fn(&str) -> bool + use<> {
+        let names = Vec::from_iter(named.split('/').filter(|name| !["", "."].contains(name)));
+        let reading = |at| Some((names[..at].join("/"), Glob::parse(&names[at..].join("/")).ok()?));
+        let is_start = |&at: &usize| names.get(at).is_none_or(|it| Glob::split(it).is_some());
+        let readings = Vec::from_iter((0..=names.len()).filter(is_start).filter_map(reading));
+        move |path| {
+            readings.iter().any(|(base, glob)| {
+                let rest = Path::new(path).strip_prefix(base).ok().and_then(Path::to_str);
+                rest.is_some_and(|it| glob.test(it) == GlobMatch::Whole)
+            })
+        }
     }
 
     /// `relative` starts at the folder in which the glob does.

@@ -16,8 +16,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use lazyjoin_model::{
-    MARKER_BYTES, Marks, PartitionValues, STORE_CLAIM, WORKER_STAMP, is_left_out, is_named_parquet,
-    is_parquet, is_table_file,
+    LeftOut, MARKER_BYTES, Marks, PartitionValues, STORE_CLAIM, WORKER_STAMP, could_hold_rows,
+    is_left_out, is_named_parquet, is_parquet, is_table_file,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -60,6 +60,7 @@ pub struct Search<'a> {
     visited: Vec<u128>,
     /// Hashes of the files that are no links themselves, but were reached through one.
     behind_links: Vec<u128>,
+    pub left_out: LeftOut,
 }
 
 /// A folder that is being searched.
@@ -90,7 +91,7 @@ impl Roots {
         marks: Marks,
         go_on: &dyn Fn() -> bool,
         visit: &mut dyn FnMut(PathBuf),
-    ) -> Result<(), PathError> {
+    ) -> Result<LeftOut, PathError> {
         self.visit_with_folders(path, marks, go_on, &|_| {}, visit)
     }
 
@@ -102,14 +103,14 @@ impl Roots {
         go_on: &dyn Fn() -> bool,
         enter: &dyn Fn(&Path),
         visit: &mut dyn FnMut(PathBuf),
-    ) -> Result<(), PathError> {
+    ) -> Result<LeftOut, PathError> {
         // One worker may have only a table's log, and another its data files.
         FormatCheck::within(self).check(path)?;
         let base = self.nearest(path)?;
         let pattern = path.strip_prefix(base).expect("it is an ancestor").to_string_lossy();
         enter(base);
         if !pattern.is_empty() && Glob::split(&pattern).is_none() {
-            return Ok(());
+            return Ok(LeftOut::default());
         }
         let glob = Glob::parse(&pattern).map_err(PathFault::Unclear).map_err(at(path))?;
         let mut search = Search {
@@ -120,7 +121,8 @@ impl Roots {
             ..Search::below(self, base, marks)?
         };
         search.add("")?;
-        search.finish_in_groups()
+        let left_out = std::mem::take(&mut search.left_out);
+        search.finish_in_groups().map(|()| left_out)
     }
 
     /// The longest leading part of an absolute path that exists. A link that leads nowhere is an
@@ -161,6 +163,7 @@ impl<'a> Search<'a> {
             visit: None,
             visited: Vec::new(),
             behind_links: Vec::new(),
+            left_out: LeftOut::default(),
         })
     }
 
@@ -199,7 +202,9 @@ impl<'a> Search<'a> {
                 let name = path.file_name().unwrap_or_default();
                 let file = about.is_file().then_some(&*real);
                 let entry = trail[depth - 1].join(name);
-                if is_wanted(&name.to_string_lossy(), file, below == start).map_err(at(&path))?
+                let leave_out = || self.left_out.add(below.clone());
+                if is_wanted(&name.to_string_lossy(), file, below == start, leave_out)
+                    .map_err(at(&path))?
                     && self.markers_admit(&entry).map_err(at(&path))?
                     && (entry == real || self.markers_admit(&real).map_err(at(&path))?)
                 {
@@ -397,8 +402,13 @@ impl Found {
 }
 
 /// `real` is `None` for something like a pipe or a socket. A file that the user has named is taken
-/// whatever it is called, and is an error if it is not Parquet.
-fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, PathFault> {
+/// whatever it is called, and is an error if it is not Parquet. It calls `leave_out` if the user is to be told.
+fn is_wanted(
+    name: &str,
+    real: Option<&Path>,
+    is_named: bool,
+    leave_out: impl FnOnce(),
+) -> Result<bool, PathFault> {
     if real.is_some_and(is_kept_by_worker) {
         return Ok(false);
     }
@@ -409,10 +419,14 @@ fn is_wanted(name: &str, real: Option<&Path>, is_named: bool) -> Result<bool, Pa
     if let Some(real) = real {
         open_real_file(real)?.take(MARKER_BYTES).read_to_end(&mut head)?;
     }
-    match is_named {
-        true => is_parquet(&head).then_some(true).ok_or(PathFault::NotParquet),
-        false => is_table_file(name, &head).map_err(|why| PathFault::Unclear(why.into())),
+    if is_named {
+        return is_parquet(&head).then_some(true).ok_or(PathFault::NotParquet);
     }
+    let is_wanted = is_table_file(name, &head).map_err(|why| PathFault::Unclear(why.into()))?;
+    if !is_wanted && could_hold_rows(name, &head) {
+        leave_out();
+    }
+    Ok(is_wanted)
 }
 
 /// Whether it is a segment, a draft of one, or a note in a worker's `--data`. Their rows are those of other

@@ -108,7 +108,14 @@ async fn list(
     let snapshot = Snapshot { schema, files, delete_files };
     let origin = Origin { files: Some(all_files), ..Origin::bare(identity, version) };
     let (version, origin) = (Some(version), is_latest.then_some(origin));
-    Ok(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin })
+    Ok(Listed {
+        objects,
+        snapshot: Some(snapshot),
+        unseen: None,
+        left_out: Default::default(),
+        version,
+        origin,
+    })
 }
 
 /// Sends each live file, and returns the table's schema and its [`Origin::files`]. Blocks.

@@ -148,7 +148,14 @@ async fn list(
     }
     let (files, objects) = Default::default();
     let snapshot = Snapshot { schema, files, delete_files: deletes.into_lists() };
-    Ok(Listed { objects, snapshot: Some(snapshot), unseen: None, version, origin })
+    Ok(Listed {
+        objects,
+        snapshot: Some(snapshot),
+        unseen: None,
+        left_out: Default::default(),
+        version,
+        origin,
+    })
 }
 
 async fn manifests_of(

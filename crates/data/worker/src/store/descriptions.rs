@@ -72,11 +72,29 @@ impl Descriptions {
         Descriptions { build_hash: xxh3_64(build.as_bytes()), ..Descriptions::default() }
     }
 
-    /// The file at `relative` has turned out not to have this checksum. Does not block.
-    pub fn disprove(&self, relative: &str, checksum: Checksum) {
+    /// The file at `relative` has turned out not to have this checksum. Returns whether that is news.
+    /// Does not block.
+    pub fn disprove(&self, relative: &str, checksum: Checksum) -> bool {
         let mut disproved = lock(&self.disproved);
-        if disproved.len() < DISPROVED_MAX {
-            disproved.insert(xxh3_64_with_seed(relative.as_bytes(), checksum.0));
+        disproved.len() < DISPROVED_MAX
+            && disproved.insert(xxh3_64_with_seed(relative.as_bytes(), checksum.0))
+    }
+
+    /// Spoils the records of this file, so that no later process recalls one either. Blocks.
+    pub fn erase(&self, store: &Store, relative: &str, stamp: InputStamp) {
+        let key = self.key(relative, stamp);
+        for job in store.disk.watch(|| names::jobs(&store.disk.data)).unwrap_or_default() {
+            let mut found = Vec::new();
+            index(store, job, &mut found).ok();
+            for Place { offset, .. } in found.into_iter().filter(|it| it.key == key) {
+                let spoil = || {
+                    let path = names::descriptions_path(&store.disk.data, job);
+                    let file = File::options().write(true).open(path)?;
+                    file.write_all_at(&(!key).to_le_bytes(), offset)?;
+                    file.sync_data()
+                };
+                store.disk.watch(spoil).ok();
+            }
         }
     }
 
@@ -251,6 +269,9 @@ mod tests {
         }
         fs::write(&path, whole).unwrap();
         shared.disprove("t/a", stats.checksum);
+        assert_eq!(open(&shared).recall("t/a", stamp), None);
+        shared.erase(&store, "t/a", stamp);
+        let shared = Arc::new(Descriptions::new(&Build::default()));
         assert_eq!(open(&shared).recall("t/a", stamp), None);
     }
 }

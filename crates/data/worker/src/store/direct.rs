@@ -38,7 +38,10 @@ impl<S: Sink> DirectReader<S> {
         if !path.metadata()?.is_file() {
             return Err(io::Error::other("it is not a regular file"));
         }
-        let file = File::open(path)?;
+        Self::of(File::open(path)?, sink)
+    }
+
+    pub fn of(file: File, sink: S) -> io::Result<Self> {
         // A file system that has no direct reads refuses this, and is read through its cache.
         #[cfg(target_os = "linux")]
         rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).ok();

@@ -43,6 +43,7 @@ use tokio::sync::{Notify, mpsc};
 pub use adoption::adopt;
 pub use confirmation::{confirm, has, verify, verify_older};
 pub use descriptions::{Descriptions, Records};
+pub use direct::DirectReader;
 pub use draft::Draft;
 pub use earlier_records::follow_earlier_records;
 pub use lazyjoin_protocol::session::StoredCopy;

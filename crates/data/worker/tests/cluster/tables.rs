@@ -47,6 +47,7 @@ impl Job {
                     folder: side.to_string(),
                     marks: Default::default(),
                     landmarks: None,
+                    disks: Vec::new(),
                 })
                 .await;
             let Answer::Described(mut described) = answer else { panic!("{answer:?}") };

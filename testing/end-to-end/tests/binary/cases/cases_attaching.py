@@ -53,7 +53,6 @@ def let_the_times_of_files_settle() -> None:
 
 
 @case
-@known_issue("U5", "no sound managed copy", is_a_race=True)
 def a_managed_copy_counts_only_once_it_has_been_read_back() -> str | None:
     land(0, 0)
     with cluster(2, env=preloading("faults.c", SPOILED_FILES=1)) as nodes:
@@ -62,7 +61,6 @@ def a_managed_copy_counts_only_once_it_has_been_read_back() -> str | None:
 
 
 @case
-@known_issue("B625", "retire exited", is_a_race=True)
 def a_managed_copy_is_the_source_when_the_owners_file_cannot_be_read() -> str | None:
     land(0, 0, rows=50_000)
     os.chmod(FIRST, 0o644 | stat.S_ISVTX)
@@ -80,7 +78,6 @@ def a_managed_copy_is_the_source_when_the_owners_file_cannot_be_read() -> str | 
 
 
 @case
-@known_issue("B626", "still counts")
 def the_deletion_of_a_file_is_noticed_beside_a_stray_one() -> str | None:
     with replicated() as nodes:
         Path("w0/input/scans/today.csv").write_text("k\n1\n")
@@ -91,7 +88,6 @@ def the_deletion_of_a_file_is_noticed_beside_a_stray_one() -> str | None:
 
 
 @case
-@known_issue("B627", "were struck")
 def a_name_that_vanishes_during_a_listing_costs_no_other_file_its_copy() -> str | None:
     """To a listing, a link to nothing is a file that went just after its name was read."""
     with replicated() as nodes:
@@ -107,7 +103,6 @@ def a_name_that_vanishes_during_a_listing_costs_no_other_file_its_copy() -> str 
 
 
 @case
-@known_issue("B628", "column `month`")
 def a_folder_that_changes_the_type_of_its_column_is_attached_beside_kept_files() -> str | None:
     with replicated("month=12/") as nodes:
         nodes.must("retire", nodes.address("w0"))
@@ -117,7 +112,6 @@ def a_folder_that_changes_the_type_of_its_column_is_attached_beside_kept_files()
 
 
 @case
-@known_issue("B629", "never found")
 def a_worker_that_missed_the_attach_of_a_glob_finds_its_copies() -> str | None:
     for worker in range(3):
         land(worker, 0)
@@ -133,7 +127,6 @@ def a_worker_that_missed_the_attach_of_a_glob_finds_its_copies() -> str | None:
 
 
 @case
-@known_issue("B630", "never found")
 def a_file_that_comes_back_is_found_while_its_managed_copy_is_down() -> str | None:
     with replicated() as nodes:
         nodes.kill(*nodes.holders("scans")[0] - {"w0"})
@@ -146,7 +139,6 @@ def a_file_that_comes_back_is_found_while_its_managed_copy_is_down() -> str | No
 
 
 @case
-@known_issue("B631", "can no longer be found")
 def a_repeat_of_an_attach_succeeds_while_an_owner_is_down() -> str | None:
     night = [*ATTACH, "--allow-absent-workers", "--job-id=night"]
     with replicated() as nodes:
@@ -157,7 +149,6 @@ def a_repeat_of_an_attach_succeeds_while_an_owner_is_down() -> str | None:
 
 
 @case
-@known_issue("B632", "managed copies", is_a_race=True)
 def attaches_that_overlap_find_the_copies_of_kept_files() -> str | None:
     with replicated() as nodes:
         nodes.must("retire", nodes.address("w0"))
@@ -173,7 +164,6 @@ def attaches_that_overlap_find_the_copies_of_kept_files() -> str | None:
 
 
 @case
-@known_issue("B633", "--accept-deletions")
 def an_old_file_may_expire_on_the_machine_that_took_over_its_folder() -> str | None:
     with replicated() as nodes:
         Path("w4/input/scans").mkdir(parents=True)
@@ -189,7 +179,6 @@ def an_old_file_may_expire_on_the_machine_that_took_over_its_folder() -> str | N
 
 
 @case
-@known_issue("B634", "that it had", is_a_race=True)
 def a_new_worker_is_not_taken_for_an_owner_that_retired_during_an_attach() -> str | None:
     for number in range(8):
         land(number % 4, number)
@@ -214,7 +203,6 @@ def a_new_worker_is_not_taken_for_an_owner_that_retired_during_an_attach() -> st
 
 
 @case
-@known_issue("B635", "the next join exited")
 def a_file_that_a_join_found_changed_is_read_again_after_a_restart() -> str | None:
     """Its bytes change and its times do not, as after a write to mapped memory."""
     attach = ["attach", "scans", "scans", "--replace", "--min-copies=1"]

@@ -52,7 +52,12 @@ fn deliver(setting: &Setting, side: Side, name: &str, bytes: f64, inputs: &mut [
         let first = (start + number) % workers;
         let second = ((first / rack + 1) * rack + random.random_range(0..workers - rack)) % workers;
         for holder in [first, second] {
-            inputs[holder].push(DescribedFile { path: path.clone(), stats, schema_index: 0 });
+            inputs[holder].push(DescribedFile {
+                path: path.clone(),
+                stats,
+                schema_index: 0,
+                state: None,
+            });
         }
     }
 }

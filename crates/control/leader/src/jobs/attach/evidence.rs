@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Address, AttachOptions};
+use lazyjoin_model::{Address, AttachOptions, MountedDisk};
 
 /// How many workers one message names.
 pub const NAMED_MAX: usize = 20;
@@ -47,7 +47,7 @@ pub enum Gap {
     /// The worker's disk gave an I/O error for this file, which says nothing of the file's other copies.
     DiskError(Address, String),
     /// The worker's `--input` is not as it was before. The text is from
-    /// [`lazyjoin_model::InputHistory::fault`].
+    /// [`lazyjoin_model::InputHistory::fault`] or [`disk_fault`].
     Input(Address, String),
     /// A worker with this `--input` was refused, because another worker has its address.
     Refused {
@@ -169,6 +169,15 @@ impl Evidence {
             )
         })
     }
+}
+
+/// The rest of a sentence that begins with the address of a worker that lacks this disk.
+pub fn disk_fault(disk: &MountedDisk) -> String {
+    let place = match disk.path.as_str() {
+        "" => "its --input".into(),
+        path => format!("`{path}`"),
+    };
+    format!("no longer has the disk that an earlier attach found mounted at {place}")
 }
 
 /// A clause for each gap, up to a limit.

@@ -1,31 +1,37 @@
 //! Keeps the files that only managed copies have, when a replicated table is attached again.
 //!
-//! A listing shows that the user has deleted a file only if it comes from a worker that had the file. If all
-//! of those are down, have retired or have lost their disks, the file stays in the table.
+//! A listing shows that the user has deleted a file only if it comes from a worker that had the file, and it takes
+//! one from each of those. If any is down, has retired or has lost its disk, the file stays in the table.
 //!
 //! A new, restored or older disk at an owner's address gives the same listing as a deletion. So an owner is
 //! believed only if [`Owners`] finds that it has the same one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use lazyjoin_catalog::{Replicas, Version};
+use lazyjoin_catalog::{Replica, Replicas, Version};
 use lazyjoin_model::{
     Address, Failure, JobId, Landmark, Location, Redundancy, Roster, Table, TableFile, WorkerId,
+    managed_serial,
 };
-use lazyjoin_protocol::session::Sighting;
-use lazyjoin_rows::{Glob, GlobMatch};
+use lazyjoin_protocol::session::{FileState, Sighting};
+use lazyjoin_rows::Glob;
 
-use super::owners::{Owners, Share};
+use super::owners::{Change, Owners, Share};
 use crate::schemas::Schemas;
 
-/// A table that is yet to get its managed copies. Its holders are the workers that have listed each file.
+/// A table that is yet to get its managed copies. Its holders are the workers that have listed each file, but
+/// only one of those that see it on the same disk.
 pub(super) struct Draft {
     pub table: Table,
     pub replicas: Replicas,
     /// The version that it replaces, if that has managed copies.
     pub earlier: Option<JobId>,
+    /// How many workers had retired. The id of a later one may have gone to a new worker.
+    pub retired: usize,
 }
+
+/// Each listed copy's inode, by the file's [serial](managed_serial).
+pub(super) type States = BTreeMap<(u64, WorkerId), FileState>;
 
 impl Draft {
     pub fn warning(&self) -> Option<String> {
@@ -57,10 +63,13 @@ pub(super) struct Inheritance<'a, A> {
     pub roster: &'a Roster,
     /// Of the workers that could look.
     pub sightings: &'a BTreeMap<WorkerId, Sighting>,
+    pub states: &'a States,
     pub absence_at: A,
-    /// Whether an unlisted file that has no managed copy is left out. One that has any never is, even if
+    /// Whether a file with no managed copy in the catalog is sure to have none.
+    pub knows_all_copies: bool,
+    /// Whether an unlisted file that is sure to have no managed copy is left out. One that has any never is, even if
     /// their workers are down, since the commit would delete them.
-    pub gives_up_lost_files: bool,
+    pub allows_absent: bool,
 }
 
 impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
@@ -78,37 +87,37 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         let mut files = Vec::from_iter(listed.values().cloned());
         files.extend(unlisted.values().map(|(file, _)| bare(file)));
         files.sort_by(|a, b| a.location.cmp(&b.location));
-        let table = match self.earlier.zip(unlisted.keys().next()) {
-            None => schemas.table(job, folder, files)?,
-            Some((earlier, _)) if listed.is_empty() => {
-                Table::new(job, earlier.table.schema.clone(), files)
-            }
-            Some((earlier, example)) => {
-                let mut table = schemas.table(job, folder, files)?;
-                if table.schema != earlier.table.schema {
-                    let unified = lazyjoin_rows::unify(&earlier.table.schema, &table.schema);
-                    table.schema = unified.map_err(|error| {
-                        let other = listed.keys().next_back().cloned().unwrap_or_default();
-                        Failure::SchemasDisagree {
-                            files: [example.to_string(), other],
-                            reason: error.to_string(),
-                        }
-                    })?;
-                }
-                table
-            }
-        };
+        if let Some((earlier, (example, _))) = self.earlier.zip(unlisted.values().next()) {
+            schemas.inherit(&earlier.table, example);
+        }
+        let mut table = schemas.table(job, folder, files)?;
         if let Some(earlier) = self.earlier {
             refuse_twins(&table, &earlier.table)?;
         }
         let mut replicas = Replicas::new(folder.into(), rule, &table)?;
-        for file in &table.files {
+        for file in &mut table.files {
+            self.count_each_disk_once(file);
             if let Some((_, owners)) = unlisted.remove(&file.location) {
                 replicas.of_mut(file).owners = owners;
             }
         }
         replicas.landmarks = self.landmarks();
-        Ok(Draft { table, replicas, earlier: self.earlier.map(|it| it.table.job) })
+        let (earlier, retired) = (self.earlier.map(|it| it.table.job), self.roster.retired_count());
+        Ok(Draft { table, replicas, earlier, retired })
+    }
+
+    fn state(&self, file: &TableFile, holder: WorkerId) -> Option<FileState> {
+        let serial = managed_serial(&file.location.to_string(), &file.stats);
+        self.states.get(&(serial, holder)).copied()
+    }
+
+    /// Workers that share an `--input` take turns, so that each scans some of its files.
+    fn count_each_disk_once(&self, file: &mut TableFile) {
+        let (mut in_turn, mut inodes) = (file.holders.clone(), BTreeSet::new());
+        in_turn.sort_unstable();
+        in_turn.rotate_left(file.stats.checksum.0 as usize % file.holders.len().max(1));
+        in_turn.retain(|&it| self.state(file, it).is_none_or(|it| inodes.insert(it.inode)));
+        file.holders.retain(|it| in_turn.contains(it));
     }
 
     /// A worker that could not look keeps the ones that it had.
@@ -131,46 +140,83 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         let Some(Version { table, replicas: Some(replicas), .. }) = self.earlier else {
             return Ok(kept);
         };
-        let (owners, is_selected) =
-            (Owners::new(table, replicas, listed, self.sightings), selection(folder));
+        let owners = Owners::new(table, replicas, listed, self.sightings);
+        let is_selected = Glob::selection(folder);
         for file in &table.files {
             let Location::Input(path) = &file.location else { continue };
             let (replica, now) = (replicas.of(file), listed.get(path));
-            let with = |absence| {
-                replica.owners.iter().copied().filter(move |&it| (self.absence_at)(it) == absence)
-            };
+            let mut witnesses = replica.owners.iter().chain(now.iter().flat_map(|it| &it.holders));
             if now.is_some_and(|it| it.stats.checksum == file.stats.checksum)
                 || !is_selected(path)
-                || with(Absence::Deleted).next().is_some()
+                || witnesses.any(|&it| (self.absence_at)(it) == Absence::Deleted)
             {
                 continue;
             }
-            if let Some(now) = now {
-                let present = with(Absence::Gone).chain(with(Absence::Replaced));
-                let writers = Vec::from_iter(present.filter(|it| now.holders.contains(it)));
-                // A file that has lost its owners may have been put back from a backup.
-                let is_believed = match writers.is_empty() {
-                    true => with(Absence::Gone).any(|it| owners.has_deleted(it, path)),
-                    false => writers.iter().any(|&it| owners.has_rewritten(it, path)),
-                };
-                let is_accepted = |&it: &WorkerId| (self.absence_at)(it) == Absence::Deleted;
-                if !is_believed && !now.holders.iter().any(is_accepted) {
-                    return Err(doubt_of_rewrite(&self.roster[now.holders[0]].address, path));
+            match now {
+                Some(now) => self.check_rewrite(path, file, now, replica, &owners)?,
+                None => {
+                    let heirs = self.owners_if_kept(path, replica, &owners)?;
+                    kept.extend(heirs.map(|heirs| (&file.location, (file, heirs))));
                 }
-            } else if !(with(Absence::Gone).any(|it| owners.has_deleted(it, path))
-                || self.gives_up_lost_files && replica.stores.is_empty())
-            {
-                if let Some(owner) = with(Absence::Gone).next() {
-                    return Err(doubt_of_deletion(
-                        &self.roster[owner].address,
-                        owners.share(owner),
-                        path,
-                    ));
-                }
-                kept.insert(&file.location, (file, with(Absence::Unknown).collect()));
             }
         }
         Ok(kept)
+    }
+
+    fn owners_with(&self, absence: Absence, replica: &Replica) -> Vec<WorkerId> {
+        replica.owners.iter().copied().filter(|&it| (self.absence_at)(it) == absence).collect()
+    }
+
+    /// `None` if the file, which no worker lists, leaves the table.
+    fn owners_if_kept(
+        &self,
+        path: &str,
+        replica: &Replica,
+        owners: &Owners,
+    ) -> Result<Option<Vec<WorkerId>>, Failure> {
+        let has_no_copy = self.knows_all_copies && replica.stores.is_empty();
+        if has_no_copy && self.allows_absent {
+            return Ok(None);
+        }
+        let gone = self.owners_with(Absence::Gone, replica);
+        if let Some(&owner) = gone.iter().find(|&&it| !owners.has_deleted(it, path)) {
+            return Err(doubt_of_deletion(&self.roster[owner].address, owners.share(owner), path));
+        }
+        // With no managed copy there is nothing to keep, and nothing that the commit would delete.
+        if !gone.is_empty() && (gone.len() == replica.owners.len() || has_no_copy) {
+            return Ok(None);
+        }
+        // One that is down may yet give its word. One that has another disk never will.
+        let can_agree = self.owners_with(Absence::Replaced, replica).is_empty();
+        Ok(Some(if can_agree { replica.owners.clone() } else { Vec::new() }))
+    }
+
+    /// Fails unless the user has written the bytes that the path has `now`.
+    fn check_rewrite(
+        &self,
+        path: &str,
+        file: &TableFile,
+        now: &TableFile,
+        replica: &Replica,
+        owners: &Owners,
+    ) -> Result<(), Failure> {
+        let (gone, is_resized) =
+            (self.owners_with(Absence::Gone, replica), now.stats.bytes != file.stats.bytes);
+        let change = |&it| Some((it, owners.change(it, path, self.state(now, it)?, is_resized)));
+        let changes =
+            Vec::from_iter(gone.iter().filter(|it| now.holders.contains(it)).filter_map(change));
+        // If no owner has it, it was moved and written, or put back from a backup.
+        let is_moved = || {
+            !gone.is_empty()
+                && gone.len() == replica.owners.len()
+                && gone.iter().all(|&it| !now.holders.contains(&it) && owners.has_deleted(it, path))
+        };
+        if changes.iter().any(|it| it.1 == Change::Written) || is_moved() {
+            return Ok(());
+        }
+        let (holder, change) =
+            changes.first().copied().unwrap_or((now.holders[0], Change::Doubtful));
+        Err(doubt_of_rewrite(&self.roster[holder].address, path, change))
     }
 }
 
@@ -182,23 +228,16 @@ fn doubt_of_deletion(owner: &Address, Share { had, has }: Share, path: &str) -> 
     ))
 }
 
-fn doubt_of_rewrite(owner: &Address, path: &str) -> Failure {
+fn doubt_of_rewrite(owner: &Address, path: &str, change: Change) -> Failure {
+    let doubt = match change {
+        Change::Damaged => "though its size and times show no write, so it is damaged",
+        _ => "which may have a restored disk, so it may be older than its managed copies",
+    };
     Failure::IncompleteInput(format!(
-        "`{path}` has changed on {owner}, which may have a restored disk, so it may be older than its \
-         managed copies; to keep those, move it away and pass --accept-input {owner}, and to replace \
-         them pass --accept-deletions {owner}"
+        "`{path}` has changed on {owner}, {doubt}; to keep the attached rows, restore it from an `export` \
+         of the table, or move it away and pass --accept-input {owner}, and to replace them pass \
+         --accept-deletions {owner}"
     ))
-}
-
-/// Whether an attach of this folder or glob would take a file at a path.
-fn selection(folder: &str) -> impl Fn(&str) -> bool {
-    let names = folder.split('/').filter(|name| !["", "."].contains(name));
-    let folder = Vec::from_iter(names).join("/");
-    let glob = Glob::split(&folder).and_then(|_| Glob::parse(&folder).ok());
-    move |path| {
-        Path::new(path).starts_with(&folder)
-            || glob.as_ref().is_some_and(|it| it.test(path) == GlobMatch::Whole)
-    }
 }
 
 /// Fails if a new file has the rows of one that no worker lists. It may be that file, put back under another name.
@@ -219,5 +258,5 @@ fn refuse_twins(table: &Table, earlier: &Table) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Files that no worker lists, each with the owners that may still have it.
+/// Files that no worker lists, each with the owners that it is to have.
 type Unlisted<'a> = BTreeMap<&'a Location, (&'a TableFile, Vec<WorkerId>)>;

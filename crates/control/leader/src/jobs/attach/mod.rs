@@ -16,15 +16,18 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, JobCommand, Version, WorkerCommand};
 use lazyjoin_model::{
-    Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Location,
-    Summary, TableFile, WorkerId, WorkerState,
+    Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, LeftOut,
+    Location, MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState,
+    managed_serial,
 };
-use lazyjoin_protocol::session::{Answer, Described, DescribedFile, Heartbeat, Question, Sighting};
+use lazyjoin_protocol::session::{
+    Answer, Described, DescribedFile, DiskReport, Heartbeat, Question, Sighting,
+};
 use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
 
 use self::evidence::{Evidence, FileCount, Gap};
-use self::inheritance::{Absence, Draft, Inheritance};
+use self::inheritance::{Absence, Draft, Inheritance, States};
 use self::replicating::Replicating;
 use super::recopying::EndedCopy;
 use crate::cluster::log::Log;
@@ -57,6 +60,10 @@ pub(crate) struct Attach {
     schemas: Schemas,
     /// The workers whose answers show that a file which they did not list is not there.
     sighted: BTreeMap<WorkerId, Sighting>,
+    states: States,
+    left_out: LeftOut,
+    /// The disks that each of them is to be known by, once the attach commits.
+    disks: BTreeMap<WorkerId, Vec<MountedDisk>>,
     replicating: Option<Replicating>,
     /// What `replicating` works on. It lasts until the answers change.
     draft: Option<Draft>,
@@ -81,6 +88,9 @@ impl Attach {
             evidence,
             schemas,
             sighted: BTreeMap::new(),
+            states: States::new(),
+            left_out: LeftOut::default(),
+            disks: BTreeMap::new(),
             replicating,
             draft: None,
         }
@@ -116,6 +126,7 @@ impl Attach {
                     folder: self.folder.clone(),
                     marks: self.options.marks,
                     landmarks: self.options.replicates.then(|| landmarks.unwrap_or_default()),
+                    disks: cluster.catalog().inputs().disks(worker).to_vec(),
                 };
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
             }
@@ -139,9 +150,11 @@ impl Attach {
         self.draft = None;
         for &worker in &lapsed {
             self.sighted.remove(&worker);
+            self.disks.remove(&worker);
             self.confirmers.withdraw(worker);
             self.evidence.forget(&cluster.address(worker));
         }
+        self.states.retain(|(_, holder), _| !lapsed.contains(holder));
         self.files.retain(|_, file| {
             file.holders.retain(|holder| !lapsed.contains(holder));
             !file.holders.is_empty()
@@ -211,6 +224,7 @@ impl Attach {
     }
 
     fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Director) {
+        self.discard_outdated_draft(cluster.catalog());
         let is_unified = self.draft.is_some() || self.schemas.unify_some();
         if !is_unified || self.timer.awaits_witnesses(&mut cluster.proposer()) {
             return;
@@ -248,6 +262,7 @@ impl Attach {
             warnings.push(objection.as_warning());
         }
         warnings.extend(evolution_warning(&table));
+        warnings.extend(self.left_out.warning());
         let retired = self.missed.iter().filter(|it| cluster.catalog().roster().find(it).is_none());
         warnings.extend(retired.take(evidence::NAMED_MAX).map(|worker| {
             format!("{worker} was retired meanwhile, so any file that only it has is left out")
@@ -255,6 +270,11 @@ impl Attach {
         for (path, address) in cluster.catalog().inputs().refused().clone() {
             if self.options.accepted_inputs.contains(&address) {
                 cluster.log.must_apply(WorkerCommand::Input(InputChange::Resolved { path }));
+            }
+        }
+        for (worker, disks) in std::mem::take(&mut self.disks) {
+            if cluster.catalog().inputs().disks(worker) != disks {
+                cluster.log.must_apply(WorkerCommand::Input(InputChange::Disks(worker, disks)));
             }
         }
         let counts = evidence.copies.iter().map(|(&copies, it)| (copies as u32, it.files));
@@ -271,6 +291,12 @@ impl Attach {
             None => JobCommand::Publish { table, summary, confirmations: Some(confirmations) },
         };
         cluster.log.conclude(self.job, command);
+    }
+
+    /// Another attach may have replaced the version that it inherits from, or an owner may have retired.
+    fn discard_outdated_draft(&mut self, catalog: &Catalog) {
+        let now = (self.earlier(catalog).map(|it| it.table.job), catalog.roster().retired_count());
+        self.draft.take_if(|it| (it.earlier, it.retired) != now);
     }
 
     /// The workers whose word on their copies counts.
@@ -307,10 +333,15 @@ impl Attach {
             true => Absence::Gone,
         };
         let (earlier, roster) = (self.earlier(cluster.catalog()), cluster.catalog().roster());
-        let gives_up_lost_files = self.options.allows_absent && self.knows_all_copies(cluster);
-        let sightings = &self.sighted;
-        let inheritance =
-            Inheritance { earlier, roster, sightings, absence_at, gives_up_lost_files };
+        let inheritance = Inheritance {
+            earlier,
+            roster,
+            sightings: &self.sighted,
+            states: &self.states,
+            absence_at,
+            knows_all_copies: self.knows_all_copies(cluster),
+            allows_absent: self.options.allows_absent,
+        };
         inheritance.draft(self.job, &self.folder, job.redundancy, &self.files, &mut self.schemas)
     }
 
@@ -338,6 +369,14 @@ impl Attach {
     /// A worker has answered about its managed copies.
     pub fn shown(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Director) {
         if self.replicating.as_mut().is_some_and(|it| it.answered(worker, answer)) {
+            self.review(cluster);
+        }
+    }
+
+    /// A worker has read some of its managed copies back.
+    pub fn read(&mut self, worker: WorkerId, answer: &Answer, cluster: &mut Director) {
+        let draft = self.draft.as_ref();
+        if self.replicating.as_mut().is_some_and(|it| it.read(worker, answer, draft, cluster)) {
             self.review(cluster);
         }
     }
@@ -376,15 +415,19 @@ impl Attach {
     fn note_input(&mut self, worker: WorkerId, described: &Described, cluster: &mut Proposer) {
         let (address, state) = (cluster.address(worker), &described.input);
         if self.options.accepted_inputs.contains(&address) {
-            self.sighted.insert(worker, described.sighting.clone());
+            self.note_sighting(worker, described, cluster.catalog());
             return set_history(worker, InputHistory::accepted(state), cluster.log);
         }
         note_input_state(worker, state, cluster.log);
         let history = cluster.catalog().inputs().history(worker);
-        if history.fault(state).is_none() {
-            self.sighted.insert(worker, described.sighting.clone());
+        // Where there are managed copies to inherit, each missing file is judged by its landmarks.
+        let inherits = self.options.replicates && self.earlier(cluster.catalog()).is_some();
+        let gone = described.disks.gone.first().filter(|_| !inherits);
+        let fault = history.fault(state).or(gone.map(evidence::disk_fault));
+        if fault.is_none() {
+            self.note_sighting(worker, described, cluster.catalog());
         }
-        match history.fault(state) {
+        match fault {
             Some(fault) => self.evidence.gaps.push(Gap::Input(address, fault)),
             None if history.is_unproven(state) => {
                 self.evidence.unproven.push(address.clone());
@@ -392,6 +435,17 @@ impl Attach {
             }
             None => self.evidence.empty.extend(described.is_empty_folder.then_some(address)),
         }
+    }
+
+    fn note_sighting(&mut self, worker: WorkerId, described: &Described, catalog: &Catalog) {
+        self.sighted.insert(worker, described.sighting.clone());
+        let DiskReport { mounted, gone } = &described.disks;
+        let mut disks = catalog.inputs().disks(worker).to_vec();
+        disks.retain(|it| !gone.contains(it));
+        let new = Vec::from_iter(mounted.iter().filter(|it| !disks.contains(it)).cloned());
+        disks.extend(new);
+        disks.drain(..disks.len().saturating_sub(MOUNTED_DISKS_MAX));
+        self.disks.insert(worker, disks);
     }
 
     pub fn described(
@@ -459,8 +513,10 @@ impl Attach {
         self.evidence
             .without_files
             .extend(described.files.is_empty().then(|| cluster.address(worker)));
+        self.left_out.merge(described.left_out);
         let mut schemas = BTreeSet::new();
-        for DescribedFile { path: file, stats, schema_index } in described.files {
+        for DescribedFile { path: file, stats, schema_index, state } in described.files {
+            self.states.extend(state.map(|it| ((managed_serial(&file, &stats), worker), it)));
             if let Some(schema) = described.schemas.get(schema_index as usize) {
                 schemas.insert(self.schemas.add(schema, &file));
             }

@@ -1,16 +1,19 @@
 //! Tells what a user has done to a replicated table's files from what has happened to their disks.
 //!
-//! | The owner knows a [`Landmark`] | It is believed about a missing file | About one with other bytes |
+//! | The owner knows its [`Landmark`]s | It is believed about a missing file | About one with other bytes |
 //! |---|---|---|
-//! | in its folder | unless all files are new, and some have their old bytes | always |
-//! | only by its mount | if the folder was written anew, under some old names | always |
+//! | in their folder | unless all files are new, and some have their old bytes | if its stamp shows a write |
+//! | only by their mount | never | the same |
 //! | not at all, or the path now lies on another file system | never | never |
+//!
+//! A write moves a file's time of change past that of every landmark, and rot does not. Where all files are new,
+//! they may have been restored, so the time of modification must have moved too.
 
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::Replicas;
 use lazyjoin_model::{Landmark, Location, Table, TableFile, WorkerId};
-use lazyjoin_protocol::session::{Ground, Recognition, Sighting};
+use lazyjoin_protocol::session::{FileState, Ground, Recognition, Sighting};
 
 /// What the workers list now, beside what they owned in the version that is being replaced.
 pub(super) struct Owners<'a> {
@@ -25,15 +28,23 @@ pub(super) struct Share {
     pub has: usize,
 }
 
+/// Why a file has other bytes.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Change {
+    Written,
+    Damaged,
+    /// The disk or the folder is another, and may be older.
+    Doubtful,
+}
+
 /// What has become of one on which a worker had files.
 struct FileSystem<'a> {
     landmark: &'a Landmark,
     recognition: Option<Recognition>,
     /// Whether some file is as old as the landmark, and so was not put there since.
     has_survivor: bool,
-    /// Whether some earlier path is listed with the same bytes, and whether one is with others.
+    /// Whether some earlier path is listed with the same bytes.
     has_same_file: bool,
-    has_changed_file: bool,
 }
 
 impl<'a> Owners<'a> {
@@ -60,7 +71,6 @@ impl<'a> Owners<'a> {
                 let is_same = now.stats.checksum == file.stats.checksum;
                 for file_system in file_systems.iter_mut().filter(|it| it.landmark.covers(path)) {
                     file_system.has_same_file |= is_same;
-                    file_system.has_changed_file |= !is_same;
                 }
             }
         }
@@ -73,19 +83,34 @@ impl<'a> Owners<'a> {
     }
 
     pub fn has_deleted(&self, owner: WorkerId, path: &str) -> bool {
-        self.all_file_systems(owner, path, |it| match it.recognition {
-            Some(Recognition::Folder) => it.has_survivor || !it.has_same_file,
-            Some(Recognition::Mount) => it.has_changed_file && !it.has_same_file,
-            None => false,
+        self.all_file_systems(owner, path, |it| {
+            it.recognition == Some(Recognition::Folder) && (it.has_survivor || !it.has_same_file)
         })
     }
 
-    pub fn has_rewritten(&self, owner: WorkerId, path: &str) -> bool {
-        self.all_file_systems(owner, path, |it| it.recognition.is_some())
+    /// What the owner's disk shows about a file that has other bytes now.
+    pub fn change(&self, owner: WorkerId, path: &str, now: FileState, is_resized: bool) -> Change {
+        let is_written = |it: &FileSystem| is_resized || now.changed_at > it.landmark.changed_at;
+        let is_no_backup = |it: &FileSystem| {
+            it.recognition == Some(Recognition::Folder) && it.has_survivor
+                || it.recognition.is_some() && now.modified_at > it.landmark.changed_at
+        };
+        if !self.all_file_systems(owner, path, is_no_backup) {
+            Change::Doubtful
+        } else if self.all_file_systems(owner, path, is_written) {
+            Change::Written
+        } else {
+            Change::Damaged
+        }
     }
 
     /// Whether the path still leads to those that may have had the file, and all of them pass the test.
-    fn all_file_systems(&self, owner: WorkerId, path: &str, test: fn(&FileSystem) -> bool) -> bool {
+    fn all_file_systems(
+        &self,
+        owner: WorkerId,
+        path: &str,
+        test: impl Fn(&FileSystem) -> bool,
+    ) -> bool {
         let mut covering =
             self.owners[&owner].1.iter().filter(|it| it.landmark.covers(path)).peekable();
         self.sightings[&owner].ground(path) == Ground::Recognized
@@ -102,12 +127,6 @@ impl<'a> FileSystem<'a> {
             .iter()
             .filter(|now| landmark.covers(&now.path) || now.covers(&landmark.path));
         let has_survivor = here.any(|now| now.oldest_born_at <= landmark.changed_at);
-        FileSystem {
-            landmark,
-            recognition,
-            has_survivor,
-            has_same_file: false,
-            has_changed_file: false,
-        }
+        FileSystem { landmark, recognition, has_survivor, has_same_file: false }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! each worker: lists what it stores for this job --> links what it has of the replaced version --> fetches the rest
+//! once all are there: reads each copy back from its disk, unless it has done so under another name
 //! ```
 //!
 //! Nothing is logged until the commit. A copy counts only in the session in which its worker has shown it,
@@ -17,12 +18,15 @@ use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use super::super::recopying::{EndedCopy, Recopying};
 use super::inheritance::Draft;
 use crate::cluster::outbox::{Subject, Topic};
+use crate::cluster::read_back::batch;
 use crate::cluster::views::{Director, Observer};
 
 /// The most links in one question, and so for one sync of a folder.
 const BATCH_LINKS_MAX: usize = 4096;
 /// How long a worker may take no step towards its answer, before the files that it may have are copied.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A worker whose disk has spoilt so many copies of one file is given no other.
+const SPOILT_MAX: u32 = 2;
 /// More than a worker sends at once, so that its link does not wait for the leader.
 const WANTED_PER_SOURCE: usize = 12;
 /// Going through the files takes about a hundredth of this for each.
@@ -37,7 +41,11 @@ pub(super) struct Replicating {
     /// The first source of each copy that is wanted.
     wanted: BTreeMap<SegmentId, WorkerId>,
     fetched: BTreeSet<(WorkerId, u64)>,
-    /// The most managed copies that have counted at once.
+    /// How many copies of each file have failed their reading on each worker.
+    spoilt: BTreeMap<(u64, WorkerId), u32>,
+    /// The version from which the stores have tried to link.
+    earlier: Option<JobId>,
+    /// The most that the stores have had at once, with a point for each copy and another for its reading.
     shown_max: usize,
     next_survey_at: Duration,
     /// Some file that lacked a copy at the last survey.
@@ -53,13 +61,17 @@ struct Store {
     tried: BTreeSet<u64>,
     /// The links of its open question, and when it last took a step towards the answer.
     asked: Option<(Vec<u64>, Duration)>,
-    /// Its managed copies that are synced and have the right checksums.
+    /// Its managed copies that are synced, and have yet to be read from the disk.
+    unread: BTreeSet<u64>,
+    /// Those of them that it is reading, and when it last took a step.
+    reading: Option<(Vec<u64>, Duration)>,
+    /// Those that it has read against their checksums.
     shown: BTreeSet<u64>,
 }
 
 impl Store {
     fn is_expected(&self, now: Duration) -> bool {
-        self.asked.as_ref().is_none_or(|&(_, at)| now <= at + PATIENCE)
+        self.asked.iter().chain(&self.reading).all(|&(_, at)| now <= at + PATIENCE)
     }
 }
 
@@ -74,6 +86,8 @@ impl Replicating {
             waiting,
             wanted,
             fetched,
+            spoilt: BTreeMap::new(),
+            earlier: None,
             shown_max,
             next_survey_at,
             short,
@@ -89,6 +103,9 @@ impl Replicating {
         cluster: &mut Director,
     ) -> bool {
         let now = cluster.fleet.now();
+        if std::mem::replace(&mut self.earlier, draft.earlier) != draft.earlier {
+            self.stores.values_mut().for_each(|it| it.tried.clear());
+        }
         for &worker in workers {
             let store = self.stores.entry(worker).or_default();
             if store.listed.is_none() && store.asked.is_none() {
@@ -100,17 +117,60 @@ impl Replicating {
         if workers.iter().any(|it| is_listing(&self.stores[it])) {
             return false;
         }
-        let is_quiet = self.wanted.is_empty() && self.stores.values().all(|it| it.asked.is_none());
+        let is_quiet = self.wanted.is_empty() && self.is_asking_nothing();
         let mut is_done = false;
         if is_quiet || now >= self.next_survey_at {
             self.next_survey_at = now + SURVEY_GAP_PER_FILE * draft.table.files.len() as u32;
             is_done = self.survey(draft, workers, cluster);
         }
         self.want_more(draft, cluster);
+        // A reading says most about the commit if it is the last thing before it.
+        if self.wanted.is_empty() {
+            workers.iter().for_each(|&worker| self.read_back(worker, draft, cluster));
+        }
         is_done
     }
 
-    /// Goes through all files. Returns whether each has enough copies, and no link is awaited.
+    fn is_asking_nothing(&self) -> bool {
+        self.stores.values().all(|it| it.asked.is_none() && it.reading.is_none())
+    }
+
+    fn read_back(&mut self, worker: WorkerId, draft: &Draft, cluster: &mut Director) {
+        let Some(store) = self.stores.get_mut(&worker).filter(|it| it.reading.is_none()) else {
+            return;
+        };
+        let unread = store.unread.iter().filter_map(|&it| draft.replicas.get(it, &draft.table));
+        let files = batch(unread.map(|it| (it.segment, it.file.stats)));
+        if !files.is_empty() {
+            let serials = files.iter().map(|it| it.0.serial).collect();
+            store.reading = Some((serials, cluster.fleet.now()));
+            let question = Question::VerifyOlder(files, Duration::MAX);
+            cluster.outbox.ask(worker, question, reading_topic(self.job));
+        }
+    }
+
+    /// A worker has ended a reading. Returns whether no other question is open.
+    pub fn read(
+        &mut self,
+        worker: WorkerId,
+        answer: &Answer,
+        draft: Option<&Draft>,
+        cluster: &mut Director,
+    ) -> bool {
+        let store = self.stores.entry(worker).or_default();
+        for serial in store.reading.take().unwrap_or_default().0 {
+            store.unread.remove(&serial);
+            // The missing ones have been reported as lost.
+            match answer {
+                Answer::MissingCopies(_) => _ = store.shown.insert(serial),
+                _ => *self.spoilt.entry((serial, worker)).or_default() += 1,
+            }
+        }
+        draft.inspect(|draft| self.read_back(worker, draft, cluster));
+        self.wanted.is_empty() && self.is_asking_nothing()
+    }
+
+    /// Goes through all files. Returns whether each has enough copies, and no link or reading is awaited.
     fn survey(
         &mut self,
         draft: &Draft,
@@ -119,14 +179,20 @@ impl Replicating {
     ) -> bool {
         let (view, rule, now) = (cluster.observer(), draft.replicas.rule, cluster.fleet.now());
         let roster = view.catalog().roster();
-        let (shown, mut offers) = (self.shown_by_file(workers), self.offers(draft, workers, view));
+        let (shown, unread) =
+            (self.by_file(workers, |it| &it.shown), self.by_file(workers, |it| &it.unread));
+        let mut offers = self.offers(draft, workers, view);
         let (mut links, mut steps, mut awaits_link) =
             (BTreeMap::<_, Vec<_>>::new(), Vec::new(), false);
         (self.short, self.waiting) = Default::default();
         for ManagedFile { segment, file, .. } in draft.replicas.all(&draft.table) {
             let holders = holders_of(file, shown.get(&segment.serial));
             let mut expected = holders.clone();
-            let offers = offers.remove(&segment.serial).unwrap_or_default();
+            let readers = unread.get(&segment.serial).into_iter().flatten();
+            let readers = Vec::from_iter(readers.filter(|it| !holders.contains(it)).copied());
+            expected.extend(readers.iter().filter(|it| self.stores[it].is_expected(now)));
+            let mut offers = offers.remove(&segment.serial).unwrap_or_default();
+            offers.retain(|it, _| !readers.contains(it));
             if !roster.spreads(rule, holders.iter().copied().filter(|&it| roster.stays(it))) {
                 for (worker, from) in offers.into_iter().filter(|it| !holders.contains(&it.0)) {
                     let store = &self.stores[&worker];
@@ -141,7 +207,7 @@ impl Replicating {
                 }
             }
             awaits_link |= expected.len() > holders.len();
-            if !roster.spreads(rule, holders.iter().copied()) {
+            if !roster.spreads(rule, expected.iter().copied()) {
                 self.short = Some(segment);
             }
             let copies = &mut self.recopying.copies;
@@ -170,10 +236,14 @@ impl Replicating {
         self.short.is_none() && !awaits_link
     }
 
-    fn shown_by_file(&self, workers: &BTreeSet<WorkerId>) -> BTreeMap<u64, Vec<WorkerId>> {
+    fn by_file(
+        &self,
+        workers: &BTreeSet<WorkerId>,
+        copies: fn(&Store) -> &BTreeSet<u64>,
+    ) -> BTreeMap<u64, Vec<WorkerId>> {
         let mut by_file = BTreeMap::<_, Vec<_>>::new();
         for (&worker, store) in self.stores.iter().filter(|(it, _)| workers.contains(it)) {
-            store.shown.iter().for_each(|&it| by_file.entry(it).or_default().push(worker));
+            copies(store).iter().for_each(|&it| by_file.entry(it).or_default().push(worker));
         }
         by_file
     }
@@ -218,6 +288,14 @@ impl Replicating {
                 };
                 self.recopying.copies.want(segment, file.stats, draft.replicas.rule, holders);
                 self.recopying.copies.locate(segment, &file.location);
+                // One that has yet to read its copy would only answer that it has it.
+                let serial = segment.serial;
+                let is_avoided = |&(&it, store): &(&WorkerId, &Store)| {
+                    store.unread.contains(&serial)
+                        || self.spoilt.get(&(serial, it)) >= Some(&SPOILT_MAX)
+                };
+                let avoided = self.stores.iter().filter(is_avoided).map(|it| *it.0).collect();
+                self.recopying.copies.avoid(segment, avoided);
                 self.wanted.insert(segment, source);
             }
         }
@@ -234,7 +312,7 @@ impl Replicating {
             }
             Answer::MissingCopies(missing) => {
                 let missing = BTreeSet::from_iter(missing.iter().map(|it| it.serial));
-                store.shown.extend(asked.iter().filter(|it| !missing.contains(it)));
+                store.unread.extend(asked.iter().filter(|it| !missing.contains(it)));
             }
             // Whatever it has is then copied again, perhaps to itself, which costs no transfer.
             _ => _ = store.listed.get_or_insert_default(),
@@ -244,16 +322,21 @@ impl Replicating {
         self.stores.values().all(|it| it.asked.is_none())
     }
 
-    /// Returns whether a copy is advancing.
+    /// Returns whether a copy or a reading is advancing.
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) -> bool {
-        let is_ours =
-            |&number: &u64| cluster.outbox.topic(worker, number) == Some(&topic(self.job));
-        if let Some((_, at)) = self.stores.get_mut(&worker).and_then(|it| it.asked.as_mut())
-            && heartbeat.advancing_questions.iter().any(is_ours)
+        let advances = |topic: Topic| {
+            let mut advancing = heartbeat.advancing_questions.iter();
+            advancing.any(|&it| cluster.outbox.topic(worker, it) == Some(&topic))
+        };
+        let is_reading = advances(reading_topic(self.job));
+        // A disk takes its questions in turn, so one may wait behind the other.
+        if let Some(store) = self.stores.get_mut(&worker)
+            && (is_reading || advances(topic(self.job)))
         {
-            *at = cluster.fleet.now();
+            let open = store.asked.iter_mut().chain(&mut store.reading);
+            open.for_each(|(_, at)| *at = cluster.fleet.now());
         }
-        self.recopying.hear(worker, heartbeat, cluster.fleet.now())
+        self.recopying.hear(worker, heartbeat, cluster.fleet.now()) || is_reading
     }
 
     /// Returns whether that was the last copy to wait for.
@@ -268,7 +351,7 @@ impl Replicating {
         }
         let EndedCopy { worker, segment, .. } = *copy;
         let was_wanted = self.wanted.remove(&segment).is_some();
-        self.stores.entry(worker).or_default().shown.insert(segment.serial);
+        self.stores.entry(worker).or_default().unread.insert(segment.serial);
         self.fetched.extend(was_wanted.then_some((worker, segment.serial)));
         draft.inspect(|draft| self.want_more(draft, cluster));
         was_wanted && self.wanted.is_empty()
@@ -278,7 +361,11 @@ impl Replicating {
     pub fn lost(&mut self, worker: WorkerId, serial: u64) {
         let store = self.stores.entry(worker).or_default();
         store.shown.remove(&serial);
-        store.asked.iter_mut().for_each(|(asked, _)| asked.retain(|&it| it != serial));
+        if store.unread.remove(&serial) {
+            *self.spoilt.entry((serial, worker)).or_default() += 1;
+        }
+        let open = store.asked.iter_mut().chain(&mut store.reading);
+        open.for_each(|(asked, _)| asked.retain(|&it| it != serial));
     }
 
     pub fn end_session(&mut self, worker: WorkerId) {
@@ -288,7 +375,8 @@ impl Replicating {
 
     /// Whether more copies count than ever before. One that keeps being lost and made again is no progress.
     pub fn has_advanced(&mut self) -> bool {
-        let shown: usize = self.stores.values().map(|it| it.shown.len()).sum();
+        let shown: usize =
+            self.stores.values().map(|it| 2 * it.shown.len() + it.unread.len()).sum();
         let is_more = shown > self.shown_max;
         self.shown_max = shown.max(self.shown_max);
         is_more
@@ -318,7 +406,7 @@ impl Replicating {
         workers: &BTreeSet<WorkerId>,
     ) -> (Table, Replicas, Replicated) {
         let (Draft { mut table, mut replicas, .. }, mut tally) = (draft, Replicated::default());
-        for (serial, stores) in self.shown_by_file(workers) {
+        for (serial, stores) in self.by_file(workers, |it| &it.shown) {
             for worker in stores {
                 let Some(file) = replicas.set_store(serial, worker, true, &mut table) else {
                     continue;
@@ -336,6 +424,10 @@ impl Replicating {
 
 fn topic(job: JobId) -> Topic {
     Topic::Job(job, Subject::Replicas)
+}
+
+fn reading_topic(job: JobId) -> Topic {
+    Topic::Job(job, Subject::ReadBack)
 }
 
 fn holders_of(file: &TableFile, stores: Option<&Vec<WorkerId>>) -> Vec<WorkerId> {

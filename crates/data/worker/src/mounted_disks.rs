@@ -1,0 +1,77 @@
+//! Follows one listing of `--input`, and compares the disks on its way with those that earlier attaches met.
+//!
+//! A disk that is not mounted leaves a folder that looks like any other, and that may even have been written to.
+//! Only paths that the listing passes are looked at, since any other may hang. All calls block.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use lazyjoin_model::{MOUNTED_DISKS_MAX, MountedDisk};
+use lazyjoin_protocol::session::DiskReport;
+
+use crate::input::Input;
+use crate::place::{MountId, Place};
+
+pub struct DiskCheck<'a> {
+    input: &'a Input,
+    root: Option<PathBuf>,
+    state: RefCell<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The earlier disks that the listing has not come to.
+    unmet: Vec<MountedDisk>,
+    mounts: BTreeSet<MountId>,
+    report: DiskReport,
+}
+
+impl<'a> DiskCheck<'a> {
+    pub fn new(input: &'a Input, earlier: Vec<MountedDisk>) -> DiskCheck<'a> {
+        let state = State { unmet: earlier, ..State::default() }.into();
+        DiskCheck { input, root: input.real_path("").ok(), state }
+    }
+
+    /// A folder that cannot be looked at fails the listing itself.
+    pub fn enter(&self, folder: &str) {
+        let (Some(root), Ok(real)) = (&self.root, self.input.real_path(folder)) else { return };
+        let Ok(folder) = real.strip_prefix(root) else { return };
+        let State { unmet, mounts, report } = &mut *self.state.borrow_mut();
+        if mounts.len() < MOUNTED_DISKS_MAX
+            && Place::of(&real).is_ok_and(|it| mounts.insert(it.mount))
+        {
+            for disk in folder.ancestors().filter_map(|it| disk_at(root, it)) {
+                if !report.mounted.contains(&disk) {
+                    report.mounted.push(disk);
+                }
+            }
+        }
+        // Some programs remove a mount point when they unmount it.
+        let is_removed = |path: &Path| {
+            path.parent() == Some(folder)
+                && root
+                    .join(path)
+                    .symlink_metadata()
+                    .is_err_and(|it| it.kind() == ErrorKind::NotFound)
+        };
+        let is_met =
+            |it: &mut MountedDisk| folder.starts_with(&it.path) || is_removed(it.path.as_ref());
+        let is_gone = |it: &MountedDisk| {
+            !Place::of(&root.join(&it.path)).is_ok_and(|now| now.identity == it.root)
+        };
+        report.gone.extend(unmet.extract_if(.., is_met).filter(is_gone));
+    }
+
+    pub fn finish(self) -> DiskReport {
+        self.state.into_inner().report
+    }
+}
+
+fn disk_at(root: &Path, folder: &Path) -> Option<MountedDisk> {
+    let path = root.join(folder);
+    let (own, above) = (Place::of(&path).ok()?, Place::of(path.parent()?).ok()?);
+    let disk = MountedDisk { path: folder.to_str()?.into(), root: own.identity };
+    (!own.mount.is_same_mount(above.mount)).then_some(disk)
+}
