@@ -310,6 +310,21 @@ fn a_retirement_is_not_held_up_by_the_transfers_of_joins() {
     }
 }
 
+#[test]
+fn a_job_is_not_stuck_while_its_copies_wait_behind_those_of_an_earlier_version() {
+    for seed in [50_400_256, 50_300_352] {
+        is_known_to_fail("B491", "no progress for", seed);
+    }
+}
+
+/// In the last, a join gives large tasks to a disk of 30 KB/s. The others were read only at their ends.
+#[test]
+fn jobs_beside_slow_disks_end_in_time() {
+    is_known_to_fail("A8", "hangs beside other jobs", 60_732_907);
+    is_known_to_fail("A8", "have not ended", 60_731_491);
+    is_known_to_fail("A8", "have not ended", 60_100_147);
+}
+
 /// B411
 #[test]
 fn two_slow_disks_do_not_let_their_readings_lapse_in_turn() {

@@ -146,7 +146,7 @@ def the_endpoint_follows_the_replacement_of_every_coordinator() -> str | None:
 
 
 @case
-@known_issue("B688", "got None", is_a_race=True)
+@known_issue("B688", "a request for 8 bytes got", is_a_race=True)
 def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str | None:
     for name in "w0", "w1":
         noise = random.Random(1)
