@@ -1,7 +1,6 @@
 """What dbt's own suite does not ask of an adapter."""
 
 import csv
-from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
@@ -13,11 +12,6 @@ import lazyjoin
 from dbt.adapters.lazyjoin import statements
 
 HOSTILE = ["'); drop table scans; --", 'a"b', "back\\", "{{ 1 + 1 }}", "/* é", "two\nlines", "$0"]
-
-
-@pytest.fixture
-def project(tmp_path: Path, cluster: Cluster) -> Project:
-    return Project(tmp_path, cluster, tmp_path.name[5:].replace("_", ""))
 
 
 def test_text_stays_text_in_seeds_names_and_locations(project: Project, cluster: Cluster) -> None:

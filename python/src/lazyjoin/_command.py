@@ -4,16 +4,19 @@ A run succeeds only if the command both says so and exits with 0. The process is
 its `with` block ends.
 """
 
+import ctypes
 import functools
 import importlib.metadata
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from io import BufferedReader
 from pathlib import Path
 from typing import IO, Any, Self
@@ -28,6 +31,28 @@ STOP_SECONDS = 5
 OTHER_LINES_KEPT = 10
 # Linux refuses an argument of 128 KiB.
 LINE_BYTES_MAX = 64 << 10
+PR_SET_PDEATHSIG = 1
+
+_before_exec: ContextVar[Callable[[], None] | None] = ContextVar("before_exec", default=None)
+
+
+@contextmanager
+def ending_with_caller() -> Iterator[None]:
+    """The kernel ends the commands that start in this block if their thread ends first.
+
+    It is not the default, since it takes a full fork, and a stream may outlive its thread.
+    """
+    prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+    def tie() -> None:
+        if prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) or os.getppid() != parent:
+            os._exit(1)
+
+    token = _before_exec.set(tie)
+    try:
+        yield
+    finally:
+        _before_exec.reset(token)
 
 
 def binary() -> str:
@@ -77,6 +102,7 @@ class Run:
                 stdout=subprocess.PIPE if keep_output else output or subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
                 pass_fds=descriptors,
+                preexec_fn=_before_exec.get(),
             )
 
     def __enter__(self) -> Self:

@@ -3,7 +3,7 @@
 from dbt.adapters.base import AdapterPlugin
 
 from dbt.adapters.lazyjoin.adapter import LazyjoinAdapter
-from dbt.adapters.lazyjoin.connections import LazyjoinCredentials
+from dbt.adapters.lazyjoin.session import LazyjoinCredentials
 from dbt.include import lazyjoin
 
 Plugin = AdapterPlugin(

@@ -1,33 +1,39 @@
 """What dbt and the macros of `dbt.include.lazyjoin` ask of a cluster."""
 
-import secrets
-import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, cast
 
 import agate
-import pyarrow.parquet as pq
+import pyarrow as pa
 from dbt.adapters.base import BaseAdapter, BaseRelation, available
 from dbt.adapters.base.impl import AdapterConfig, ConstraintSupport
 from dbt.adapters.base.relation import InformationSchema
 from dbt.adapters.contracts.connection import AdapterResponse
 from dbt.adapters.contracts.relation import RelationType
+from dbt.flags import get_flags
 from dbt_common.clients.agate_helper import table_from_rows
 from dbt_common.contracts.constraints import ConstraintType
 from dbt_common.exceptions import DbtRuntimeError
+from dbt_common.invocation import get_invocation_id
 
-from dbt.adapters.lazyjoin import seeds
+from dbt.adapters.lazyjoin import copies, fitting, seeds, views
+from dbt.adapters.lazyjoin.attempts import WRITE, Attempt, Note, retried_invocation
 from dbt.adapters.lazyjoin.connections import LazyjoinConnections, respond
 from dbt.adapters.lazyjoin.names import (
     MAIN,
     LazyjoinColumn,
     LazyjoinRelation,
+    literal,
     quote,
     schema_and_identifier,
 )
+from dbt.adapters.lazyjoin.session import Session
+from dbt.adapters.lazyjoin.statements import scalar_subqueries
 
+WRITING_COMMANDS = ("build", "clone", "run", "seed", "snapshot", "test")
 CATALOG_COLUMNS = (
     *("table_database", "table_schema", "table_name", "table_type", "table_comment"),
     *("table_owner", "column_name", "column_index", "column_type", "column_comment"),
@@ -54,6 +60,118 @@ class LazyjoinAdapter(BaseAdapter):
 
     connections: LazyjoinConnections
 
+    def __init__(self, config: Any, mp_context: Any) -> None:
+        super().__init__(config, mp_context)
+        self._retried = retried_invocation(config)
+
+    @contextmanager
+    def connection_named(
+        self, name: str, query_header_context: Any = None, should_release_connection: bool = True
+    ) -> Iterator[None]:
+        """dbt calls this before it compiles a node, which may already read the node's table."""
+        with super().connection_named(name, query_header_context, should_release_connection):
+            if not self._is_about_to_write(node := query_header_context):
+                yield
+                return
+            relation = self.Relation.create_from(self.config, node)
+            self._take_over(relation, node.config)
+            try:
+                yield
+            except Exception:
+                with self.connections.session("clear up") as session:
+                    if not session.is_in_doubt:
+                        Attempt(session, _table(relation)).abandon()
+                raise
+
+    def _is_about_to_write(self, node: Any) -> bool:
+        if getattr(get_flags(), "WHICH", None) not in WRITING_COMMANDS:
+            return False
+        return getattr(node, "is_relational", False) and not node.is_ephemeral_model
+
+    def _take_over(self, relation: BaseRelation, config: Any) -> None:
+        with self.connections.session(f"take over {relation}") as session:
+            session.take_over(_table(relation))
+            if config.materialized not in ("incremental", "snapshot"):
+                return
+            # dbt has listed the tables before those jobs ended.
+            found = session.describe(_table(relation))
+            is_view = found and views.is_view(session, found.version)
+        self.cache_dropped(relation)
+        if found:
+            self.cache_added(relation.incorporate(type="view" if is_view else "table"))
+
+    @available.parse_none
+    def remember_view(self, relation: BaseRelation) -> None:
+        with self.connections.session(f"note that {relation} is a view") as session:
+            views.remember(session, _table(relation))
+
+    @available.parse_none
+    def resume_attempt(
+        self, relation: BaseRelation, sql: str, is_append: bool, has_pre_hooks: bool
+    ) -> bool:
+        with self.connections.session(f"look for an unfinished run of {relation}") as session:
+
+            def is_repeat(earlier: Note) -> bool:
+                own = self._note(session, sql)
+                return earlier.is_repeated_by(own, self._retried, is_append, has_pre_hooks)
+
+            return Attempt(session, _table(relation)).resume(is_repeat, get_invocation_id())
+
+    @available.parse_none
+    def begin_attempt(self, relation: BaseRelation, sql: str) -> None:
+        with self.connections.session(f"note the run of {relation}") as session:
+            Attempt(session, _table(relation)).begin(self._note(session, sql))
+
+    def _note(self, session: Session, sql: str) -> Note:
+        return Note.new(session, sql, get_invocation_id(), self.config.cli_vars)
+
+    @available.parse_none
+    def finish_attempt(self, relation: BaseRelation) -> None:
+        with self.connections.session(f"finish the run of {relation}") as session:
+            copies.drop_outdated(session, _table(relation))
+            Attempt(session, _table(relation)).finish()
+
+    @available.parse_none
+    def name_next_job(self, step: str | None = WRITE) -> None:
+        self.connections.get_thread_connection().handle.next_step = step
+
+    @available.parse_none
+    def has_committed(self, step: str) -> bool:
+        with self.connections.session("ask how far the earlier run came") as session:
+            return session.has_committed(step)
+
+    @available.parse_none
+    def with_values_for(self, relation: BaseRelation, sql: str) -> str:
+        """Puts its value in the place of each scalar subquery of the table."""
+        for start, end in reversed(scalar_subqueries(sql, _table(relation))):
+            select = f"select {sql[start:end]}"
+            kind = self._columns(select)[0].dtype
+            with self.connections.session(select) as session:
+                text = session.query(select).column(0).cast(pa.string())[0].as_py()
+            value = "null" if text is None else literal(text)
+            sql = f"{sql[:start]}cast({value} as {kind}){sql[end:]}"
+        return sql
+
+    @available.parse_none
+    def fit(self, relation: BaseRelation, sql: str, on_schema_change: str) -> fitting.Fit:
+        return fitting.fit(self._columns(f"from {relation}"), self._columns(sql), on_schema_change)
+
+    @available.parse_none
+    def change_with_columns(
+        self,
+        relation: BaseRelation,
+        fit: fitting.Fit,
+        sql: str,
+        change: Callable[[BaseRelation], object],
+    ) -> None:
+        """Has `change` write the rows of `sql`. New columns and those rows come in one commit."""
+        if fit.changes_table:
+            with self.connections.session(f"change the columns of {relation}") as session:
+                copies.change_copy(session, cast(LazyjoinRelation, relation), fit, sql, change)
+        else:
+            self.name_next_job()
+            change(relation)
+
     @available.parse_none
     def write_table(
         self, relation: BaseRelation, sql: str, options: Mapping[str, Any]
@@ -74,27 +192,33 @@ class LazyjoinAdapter(BaseAdapter):
 
     @available.parse_none
     def load_seed(
-        self, relation: BaseRelation, seed: agate.Table, types: Mapping[str, str]
+        self,
+        relation: BaseRelation,
+        file: str,
+        delimiter: str,
+        types: Mapping[str, str],
+        options: Mapping[str, Any],
     ) -> AdapterResponse:
-        """dbt has left as text each column that has one of the `types`, for the cluster to cast."""
+        rows = seeds.read(Path(file), delimiter, types)
+        spelled = {it.lower(): quote(it) for it in rows.column_names}
         casts = [
-            f"cast({quote(it)} as {types[it]}) as {quote(it)}"
-            for it in types
-            if it in seed.column_names
+            f"cast({it} as {kind}) as {it}"
+            for name, kind in types.items()
+            if (it := spelled.get(name.lower()))
         ]
-        staged = f"{_table(relation)}__dbt_{secrets.token_hex(4)}"
-        with tempfile.TemporaryDirectory() as folder, self.connections.session("seed") as session:
-            file = Path(folder) / "seed.parquet"
-            pq.write_table(seeds.as_arrow(seed), file)
-            table = staged if casts else _table(relation)
-            loaded = respond(session.commit(session.client.load, table, file, replace=True))
-        if not casts:
-            return loaded
-        try:
-            select = f"select * replace ({', '.join(casts)}) from {quote(staged)}"
-            return self.connections.write(select, into=_table(relation), replace=True)
-        finally:
-            self.connections.drop(staged, may_be_absent=True)
+        with self.connections.session("seed") as session:
+            if not casts and not any(options.values()):
+                return respond(session.load(_table(relation), rows))
+            staged = f"{_table(relation)}__dbt_tmp"
+            try:
+                session.load(staged, rows)
+                replaced = f"replace ({', '.join(casts)})" if casts else ""
+                select = f"select * {replaced} from {quote(staged)}"
+                return self.connections.write(
+                    select, into=_table(relation), replace=True, **options
+                )
+            finally:
+                session.drop(staged)
 
     @available.parse_list
     def get_column_schema_from_query(self, sql: str) -> list[LazyjoinColumn]:
@@ -102,8 +226,8 @@ class LazyjoinAdapter(BaseAdapter):
 
     def _columns(self, sql: str) -> list[LazyjoinColumn]:
         with self.connections.session(sql) as session:
-            plan = session.client.dry_run_sql(sql, into=f"dbt-{secrets.token_hex(8)}")
-        return [LazyjoinColumn.from_arrow(it["name"], it["type"]) for it in plan["columns"]]
+            columns = session.columns(sql)
+        return [LazyjoinColumn.from_arrow(it["name"], it["type"]) for it in columns]
 
     @available.parse_list
     def get_columns_in_relation(self, relation: BaseRelation) -> list[LazyjoinColumn]:
@@ -111,6 +235,17 @@ class LazyjoinAdapter(BaseAdapter):
         with self.connections.allowing("no_such_table"):
             return self._columns(f"from {relation.render()}")
         return []
+
+    @available.parse_list
+    def get_missing_columns(
+        self, from_relation: BaseRelation, to_relation: BaseRelation
+    ) -> list[Any]:
+        present = {it.name.lower() for it in self.get_columns_in_relation(to_relation)}
+        return [
+            it
+            for it in self.get_columns_in_relation(from_relation)
+            if it.name.lower() not in present
+        ]
 
     def validate_sql(self, sql: str) -> AdapterResponse:
         self._columns(sql)
@@ -130,7 +265,10 @@ class LazyjoinAdapter(BaseAdapter):
 
     def _tables(self) -> list[tuple[str, str]]:
         with self.connections.session("list the tables") as session:
-            return [schema_and_identifier(it.name) for it in session.client.tables()]
+            names = [it.name for it in session.client.tables()]
+        # `main.scans` is not the relation of that name.
+        listed = (it for it in names if it != views.VIEWS and not it.lower().startswith(f"{MAIN}."))
+        return [schema_and_identifier(it) for it in listed]
 
     def _get_one_catalog(
         self,

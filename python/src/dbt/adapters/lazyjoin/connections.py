@@ -1,89 +1,18 @@
 """Runs dbt's statements through `lazyjoin.Client`, which holds no connection and no transaction."""
 
-import os
-import secrets
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import agate
-import pyarrow as pa
 from dbt.adapters.base import BaseConnectionManager
-from dbt.adapters.contracts.connection import (
-    AdapterResponse,
-    Connection,
-    ConnectionState,
-    Credentials,
-)
-from dbt.adapters.events.logging import AdapterLogger
+from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState
 from dbt_common.clients.agate_helper import empty_table, table_from_data_flat
 from dbt_common.exceptions import DbtDatabaseError
 
 import lazyjoin
+from dbt.adapters.lazyjoin.session import Session, logger
 from dbt.adapters.lazyjoin.statements import Change, Create, Drop, Nothing, Query, classify
-
-logger = AdapterLogger("lazyjoin")
-
-
-@dataclass
-class LazyjoinCredentials(Credentials):
-    database: str = "lazyjoin"
-    schema: str = "main"
-    coordinators: str | None = None
-    keys: str | None = None
-    insecure: bool = False
-    stall_timeout: str | None = None
-    retries: int = 3
-    """How often to attach to a job again if its outcome is unknown."""
-
-    @property
-    def type(self) -> str:
-        return "lazyjoin"
-
-    @property
-    def unique_field(self) -> str:
-        return self.coordinators or os.environ.get("LAZYJOIN_COORDINATORS", "")
-
-    def _connection_keys(self) -> tuple[str, ...]:
-        return "coordinators", "keys", "database", "schema", "stall_timeout", "retries"
-
-
-class Session:
-    """What one of dbt's threads does on the cluster."""
-
-    def __init__(self, credentials: LazyjoinCredentials) -> None:
-        self.client = lazyjoin.Client(
-            credentials.coordinators, credentials.keys, insecure=credentials.insecure
-        )
-        self._retries = credentials.retries
-        self._timeout: dict[str, Any] = {"stall_timeout": credentials.stall_timeout}
-        self._running: str | None = None
-
-    def query(self, sql: str) -> pa.Table:
-        return self.client.query(sql, **self._timeout)
-
-    def commit(self, job: Callable[..., lazyjoin.Summary], *words: Any, **options: Any) -> Any:
-        """Runs a job, and returns its summary. Every try has one id, so none can add rows twice."""
-        self._running = f"dbt-{secrets.token_hex(8)}"
-        options = {**self._timeout, **options, "job_id": self._running, "progress": False}
-        try:
-            for _ in range(self._retries):
-                with suppress(lazyjoin.OutcomeUnknownError):
-                    return job(*words, **options)
-            return job(*words, **options)
-        except KeyboardInterrupt:
-            self.cancel()
-            raise
-        finally:
-            self._running = None
-
-    def cancel(self) -> None:
-        if job := self._running:
-            try:
-                self.client.cancel(job)
-            except lazyjoin.LazyjoinError as error:
-                logger.warning(f"job `{job}` was not cancelled: {error}")
 
 
 class LazyjoinConnections(BaseConnectionManager):
@@ -146,11 +75,16 @@ class LazyjoinConnections(BaseConnectionManager):
     def write(self, sql: str, **options: Any) -> AdapterResponse:
         sql = self._add_query_comment(sql)
         with self.session(sql) as session:
-            return respond(session.commit(session.client.sql, sql, **options))
+            return respond(session.write(sql, **options))
 
     def drop(self, table: str, may_be_absent: bool) -> None:
-        with self.allowing("no_such_table", may_be_absent), self.session(f"drop {table}") as it:
-            it.client.drop(table)
+        with (
+            self.allowing("no_such_table", may_be_absent),
+            self.session(f"drop {table}") as session,
+        ):
+            # A query's names ignore case, and `drop` does not.
+            alike = (it.name for it in session.client.tables() if it.name.lower() == table.lower())
+            session.client.drop(table if session.describe(table) else next(alike, table))
 
     @contextmanager
     def allowing(self, kind: str, is_allowed: bool = True) -> Iterator[None]:

@@ -1,7 +1,7 @@
 """How dbt's relations and columns are written in SQL, and what the cluster calls them.
 
 A cluster has no schemas. So the relation `marts.loads` is the table `marts.loads`, and `main.scans`
-is the table `scans`.
+is the table `scans`. In SQL a relation always has its schema, so that no CTE can hide it.
 """
 
 import re
@@ -10,7 +10,9 @@ from typing import Any, Self
 
 from dbt.adapters.base import BaseRelation, Column
 from dbt.adapters.contracts.relation import ComponentName, RelationConfig
+from dbt_common.exceptions import DbtRuntimeError
 
+DATABASE = "lazyjoin"
 MAIN = "main"
 
 # By Arrow's names, as the command writes them.
@@ -30,7 +32,9 @@ _SQL_TYPES = {
     "(Large)?Binary(View)?": "BLOB",
     "arrow.uuid": "UUID",
     "Date32": "DATE",
-    r"Time\d\d\(.s\)": "TIME",
+    r"Time64\(ns\)": "TIME_NS",
+    r"Time\d\d\(.?s\)": "TIME",
+    r"Timestamp\(ns, .*\)": "TIMESTAMPTZ_NS",
     r"Timestamp\(ns\)": "TIMESTAMP_NS",
     r"Timestamp\(.?s\)": "TIMESTAMP",
     r"Timestamp\([^n]?s, .*\)": "TIMESTAMPTZ",
@@ -44,6 +48,18 @@ def quote(name: str) -> str:
 
 def literal(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
+
+
+def check_database(database: str | None) -> None:
+    if database and database.lower() != DATABASE:
+        raise DbtRuntimeError(
+            f"a cluster has no databases, so `{database}` would share its tables with every other;"
+            " leave out `database`, and keep them apart by `schema`"
+        )
+
+
+def table_name(parts: list[str]) -> str:
+    return ".".join(parts[1:] if len(parts) > 1 and parts[0].lower() == MAIN else parts)
 
 
 def schema_and_identifier(table: str) -> tuple[str, str]:
@@ -66,7 +82,7 @@ class LazyjoinRelation(BaseRelation):
 
     @property
     def table_name(self) -> str:
-        return ".".join(self._parts())
+        return table_name(self._parts())
 
     def render(self) -> str:
         if self.query is not None:
@@ -77,23 +93,30 @@ class LazyjoinRelation(BaseRelation):
 
     def _parts(self) -> list[str]:
         """A name that dbt does not quote is in lower case, as its cache of relations expects."""
+        check_database(self.database)
         schema, identifier = (
             name if name is None or self.quote_policy.get_part(part) else name.lower()
             for part in (ComponentName.Schema, ComponentName.Identifier)
             for name in [self.path.get_part(part)]
         )
-        return [it for it in (None if schema == MAIN else schema, identifier) if it]
+        return [it for it in (schema, identifier) if it]
 
 
 @dataclass
 class LazyjoinColumn(Column):
+    arrow_type: str = ""
+
     @classmethod
     def from_arrow(cls, name: str, arrow_type: str) -> Self:
         """A type to which nothing can be cast, such as a list, keeps Arrow's name."""
         for pattern, sql_type in _SQL_TYPES.items():
             if match := re.fullmatch(pattern, arrow_type):
-                return cls(name, match.expand(sql_type))
-        return cls(name, arrow_type)
+                return cls(name, match.expand(sql_type), arrow_type=arrow_type)
+        return cls(name, arrow_type, arrow_type=arrow_type)
+
+    @property
+    def has_sql_type(self) -> bool:
+        return self.dtype != self.arrow_type
 
     @property
     def data_type(self) -> str:

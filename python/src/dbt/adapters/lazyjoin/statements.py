@@ -1,10 +1,14 @@
-"""Tells what a statement asks for, from its first words. The rest goes to the cluster as it is.
+"""Tells what a statement asks for, from its first words. The rest goes to the cluster as it is,
+but for names with a schema.
 
 The `sql` command takes as flags what dbt's macros and users' hooks write as `CREATE` and `DROP`.
 """
 
 import re
 from dataclasses import dataclass
+from itertools import pairwise
+
+from dbt.adapters.lazyjoin.names import MAIN, quote, table_name
 
 _GAP = r"(?:\s|--[^\n]*+|/\*(?:(?!\*/|/\*).)*+\*/)"
 _PART = r'"(?:[^"]|"")++"|\w++'
@@ -25,6 +29,10 @@ _DROP = _head(rf"drop table (?P<may_be_absent>if exists )?{_NAME}{_END}")
 _CHANGE = _head(r"(?:insert|update|delete|merge)\b")
 _WITH = _head(r"with\b")
 _TOKEN = re.compile(rf"{_GAP}|'[^']*+'|{_PART}|.", re.DOTALL)
+_NAME_OR_OTHER = re.compile(rf"{_GAP}|'[^']*+'|{_NAME}(?P<star>\.\*)?", re.DOTALL)
+_BEFORE_TABLE = {"from", "join", "into", "update", "using"}
+_BEFORE_ROWS = {*_BEFORE_TABLE, "", "all", "any", "as", "exists", "in", "union"}
+_SELECT = _head(r"select\b")
 _NOTHING = _head(rf"(?:begin|commit)?{_END}")
 
 
@@ -57,9 +65,9 @@ class Query:
 def classify(sql: str) -> Create | Drop | Change | Nothing | Query:
     if found := _CREATE.match(sql):
         flags = bool(found["replaces"]), bool(found["may_exist"])
-        return Create(_table(found["name"]), sql[found.end() :], *flags)
+        return Create(table_name(_parts(found["name"])), sql[found.end() :], *flags)
     if found := _DROP.match(sql):
-        return Drop(_table(found["name"]), bool(found["may_be_absent"]))
+        return Drop(table_name(_parts(found["name"])), bool(found["may_be_absent"]))
     if _CHANGE.match(sql, _body(sql) if _WITH.match(sql) else 0):
         return Change()
     return Nothing() if _NOTHING.match(sql) else Query()
@@ -76,6 +84,56 @@ def _body(sql: str) -> int:
     return 0
 
 
-def _table(name: str) -> str:
-    parts = re.findall(_PART, name)
-    return ".".join(it[1:-1].replace('""', '"') if it[0] == '"' else it for it in parts)
+def names_in(sql: str) -> list[list[str]]:
+    """Each word and dotted name outside comments and text, in parts."""
+    return [_parts(it["name"]) for it in _NAME_OR_OTHER.finditer(sql) if it["name"]]
+
+
+def for_cluster(sql: str) -> tuple[str, dict[str, str]]:
+    """Returns the statement, and the `tables` that say which table each `main.NAME` is.
+
+    A column cannot follow both a schema and a table, so such a table's name becomes one word.
+    """
+    names = names_in(sql)
+    pairs = {_pair(it) for before, it in pairwise(names) if before[0].lower() in _BEFORE_TABLE}
+    in_main = [it for it in names if len(it) > 1 and it[0].lower() == MAIN]
+    pairs |= {_pair(it) for it in in_main if len(it) == 2}
+    found = [it for it in _NAME_OR_OTHER.finditer(sql) if it["name"]]
+    owners = {
+        _pair(it) for it, at in zip(names, found, strict=True) if len(it) + bool(at["star"]) > 2
+    }
+
+    def spell(token: re.Match[str]) -> str:
+        parts = _parts(token["name"] or "")
+        if _pair(parts) not in pairs & owners:
+            return token[0]
+        return ".".join(map(quote, [".".join(parts[:2]), *parts[2:]])) + (token["star"] or "")
+
+    return _NAME_OR_OTHER.sub(spell, sql), {_pair(it): it[1] for it in in_main if "=" not in it[1]}
+
+
+def scalar_subqueries(sql: str, table: str) -> list[tuple[int, int]]:
+    """Where each innermost bracket is that stands for a value and reads the table."""
+    found: list[tuple[int, int]] = []
+    opened: list[tuple[int, str]] = []
+    last = ""
+    for token in _TOKEN.finditer(sql):
+        if token[0] == "(":
+            opened.append((token.start(), last))
+        elif token[0] == ")" and opened:
+            start, before = opened.pop()
+            names = names_in(sql[start : token.end()])
+            is_query = _SELECT.match(sql, start + 1) and before not in _BEFORE_ROWS
+            reads = any(len(it) > 1 and table_name(it).lower() == table.lower() for it in names)
+            if is_query and reads and not (found and found[-1][0] > start):
+                found.append((start, token.end()))
+        last = last if re.match(_GAP, token[0], re.DOTALL) else token[0].lower()
+    return found
+
+
+def _pair(parts: list[str]) -> str:
+    return ".".join(parts[:2]).lower()
+
+
+def _parts(name: str) -> list[str]:
+    return [it[1:-1].replace('""', '"') if it[0] == '"' else it for it in re.findall(_PART, name)]

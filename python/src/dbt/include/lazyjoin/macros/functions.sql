@@ -23,13 +23,18 @@
 {% macro lazyjoin__dateadd(datepart, interval, from_date_or_timestamp) -%}
   {%- set start = from_date_or_timestamp | string | trim -%}
   {%- set is_text = start.startswith("'") and start.endswith("'") -%}
+  {%- set seconds = {'second': 1, 'minute': 60, 'hour': 3600}.get(datepart | lower) -%}
   ({{ 'cast(' ~ start ~ ' as timestamp)' if is_text else '(' ~ start ~ ')' }}
-    + ({{ interval }}) * interval '{{ '3 month' if datepart == 'quarter' else '1 ' ~ datepart }}')
+  {%- if seconds %}
+    + to_microseconds(cast(cast({{ interval }} as double) * {{ seconds * 1000000 }} as bigint)))
+  {%- else %}
+    + ({{ interval }}) * interval '{{ '3 month' if datepart | lower == 'quarter' else '1 ' ~ datepart }}')
+  {%- endif -%}
 {%- endmacro %}
 
 {% macro lazyjoin__datediff(first_date, second_date, datepart) -%}
   {%- set first, second = 'cast(' ~ first_date ~ ' as timestamp)', 'cast(' ~ second_date ~ ' as timestamp)' -%}
-  {%- if datepart == 'week' -%}
+  {%- if datepart | lower == 'week' -%}
     {#- dbt counts the Sundays between them. -#}
     (date_diff('day', date_trunc('week', {{ first }} + interval 1 day), date_trunc('week', {{ second }} + interval 1 day)) // 7)
   {%- else -%}
@@ -39,6 +44,13 @@
 
 {% macro lazyjoin__safe_cast(field, type) -%}
   try_cast({{ field }} as {{ type }})
+{%- endmacro %}
+
+{#- dbt's own adds a LIMIT, which is refused after an ORDER BY. -#}
+{% macro lazyjoin__get_empty_subquery_sql(select_sql, select_sql_header=none) -%}
+  select * from (
+    {{ select_sql }}
+  ) as __dbt_sbq where false
 {%- endmacro %}
 
 {% macro lazyjoin__equals(expr1, expr2) -%}

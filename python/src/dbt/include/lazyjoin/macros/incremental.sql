@@ -10,36 +10,50 @@
     {% do exceptions.raise_compiler_error("The strategy insert_overwrite needs partition_by") %}
   {% endif %}
   {% set is_merged = strategy == 'microbatch' or (key and strategy in ['merge', 'delete+insert']) %}
-  {% for option in config.get('job_options') or {} if is_merged and option in ['min_rows', 'validate', 'max_unmatched'] %}
-    {% do exceptions.raise_compiler_error("The strategy " ~ strategy ~ " takes no " ~ option ~ ", since a MERGE has no checks") %}
-  {% endfor %}
+  {% set options = lazyjoin_job_options(is_merged) %}
 
-  {% call lazyjoin_model() %}
-    {% set select = lazyjoin_contracted(sql.rstrip().rstrip(';')) %}
+  {% set select = sql.rstrip().rstrip(';') %}
+  {% set existing = load_cached_relation(this) %}
+  {% set is_replaced = should_full_refresh() or (existing is not none and existing.is_view) %}
+  {#- The others give the same table however often they run. -#}
+  {% set adds_rows = strategy in ['append', 'merge', 'delete+insert'] %}
+  {% set is_resumed = adds_rows and existing is not none and not is_replaced
+        and adapter.resume_attempt(this, select, not is_merged, pre_hooks | length > 0) %}
+
+  {% call lazyjoin_model(is_resumed) %}
+    {% if adds_rows %}
+      {% do adapter.begin_attempt(this, select) %}
+    {% endif %}
+    {% set select = lazyjoin_contracted(select) %}
     {% if strategy == 'refresh' %}
-      {% do lazyjoin_write(select, refresh=not should_full_refresh(), replace=true) %}
-    {% elif load_cached_relation(this) is none or should_full_refresh() %}
+      {% do lazyjoin_write(this, select, refresh=not should_full_refresh(), replace=true) %}
+    {% elif existing is none or is_replaced %}
+      {% do adapter.name_next_job() %}
       {#- If another run has made the table meanwhile, its rows must not be lost. -#}
-      {% do lazyjoin_write(select, replace=should_full_refresh()) %}
+      {% do lazyjoin_write(this, select, replace=is_replaced) %}
     {% else %}
-      {% set columns, fitted = lazyjoin_fit(select) %}
-      {% if strategy == 'insert_overwrite' %}
-        {% do lazyjoin_write(fitted, replace_partitions=true) %}
-      {% elif not is_merged %}
-        {% do lazyjoin_write(fitted, append=true) %}
-      {% else %}
-        {% set predicates = config.get('predicates') or config.get('incremental_predicates') or [] %}
-        {% set source = '(' ~ fitted ~ ')' %}
-        {% set merge = {
-          'merge': get_merge_sql,
-          'delete+insert': get_delete_insert_merge_sql,
-          'microbatch': lazyjoin_microbatch_sql,
-        }[strategy](this.render(), source, key, columns, predicates) %}
-        {% do write(merge) %}
-        {% do store_result('main', adapter.change_table(merge, config.get('job_options') or {})) %}
+      {% if 'validate' in options or 'max_unmatched' in options %}
+        {#- These checks need a query with one join, and the filter for new rows would be a second. -#}
+        {% set select = adapter.with_values_for(this, select) %}
       {% endif %}
+      {% set fit = lazyjoin_fit(select) %}
+      {% call(target) lazyjoin_change(fit, select) %}
+        {% if strategy == 'insert_overwrite' %}
+          {% do lazyjoin_write(target, fit.new_rows(select), replace_partitions=true) %}
+        {% elif not is_merged %}
+          {% do lazyjoin_write(target, fit.new_rows(select), append=true) %}
+        {% else %}
+          {% set predicates = config.get('predicates') or config.get('incremental_predicates') or [] %}
+          {% do lazyjoin_merge({
+            'merge': get_merge_sql,
+            'delete+insert': get_delete_insert_merge_sql,
+            'microbatch': lazyjoin_microbatch_sql,
+          }[strategy](target.render(), '(' ~ fit.new_rows(select) ~ ')', key, fit.columns, predicates)) %}
+        {% endif %}
+      {% endcall %}
     {% endif %}
   {% endcall %}
+  {% do adapter.finish_attempt(this) %}
   {{ return({'relations': [this.incorporate(type='table')]}) }}
 {% endmaterialization %}
 
@@ -48,40 +62,39 @@
 {% macro is_incremental() %}
   {% set is_refreshed = execute and model.config.get('incremental_strategy') == 'refresh' %}
   {{ return(execute and not is_refreshed and model.config.materialized == 'incremental'
-            and load_cached_relation(this) is not none and not should_full_refresh()) }}
+            and load_cached_relation(this) is not none and load_cached_relation(this).is_table
+            and not should_full_refresh()) }}
 {% endmacro %}
 
 
-{#- Applies on_schema_change. Returns the columns that the model sets, and its query with the table's own columns and types. -#}
 {% macro lazyjoin_fit(select) %}
   {% set on_change = incremental_validate_on_schema_change(config.get('on_schema_change'), default='ignore') %}
-  {% set given = {} %}
-  {% for column in adapter.get_column_schema_from_query(select) %}
-    {% do given.update({column.name | lower: column}) %}
-  {% endfor %}
-  {% set news = this.incorporate(query=select) %}
-  {% set added = diff_columns(given.values() | list, adapter.get_columns_in_relation(this)) if on_change in ['append_new_columns', 'sync_all_columns'] %}
-  {% if added %}
-    {#- Nothing can be cast to a list or a struct, so new columns take their types from the query. -#}
-    {% set names = added | map(attribute='quoted') | join(', ') %}
-    {% do adapter.rewrite_table(this, 'from ' ~ this.render() ~ ' union all by name select ' ~ names ~ ' from ' ~ news ~ ' where false') %}
+  {% set fit = adapter.fit(this, select, on_change) %}
+  {% if on_change == 'fail' and fit.differences %}
+    {% do exceptions.raise_compiler_error("The source and target schemas on this incremental model are out of sync: "
+          ~ fit.differences | join('; ') ~ ". Set on_schema_change, or run with --full-refresh") %}
+  {% elif on_change == 'ignore' and fit.missing %}
+    {% do exceptions.raise_compiler_error("The query lacks the table's column " ~ fit.missing[0].quoted ~ ". Set on_schema_change, or run with --full-refresh") %}
   {% endif %}
-  {% do process_schema_changes(on_change, news, this) %}
+  {{ return(fit) }}
+{% endmacro %}
 
-  {% set columns, items = [], [] %}
-  {% for column in adapter.get_columns_in_relation(this) if column.name | lower in given or on_change == 'ignore' %}
-    {% set own = given.get(column.name | lower) %}
-    {% set is_alike = own and own.data_type == column.data_type %}
-    {% do columns.append(column) %}
-    {% do items.append((column.quoted if is_alike else 'cast(' ~ column.quoted ~ ' as ' ~ column.data_type ~ ')') ~ ' as ' ~ column.quoted) %}
-  {% endfor %}
-  {{ return((columns, 'select ' ~ items | join(', ') ~ ' from (\n' ~ select ~ '\n)')) }}
+
+{#- Its body changes the relation that it is given, which is a copy if the table needs other columns. -#}
+{% macro lazyjoin_change(fit, select) %}
+  {% do adapter.change_with_columns(this, fit, select, caller) %}
+{% endmacro %}
+
+
+{% macro lazyjoin_merge(merge) %}
+  {% do write(merge) %}
+  {% do store_result('main', adapter.change_table(merge, lazyjoin_job_options())) %}
 {% endmacro %}
 
 
 {#- Two statements would show readers a table that lacks rows. So each key comes once more, as an order to delete. -#}
 {% macro lazyjoin__get_delete_insert_merge_sql(target, source, unique_key, dest_columns, incremental_predicates) %}
-  {% set keys = [unique_key] if unique_key is string else unique_key %}
+  {% set keys = modules.re.findall('(?:"[^"]*"|[^,])+', unique_key) | map('trim') | list if unique_key is string else unique_key %}
   {% set names = dest_columns | map(attribute='quoted') | list %}
   merge into {{ target }} as DBT_INTERNAL_DEST
   using (
@@ -100,7 +113,8 @@
 
 {#- Replaces the rows of the batch's time, even by none. -#}
 {% macro lazyjoin_microbatch_sql(target, source, unique_key, dest_columns, predicates) %}
-  {% set time = 'DBT_INTERNAL_DEST.' ~ config.get('event_time') %}
+  {% set is_text = dest_columns | selectattr('dtype', 'eq', 'TEXT') | map(attribute='name') | map('lower') | select('eq', config.get('event_time') | lower) | list %}
+  {% set time = 'cast(DBT_INTERNAL_DEST.' ~ config.get('event_time') ~ ' as timestamptz)' if is_text else 'DBT_INTERNAL_DEST.' ~ config.get('event_time') %}
   {% set names = dest_columns | map(attribute='quoted') | list %}
   merge into {{ target }} as DBT_INTERNAL_DEST
   using {{ source }} as DBT_INTERNAL_SOURCE on false

@@ -2,7 +2,7 @@
 
 {% materialization table, adapter='lazyjoin' %}
   {% call lazyjoin_model() %}
-    {% do lazyjoin_write(lazyjoin_contracted(sql), replace=true) %}
+    {% do lazyjoin_write(this, lazyjoin_contracted(sql), replace=true) %}
   {% endcall %}
   {{ return({'relations': [this.incorporate(type='table')]}) }}
 {% endmaterialization %}
@@ -10,7 +10,11 @@
 
 {% materialization view, adapter='lazyjoin' %}
   {% do log(model.name ~ " is stored as a table, since lazyjoin has no views. With materialized='ephemeral' it is not stored.", info=true) %}
-  {{ return(materialization_table_lazyjoin()) }}
+  {% call lazyjoin_model() %}
+    {% do lazyjoin_write(this, lazyjoin_contracted(sql), replace=true) %}
+    {% do adapter.remember_view(this) %}
+  {% endcall %}
+  {{ return({'relations': [this.incorporate(type='table')]}) }}
 {% endmaterialization %}
 
 
@@ -18,32 +22,61 @@
   {% set seed = load_agate_table() %}
   {% do store_result('agate_table', response='OK', agate_table=seed) %}
   {% call lazyjoin_model() %}
-    {% do store_result('main', adapter.load_seed(this, seed, config.get('column_types', {}))) %}
+    {% set options = dict(lazyjoin_job_options(), partition_by=config.get('partition_by')) %}
+    {% do store_result('main', adapter.load_seed(this, seed.original_abspath, config.get('delimiter'), config.get('column_types', {}), options)) %}
   {% endcall %}
   {{ return({'relations': [this.incorporate(type='table')]}) }}
 {% endmaterialization %}
 
 
-{#- Runs its body between the model's hooks. -#}
-{% macro lazyjoin_model() %}
+{#- Runs its body between the model's hooks. If an earlier run has done so in part, only the remaining hooks run. -#}
+{% macro lazyjoin_model(is_resumed=false) %}
   {% if config.get('sql_header') %}
     {% do exceptions.raise_compiler_error("lazyjoin has no sessions, so it takes no sql_header") %}
   {% endif %}
   {% do apply_grants(this, config.get('grants'), should_revoke=false) %}
   {% do persist_docs(this, model) %}
-  {{ run_hooks(pre_hooks, inside_transaction=false) }}
-  {{ run_hooks(pre_hooks, inside_transaction=true) }}
-  {{ caller() }}
-  {{ run_hooks(post_hooks, inside_transaction=true) }}
-  {{ run_hooks(post_hooks, inside_transaction=false) }}
+  {% if is_resumed %}
+    {% do store_raw_result('main', message='rows were written by an earlier run', code='OK', rows_affected=0) %}
+  {% else %}
+    {{ run_hooks(pre_hooks, inside_transaction=false) }}
+    {{ run_hooks(pre_hooks, inside_transaction=true) }}
+    {{ caller() }}
+  {% endif %}
+
+  {% set hooks = post_hooks | selectattr('transaction') | list + post_hooks | rejectattr('transaction') | list %}
+  {% set done = namespace(count=0) %}
+  {% for hook in hooks if is_resumed %}
+    {% set done.count = loop.index if adapter.has_committed(loop.index ~ hook.sql) else done.count %}
+  {% endfor %}
+  {% for hook in hooks %}
+    {% set rendered = render(hook.sql) | trim if loop.index > done.count %}
+    {% if rendered %}
+      {% do adapter.name_next_job(loop.index ~ hook.sql) %}
+      {% call statement() %}{{ rendered }}{% endcall %}
+      {% do adapter.name_next_job(none) %}
+    {% endif %}
+  {% endfor %}
 {% endmacro %}
 
 
 {#- The model's main statement. Its keyword arguments are options of `Client.sql`. -#}
-{% macro lazyjoin_write(select) %}
-  {% set options = dict(config.get('job_options') or {}, partition_by=config.get('partition_by'), **kwargs) %}
+{% macro lazyjoin_write(target, select) %}
+  {% set options = dict(lazyjoin_job_options(), partition_by=config.get('partition_by'), **kwargs) %}
   {% do write(select) %}
-  {% do store_result('main', adapter.write_table(this, select, options)) %}
+  {% do store_result('main', adapter.write_table(target, select, options)) %}
+{% endmacro %}
+
+
+{% macro lazyjoin_job_options(is_merged=false) %}
+  {% set options = config.get('job_options') or {} %}
+  {% for it in options if it in ['job_id', 'into', 'append', 'replace', 'replace_partitions', 'refresh', 'partition_by'] %}
+    {% do exceptions.raise_compiler_error("job_options takes no " ~ it ~ ", since the model's other settings decide that") %}
+  {% endfor %}
+  {% for it in options if is_merged and it in ['min_rows', 'validate', 'max_unmatched'] %}
+    {% do exceptions.raise_compiler_error("A model that merges takes no " ~ it ~ ", since a MERGE has no checks") %}
+  {% endfor %}
+  {{ return(options) }}
 {% endmacro %}
 
 
@@ -84,11 +117,6 @@
 {% endmacro %}
 
 
-{% macro lazyjoin__post_snapshot(staging_relation) %}
-  {% do adapter.drop_relation(staging_relation) %}
-{% endmacro %}
-
-
 {% macro lazyjoin__get_columns_in_relation(relation) %}
   {{ return(adapter.get_columns_in_relation(relation)) }}
 {% endmacro %}
@@ -100,6 +128,10 @@
 
 
 {% macro lazyjoin__alter_relation_add_remove_columns(relation, add_columns, remove_columns) %}
+  {% set kept = adapter.get_columns_in_relation(relation) | map(attribute='name') | map('lower') | list %}
+  {% for column in add_columns or [] if column.name | lower in kept %}
+    {% do exceptions.raise_compiler_error(relation ~ " already has a column " ~ column.quoted) %}
+  {% endfor %}
   {% if add_columns or remove_columns %}
     {% set select %}
       select *

@@ -1,0 +1,228 @@
+"""A run that is killed, interrupted or failed, and the run after it."""
+
+import itertools
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+from harness import Cluster, wait_until
+from project import Project
+
+import lazyjoin
+from dbt.adapters.lazyjoin.session import LazyjoinCredentials, Session
+from lazyjoin._command import Run
+
+ENDLESS = "select count(*) as n from range(1000000000000) t(n) where n % 7 = 3"
+# The config and the columns of each. The table has `k` and `old`, and the hook adds a row.
+MODELS = {
+    "blind_append": ("materialized='incremental'", "k, old from {news}"),
+    "filtered_append": (
+        "materialized='incremental'",
+        "k, old from {news} {{% if is_incremental() %}}"
+        " where k > (select max(k) from {{{{ this }}}}) {{% endif %}}",
+    ),
+    "merge_with_other_columns": (
+        "materialized='incremental', unique_key='k', on_schema_change='sync_all_columns'",
+        "k, old as new from {news}",
+    ),
+    "snapshot": ("unique_key='k', strategy='timestamp', updated_at='at'", "* from {news}"),
+}
+
+
+@contextmanager
+def dying_after(changes: int) -> Iterator[list[str]]:
+    """No command starts once so many have changed the cluster. Yields those that were refused."""
+    start, refused = Run.__init__, []
+    made: list[object] = []
+
+    def start_unless_dead(run: Run, words: list[str], **options: Any) -> None:
+        if len(made) >= changes:
+            refused.append(words[0])
+            raise RuntimeError("killed")
+        if words[0] == "drop" or any(it.startswith("--job-id=") for it in words):
+            made.append(words)
+        start(run, words, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Run, "__init__", start_unless_dead)
+        yield refused
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_a_run_that_dies_after_any_change_is_made_good_by_the_next(
+    project: Project, kind: str
+) -> None:
+    client, schema = project.client, project.schema
+    table, news, audit = (f"{schema}.{it}" for it in ["m", "news", "audit"])
+
+    def write_model(config: str, select: str) -> None:
+        text = f"{{{{ config({config}) }}}} select {select.format(news=news)}"
+        if kind == "snapshot":
+            project.write("snapshots/m.sql", f"{{% snapshot m %}} {text} {{% endsnapshot %}}")
+        else:
+            project.write("models/m.sql", text)
+
+    config, select = MODELS[kind]
+    client.sql("SELECT 1 AS k, 'a' AS old, TIMESTAMP '2027-01-01' AS \"at\"", into=news)
+    write_model(config, select.replace(" as new", ""))
+    project.run("build")
+    client.sql(f"FROM {table}", into=f"{schema}.first")
+    night = "SELECT k, 'b' AS old, TIMESTAMP '2027-01-02' AS \"at\", 5 AS kg"
+    night += " FROM (VALUES (1), (2)) t(k)"
+    client.sql(night, into=news, replace=True)
+    hook = f", post_hook='insert into {audit} values (1)'"
+    write_model(config + (hook if kind == "blind_append" else ""), select)
+
+    def reset() -> None:
+        client.sql(f"FROM {schema}.first", into=table, replace=True)
+        client.sql("SELECT 0 AS n", into=audit, replace=True)
+
+    def state() -> object:
+        names = [it.name for it in client.tables() if it.name.startswith(schema)]
+        return project.rows("m"), project.rows("audit"), names
+
+    reset()
+    before = project.rows("m")
+    project.run("build")
+    clean, after = state(), project.rows("m")
+    assert after != before
+    for changes in itertools.count(1):
+        reset()
+        with dying_after(changes) as refused:
+            project.run("build", succeeds=None)
+        assert project.rows("m") in (before, after), changes
+        if not refused:
+            break
+        project.run("build")
+        assert state() == clean, changes
+    assert changes > 1
+
+
+def test_the_job_and_the_command_of_a_killed_run_are_ended(project: Project) -> None:
+    def running() -> list[str]:
+        jobs = project.client.jobs()
+        return [it.id for it in jobs if (it.state, it.table) == ("running", f"{project.schema}.m")]
+
+    project.write("models/m.sql", f"{{{{ config(materialized='table') }}}} {ENDLESS}")
+    main = "from dbt.cli.main import cli; cli()"
+    with subprocess.Popen([sys.executable, "-c", main, "run"], cwd=project.folder) as run:
+        try:
+            wait_until(lambda: running() or run.poll() is not None)
+            threads = Path(f"/proc/{run.pid}/task").glob("*/children")
+            commands = [pid for it in threads for pid in it.read_text().split()]
+        finally:
+            run.kill()
+    (job,) = running()
+    try:
+        assert commands
+        wait_until(lambda: not any(Path(f"/proc/{it}/exe").exists() for it in commands))
+        project.write("models/m.sql", "{{ config(materialized='table') }} select 1 as n")
+        project.run("compile")
+        assert running() == [job]
+        project.run("run")
+        assert (project.client.job(job).state, project.rows("m")) == ("cancelled", [(1,)])
+    finally:
+        project.client.cancel(job)
+
+
+def test_a_retry_after_an_outage_adds_no_row_twice(project: Project) -> None:
+    project.write("models/log.sql", "{{ config(materialized='incremental') }} select now() as seen")
+    project.run("run")
+    sql = lazyjoin.Client.sql
+
+    def unanswered(*words: Any, **options: Any) -> None:
+        sql(*words, **options)
+        raise lazyjoin.OutcomeUnknownError("lost", "outcome_unknown")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(lazyjoin.Client, "sql", unanswered)
+        project.run("run", succeeds=False)
+    project.run("retry")
+    assert len(project.rows("log")) == 2
+
+
+def with_hooks(project: Project, select: str) -> None:
+    """The second post-hook fails until the table `late` is made."""
+    hooks = [f"insert into {project.schema}.{it} values (1)" for it in ["audit", "late"]]
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.audit")
+    config = f"config(materialized='incremental', post_hook={hooks})"
+    project.write("models/log.sql", f"{{{{ {config} }}}} {select}")
+
+
+def test_retries_after_a_failed_hook_add_no_row_twice(project: Project) -> None:
+    with_hooks(project, "select 1 as night, now() as seen")
+    project.run("run", succeeds=False)
+    project.run("retry", succeeds=False)
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
+    project.run("retry")
+    assert [len(project.rows(it)) for it in ["log", "audit", "late"]] == [1, 1, 1]
+    project.run("run")
+    assert len(project.rows("log")) == 2
+
+
+def test_the_night_after_a_failed_hook_is_not_taken_for_its_retry(project: Project) -> None:
+    with_hooks(project, f"from {project.schema}.news")
+    for night in [1, 2]:
+        project.client.sql(f"SELECT {night} AS night", into=f"{project.schema}.news", replace=True)
+        project.run("run", succeeds=False)
+    assert project.rows("log") == [(1,), (2,)]
+
+    project.client.sql(f"DELETE FROM {project.schema}.log WHERE night = 2")
+    assert "has changed the table since" in project.run("retry", succeeds=False)["log"]
+
+
+def test_hooks_that_update_one_table_all_take_effect(project: Project) -> None:
+    marks = f"{project.schema}.marks"
+    project.client.sql("SELECT 0 AS n", into=marks)
+    for name in "abcdef":
+        config = f"config(materialized='table', post_hook='update {marks} set n = n + 1')"
+        project.write(f"models/{name}.sql", f"{{{{ {config} }}}} select 1 as n")
+    project.run("run")
+    project.run("run")
+    assert project.rows("marks") == [(12,)]
+
+
+def session_on(cluster: Cluster) -> Session:
+    settings: dict[str, Any] = {"coordinators": cluster.addresses, "keys": str(cluster.keys)}
+    return Session(LazyjoinCredentials(**settings))
+
+
+def test_a_job_that_was_cancelled_before_its_start_is_not_submitted_again(cluster: Cluster) -> None:
+    """Ctrl-C ends the job's command, and has dbt's main thread cancel the session."""
+    session, tries = session_on(cluster), []
+
+    def job(**options: Any) -> lazyjoin.Summary:
+        tries.append(options)
+        session.cancel()
+        raise lazyjoin.OutcomeUnknownError("the command was interrupted", "died")
+
+    with pytest.raises(lazyjoin.LazyjoinError):
+        session.commit(job)
+    assert len(tries) == 1
+
+
+def test_a_cancel_waits_for_the_job_that_is_being_submitted(cluster: Cluster) -> None:
+    session, has_missed = session_on(cluster), threading.Event()
+    cancel, canceller = session.client.cancel, threading.Thread(target=session.cancel)
+
+    def watched(job_id: str) -> lazyjoin.Job:
+        try:
+            return cancel(job_id)
+        finally:
+            has_missed.set()
+
+    def job(**options: Any) -> lazyjoin.Summary:
+        canceller.start()
+        has_missed.wait()
+        return cluster.client.sql(ENDLESS, into="endless", **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(session.client, "cancel", watched)
+        with pytest.raises(lazyjoin.FailedError, match="cancelled"):
+            session.commit(job)
+        canceller.join()

@@ -1,0 +1,112 @@
+"""Lets a run finish a model whose rows an earlier run has committed, and not add them again.
+
+A note is stored before the model's write, and dropped after its last hook. The ids of the write
+and of the hooks follow from it, so the cluster can say how far a run came that left its note.
+"""
+
+import json
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import asdict, dataclass, replace
+from pathlib import Path
+from typing import Any, Self
+
+import click
+import pyarrow as pa
+from dbt_common.exceptions import DbtRuntimeError
+
+import lazyjoin
+from dbt.adapters.lazyjoin.names import table_name
+from dbt.adapters.lazyjoin.session import Session, digest, logger
+from dbt.adapters.lazyjoin.statements import names_in
+
+WRITE = "write"
+_JOBS_LISTED_MAX = 1000
+_CLOCKS = ("now", "today", "current_", "get_current_", "localtime", "transaction_timestamp")
+
+
+@dataclass(frozen=True)
+class Note:
+    token: str
+    invocation: str
+    variables: str
+    query: str
+    inputs: str
+    """Equal for two runs only if they must give the same rows."""
+
+    @classmethod
+    def new(cls, session: Session, sql: str, invocation: str, variables: Any) -> Self:
+        names = names_in(sql)
+        read = {table_name(it).lower() for it in names}
+        versions = sorted(it.version for it in session.client.tables() if it.name.lower() in read)
+        has_clock = any(it[-1].lower().startswith(_CLOCKS) for it in names)
+        token = secrets.token_hex(8)
+        inputs = token if has_clock or "://" in sql else digest(versions)
+        return cls(token, invocation, digest(sorted(variables.items())), digest(sql), inputs)
+
+    def is_repeated_by(
+        self, later: Self, retried: str | None, is_append: bool, has_pre_hooks: bool
+    ) -> bool:
+        """`retried` is the invocation that `dbt retry` goes on with."""
+        if (retried, later.variables) == (self.invocation, self.variables):
+            # A merge of another query corrects the rows, whereas an append would double them.
+            return is_append or later.query == self.query
+        # A hook may bring other input.
+        return (later.query, later.inputs) == (self.query, self.inputs) and not has_pre_hooks
+
+
+class Attempt:
+    """One run of an incremental model that adds rows."""
+
+    def __init__(self, session: Session, table: str) -> None:
+        self._session, self._table = session, table
+        self._notes = f"{table}__dbt_unfinished"
+
+    def resume(self, is_repeat: Callable[[Note], bool], invocation: str) -> bool:
+        """Takes the place of an unfinished run, if that has written the same rows."""
+        session = self._session
+        if session.describe(self._notes) is None:
+            return False
+        earlier = Note(**session.client.read(self._notes).to_arrow().to_pylist()[0])
+        session.token = earlier.token
+        if not (is_repeat(earlier) and session.has_committed(WRITE)):
+            session.token = None
+            return False
+        self.begin(replace(earlier, invocation=invocation))
+        jobs = session.client.jobs(_JOBS_LISTED_MAX)
+        last = next((it for it in jobs if (it.table, it.state) == (self._table, "committed")), None)
+        if last and not last.id.startswith(session.prefix):
+            raise DbtRuntimeError(
+                f"an unfinished run has written these rows, but job `{last.id}` has changed the "
+                f"table since; to write them again, run `lazyjoin drop {self._notes}` first"
+            )
+        return True
+
+    def begin(self, note: Note) -> None:
+        self._session.token = note.token
+        self._session.load(self._notes, pa.Table.from_pylist([asdict(note)]))
+
+    def finish(self) -> None:
+        """The model must not fail once its note may be gone, since a retry would run it again."""
+        try:
+            self._session.drop(self._notes)
+        except lazyjoin.LazyjoinError as error:
+            logger.warning(f"`{self._notes}` was not dropped: {error}")
+
+    def abandon(self) -> None:
+        """After a failure whose outcome is known, only a note of committed rows is of use."""
+        with suppress(lazyjoin.LazyjoinError):
+            if self._session.token and not self._session.has_committed(WRITE):
+                self.finish()
+
+
+def retried_invocation(config: Any) -> str | None:
+    """Only dbt's main thread can tell, and only before the run has written its own results."""
+    context = click.get_current_context(silent=True)
+    if context is None or context.info_name != "retry":
+        return None
+    results = Path(project_root, context.obj["flags"].state or target_path, "run_results.json")
+    return (
+        json.loads(results.read_text())["metadata"]["invocation_id"] if results.exists() else None
+    )
