@@ -41,6 +41,11 @@ def test_a_relation_can_name_its_columns(tmp_path: Path, cluster: Cluster, schem
     assert rows == [{"n": 2, "text": f'"{schema}"."pairs".n'}]
 
 
+def test_debug_reaches_the_cluster(project: Project) -> None:
+    where = [f"--project-dir={project.folder}", f"--profiles-dir={project.folder}"]
+    assert dbtRunner().invoke(["debug", "--connection", *where]).success
+
+
 def test_a_hook_drops_a_table_in_any_case(project: Project) -> None:
     project.client.sql("SELECT 1 AS n", into="Leftover")
     project.write(

@@ -106,7 +106,8 @@ def retried_invocation(config: Any) -> str | None:
     context = click.get_current_context(silent=True)
     if context is None or context.info_name != "retry":
         return None
-    results = Path(project_root, context.obj["flags"].state or target_path, "run_results.json")
+    state = context.obj["flags"].state or config.target_path
+    results = Path(config.project_root, state, "run_results.json")
     return (
         json.loads(results.read_text())["metadata"]["invocation_id"] if results.exists() else None
     )
