@@ -51,6 +51,8 @@ pub enum Operation {
     Run(JobRequest, Vec<Rc<Content>>),
     /// Submits the job, uploads its files if it has any, and dies.
     Abandon(JobRequest, Vec<Rc<Content>>),
+    /// Looks up the job's table, as an `INSERT` does, and then runs the job for that version.
+    Insert(JobRequest),
     Cancel(String),
     Read(String),
     Drop(String),
@@ -68,7 +70,9 @@ impl Client {
 
     pub fn requests_mut(&mut self) -> impl Iterator<Item = &mut JobRequest> {
         self.operations.iter_mut().filter_map(|operation| match operation {
-            Operation::Run(request, _) | Operation::Abandon(request, _) => Some(request),
+            Operation::Run(request, _)
+            | Operation::Abandon(request, _)
+            | Operation::Insert(request) => Some(request),
             _ => None,
         })
     }
@@ -84,6 +88,7 @@ impl Operation {
             Operation::Run(request, _) | Operation::Abandon(request, _) => {
                 Request::Submit(Box::new(JobRequest { token: Some(token), ..request.clone() }))
             }
+            Operation::Insert(request) => Request::Table(request.into.clone()),
             Operation::Cancel(name) => Request::Cancel(name.clone()),
             Operation::Read(table) | Operation::Drop(table) => Request::Table(table.clone()),
             Operation::Status => Request::Status,
@@ -139,6 +144,14 @@ pub fn deliver_reply(world: &mut World, ticket: Ticket, reply: Reply) {
             None
         }
         (_, Err(Refusal::Rereading)) => world.clients[at].request.clone(),
+        (Operation::Insert(mut request), Ok(Response::Table(found, _))) => {
+            request.input_versions.insert(request.into.clone(), found.job);
+            world.env.history.batches.note_request(&request);
+            let client = &mut world.clients[at];
+            (client.operations[0], client.request, client.sent) =
+                (Operation::Run(request, Vec::new()), None, None);
+            return;
+        }
         (Operation::Drop(table), Ok(Response::Table(found, _))) => {
             Some(Request::Drop { table, version: found.job, token: ticket.0 })
         }

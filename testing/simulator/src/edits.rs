@@ -62,7 +62,7 @@ fn append(name: String, join: &JobRequest, random: &mut StdRng) -> Operation {
 }
 
 /// Its changes come from its target or from the small table. There are no rows, so they only need the right columns.
-fn rewrite(name: String, join: &JobRequest, random: &mut StdRng) -> Operation {
+pub fn rewrite(name: String, join: &JobRequest, random: &mut StdRng) -> Operation {
     let Work::Join(first) = &join.work else { unreachable!("it is a join") };
     let named =
         |name: &str, expression: &str| Named { name: name.into(), expression: expression.into() };

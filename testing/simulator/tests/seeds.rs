@@ -1,10 +1,11 @@
 //! A sample of each family of random seeds. `simulate seeds` runs many more.
 
 use lazyjoin_simulator::{
-    DEPARTURE_SEEDS, EDIT_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, LIMIT_SEEDS, MAP_SEEDS,
-    ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS,
-    REPLICA_SEEDS, REWRITE_SEEDS, SLOW_CPU_SEEDS_FROM, STATEMENT_SEEDS_FROM, Sweep, TABLE_SEEDS,
-    TURNOVER_SEEDS, in_parallel, run, run_interrupted, sweep,
+    DEPARTURE_SEEDS, EDIT_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, HISTORY_SEEDS,
+    LIMIT_SEEDS, MAP_SEEDS, ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS,
+    READ_BACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS, REWRITE_SEEDS, SLOW_CPU_SEEDS_FROM,
+    STATEMENT_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted,
+    sweep,
 };
 
 /// Runs `count` seeds from `first` and expects no violation. So that the sample cannot become
@@ -157,6 +158,13 @@ fn an_append_keeps_every_row_in_two_sound_copies_while_workers_die_and_rivals_co
 #[test]
 fn a_rewrite_removes_exactly_its_marked_rows_or_fails_while_workers_die_and_rivals_commit() {
     keeps_every_promise(STATEMENT_SEEDS_FROM, 200, &["a rewrite struck rows", "InputReplaced"]);
+}
+
+#[test]
+fn edits_drops_replacements_and_repeats_of_a_table_have_one_serial_order() {
+    let paths =
+        ["a commit that it had not seen", "the repeat of an edit was refused", "InputReplaced"];
+    keeps_every_promise(HISTORY_SEEDS.start, 300, &paths);
 }
 
 #[test]

@@ -70,6 +70,7 @@ impl Contents {
             record: None,
             replicated_folder: None,
             landmarks: Default::default(),
+            lineage: None,
         }
     }
 }

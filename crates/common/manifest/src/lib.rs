@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Address, Checksum, ClusterId, CommitOrder, JobRequest, Landmark, Location, Record, Redundancy,
-    SegmentId, Sides, Site, Table, TableFile, Timestamp, WorkerId,
+    Address, Checksum, ClusterId, CommitOrder, JobRequest, Landmark, Lineage, Location, Record,
+    Redundancy, SegmentId, Sides, Site, Table, TableFile, Timestamp, WorkerId,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use check::ManifestCheck;
+
+/// How many workers are to keep each manifest.
+pub const KEEPERS: usize = 3;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Manifest {
@@ -49,6 +52,8 @@ pub struct Manifest {
     pub replicated_folder: Option<String>,
     /// Those of its owners, which are positions in `workers` too.
     pub landmarks: BTreeMap<WorkerId, Vec<Landmark>>,
+    /// Earlier releases did not write it.
+    pub lineage: Option<Arc<Lineage>>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -41,6 +41,7 @@ fn sample() -> Manifest {
         record: None,
         replicated_folder: None,
         landmarks: Default::default(),
+        lineage: None,
     }
 }
 
@@ -206,4 +207,15 @@ fn an_origin_is_read_whole_with_or_without_its_files_and_name() {
         assert_eq!(text.contains("origin_"), !origin.is_bare());
         assert_eq!(decode(text.as_bytes()).unwrap(), manifest);
     }
+}
+
+#[test]
+fn every_field_of_a_lineage_has_golden_bytes() {
+    let encode = |lineage: &Lineage| {
+        let manifest = Manifest { lineage: Some(lineage.clone().into()), ..sample() };
+        let bytes = manifest.encode().into_bytes();
+        assert_eq!(decode(&bytes).unwrap(), manifest);
+        bytes
+    };
+    check_golden("tests/golden/lineages.txt", encode, read_whole);
 }

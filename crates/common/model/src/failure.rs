@@ -143,8 +143,8 @@ pub enum Failure {
     #[strum(serialize = "forestalled")]
     CommitConflict { table: Url, version: u64, reason: String },
     #[error(
-        "another job replaced `{0}` after this join had read it, and the result would undo that; \
-         nothing was published"
+        "another job replaced `{0}`, changed it or dropped it after this one had read it; nothing \
+         was published"
     )]
     #[strum(serialize = "forestalled")]
     InputReplaced(String),

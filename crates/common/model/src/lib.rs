@@ -26,6 +26,7 @@ mod job;
 mod join;
 mod keys;
 mod left_out;
+mod lineage;
 mod maps;
 mod membership;
 mod objects;
@@ -96,6 +97,7 @@ pub use job::{AttachOptions, JobRequest, JoinRequest, Outcome, Work, as_try};
 pub use join::{Encodings, JoinSpec, JoinType, KeyPair, Policy};
 pub use keys::{KeyId, KeyInfo, KeyRecord, Role};
 pub use left_out::LeftOut;
+pub use lineage::{Applied, Expectation, Lineage};
 pub use maps::{ClassMap, HashRange, Listing, MappedFile};
 pub use membership::Membership;
 pub use objects::{
@@ -116,7 +118,9 @@ pub use query::{
     QueryStage, SortKey, Step, Steps,
 };
 pub use racks::{RackId, Racks};
-pub use recovery::{CommitOrder, Fact, NameHash, RecoveryState, fallback_name, is_fallback_name};
+pub use recovery::{
+    CommitOrder, Ending, Fact, NameHash, RecoveryState, fallback_name, is_fallback_name,
+};
 pub use redundancy::{FailureDomain, Redundancy, Site, Tenure};
 pub use refresh::{
     Change, Classes, FileIdentity, Files, Group, LookupIndex, Reason, Record, RefreshKind,

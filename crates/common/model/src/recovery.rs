@@ -33,6 +33,31 @@ pub enum Fact {
         /// A result in object storage can have a commit that no worker knows of.
         is_for_store: bool,
     },
+    Ended(Ending),
+}
+
+/// A table was dropped, and with it every earlier version of its name. Each replacement uses up a
+/// [`Fact::Dropped`], so those are soon forgotten, but there is only one of these for a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ending {
+    /// The [hash](Ending::hash_of) of the name.
+    pub table: [u8; 16],
+    /// The [`CommitOrder::epoch`] of the version that was dropped. One of an earlier epoch may be a table
+    /// that a recovery had missed, and that the user has never meant to drop.
+    pub since_epoch: u64,
+    /// The quorum's epoch and the catalog's sequence at the drop.
+    pub at: (u64, u64),
+}
+
+impl Ending {
+    pub fn hash_of(table: &str) -> [u8; 16] {
+        xxhash_rust::xxh3::xxh3_128(table.as_bytes()).to_le_bytes()
+    }
+
+    /// Of the endings that agree in this, the latest says all that the others do.
+    pub fn subject(&self) -> ([u8; 16], u64) {
+        (self.table, self.since_epoch)
+    }
 }
 
 /// The hash of a task's name, and the number of the try. That is 0 if the job's name has none.

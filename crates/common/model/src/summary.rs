@@ -72,6 +72,11 @@ impl Summary {
         Some(version)
     }
 
+    /// Those that a rewrite has deleted, updated or inserted. It may have written others again.
+    pub fn changed_rows(&self) -> Option<u64> {
+        Some(self.stages.iter().rfind(|it| it.name == crate::Rewrite::CHANGES)?.rows)
+    }
+
     /// Adds the times, the traffic, the use of resources and the warnings of one of the job's stages.
     pub fn add_stage(&mut self, stage: &Summary) {
         let (ours, its) = (&mut self.phases, stage.phases);

@@ -197,6 +197,8 @@ pub struct TableWrite {
     /// The columns with which each such input was read.
     pub input_columns: Vec<(Origin, Schema)>,
     pub binding: Option<Binding>,
+    /// The inputs that were listed for this very job. One that a user has attached is a state of its table, chosen then.
+    pub listed_inputs: Vec<Origin>,
     /// See [`JobRequest::statement_order`](lazyjoin_model::JobRequest::statement_order).
     pub statement_order: Vec<usize>,
     pub result: Schema,

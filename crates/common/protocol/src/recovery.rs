@@ -1,6 +1,8 @@
 //! The messages of `lazyjoin recover`. The command itself asks the workers what they have, on their
 //! data ports, so that a dry run needs no quorum. It then tells the leader what to put back.
 
+use std::collections::BTreeSet;
+
 use lazyjoin_model::{
     Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site, Timestamp,
 };
@@ -28,10 +30,13 @@ pub enum RecoveryStep {
     Finish { is_complete: bool },
     /// Only on the operator's word: lets the workers delete the files of a job that made no table.
     Discard(JobId),
-    /// Tells the catalog of spent and failed job names, revoked keys, and the versions that are renamed or kept. It comes before `Prepare`.
+    /// Tells the catalog of spent and failed job names, revoked keys, endings, and the versions that are kept. It comes before `Prepare`.
     Recall(Vec<Fact>),
     /// Changes nothing. Asks which stored files a table needs, if no worker has its manifest.
     Files(JobId),
+    /// Gives these versions their fallback names, unless others than the `known` ones have been
+    /// [given theirs](RecoveryStatus::renamed) since the plan was made. It comes first.
+    SetAside { versions: BTreeSet<JobId>, known: BTreeSet<JobId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,6 +47,8 @@ pub struct Restoration {
     /// Whether its job has other manifests, with other files. If the catalog has one of those, and that
     /// lacks files, this one takes its place if it is whole.
     pub has_rivals: bool,
+    /// The version from which it takes its name, in the same command, so that no job finds the name free.
+    pub displaces: Option<JobId>,
 }
 
 /// What the coordinators know.
@@ -58,6 +65,8 @@ pub struct RecoveryStatus {
     /// The tables' versions of which the catalog has missed no confirmed drop or replacement. A worker's
     /// record of one is of an entry that was never confirmed, and that the log has gone on without.
     pub standing: Vec<JobId>,
+    /// The versions that a recovery has decided to give their fallback names.
+    pub renamed: BTreeSet<JobId>,
     /// How many versions have a manifest on some worker, and are unknown to the catalog.
     pub unknown_tables: u64,
     /// Whether a table lacks files after an earlier recovery, so that another manifest may be the whole one.

@@ -12,19 +12,19 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 2003431875),
-        ("Response", digest::<Response>(), 1684375787),
+        ("Request", digest::<Request>(), 2246254251),
+        ("Response", digest::<Response>(), 1408114839),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 161706555),
-        ("Order", digest::<Order>(), 2967762790),
+        ("Order", digest::<Order>(), 1676047068),
         ("Event", digest::<Event>(), 474689720),
         ("DataRequest", digest::<DataRequest>(), 2457852198),
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3705901988),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 4222246305),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 4026384304),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3448527122),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -8,7 +8,7 @@ use lazyjoin_model::{
     WriteOptions,
 };
 use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// A digest of the work and the write's options takes the place of a join's columns and predicates, or
 /// of an attach's options.
@@ -34,6 +34,13 @@ pub(crate) fn abridged(request: &JobRequest) -> JobRequest {
     let (name, into) = (request.name.clone(), request.into.clone());
     let (input_versions, statement_tables, binding) = Default::default();
     JobRequest { work, write, name, into, input_versions, statement_tables, binding, ..*request }
+}
+
+/// Of all that a repeat must share with its job. Lineages store it, so no release may give another number for
+/// the same request.
+pub(crate) fn digest(request: &JobRequest) -> u64 {
+    let others = bytes(&(&request.into, request.copies_across, request.refresh, request.replace));
+    xxh3_64(&[arguments(request), others].concat())
 }
 
 /// Roughly what a request takes to keep. The catalog stores a sum of these, so no release may give

@@ -1,8 +1,9 @@
 //! Which request dropped each version, so that of several drops exactly one succeeds, however often
 //! each is sent.
 //!
-//! A version may have been replaced since a client looked it up. The first drop of it still succeeds,
-//! and takes its place in the order just before that replacement. It never touches the newer version.
+//! A version may have been replaced since a client looked it up. A drop then follows the versions that
+//! [continue](lazyjoin_model::Lineage) it, and is of the last. If a job has begun the table anew since, the
+//! first drop still succeeds, and takes its place in the order just before that job, whose table it never touches.
 
 use std::collections::VecDeque;
 
@@ -42,6 +43,11 @@ impl Drops {
     /// Whether the version's drop has been confirmed ahead of the commits before it.
     pub fn is_confirmed_early(&self, version: JobId) -> bool {
         self.is_dropped_by(version, self.confirmed_until)
+    }
+
+    /// Each version, with the sequence of its drop.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.latest.iter().map(|it| (it.version, it.sequence))
     }
 
     pub(crate) fn is_dropped_by(&self, version: JobId, sequence: u64) -> bool {

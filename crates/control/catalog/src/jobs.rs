@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use lazyjoin_ledger::Ledger;
 use lazyjoin_model::{
-    Checksum, Failure, ForgottenState, Intent, JobId, JobRequest, Outcome, Plan, Redundancy, Sides,
-    Summary, as_try,
+    Checksum, Expectation, Failure, ForgottenState, Intent, JobId, JobRequest, Outcome, Plan,
+    Redundancy, Sides, Summary, as_try,
 };
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +87,9 @@ pub struct Job {
     /// For how long leaders that took it over have been doing the listing of its present stage again.
     #[serde(default)]
     pub repeated_seconds: u64,
+    /// Absent if an earlier release started it, and then its version gets no lineage.
+    #[serde(default)]
+    pub expects: Option<Expectation>,
 }
 
 /// Whether the catalog is sure to have all that happened to a job.
@@ -134,6 +137,7 @@ impl Job {
             is_of_other_release: false,
             standstill_seconds: 0,
             repeated_seconds: 0,
+            expects: None,
         }
     }
 
@@ -498,6 +502,24 @@ impl Jobs {
         {
             known.outcome = outcome;
         }
+    }
+
+    /// Remembers a job that a table contains, in the place of any run of its name that has ended otherwise.
+    pub(crate) fn recognize(&mut self, job: Job, summary: Summary) {
+        let name = &job.request.name;
+        if !self.awaits_recognition(name) {
+            return;
+        }
+        for (name, _) in self.with_tables.extract_if(.., |it| it.0 == *name) {
+            self.ended.remove(&name);
+        }
+        self.forget_open_run(name);
+        self.remember(job, Outcome::Committed(summary));
+    }
+
+    /// Whether no job of this name is running or on record as committed.
+    pub fn awaits_recognition(&self, name: &str) -> bool {
+        !matches!(self.named(name), Some((_, None | Some(Outcome::Committed(_)))))
     }
 
     fn remember(&mut self, job: Job, outcome: Outcome) {

@@ -13,6 +13,7 @@ mod forgotten;
 mod intents;
 mod jobs;
 mod keys;
+mod lineage;
 mod recipe;
 mod recovery;
 mod replicas;
@@ -29,7 +30,7 @@ use lazyjoin_history::HistoryStore;
 use lazyjoin_model::{
     Address, Fact, Failure, Inputs, JobId, JobRequest, Membership, Moves, OrphanObjects, Outcome,
     Place, RecoveryState, Redundancy, Roster, SegmentId, Summary, TableFile, WitnessSets,
-    WitnessedPosition, WorkerId, WriteMode,
+    WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -178,27 +179,6 @@ impl Catalog {
         self.tables.named(&request.into).filter(|_| request.mode().keeps_rows())
     }
 
-    /// Fails if the job reads the table that it makes, and another job has replaced that table since. An append
-    /// removes nothing, so what it has read does not matter.
-    pub fn check_own_input(&self, job: &Job) -> Result<(), Failure> {
-        let (name, mode) = (&job.request.into, job.request.mode());
-        if mode == WriteMode::Append {
-            return Ok(());
-        } else if mode == WriteMode::Rewrite && job.request.is_edit() {
-            let (target, present) =
-                (job.earlier.as_ref().and_then(|it| it.target), self.tables.named(name));
-            if target.is_none() || target != present.map(|it| it.table.job) {
-                return Err(Failure::InputReplaced(name.clone()));
-            }
-        }
-        let read = job.join.iter().flat_map(|it| it.plan.reads());
-        let read = read.chain(job.earlier.iter().flat_map(|it| it.tables.values().copied()));
-        match self.tables.has_replaced_any(&job.request.into, read) {
-            true => Err(Failure::InputReplaced(job.request.into.clone())),
-            false => Ok(()),
-        }
-    }
-
     fn end(&mut self, job: JobId, outcome: Outcome) {
         let has_failed = matches!(outcome, Outcome::Failed(_));
         self.discard_work(job, &outcome);
@@ -261,9 +241,9 @@ impl Catalog {
         believed.filter(|_| !self.needs_recovery()).chain(self.recovery.dropped())
     }
 
-    fn note_drop(&mut self, version: JobId) {
+    fn note_drop(&mut self, version: JobId, successor: Option<JobId>) {
         let name = self.jobs.ended(version).map(|it| forgotten::key(&it.job.request.name));
-        self.recovery.note_drop(version, name, self.sequence);
+        self.recovery.note_drop(version, name, successor, self.sequence);
     }
 
     /// What workers may have no record of yet, of the drops and replacements up to `sequence`.
@@ -299,10 +279,11 @@ impl Catalog {
         let revoked = self.keys.facts().filter(|_| after < Some(self.recovery.revoked_at()));
         // An earlier release renamed versions without a ruling.
         let renamed = after.is_none().then(|| self.tables.renamed().map(Fact::Renamed));
+        // Each kind has a bound of its own, so that none pushes out another.
         let facts = revoked
             .chain(renamed.into_iter().flatten())
             .chain(drops)
-            .chain(names.into_iter().flatten());
+            .chain(names.into_iter().flatten().take(EARLIER_RECORDS_MAX));
         // An earlier release recorded no failure, so a disk that has nothing gets all that the jobs show.
         let failures: Box<dyn Iterator<Item = Fact>> = match after {
             Some(after) => Box::new(self.recovery.failures_between(after, until)),
@@ -313,7 +294,7 @@ impl Catalog {
                 )
             }
         };
-        let facts = facts.take(EARLIER_RECORDS_MAX).chain(failures.take(EARLIER_RECORDS_MAX));
+        let facts = facts.chain(failures.take(EARLIER_RECORDS_MAX));
         self.mark_generated(facts.take(page.end).skip(page.start).collect())
     }
 

@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use lazyjoin_model::{Fact, JobId, NameHash, RecoveryState, Url};
+use lazyjoin_model::{Ending, Fact, JobId, NameHash, RecoveryState, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::jobs::ENDED_MAX;
@@ -39,6 +39,9 @@ pub struct Recovery {
     /// Each [`Fact::Failed`] with its sequence, oldest first.
     #[serde(default)]
     failures: VecDeque<(u64, Fact)>,
+    /// Each with the sequence at which it was noted, in that order. No two have one subject.
+    #[serde(default)]
+    endings: Vec<(u64, Ending)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,6 +50,9 @@ struct Dropped {
     version: JobId,
     /// Of the job that made it, if that is known.
     name: Option<NameHash>,
+    /// The version that [continues](lazyjoin_model::Lineage) it.
+    #[serde(default)]
+    successor: Option<JobId>,
 }
 
 impl Dropped {
@@ -71,6 +77,35 @@ impl Recovery {
     /// The sequence at which the version was dropped or replaced, if that is remembered.
     pub(crate) fn dropped_at(&self, version: JobId) -> Option<u64> {
         self.dropped.iter().rev().find(|it| it.version == version).map(|it| it.sequence)
+    }
+
+    /// Each of those versions with that sequence.
+    pub(crate) fn ends(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.dropped.iter().map(|it| (it.version, it.sequence))
+    }
+
+    /// This version, and then each that has continued it, as far as that is remembered.
+    pub fn succession(&self, version: JobId) -> Vec<JobId> {
+        let mut versions = vec![version];
+        // One that a recovery has brought back has ended twice, and only its last end counts.
+        let first = self.dropped.iter().rposition(|it| it.version == version);
+        for it in self.dropped.iter().skip(first.unwrap_or(usize::MAX)) {
+            versions.extend(it.successor.filter(|_| versions.last() == Some(&it.version)));
+        }
+        versions
+    }
+
+    /// The versions of whose ends workers may have no record yet.
+    pub(crate) fn unrecorded_versions(&self) -> impl Iterator<Item = JobId> {
+        let recent = self.dropped.iter().rev().take_while(|it| it.sequence > self.drops_recorded);
+        recent.map(|it| it.version)
+    }
+
+    /// The versions that a recovery has decided to give their fallback names.
+    pub fn renamed(&self) -> impl Iterator<Item = JobId> {
+        self.rulings
+            .iter()
+            .filter_map(|it| if let Fact::Renamed(job) = it.1 { Some(job) } else { None })
     }
 
     /// Whether workers may lack the record of a drop after one sequence and up to another.
@@ -100,12 +135,15 @@ impl Recovery {
         self.drops_recorded
     }
 
-    /// The rulings and then the drops after one sequence and up to another, latest first.
+    /// The rulings, the endings and then the drops after one sequence and up to another, latest first.
     pub(crate) fn drops_between(&self, after: u64, until: u64) -> impl Iterator<Item = Fact> {
         let later = self.dropped.iter().rev().take_while(move |it| it.sequence > after);
         let rulings = self.rulings.iter().rev().take_while(move |it| it.0 > after);
         let rulings = rulings.filter(move |it| it.0 <= until).map(|it| it.1);
-        rulings.chain(later.filter(move |it| it.sequence <= until).flat_map(Dropped::facts))
+        let endings = self.endings.iter().rev().take_while(move |it| it.0 > after);
+        let endings = endings.filter(move |it| it.0 <= until).map(|it| Fact::Ended(it.1));
+        let drops = later.filter(move |it| it.sequence <= until).flat_map(Dropped::facts);
+        rulings.chain(endings).chain(drops)
     }
 
     /// The failures after one sequence and up to another, latest first.
@@ -135,11 +173,17 @@ impl Recovery {
         self.drops_recorded = self.drops_recorded.max(sequence);
     }
 
-    pub(crate) fn note_drop(&mut self, version: JobId, name: Option<NameHash>, sequence: u64) {
+    pub(crate) fn note_drop(
+        &mut self,
+        version: JobId,
+        name: Option<NameHash>,
+        successor: Option<JobId>,
+        sequence: u64,
+    ) {
         if self.dropped.len() == DROPPED_MAX {
             self.dropped.pop_front();
         }
-        self.dropped.push_back(Dropped { sequence, version, name });
+        self.dropped.push_back(Dropped { sequence, version, name, successor });
         self.rulings.retain(|it| ![Fact::Renamed(version), Fact::Kept(version)].contains(&it.1));
     }
 
@@ -148,6 +192,19 @@ impl Recovery {
             self.rulings.push_back((sequence, ruling));
             self.rulings.drain(..self.rulings.len().saturating_sub(DROPPED_MAX));
         }
+    }
+
+    pub(crate) fn note_ending(&mut self, ending: Ending, sequence: u64) {
+        let endings = &mut self.endings;
+        let replaced = match endings.iter().rposition(|it| it.1.subject() == ending.subject()) {
+            Some(known) if endings[known].1.at >= ending.at => return,
+            None if endings.len() == DROPPED_MAX => {
+                (0..DROPPED_MAX).min_by_key(|&it| endings[it].1.at)
+            }
+            known => known,
+        };
+        replaced.inspect(|&at| _ = endings.remove(at));
+        endings.push((sequence, ending));
     }
 
     pub(crate) fn require(&mut self, epoch: u64) {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
-    CommitOrder, Failure, JobId, Landmark, Location, Record, Redundancy, Roster, SegmentId, Table,
-    TableFile, WorkerId, fallback_name, is_fallback_name,
+    CommitOrder, Failure, JobId, Landmark, Lineage, Location, Record, Redundancy, Roster,
+    SegmentId, Table, TableFile, WorkerId, fallback_name, is_fallback_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,9 @@ pub struct Version {
     /// Present if its files are attached, and have managed copies.
     #[serde(default)]
     pub replicas: Option<Replicas>,
+    /// Absent if an earlier release made it. Ask [`Catalog::lineage_of`](crate::Catalog::lineage_of).
+    #[serde(default)]
+    pub lineage: Option<Arc<Lineage>>,
 }
 
 impl Version {
@@ -79,9 +82,9 @@ impl Version {
         for file in table.all_files_mut() {
             file.holders.retain(|&holder| roster.get(holder).is_some());
         }
-        let (record, recipe, replicas) = Default::default();
+        let (record, recipe, replicas, lineage) = Default::default();
         let mut version =
-            Version { name, order, table, redundancy: None, record, recipe, replicas };
+            Version { name, order, table, redundancy: None, record, recipe, replicas, lineage };
         for file in version.table.all_files() {
             if let Location::Store(segment) = file.location {
                 if !roster.spreads(redundancy, file.holders.iter().copied()) {
@@ -183,17 +186,6 @@ impl Tables {
     /// Returns `None` for a version that was replaced or dropped.
     pub fn name_of(&self, version: JobId) -> Option<&str> {
         self.names.iter().find(|&(_, &job)| job == version).map(|(name, _)| name.as_str())
-    }
-
-    /// Whether one of these versions once had the name, and another has it now.
-    pub(crate) fn has_replaced_any(
-        &self,
-        name: &str,
-        mut read: impl Iterator<Item = JobId>,
-    ) -> bool {
-        self.names.get(name).is_some_and(|&current| {
-            read.any(|job| job != current && self.version(job).is_some_and(|it| it.name == name))
-        })
     }
 
     pub fn version(&self, job: JobId) -> Option<&Version> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_catalog::{Catalog, Denial, JobCommand};
+use lazyjoin_catalog::{Catalog, Denial, JobCommand, TableCommand};
 use lazyjoin_model::*;
 
 #[derive(Default)]
@@ -15,6 +15,7 @@ impl Jobs {
         let request = Box::new(JobRequest { replace: true, ..request });
         self.0
             .apply(JobCommand::Submit {
+                expects: Some(Expectation::Nothing),
                 job,
                 request,
                 redundancy,
@@ -151,4 +152,42 @@ fn the_catalog_does_not_grow_with_the_options_of_loads() {
     assert!(postcard::to_stdvec(jobs.0.jobs()).unwrap().len() < 16 << 20);
     let (job, _) = jobs.0.jobs().named("j100").unwrap();
     assert!(job.is_repeated_by(&load("j100", 1)) && !job.is_repeated_by(&load("j100", 2)));
+}
+
+#[test]
+fn a_new_worker_gets_the_chosen_names_however_many_versions_have_ended() {
+    let mut jobs = Jobs::default();
+    jobs.commit(request("monday", "t"));
+    let chosen = |jobs: &Jobs| {
+        let mut facts = jobs.0.earlier_records(None, u64::MAX, 0..usize::MAX);
+        facts.retain(|it| matches!(it, Fact::Spent(_)));
+        facts
+    };
+    jobs.pass(1, 0);
+    let monday = chosen(&jobs)[0];
+    jobs.pass(10_100, 0);
+    assert!(chosen(&jobs).contains(&monday));
+}
+
+#[test]
+fn a_table_lists_a_bounded_number_of_its_appends_and_forgets_none_that_workers_have_yet_to_record()
+{
+    let mut jobs = Jobs::default();
+    let append = |jobs: &mut Jobs, name: String, is_name_generated| {
+        let mut request = JobRequest { is_name_generated, ..request(&name, "t") };
+        request.write.mode = Some(WriteMode::Append);
+        jobs.commit(request);
+        let lineage = jobs.0.tables().named("t").unwrap().lineage.clone().unwrap();
+        (lineage.applied.len(), lineage.has_forgotten)
+    };
+    let generated = |number: usize| format!("20270101-{number:012x}");
+    append(&mut jobs, "monday".into(), false);
+    for number in 0..1_010 {
+        assert_eq!(append(&mut jobs, generated(number), true), (number + 2, false));
+    }
+    jobs.0.apply(TableCommand::DropsRecorded(jobs.0.sequence())).unwrap();
+    assert_eq!(append(&mut jobs, generated(2_000), true), (1_001, true));
+    assert!(
+        !jobs.0.tables().named("t").unwrap().lineage.as_ref().unwrap().applied[0].is_name_generated
+    );
 }

@@ -33,6 +33,7 @@ fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
         sieve: None,
     });
     Command::Job(JobCommand::Submit {
+        expects: None,
         sources: Default::default(),
         job: JobId(job),
         request,
@@ -101,8 +102,12 @@ fn a_join_into_its_own_input_does_not_undo_a_commit_that_it_never_read() {
 
 #[test]
 fn a_dropped_table_lives_until_its_last_reader_ends() {
-    let drop =
-        Command::Table(TableCommand::Drop { table: "t".into(), version: JobId(1), token: 1 });
+    let drop = Command::Table(TableCommand::Drop {
+        table: "t".into(),
+        version: JobId(1),
+        token: 1,
+        ends_name: true,
+    });
     let readers = [submit(2, "a", false, Some(1)), submit(3, "b", false, Some(1))];
     let made = [submit(1, "t", false, None), publish(1)];
     let mut catalog = after(made.into_iter().chain(readers).chain([drop, cancel(2)]));
@@ -113,8 +118,14 @@ fn a_dropped_table_lives_until_its_last_reader_ends() {
 
 #[test]
 fn a_drop_that_is_sent_again_does_not_remove_a_newer_version() {
-    let drop =
-        || Command::Table(TableCommand::Drop { table: "t".into(), version: JobId(1), token: 1 });
+    let drop = || {
+        Command::Table(TableCommand::Drop {
+            table: "t".into(),
+            version: JobId(1),
+            token: 1,
+            ends_name: true,
+        })
+    };
     let make = |job| [submit(job, "t", false, None), publish(job)];
     let catalog = after(make(1).into_iter().chain([drop()]).chain(make(2)).chain([drop()]));
     assert_eq!(version_of(&catalog, "t"), Some(2));
@@ -236,7 +247,12 @@ fn after_the_intent_nothing_but_the_tables_log_ends_the_job() {
 }
 
 fn drop_of(version: u64, token: u64) -> Command {
-    Command::Table(TableCommand::Drop { table: "t".into(), version: JobId(version), token })
+    Command::Table(TableCommand::Drop {
+        table: "t".into(),
+        version: JobId(version),
+        token,
+        ends_name: true,
+    })
 }
 
 #[test]

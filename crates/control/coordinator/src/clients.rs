@@ -141,6 +141,7 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
             tables: Vec::new(),
             settled: Vec::new(),
             standing: Vec::new(),
+            renamed: Default::default(),
             unknown_tables: 0,
             may_mend: false,
         })),

@@ -57,6 +57,7 @@ pub fn take_step(
             cluster.log.must_apply(RecoveryCommand::Recall(facts));
             cluster.outbox.broadcast(revocations(cluster.log.catalog()));
         }
+        RecoveryStep::SetAside { versions, known } => set_aside(versions, &known, cluster.log)?,
         RecoveryStep::Prepare { workers, dropped } => {
             for (address, site) in workers {
                 sessions.enrol_absent(address, site, cluster.log);
@@ -103,9 +104,28 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
         tables: tables.map(|(name, version)| (name.into(), version.table.job)).collect(),
         settled: catalog.known_versions().collect(),
         standing: standing.map(|version| version.table.job).collect(),
+        renamed: catalog.recovery().renamed().collect(),
         unknown_tables: keepers.unknown_tables(cluster),
         may_mend: catalog.tables().all_named().any(|(_, version)| catalog.may_be_mended(version)),
     }))
+}
+
+/// Two commands that answer one question differently would each take the name from the other's version.
+fn set_aside(
+    versions: BTreeSet<JobId>,
+    known: &BTreeSet<JobId>,
+    log: &mut Log,
+) -> Result<(), Failure> {
+    let since = &BTreeSet::from_iter(log.catalog().recovery().renamed()) - known;
+    // A copy of this step finds its own rulings.
+    if !since.is_empty() && since != &versions - known {
+        let reason = "another `lazyjoin recover` has made other choices meanwhile; run this again without any";
+        return Err(Failure::CannotRecover(reason.into()));
+    }
+    if !versions.is_empty() {
+        log.must_apply(RecoveryCommand::Recall(versions.into_iter().map(Fact::Renamed).collect()));
+    }
+    Ok(())
 }
 
 /// A catalog that needs recovery may have failed a job whose confirmed commit it had forgotten.
@@ -117,7 +137,7 @@ fn failed_jobs(catalog: &Catalog) -> impl Iterator<Item = JobId> {
 /// Publishes a table again. The worker ids in its manifest are those of an older roster, so holders
 /// are matched by address.
 fn restore(
-    Restoration { manifest, has_rivals, .. }: Restoration,
+    Restoration { manifest, has_rivals, displaces, .. }: Restoration,
     maintenance: &mut Maintenance,
     cluster: &mut Decider,
 ) -> Result<(), Failure> {
@@ -138,6 +158,7 @@ fn restore(
         record,
         replicated_folder,
         landmarks,
+        lineage,
         ..
     } = manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
@@ -149,7 +170,10 @@ fn restore(
         return Err(Failure::CannotRecover(reason));
     }
     // The command chose the name some time ago, and a cluster that works may have committed to it since.
-    let is_taken = catalog.tables().named(&name).is_some_and(|it| it.table.job != table.job)
+    let holder = catalog.tables().named(&name).map(|it| it.table.job);
+    let is_ruled_out = catalog.recovery().renamed().any(|it| it == table.job);
+    let is_taken = (holder.is_some_and(|it| it != table.job && Some(it) != displaces)
+        || is_ruled_out && !is_fallback_name(&name, table.job))
         && catalog.known_versions().all(|it| it != table.job);
     if is_taken {
         log.must_apply(RecoveryCommand::Recall(vec![Fact::Renamed(table.job)]));
@@ -184,10 +208,33 @@ fn restore(
         maintenance.search_stores(cluster.outbox);
     }
     let redundancy = is_stored.then_some(redundancy);
-    let version =
-        Box::new(Version { name, order, table, redundancy, record, recipe: None, replicas });
+    let version = Box::new(Version {
+        name,
+        order,
+        table,
+        redundancy,
+        record,
+        recipe: None,
+        replicas,
+        lineage,
+    });
+    let (id, own) = (version.table.job, job.clone());
     let restored = log.apply(RecoveryCommand::Restore { version, job });
-    restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))
+    restored.map_err(|denial| Failure::CannotRecover(denial.to_string()))?;
+    let catalog = log.catalog();
+    // A backup may know another run of the job's name, which has ended without a commit.
+    let is_misreported = |job: &Job| {
+        catalog.tables().name_of(id) == Some(&job.request.into)
+            && catalog.jobs().awaits_recognition(&job.request.name)
+    };
+    let misreported = own.filter(|it| is_misreported(it));
+    let displaced =
+        displaces.filter(|&it| holder == Some(it) && catalog.tables().name_of(id).is_some());
+    misreported.into_iter().for_each(|job| log.must_apply(RecoveryCommand::Recognize(job)));
+    if let Some(displaced) = displaced.filter(|_| !is_taken) {
+        log.must_apply(RecoveryCommand::Recall(vec![Fact::Renamed(displaced)]));
+    }
+    Ok(())
 }
 
 /// Takes a worker's word on what its `--input` has been, if the catalog may have lost that. Otherwise

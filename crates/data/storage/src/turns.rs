@@ -348,6 +348,7 @@ mod tests {
                 input_names: Vec::new(),
                 input_columns: Vec::new(),
                 binding: None,
+                listed_inputs: Vec::new(),
                 job: JobId(1),
                 job_name: "j".into(),
                 is_name_generated: false,

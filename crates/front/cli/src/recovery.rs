@@ -160,7 +160,7 @@ fn describe_claimant(claimant: &Claimant) -> String {
     let mut facts = vec![format!("version {}", claimant.version)];
     facts.extend(claimant.rows.map(|rows| format!("with {}", count(rows, "row"))));
     facts.extend(claimant.job.as_ref().map(|job| format!("made by job `{job}`")));
-    let doubt = "which only some workers have on record as dropped or replaced";
+    let doubt = "which only some workers have on record as dropped or replaced, or which is older than their records";
     facts.extend(claimant.may_be_dropped.then(|| doubt.into()));
     facts.join(", ")
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, Checks, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Rewrite, Side,
-    StageSummary, Summary, Traffic, Work, WorkerShare,
+    Bottleneck, Checks, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, StageSummary,
+    Summary, Traffic, Work, WorkerShare,
 };
 use serde_json::{Value, json};
 
@@ -105,7 +105,7 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
         };
         json["stages"] = summary.stages.iter().map(stage).collect();
     }
-    if let Some(rows) = changed_rows(summary) {
+    if let Some(rows) = summary.changed_rows() {
         json["changed_rows"] = json!(rows);
     }
     if !summary.origins.is_empty() {
@@ -114,11 +114,6 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
     extend(&mut json, json!(summary.traffic));
     extend(&mut json, refresh_json(&refreshed(request, summary)));
     json
-}
-
-/// Those that a statement has deleted, updated or inserted. It may have written others again.
-fn changed_rows(summary: &Summary) -> Option<u64> {
-    Some(summary.stages.iter().rfind(|it| it.name == Rewrite::CHANGES)?.rows)
 }
 
 /// A job that has found its commit in its table knows only the totals.
@@ -152,7 +147,7 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
         count(summary.files, "file"),
         describe_copies(summary.redundancy),
     );
-    text.extend(changed_rows(summary).map(|rows| format!("changed: {}\n", count(rows, "row"))));
+    text.extend(summary.changed_rows().map(|rows| format!("changed: {}\n", count(rows, "row"))));
     text.extend(refresh_line(&refreshed(request, summary)));
     text.extend(written_version(request, summary).map(|version| format!("version: {version}\n")));
     text.extend(summary.file_list.as_ref().map(|list| format!("listed:  in {list}\n")));

@@ -9,7 +9,9 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{AttachOptions, Failure, JobId, JobRequest, Summary, Url, Work};
+use lazyjoin_model::{
+    AttachOptions, Failure, ForgottenState, JobId, JobRequest, Summary, Url, Work,
+};
 use lazyjoin_protocol::client::{JobState, Request};
 
 use crate::jobs::first_request_timeouts;
@@ -30,6 +32,10 @@ impl Client {
         let question = Request::Job { name: request.name.clone(), wait: Duration::ZERO };
         match self.ask_about_job(question, first_request_timeouts(request)).await {
             Err(Error::Failed(Failure::NoSuchJob(_))) => Ok(false),
+            // Its table may know it still.
+            Err(Error::Failed(Failure::JobForgotten {
+                state: ForgottenState::Committed, ..
+            })) => Ok(true),
             known => Ok(!matches!(known?.state, JobState::Ended(it) if it.leaves_name_open())),
         }
     }

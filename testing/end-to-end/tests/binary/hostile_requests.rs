@@ -19,21 +19,21 @@ use crate::harness::{HANG_TIME, JOIN, Shell, cluster, cluster_from, spec};
 use crate::hostile_files::nested;
 
 /// A connection is to one coordinator. Among three, a stall of the machine could elect another.
-fn lone_leader() -> (Cluster, Shell) {
+pub fn lone_leader() -> (Cluster, Shell) {
     cluster_from(ClusterSpec { coordinators: 1, ..spec(2) })
 }
 
-async fn connect(cluster: &Cluster, leader: &Address, role: Role) -> Connection {
+pub async fn connect(cluster: &Cluster, leader: &Address, role: Role) -> Connection {
     let security = Security::load(cluster.keys_dir(), role).unwrap();
     security.connect(leader, Purpose::Client).await.unwrap()
 }
 
-fn leader_of(cluster: &Cluster) -> Address {
+pub fn leader_of(cluster: &Cluster) -> Address {
     Address(cluster.address(cluster.leader().unwrap()).to_string())
 }
 
 /// As any client does, it asks again while the leader is waiting for its witnesses.
-async fn ask(connection: &mut Connection, request: Request) -> Result<Reply, WireError> {
+pub async fn ask(connection: &mut Connection, request: Request) -> Result<Reply, WireError> {
     let deadline = Instant::now() + HANG_TIME;
     loop {
         connection.send(&request).await?;

@@ -66,6 +66,7 @@ mod key_types;
 mod keys;
 mod large_clusters;
 mod large_manifests;
+mod lineage;
 mod links;
 mod listing;
 mod local;

@@ -343,6 +343,42 @@ fn statements_change_the_tables_that_c19fc0fc_stored() {
     cluster.check_rows("refreshed", "id, scan, city", &rest);
 }
 
+/// That build stored no lineages, and its formats are those of release 8c22211a.
+#[test]
+fn the_edits_of_bad6e1b7_are_repeated_exactly_while_their_tables_have_them() {
+    let mut cluster = Stopped::unpack("bad6e1b7-edited");
+    cluster.start();
+    let check = |cluster: &Stopped, jobs: &[(&str, i32)]| {
+        for &(name, code) in jobs {
+            let RecordedJob { line, status } = &cluster.record.jobs[name];
+            let repeat = format!("{} --job-id {name} --json", line.replace('\'', "`"));
+            let now = cluster.shell.spawn(&repeat).exits(code).json().unwrap();
+            for field in ["rows", "files"].into_iter().filter(|_| code == 0) {
+                assert_eq!(now[field], status.as_ref().unwrap()[field], "{field} of {name}");
+            }
+        }
+        let rest =
+            "FROM (FROM notes UNION ALL FROM notes) WHERE id > 2 UNION ALL FROM notes WHERE id = 9";
+        cluster.check_rows("kept", "id, note", &format!("(WITH notes AS (FROM {NOTES}) {rest})"));
+    };
+    let contained =
+        ["kept-append", "kept-delete", "kept-last", "anew-last", "again-last"].map(|it| (it, 0));
+    let gone = ["anew-append", "anew-delete", "again-append", "again-delete"].map(|it| (it, 2));
+    let jobs = [&contained[..], &gone].concat();
+    check(&cluster, &jobs);
+
+    // The first edit by this build hands what the catalog knows on to the manifests.
+    for table in ["kept", "anew", "again"] {
+        cluster.shell.ok(&format!("sql `DELETE FROM {table} WHERE id = 77`"));
+    }
+    check(&cluster, &jobs);
+    cluster.running.remove("coordinator-0");
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    cluster.shell.ok("recover");
+    check(&cluster, &jobs);
+}
+
 #[test]
 fn a_cluster_of_0_1_that_was_killed_during_jobs_ends_them_explicitly() {
     let mut cluster = Stopped::unpack("7819989-killed");

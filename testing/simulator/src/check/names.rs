@@ -165,7 +165,12 @@ impl State {
             }
             Move::Drop => {
                 let Some(version) = self.named().map(|it| it.job) else { return Ok(false) };
-                self.change(TableCommand::Drop { table: TABLE.into(), version, token: 0 });
+                self.change(TableCommand::Drop {
+                    table: TABLE.into(),
+                    version,
+                    token: 0,
+                    ends_name: true,
+                });
             }
             Move::Replace => {
                 let (table, summary) = (table(RIVAL, Vec::new()), Box::default());
@@ -372,6 +377,7 @@ impl State {
         let request = JobRequest::new(job.to_string(), into.into(), Default::default(), work);
         let request = JobRequest { replace: true, refresh: plan.is_some(), ..request }.into();
         JobCommand::Submit {
+            expects: Some(Expectation::Nothing),
             sources: Default::default(),
             job,
             request,

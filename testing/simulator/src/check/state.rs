@@ -76,6 +76,7 @@ impl State {
         let table = Table::new(INPUT, Schema::default(), Vec::new());
         let setup = [
             Command::Job(JobCommand::Submit {
+                expects: Some(lazyjoin_model::Expectation::Nothing),
                 sources: Default::default(),
                 job: INPUT,
                 request: request("in"),
@@ -88,6 +89,7 @@ impl State {
                 confirmations: None,
             }),
             Command::Job(JobCommand::Submit {
+                expects: Some(lazyjoin_model::Expectation::Nothing),
                 sources: Default::default(),
                 job: JOIN,
                 request: request("out"),

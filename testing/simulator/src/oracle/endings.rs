@@ -33,10 +33,7 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
             .catalog
             .kept_by(&job.request)
             .is_some_and(|it| is_attach(world, it.table.job)),
-        (Failure::InputReplaced(table), _) => {
-            let present = world.quorum.catalog.tables().named(table).map(|it| it.table.job);
-            job.earlier.as_ref().and_then(|it| it.target).is_some_and(|it| Some(it) != present)
-        }
+        (Failure::InputReplaced(_), _) => history.batches.is_forestalled(&job.request),
         (Failure::CommitConflict { .. }, _) => world.env.table.conflicts.contains(&job.id),
         (Failure::Mismatch(_), _) => history.corruptions.get(&job.id) >= Some(&2),
         (Failure::FileChanged { file, .. }, Work::Join(_)) => {

@@ -16,6 +16,7 @@ use lazyjoin_model::{
 };
 use lazyjoin_protocol::client::Request;
 
+use super::batches::Batches;
 use super::deadline;
 use crate::data::{Content, RowSetId};
 
@@ -135,8 +136,7 @@ pub struct History {
     pub(super) ended: BTreeMap<String, Timed<u64>>,
     /// By table name: each version that the table has had. `None` means that it was dropped.
     pub(super) versions: BTreeMap<String, Vec<TableVersion>>,
-    /// By version: the token of the first drop of it that was logged.
-    pub(super) first_drops: BTreeMap<JobId, u64>,
+    pub batches: Batches,
 }
 
 pub(super) struct TableVersion {

@@ -5,6 +5,7 @@
 //! itself. Safety is checked as each command is committed, each reply is delivered and each file is
 //! deleted. Liveness is checked at intervals once the faults have healed.
 
+mod batches;
 mod copies;
 mod deadline;
 mod edits;
@@ -119,6 +120,7 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     match &command {
         Command::Job(JobCommand::Submit { job, request, .. }) => {
             env.history.record_disturbance(env.now);
+            env.history.batches.note_start(request);
             if env.history.left_open.remove(&request.name) {
                 env.history.ended.remove(&request.name);
             }
@@ -152,8 +154,20 @@ pub fn apply_and_check(world: &mut World, command: Command) {
             env.history.may_have_lost_workers = true;
             env.history.record_disturbance(env.now);
         }
-        Command::Table(TableCommand::Drop { table, version, token }) => {
-            env.history.first_drops.entry(*version).or_insert(*token);
+        Command::Table(TableCommand::Drop { table, version, token, .. }) => {
+            let is_gone = catalog.tables().named(table).is_none();
+            let present = env.history.versions.get(table).and_then(|it| it.last()?.job);
+            if present.is_some_and(|it| it != *version && is_gone) {
+                env.count("path: a drop followed a commit that it had not seen".into());
+            }
+            let is_meant = |it| env.history.batches.are_of_one_table([it, *version]);
+            if present.is_some_and(|it| is_meant(it) != is_gone) {
+                env.violate(
+                    Promise::Final,
+                    format!("a drop of `{table}` has ended another table, or none"),
+                );
+            }
+            env.history.batches.note_drop(table, *version, *token, is_gone, env.now);
             record_version(table, catalog, env)
         }
         // A table is gone for readers from now on, although earlier commits are still unconfirmed.
@@ -182,6 +196,14 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     let Some(job) = ending.filter(|it| it.stage.is_none()) else { return };
     if job.request.destination().is_none() {
         record_version(&job.request.into, catalog, env);
+        if let Some(version) = catalog.tables().version(job.id) {
+            if !env.history.batches.is_serial(&job.request) {
+                let detail =
+                    format!("`{}` has not taken effect as if it ran alone", job.request.name);
+                env.violate(Promise::Exact, detail);
+            }
+            env.history.batches.note_commit(&job.request, &version.table, env.now);
+        }
     }
     env.history.record_disturbance(env.now);
     env.history

@@ -18,21 +18,29 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
     let Timed { value: request, at: sent_at } = &world.env.history.requests[ticket.0 as usize];
     let was = |table: &str, version| was_current(world, table, version, *sent_at);
     let is_true = match (request, reply) {
+        (Request::Submit(request), Ok(Response::Job(status)))
+            if confirms_what_is_gone(world, request, status, *sent_at) =>
+        {
+            false
+        }
         (_, Ok(Response::Job(status))) => is_true_of_job(world, status, *sent_at),
         (Request::Table(name), Ok(Response::Table(table, _))) => was(name, Some(table.job)),
         (
             Request::Drop { table, version, token },
             Ok(told @ (Response::Dropped | Response::DroppedByAnother)),
         ) => {
-            let first = world.env.history.first_drops.get(version);
-            first.is_some_and(|first| (first == token) == (*told == Response::Dropped))
-                && world
-                    .quorum
-                    .catalog
-                    .tables()
-                    .named(table)
-                    .is_none_or(|it| it.table.job != *version)
-                && world.env.history.confirmed_version(table) != Some(*version)
+            let (history, tables) = (&world.env.history, world.quorum.catalog.tables());
+            let shown =
+                [tables.named(table).map(|it| it.table.job), history.confirmed_version(table)];
+            let first = history.batches.first_drop(*version);
+            first.is_some_and(|first| (first == *token) == (*told == Response::Dropped))
+                && !shown
+                    .into_iter()
+                    .flatten()
+                    .any(|it| history.batches.are_of_one_table([it, *version]))
+        }
+        (Request::Submit(request), Err(Refusal::Failed(Failure::InputWithdrawn(_)))) => {
+            world.env.history.batches.is_forestalled(request)
         }
         (_, Err(Refusal::Unconfirmed(_))) => {
             world.env.history.has_seen_faults && shortages::may_lack_witnesses(world)
@@ -92,6 +100,11 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
     if !is_true {
         let detail = format!("{request:?} was answered with {reply:?}");
         world.env.violate(Promise::Final, detail);
+    } else if let (Request::Submit(request), Err(Refusal::Failed(Failure::JobOutdated { .. }))) =
+        (request, reply)
+        && request.mode().keeps_rows()
+    {
+        world.env.count("path: the repeat of an edit was refused".into());
     } else if let Ok(Response::Job(job)) = reply
         && matches!(job.state, JobState::Ended(_))
     {
@@ -104,8 +117,21 @@ pub fn check_reply(world: &mut World, ticket: Ticket, reply: &Reply) {
 fn is_outdated(world: &World, request: &JobRequest) -> bool {
     let history = &world.env.history;
     is_repeat(world, request)
+        && (!request.mode().keeps_rows() || history.batches.gone_at(&request.name).is_some())
         && (history.versions.get(&request.into).is_some_and(|it| it.len() > 1)
             || matches!(request.work, Work::Attach { .. }) && history.has_lost_input)
+}
+
+/// Whether a repeat is told of a commit whose rows had left the table before it was sent.
+fn confirms_what_is_gone(
+    world: &World,
+    request: &JobRequest,
+    status: &JobStatus,
+    sent_at: Duration,
+) -> bool {
+    matches!(status.state, JobState::Ended(Outcome::Committed(_)))
+        && status.request.token != request.token
+        && world.env.history.batches.gone_at(&request.name).is_some_and(|at| at < sent_at)
 }
 
 fn is_repeat(world: &World, request: &JobRequest) -> bool {

@@ -42,7 +42,7 @@ pub enum Request {
     // Tables
     Tables,
     Table(String),
-    /// Drops this version of a table, and succeeds too if it has been replaced. Of all drops of one
+    /// Drops this version of a table with those that continue it, and succeeds too if it has been replaced. Of all drops of one
     /// version, only those with the token of the first are answered with
     /// [`Response::Dropped`](super::Response::Dropped).
     Drop {

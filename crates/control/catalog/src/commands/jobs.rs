@@ -6,8 +6,8 @@ use std::sync::Arc;
 use lazyjoin_history::JobHistory;
 use lazyjoin_ledger::{Accepted, Confirmations, Entry, Rejection};
 use lazyjoin_model::{
-    CommitOrder, Failure, Incarnation, JobId, JobRequest, Location, Outcome, Plan, Record,
-    Redundancy, Sides, Summary, Table, TableFile, Work, WorkerId,
+    CommitOrder, Expectation, Failure, Incarnation, JobId, JobRequest, Location, Outcome, Plan,
+    Record, Redundancy, Sides, Summary, Table, TableFile, Work, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub enum JobCommand {
         plan: Option<Box<Plan>>,
         #[serde(default)]
         sources: Sources,
+        /// Absent in the commands of earlier releases.
+        #[serde(default)]
+        expects: Option<Expectation>,
     },
     /// Records a job that could not start as failed, unless its name is known.
     Refuse { job: JobId, request: Box<JobRequest>, failure: Failure },
@@ -117,8 +120,8 @@ impl Catalog {
     pub(crate) fn apply_to_jobs(&mut self, command: JobCommand) -> Result<(), Denial> {
         use JobCommand::*;
         match command {
-            Submit { job, request, redundancy, plan, sources } => {
-                self.submit(job, *request, redundancy, plan.map(|it| *it), sources)?
+            Submit { job, request, redundancy, plan, sources, expects } => {
+                self.submit(job, *request, redundancy, plan.map(|it| *it), sources, expects)?
             }
             Refuse { job, request, failure } => {
                 self.jobs
@@ -169,6 +172,7 @@ impl Catalog {
         redundancy: Redundancy,
         plan: Option<Plan>,
         Sources { tables, views, fallback }: Sources,
+        expects: Option<Expectation>,
     ) -> Result<(), Denial> {
         self.check_target(&request)?;
         let view = |input| views.iter().find(|view| view.job == input);
@@ -184,7 +188,7 @@ impl Catalog {
         let refresh =
             request.is_refresh().then_some(Refresh { base, course: None, base_author: None });
         let mut job =
-            Job { refresh, fallback, ..Job::new(job, request, redundancy, input_digests) };
+            Job { refresh, fallback, expects, ..Job::new(job, request, redundancy, input_digests) };
         if let (Work::Join(join), Some(plan)) = (&job.request.work, &plan) {
             let earlier = Earlier::new(join, tables);
             job.earlier = (earlier.last() > 0 || job.request.is_edit()).then(|| earlier.into());
@@ -276,11 +280,11 @@ impl Catalog {
         self.check_target(&job.request)?;
         let is_edit = job.request.is_edit();
         job.request.checks().check_rows(if is_edit { summary.rows } else { table.rows() })?;
-        self.check_own_input(job)?;
+        self.check_expectation(job)?;
         let name = job.request.into.clone();
         let order = CommitOrder { epoch: self.recovery.epoch(), sequence: self.sequence };
         let recipe = Recipe::of(job).map(Arc::new);
-        let version = Version {
+        let mut version = Version {
             record,
             recipe,
             replicas,
@@ -290,10 +294,13 @@ impl Catalog {
             true => Summary { redundancy: version.rule(), ..summary },
             false => with_totals(summary, &version.table.files, version.rule()),
         };
+        version.lineage =
+            job.expects.map(|_| self.lineage_after(job, &version.table, &summary).into());
+        let successor = self.continued_by(job).map(|_| id);
         let is_recorded = is_recoverable(&version.name);
         self.note_change(&version.name, Some(id));
         if let Some(replaced) = self.tables.publish(version).filter(|_| is_recorded) {
-            self.note_drop(replaced);
+            self.note_drop(replaced, successor);
         }
         self.end(id, Outcome::Committed(summary));
         Ok(())

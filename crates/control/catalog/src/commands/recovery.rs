@@ -1,11 +1,12 @@
 //! The rebuilding of the catalog from what the workers keep.
 
-use lazyjoin_model::{Fact, JobId, KeyInfo, Summary, Timestamp};
+use lazyjoin_model::{Fact, JobId, KeyInfo, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
+use crate::lineage::recovered_summary;
 use crate::unconfirmed::Unconfirmed;
-use crate::{Catalog, Job, Past, Version, with_totals};
+use crate::{Catalog, Job, Past, Version};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RecoveryCommand {
@@ -21,6 +22,8 @@ pub enum RecoveryCommand {
     Restore { version: Box<Version>, job: Option<Box<Job>> },
     /// Ends a recovery.
     Recovered { is_complete: bool },
+    /// The table of this job contains its commit, which the catalog has forgotten or never seen.
+    Recognize(Box<Job>),
 }
 
 impl Subject for RecoveryCommand {
@@ -31,11 +34,12 @@ impl Subject for RecoveryCommand {
             | Self::Recall(_)
             | Self::Withdraw(_)
             | Self::Recovered { .. } => Witnessing::Needed,
+            Self::Recognize(_) => Witnessing::NotNeeded,
         }
     }
 
     fn may_be_large(&self) -> bool {
-        matches!(self, Self::Restore { .. } | Self::Recall(_))
+        matches!(self, Self::Restore { .. } | Self::Recall(_) | Self::Recognize(_))
     }
 
     fn publishes(&self) -> Option<JobId> {
@@ -56,6 +60,14 @@ impl Catalog {
             Withdraw(versions) => self.withdraw(versions),
             Restore { version, job } => self.restore(*version, job.map(|it| *it)),
             Recovered { is_complete } => self.recovery.finish(is_complete),
+            Recognize(job) => self.recognize(*job),
+        }
+    }
+
+    fn recognize(&mut self, job: Job) {
+        if let Some(version) = self.tables.named(&job.request.into) {
+            let summary = recovered_summary(job.id, version);
+            self.jobs.recognize(job, summary);
         }
     }
 
@@ -80,6 +92,7 @@ impl Catalog {
                 self.recovery.note_ruling(fact, self.sequence);
             }
             Fact::Kept(_) => self.recovery.note_ruling(fact, self.sequence),
+            Fact::Ended(ending) => self.recovery.note_ending(ending, self.sequence),
             Fact::Spent(name) | Fact::SpentGenerated(name) => {
                 self.jobs.forgotten.add_committed(name)
             }
@@ -102,7 +115,7 @@ impl Catalog {
         for version in versions {
             self.tables.withdraw(version, self.jobs.is_reading(version));
             if self.recovery.dropped().all(|known| known != version) {
-                self.note_drop(version);
+                self.note_drop(version, None);
             }
         }
     }
@@ -123,10 +136,12 @@ impl Catalog {
             return;
         }
         if let Some(job) = job {
-            let warnings = vec!["the job was recovered, so its times and traffic are lost".into()];
-            let summary = Summary { warnings, ..Summary::default() };
-            let summary = with_totals(summary, &version.table.files, version.rule());
-            self.jobs.restore_committed(job, summary);
+            self.jobs.restore_committed(job, recovered_summary(id, &version));
+        }
+        // Some of them may have had no manifest, and no record yet that their names are spent.
+        let applied = version.lineage.iter().flat_map(|it| &it.applied);
+        for earlier in applied.filter(|it| it.job != id) {
+            self.jobs.forgotten.add_committed(earlier.name);
         }
         self.tables.restore(version);
     }

@@ -199,7 +199,7 @@ impl Catalog {
         summary.unchanged_since = self.refresh_mut(job)?.base_author;
         self.end(job, Outcome::Committed(summary));
         if is_name_chosen {
-            self.note_drop(job);
+            self.note_drop(job, None);
         }
         self.note_end(job);
         Ok(())

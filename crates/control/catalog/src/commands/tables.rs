@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazyjoin_ledger::Rejection;
-use lazyjoin_model::{JobId, Landmark, SegmentId, WorkerId};
+use lazyjoin_model::{Ending, JobId, Landmark, SegmentId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
@@ -13,9 +13,16 @@ use crate::{Catalog, Denial, is_recoverable};
 pub enum TableCommand {
     /// The keepers of this table have stored its manifest, or have failed to and will be replaced.
     ManifestStored(JobId),
-    /// Drops a table, but only if the name still refers to this version. The first token to come for a
-    /// version is [remembered](crate::Drops).
-    Drop { table: String, version: JobId, token: u64 },
+    /// Drops a table, but only if the name refers to this version, or to one that continues it. The first
+    /// token to come for a version is [remembered](crate::Drops).
+    Drop {
+        table: String,
+        version: JobId,
+        token: u64,
+        /// Whether it leaves an [`Ending`]. A temporary table needs none.
+        #[serde(default)]
+        ends_name: bool,
+    },
     /// Enough workers have witnessed the drops up to this sequence. They take effect ahead of earlier
     /// commits, whose manifests wait for the room that they make.
     DropsConfirmed(u64),
@@ -76,9 +83,8 @@ impl Catalog {
         use TableCommand::*;
         match command {
             ManifestStored(job) => self.tables.note_manifest_stored(job),
-            Drop { table, version, token } => {
-                self.drops.note(version, token, self.sequence);
-                self.drop_table(&table, version);
+            Drop { table, version, token, ends_name } => {
+                self.drop_table(&table, version, token, ends_name)
             }
             DropsConfirmed(sequence) => {
                 self.drops.confirm_until(sequence);
@@ -107,13 +113,23 @@ impl Catalog {
         Ok(())
     }
 
-    fn drop_table(&mut self, name: &str, version: JobId) {
+    fn drop_table(&mut self, name: &str, version: JobId, token: u64, ends_name: bool) {
+        // Readers may be shown any of them until the drop is confirmed, and none afterwards.
+        let versions = self.recovery.succession(version);
+        versions.iter().for_each(|&it| self.drops.note(it, token, self.sequence));
+        let last = versions[versions.len() - 1];
         self.note_change(name, None);
-        let had_name = self.tables.remove_name(name, version);
+        let had_name = self.tables.remove_name(name, last);
         if had_name && is_recoverable(name) {
-            self.note_drop(version);
+            self.note_drop(last, None);
+            if let Some(dropped) = self.tables.version(last).filter(|_| ends_name) {
+                let (table, at) = (Ending::hash_of(name), (self.epoch, self.sequence));
+                let ending = Ending { table, since_epoch: dropped.order.epoch, at };
+                self.recovery.note_ending(ending, self.sequence);
+            }
         }
-        self.tables.end_leases(|it| it.table.job == version || had_name && it.name == name);
+        self.tables
+            .end_leases(|it| versions.contains(&it.table.job) || had_name && it.name == name);
         self.tombstone_unused();
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lazyjoin_catalog::{Catalog, Version};
-use lazyjoin_manifest::Manifest;
+use lazyjoin_manifest::{KEEPERS, Manifest};
 use lazyjoin_model::{ClusterId, Direction, JobId, WorkerId};
 use lazyjoin_protocol::packed::PackedText;
 use lazyjoin_protocol::session::{ManifestPiece, Question};
@@ -11,7 +11,6 @@ use lazyjoin_scheduler::Fleet;
 
 use super::outbox::{Outbox, Topic};
 
-pub(crate) const KEEPERS: usize = 3;
 /// A worker holds one piece of a manifest at a time, so its memory does not depend on the table's files.
 const PIECE_BYTES: usize = 2 << 20;
 /// An attached table of more than about 150,000 files goes without a manifest, since it can be attached again,
@@ -115,5 +114,6 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         record: version.record.clone(),
         replicated_folder: version.replicas.as_ref().map(|it| it.folder.clone()),
         landmarks: version.replicas.iter().flat_map(|it| it.landmarks.clone()).collect(),
+        lineage: version.lineage.clone(),
     }
 }

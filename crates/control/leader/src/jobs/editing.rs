@@ -87,7 +87,7 @@ impl Editing {
         let result = job.earlier.as_ref().and_then(|it| catalog.tables().table(it.own_result()?));
         let result = result.expect("its own join has ended");
         catalog.check_target(&job.request)?;
-        catalog.check_own_input(job)?;
+        catalog.check_expectation(job)?;
         job.request.checks().check_rows(result.rows())?;
         let fitting = fit(&job.request, &result.schema, catalog)?;
         let small =

@@ -111,6 +111,8 @@ pub(super) fn table_write(
     let input_files = read.clone().filter_map(first_file).collect();
     let columns = |it: &Table| Some((it.origin?, it.schema.clone()));
     let input_columns = read.clone().filter_map(columns).collect();
+    let listed_inputs = read.clone().filter(|it| is_listed_for_job(it, catalog));
+    let listed_inputs = listed_inputs.filter_map(|it| it.origin).collect();
     let input_names =
         read.filter_map(|it| Some((it.origin?, attached_from(it, catalog)?))).collect();
     let inputs = inputs.map(|&(digest, input)| (digest, table(input).and_then(|it| it.origin)));
@@ -126,6 +128,7 @@ pub(super) fn table_write(
         input_names,
         input_columns,
         binding: request.binding,
+        listed_inputs,
         statement_order: request.statement_order(),
         result: result.clone(),
         table: request.destination().expect("the job has a destination"),
@@ -141,6 +144,14 @@ pub(super) fn table_write(
                 false => Refreshable::OwnTable,
             },
         ),
+    })
+}
+
+fn is_listed_for_job(table: &Table, catalog: &Catalog) -> bool {
+    let attach = catalog.jobs().ended(table.job).map(|it| &*it.job.request);
+    attach.is_some_and(|it| {
+        it.listing_owner().is_some()
+            || matches!(&it.work, Work::Attach { options, .. } if options.skips_stamps)
     })
 }
 

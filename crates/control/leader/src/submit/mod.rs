@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Denial, Fallback, JobCommand, Sources};
 use lazyjoin_model::{
-    Cuts, Failure, FailureDomain, JobId, JobRequest, Redundancy, Table, Url, Work, WorkerId,
+    Cuts, Expectation, Failure, FailureDomain, JobId, JobRequest, Redundancy, Table, Url, Work,
+    WorkerId,
 };
 use lazyjoin_protocol::client::{Refusal, Reply, Response};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
@@ -110,6 +111,9 @@ impl Submissions {
         jobs: &mut Jobs,
         cluster: &mut Decider,
     ) {
+        if mode != Mode::Forecast {
+            resubmission::recognize(&request, cluster.log);
+        }
         let await_workers_until = Some(cluster.fleet.now() + ARRIVAL_TIME);
         self.pending.push(Submission {
             ticket: planning.ticket,
@@ -406,6 +410,7 @@ impl Submission {
         let request = &self.request;
         let planned = self.check(cluster.observer())?;
         let sources = planned.as_ref().map(|it| sources(request, it, cluster.catalog()));
+        let expects = Some(expectation(request, cluster.catalog())?);
         let (plan, sources) = (planned.map(|planned| planned.plan), sources.unwrap_or_default());
         let redundancy = self.redundancy(cluster.observer())?;
         let (job, request) = (JobId(cluster.random.random()), as_logged(request));
@@ -415,6 +420,7 @@ impl Submission {
             redundancy,
             plan: plan.map(Box::new),
             sources,
+            expects,
         }) {
             Ok(()) => {
                 jobs.add(job, cluster.catalog());
@@ -432,6 +438,16 @@ fn is_new(request: &JobRequest, catalog: &Catalog) -> bool {
 
 fn as_logged(request: &JobRequest) -> Box<JobRequest> {
     Box::new(JobRequest { input_versions: Default::default(), ..request.clone() })
+}
+
+fn expectation(request: &JobRequest, catalog: &Catalog) -> Result<Expectation, Failure> {
+    // The adapter of a table in a store finds its conflicts itself.
+    let (Work::Join(join), None) = (&request.work, request.destination()) else {
+        return Ok(Expectation::Nothing);
+    };
+    let version =
+        |name| catalog.tables().input(name, &request.input_versions).expect("it is planned").job;
+    catalog.expectation_of(request, join.inputs().map(|name| version(name)))
 }
 
 fn sources(request: &JobRequest, planned: &Planned, catalog: &Catalog) -> Sources {

@@ -1,17 +1,20 @@
 //! Checks a request that reuses the id of an earlier job.
 //!
 //! A client that is told "committed" goes on to read the table. So it is told that only if the
-//! earlier job had the same arguments, and the table is still the one that that job made. The files
-//! of a load or an attach are among its arguments. A join's arguments are names of tables, so an
+//! earlier job had the same arguments, and the table is still the one that that job made, or for a change
+//! in part, if the table's [lineage](lazyjoin_model::Lineage) has the job. The files of a load or an attach are among its arguments. A join's arguments are names of tables, so an
 //! input that has changed since earns only a warning.
 //!
 //! A copy of the very request that started the job is no repeat. Its client has missed the answer,
 //! and learns how its job ended whatever has happened since.
 
-use lazyjoin_catalog::{Catalog, Job};
-use lazyjoin_model::{Failure, JobRequest, Outcome, Side, Work, digest_of};
+use lazyjoin_catalog::{Catalog, Job, RecoveryCommand, Version};
+use lazyjoin_model::{
+    Failure, ForgottenState, JobRequest, Outcome, Redundancy, Side, Work, digest_of,
+};
 use lazyjoin_rows::with_plain_names;
 
+use crate::cluster::log::Log;
 use crate::cluster::views::Observer;
 
 pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failure> {
@@ -21,8 +24,22 @@ pub(crate) fn check(request: &JobRequest, catalog: &Catalog) -> Result<(), Failu
     if !job.is_repeated_by(request) && !loads_same_files(job, request, catalog) {
         return Err(Failure::JobNameTaken(request.name.clone()));
     }
-    let change = repeated_commit(request, catalog).and_then(|job| change_of_result(job, catalog));
-    change.map_or(Ok(()), |change| Err(outdated(request, change)))
+    repeated_commit(request, catalog).map_or(Ok(()), |job| check_result(job, request, catalog))
+}
+
+/// Tells the catalog of the request's job, if only its table still knows that it has committed.
+pub(super) fn recognize(request: &JobRequest, log: &mut Log) {
+    let catalog = log.catalog();
+    if catalog.jobs().awaits_recognition(&request.name)
+        && let Some(applied) = catalog.applied(request)
+    {
+        let rule = catalog.tables().named(&request.into).and_then(Version::rule);
+        let (token, input_versions) = Default::default();
+        let is_name_generated = applied.is_name_generated;
+        let request = JobRequest { token, input_versions, is_name_generated, ..request.clone() };
+        let job = Job::new(applied.job, request, rule.unwrap_or(Redundancy::TwoMachines), None);
+        log.must_apply(RecoveryCommand::Recognize(job.into()));
+    }
 }
 
 /// The digest of a load by release 0.1 covers the escaped names of its folders, and a repeat's the plain ones.
@@ -57,22 +74,29 @@ pub(super) fn outdated(request: &JobRequest, change: String) -> Failure {
     Failure::JobOutdated { job: request.name.clone(), change }
 }
 
-/// Describes what has happened to the job's result since it committed, if anything.
-fn change_of_result(job: &Job, catalog: &Catalog) -> Option<String> {
+/// Fails unless the table still has what the job has committed.
+fn check_result(job: &Job, request: &JobRequest, catalog: &Catalog) -> Result<(), Failure> {
     let into = &job.request.into;
-    let version = match catalog.jobs().named(&job.request.name)?.1? {
-        Outcome::Committed(summary) => summary.unchanged_version().unwrap_or(job.id),
+    let version = match catalog.jobs().named(&job.request.name) {
+        Some((_, Some(Outcome::Committed(summary)))) => {
+            summary.unchanged_version().unwrap_or(job.id)
+        }
         _ => job.id,
     };
-    match catalog.tables().named(into) {
+    let keeps_rows = job.request.mode().keeps_rows();
+    let change = match catalog.tables().named(into) {
         // A search asks such a table itself.
-        _ if job.request.destination().is_some() => None,
-        None => Some(format!("its table `{into}` was dropped")),
-        // Later edits build on it, and whoever is told to choose another id would add its rows twice.
-        Some(_) if job.request.mode().keeps_rows() => None,
-        Some(it) if it.table.job != version => Some(format!("its table `{into}` was replaced")),
-        Some(_) => None,
-    }
+        _ if job.request.destination().is_some() => return Ok(()),
+        None => "dropped",
+        Some(it) if it.table.job == version => return Ok(()),
+        Some(_) if keeps_rows && catalog.applied(request).is_some() => return Ok(()),
+        Some(it) if keeps_rows && catalog.lineage_of(it).has_forgotten => {
+            let (job, state) = (request.name.clone(), ForgottenState::Committed);
+            return Err(Failure::JobForgotten { job, state });
+        }
+        Some(_) => "replaced",
+    };
+    Err(outdated(request, format!("its table `{into}` was {change}")))
 }
 
 /// The warning for a request that repeats a committed join, if an input has changed since.

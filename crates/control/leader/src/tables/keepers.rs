@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, TableCommand, Version, is_recoverable};
+use lazyjoin_manifest::KEEPERS;
 use lazyjoin_model::{DataLoss, JobId, RecoveryState, WorkerId, WorkerState};
 use lazyjoin_protocol::session::{Answer, Order, Question};
 
 use crate::cluster::log::Log;
-use crate::cluster::manifests::{KEEPERS, ask_keepers};
+use crate::cluster::manifests::ask_keepers;
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::cluster::views::{Decider, Observer, Proposer};
 use crate::interface::Action;

@@ -56,7 +56,12 @@ impl TemporaryTables {
             if cluster.lack_of_workers().is_none() {
                 tracing::info!(table, "a client has left a temporary table behind");
                 let token = cluster.random.random();
-                cluster.log.must_apply(TableCommand::Drop { table, version, token });
+                cluster.log.must_apply(TableCommand::Drop {
+                    table,
+                    version,
+                    token,
+                    ends_name: false,
+                });
             }
         }
     }

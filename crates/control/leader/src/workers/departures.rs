@@ -20,7 +20,6 @@ use lazyjoin_scheduler::Fleet;
 
 use super::draining::is_needed_by;
 use super::remaining_copies::RemainingCopies;
-use crate::cluster::manifests::KEEPERS;
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::cluster::views::{Asker, Director, Observer};
 use crate::jobs::{Jobs, Runner};
@@ -28,6 +27,7 @@ use crate::progress::watermark::{ATTEMPTS_MAX, Watermark};
 use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::rules::Attainable;
+use lazyjoin_manifest::KEEPERS;
 
 #[derive(Default)]
 pub(crate) struct Departures {

@@ -378,10 +378,11 @@ fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
         record: None,
         replicated_folder: None,
         landmarks: Default::default(),
+        lineage: None,
     };
     let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));
     let manifest = PackedText::new(manifest.encode());
-    let restoration = Restoration { version: lost, manifest, has_rivals: false };
+    let restoration = Restoration { version: lost, manifest, has_rivals: false, displaces: None };
     script.feed([step(RecoveryStep::Restore(restoration)), Input::Tick]);
     settle(&mut script);
 

@@ -45,7 +45,9 @@ pub(super) fn count_file(Checksum(sum): &mut Checksum, Add { file, deletion_vect
 impl Opened<'_> {
     /// It must be open at the table's latest version.
     pub async fn seen(&self) -> Result<Seen> {
-        let Some(latest) = self.version else { return Ok(Seen::Nothing) };
+        let Some(latest) = self.version.filter(|_| !seen_origins(self.write).is_empty()) else {
+            return Ok(Seen::Nothing);
+        };
         let own = self.read(|write, log| log.expect("it has a version").own_inputs(write)).await?;
         let (mut shown, mut unknown) = (Vec::new(), None);
         for (version, files) in own {

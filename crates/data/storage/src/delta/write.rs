@@ -35,8 +35,8 @@ use super::rivals::{
 };
 use super::{blocking, checkpoint, columns, symlinks, version_url};
 use crate::output::{
-    Edit, Found, Matches, Named, Notes, Present, Receipt, Standing, check_binding,
-    check_refreshable, intent_for, is_bound, refuse_rival,
+    CHANGED_SINCE_READ, Edit, Found, Matches, Named, Notes, Present, Receipt, Standing,
+    check_binding, check_refreshable, intent_for, is_bound, refuse_rival, relies_on_all_rows,
 };
 use crate::{Bucket, Result};
 
@@ -58,10 +58,7 @@ impl Base {
         let Opened { write, version: Some(latest), .. } = *opened else {
             return Ok(Base { table: None, first: 0, is_input: false });
         };
-        // An append removes nothing, so what it has read does not matter.
-        let seen =
-            if write.mode == WriteMode::Append { Seen::Nothing } else { opened.seen().await? };
-        let read = match seen {
+        let read = match opened.seen().await? {
             Seen::Nothing => None,
             Seen::Version(version) => Some(version),
             Seen::Unknown { version } => {
@@ -164,12 +161,12 @@ pub(crate) async fn intend(
         return Ok(Found::CommittedEarlier(commit));
     }
     let (Base { table, first, is_input }, old_jobs) = decode(write, output)?;
-    let removes_rows = write.mode != WriteMode::Append;
+    let is_blind_append = write.mode == WriteMode::Append && !is_input;
     if latest.is_some() && write.mode == WriteMode::Create {
         return Err(conflict(write, 0, "neither --append nor --replace was given"));
     } else if next(latest) < first {
         return Err(Failure::ObjectLost(version_url(&write.table, first - 1)).into());
-    } else if removes_rows
+    } else if !is_blind_append
         && first < next(latest)
         && author(bucket, &write.table, first).await? == Author::Nobody
     {
@@ -188,12 +185,23 @@ pub(crate) async fn intend(
     let (own_output, own_edit, own_intent) = (output.clone(), edit.clone(), intent.clone());
     let matches = Matches(*matches);
     let checked = opened.read(move |write, log| {
-        let target = check_same_table(write, log, &own_output, table)?;
+        let target = check_same_table(
+            write,
+            log,
+            &own_output,
+            table.filter(|_| !is_blind_append || write.binding.is_some()),
+        )?;
         if !own_edit.kept.is_empty() && !target.definition.takes_vectors() {
             return Err(conflict(write, first, "it turned deletion vectors off"));
         }
         commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches, |_| Ok(()))?;
         let replaced = Replaced::by(write.mode, &target.definition, &target.layout, &own_edit)?;
+        if let Some(log) =
+            log.filter(|it| is_input && relies_on_all_rows(write, &it.identities(&write.table)))
+            && let Some(&version) = log.versions_changing(first, &Replaced::Everything)?.first()
+        {
+            return Err(conflict(write, version, CHANGED_SINCE_READ));
+        }
         let changing = log.map(|log| log.versions_changing(first, &replaced)).transpose()?;
         let token = log.map(Log::id).unwrap_or_default().into();
         let refresh = commit::replaced_refresh(write, log)?;
@@ -253,7 +261,7 @@ fn check_intended_table(intent: &Intent, log: Option<&Log>) -> Result<()> {
     }
 }
 
-/// Fails unless the table is still the one for which the job has worked. `then` is its incarnation at the start.
+/// Fails unless the table is still the one for which the job has worked. `then` is its incarnation at the start, if that matters.
 fn check_same_table(
     write: &TableWrite,
     log: Option<&Log>,
@@ -270,8 +278,7 @@ fn check_same_table(
         let reason = "the table no longer has the definition for which the files were written";
         return Err(conflict(write, version, reason));
     };
-    let is_another = then.is_some() && then != log.map(|it| it.incarnation(&write.table));
-    match is_another && (write.mode != WriteMode::Append || write.binding.is_some()) {
+    match then.is_some() && then != log.map(|it| it.incarnation(&write.table)) {
         true => Err(conflict(write, version, "it is another table of the same name")),
         false => Ok(target),
     }

@@ -47,7 +47,9 @@ pub(crate) use self::fingerprint::Run;
 pub use self::flags::declare_that_jobs_have_no_copy;
 pub(crate) use self::flags::has_no_copy;
 pub use self::job_folder::{IndexEntry, JobFolder, Place};
-pub(crate) use self::own_input::{origins_in, place, read_version, seen_origins};
+pub(crate) use self::own_input::{
+    CHANGED_SINCE_READ, origins_in, place, read_version, relies_on_all_rows, seen_origins,
+};
 pub(crate) use self::receipt::{Matches, Receipt};
 pub(crate) use self::refresh::Standing;
 pub(crate) use self::rivals::{CommitRecords, refuse_rival};

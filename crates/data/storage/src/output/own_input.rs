@@ -1,14 +1,17 @@
-//! Tells whether a job reads the table that it writes. Such a job may remove only rows that it has read.
+//! Tells whether a job reads the table that it writes. Such a job may remove only rows that it has read, and
+//! if it has read the table as that was when it began, it commits only onto those very rows.
 
-use lazyjoin_model::{Origin, Side, StoreKind, Url, WriteMode};
+use lazyjoin_model::{Origin, Side, StoreKind, TableIdentity, Url, WriteMode};
 use lazyjoin_protocol::objects::TableWrite;
 
 use crate::formats::without_links;
 
-/// The versions of Delta and Iceberg tables that a job reads.
+/// The versions of Delta and Iceberg tables that a job reads. An append removes nothing, so it may add the rows
+/// of any earlier state that its user has attached.
 fn origins(write: &TableWrite) -> impl Iterator<Item = Origin> {
     let sides = Side::BOTH.into_iter().map(|side| &write.inputs[side]);
-    sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin)
+    let origins = sides.chain(&write.other_inputs).filter_map(|&(_, origin)| origin);
+    origins.filter(|it| write.mode != WriteMode::Append || write.listed_inputs.contains(it))
 }
 
 /// Those that may be what a job has seen of its own table. A rewrite has marked rows in the version that it was
@@ -19,6 +22,20 @@ pub(crate) fn seen_origins(write: &TableWrite) -> Vec<Origin> {
         _ => origins(write).collect(),
     }
 }
+
+/// Whether any change of rows conflicts with a job that reads its table, which is known by these `identities`.
+pub(crate) fn relies_on_all_rows(write: &TableWrite, identities: &[TableIdentity]) -> bool {
+    match write.mode {
+        WriteMode::Append => true,
+        WriteMode::ReplacePartitions => {
+            write.listed_inputs.iter().any(|it| identities.contains(&it.table))
+        }
+        _ => false,
+    }
+}
+
+/// The reason for such a conflict.
+pub(crate) const CHANGED_SINCE_READ: &str = "it changed rows that this job has read";
 
 /// The inputs that have files in `folder`.
 pub(crate) fn origins_in(write: &TableWrite, folder: &Url) -> Vec<Origin> {

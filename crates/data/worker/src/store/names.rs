@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use lazyjoin_model::{Checksum, Fact, FileStats, JobId, KeyId, Role, SegmentId, Timestamp};
+use lazyjoin_model::{Checksum, Ending, Fact, FileStats, JobId, KeyId, Role, SegmentId, Timestamp};
 
 use super::StoredCopy;
 
@@ -53,7 +53,7 @@ pub fn jobs(data: &Path) -> io::Result<Vec<JobId>> {
 }
 
 /// The folders of `--data` with the records of each kind of [`Fact`].
-pub const FACT_FOLDERS: [&str; 7] = [
+pub const FACT_FOLDERS: [&str; 8] = [
     "dropped",
     "spent",
     REVOKED_FOLDER,
@@ -61,12 +61,15 @@ pub const FACT_FOLDERS: [&str; 7] = [
     "recovered",
     "failed",
     "failed-generated",
+    ENDED_FOLDER,
 ];
+pub const ENDED_FOLDER: &str = "ended";
 pub const REVOKED_FOLDER: &str = "revoked";
 
 /// The folder and the name of a fact's record.
 pub fn of_fact(fact: Fact) -> (&'static str, String) {
-    let [dropped, spent, revoked, generated, recovered, failed, failed_generated] = FACT_FOLDERS;
+    let [dropped, spent, revoked, generated, recovered, failed, failed_generated, ended] =
+        FACT_FOLDERS;
     let of_name = |(task, number)| format!("{:032x}-{number}", u128::from_le_bytes(task));
     match fact {
         Fact::Dropped(job) => (dropped, format!("{job}-settled")),
@@ -79,6 +82,10 @@ pub fn of_fact(fact: Fact) -> (&'static str, String) {
             if is_generated { failed_generated } else { failed },
             of_name(name) + if is_for_store { "-store" } else { "" },
         ),
+        Fact::Ended(Ending { table, since_epoch, at: (epoch, sequence) }) => {
+            let table = u128::from_le_bytes(table);
+            (ended, format!("{table:032x}-{since_epoch:x}-{epoch:x}-{sequence:x}"))
+        }
         Fact::Revoked { id, role, expires_at } => {
             (revoked, format!("{id}-{role}-{}", expires_at.0))
         }
@@ -124,6 +131,11 @@ fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
             role: Role::ALL.into_iter().find(|it| it.name() == role)?,
             expires_at: Timestamp(expires_at.parse().ok()?),
         },
+        [table, since_epoch, epoch, sequence] => Fact::Ended(Ending {
+            table: u128::from_str_radix(table, 16).ok()?.to_le_bytes(),
+            since_epoch: hex(since_epoch)?,
+            at: (hex(epoch)?, hex(sequence)?),
+        }),
         _ => return None,
     };
     (of_fact(fact).0 == folder).then_some(fact)

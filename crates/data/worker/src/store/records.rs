@@ -52,7 +52,13 @@ impl DropRecords {
     /// Records what the leader asks for. A disk that has no room for failures is still a witness of the rest.
     pub fn witness(&self, facts: &[Fact]) -> io::Result<Answer> {
         let (failures, others): (Vec<_>, Vec<_>) = facts.iter().copied().partition(is_failure);
+        let (endings, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|it| matches!(it, Fact::Ended(_)));
         self.record(&others)?;
+        // The record of the version says as much for now, so an ending takes no spare from the drops that make room.
+        if let (_, Err(error)) = self.write(&endings) {
+            tracing::warn!(%error, "cannot record the names of dropped tables");
+        }
         let has_failures = failures.is_empty() || self.record(&failures).is_ok();
         Ok(if has_failures { Answer::Synced } else { Answer::SyncedWithoutFailures })
     }
@@ -222,7 +228,14 @@ impl DropRecords {
     fn forget_oldest(&self, kind: &str, new: &[Fact]) -> io::Result<()> {
         let folder = self.disk.data.join(kind);
         let path_of = |&fact: &Fact| folder.join(names::of_fact(fact).1);
-        let recorded = names::facts(&self.disk.data, kind)?;
+        let mut recorded = names::facts(&self.disk.data, kind)?;
+        if kind == names::ENDED_FOLDER {
+            recorded.sort_unstable_by(|a, b| b.cmp(a));
+            recorded.dedup_by(|earlier, later| {
+                let is_covered = matches!((*earlier, *later), (Fact::Ended(a), Fact::Ended(b)) if a.subject() == b.subject());
+                is_covered.then(|| self.disk.deleter.remove(path_of(earlier))).is_some()
+            });
+        }
         if let Some(excess) = recorded.len().checked_sub(DROPPED_MAX + 1) {
             let dated = |path: PathBuf| (path.metadata().and_then(|it| it.modified()).ok(), path);
             let mut all = Vec::from_iter(recorded.iter().map(path_of).map(dated));
@@ -250,7 +263,7 @@ mod tests {
     use std::path::Path;
     use std::time::SystemTime;
 
-    use lazyjoin_model::JobId;
+    use lazyjoin_model::{Ending, JobId};
 
     use super::*;
 
@@ -359,6 +372,19 @@ mod tests {
         fs::remove_file(&folder).unwrap();
         records.take_over(&[dropped(2), dropped(1)]).unwrap();
         assert_eq!(listed(data.path()), [dropped(1), dropped(2)]);
+    }
+
+    #[test]
+    fn a_name_that_is_dropped_again_and_again_has_one_ending() {
+        let data = tempfile::tempdir().unwrap();
+        let records = start(data.path());
+        let ending = |table, sequence| {
+            Fact::Ended(Ending { table: [table; 16], since_epoch: 3, at: (u64::MAX, sequence) })
+        };
+        for fact in [ending(1, 5), ending(2, 6), ending(1, 7), ending(1, 4)] {
+            records.witness(&[fact]).unwrap();
+        }
+        assert_eq!(listed(data.path()), [ending(1, 7), ending(2, 6)]);
     }
 
     #[test]

@@ -72,6 +72,9 @@ impl Outcome {
     fn recorded(&self) -> Vec<Fact> {
         let facts = |step: &RecoveryStep| match step {
             RecoveryStep::Recall(facts) => facts.clone(),
+            RecoveryStep::SetAside { versions, .. } => {
+                versions.iter().copied().map(Fact::Renamed).collect()
+            }
             RecoveryStep::Prepare { dropped, .. } => {
                 dropped.iter().copied().map(Fact::Dropped).collect()
             }

@@ -1,18 +1,11 @@
 //! Stops a recovery after each of its steps, restarts the leader, and runs it again. The plan and the
 //! leader are real. A seed draws the workers' manifests and records, and the coordinators' backup.
 
-use std::time::Duration;
-
 use lazyjoin_catalog::{Catalog, RecoveryCommand};
-use lazyjoin_leader::{Action, Input, Leader, Settings, Ticket};
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{
-    Address, ClusterId, Fact, GIB, Incarnation, JobId, RecoveryState, Redundancy, Role, Timestamp,
-    WitnessedPosition,
-};
+use lazyjoin_model::{Address, Fact, JobId, RecoveryState, Redundancy};
 use lazyjoin_protocol::client::{Request, Response};
 use lazyjoin_protocol::recovery::RecoveryStep;
-use lazyjoin_protocol::session::{Answer, Capacity, Event, Hello, Order};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -20,8 +13,7 @@ use super::inventory::tests::manifest;
 use super::inventory::{Inventory, Store};
 use super::naming::Choices;
 use super::plan::plan;
-
-const CLUSTER: ClusterId = ClusterId(1);
+use super::rig::{Disk, ask};
 
 /// What a worker has after so many commits to three names. It has missed some of the drops.
 fn inventory(seed: u64, commits: u64) -> Inventory {
@@ -45,67 +37,8 @@ fn inventory(seed: u64, commits: u64) -> Inventory {
     inventory
 }
 
-/// Has a new leader take one step, and plays its quorum and its one worker.
 fn take(step: RecoveryStep, catalog: &mut Catalog) -> Response {
-    let settings = Settings {
-        address: Address("c:1".into()),
-        cluster: CLUSTER,
-        one_copy: false,
-        is_hosted: false,
-        changed_keys_max: None,
-        seed: 0,
-        began_at: Timestamp::default(),
-    };
-    let (mut leader, mut reply) = (Leader::new(settings, catalog.clone()), None);
-    let worker = leader.welcome(Duration::ZERO, hello());
-    let mut inputs = vec![Input::Tick; 10];
-    inputs.push(Input::Request(Ticket(1), Role::Node, Request::Recover(step)));
-    inputs.push(Input::RetainedWork(worker, Default::default()));
-    while let Some(input) = inputs.pop() {
-        leader.handle_and_analyze(Duration::ZERO, input);
-        for action in leader.take_actions() {
-            match action {
-                Action::Log(batch) => {
-                    assert!(catalog.apply_batch(batch));
-                    let index = catalog.sequence();
-                    inputs.push(Input::Logged(WitnessedPosition {
-                        cluster: CLUSTER,
-                        term: 1,
-                        index,
-                    }));
-                }
-                Action::Order(_, Order::Ask(number, _)) => {
-                    inputs.push(Input::Event(worker, Event::Answer(number, Answer::Synced)))
-                }
-                Action::Confirm => inputs.push(Input::Confirmed),
-                Action::Reply(_, it) => reply = Some(*it),
-                _ => {}
-            }
-        }
-    }
-    reply.expect("it is answered").expect("it is not refused")
-}
-
-fn hello() -> Hello {
-    Hello {
-        build: Default::default(),
-        input_path: None,
-        coordinators: Vec::new(),
-        address: Address("w:1".into()),
-        site: Default::default(),
-        incarnation: Incarnation(1),
-        witnessed_position: None,
-        promise: None,
-        has_witnessed: false,
-        revoked: Vec::new(),
-        capacity: Capacity {
-            join_memory_bytes: GIB,
-            run_bytes_max: GIB,
-            block_bytes_max: GIB,
-            task_bytes_max: GIB,
-            scans: 1,
-        },
-    }
+    ask(Request::Recover(step), catalog, &mut Disk::default()).expect("it is not refused")
 }
 
 /// Takes at most so many steps of a recovery, and returns how many it has in all. The operator chooses

@@ -3,10 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use lazyjoin_manifest::{Manifest, default_site};
-use lazyjoin_model::{Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site};
+use lazyjoin_manifest::{KEEPERS, Manifest, default_site};
+use lazyjoin_model::{
+    Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site, fallback_name,
+    is_fallback_name,
+};
 use lazyjoin_protocol::recovery::RecoveryStatus;
 use lazyjoin_protocol::session::StoredCopy;
+
+use super::endings::{Endings, Verdict, committed_at};
 
 /// The listing of one worker's store.
 #[derive(Default)]
@@ -69,6 +74,9 @@ pub(super) struct Inventory {
     pub dropped_by_manifest: BTreeSet<JobId>,
     /// The spent job names, the revoked keys, and what earlier recoveries have decided.
     pub other_facts: BTreeSet<Fact>,
+    pub endings: Endings,
+    /// How many workers have a manifest of each version.
+    keepers: BTreeMap<JobId, usize>,
 }
 
 impl Inventory {
@@ -93,6 +101,10 @@ impl Inventory {
             match fact {
                 Fact::Dropped(job) => self.dropped.insert(job),
                 Fact::MaybeDropped(job) => maybe_dropped.insert(job),
+                Fact::Ended(ending) => {
+                    self.endings.add(ending);
+                    continue;
+                }
                 _ => self.other_facts.insert(fact),
             };
         }
@@ -113,6 +125,7 @@ impl Inventory {
     }
 
     fn add_manifest(&mut self, job: JobId, mut manifest: Manifest) {
+        *self.keepers.entry(job).or_default() += 1;
         let Some(latest) = self.manifests.get_mut(&job) else {
             return drop(self.manifests.insert(job, manifest));
         };
@@ -230,13 +243,74 @@ impl Inventory {
 
     /// The versions that the workers know to have been dropped or replaced, unless the catalog knows better.
     pub fn dropped(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
-        let believed = &BTreeSet::from_iter(self.suspects(status)) - &self.doubted(status);
-        &(&self.dropped - &BTreeSet::from_iter(status.standing.iter().copied())) | &believed
+        let believed = &BTreeSet::from_iter(self.suspects(status)) - &self.disputed(status);
+        let mut dropped = self.dropped.clone();
+        dropped.extend(self.judged(status).filter(|it| it.1 == Verdict::Dropped).map(|it| it.0));
+        &(&dropped - &BTreeSet::from_iter(status.standing.iter().copied())) | &believed
+    }
+
+    /// The versions that may be kept, but not under their names.
+    pub fn renamed(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
+        let ruled = |it: &Fact| if let Fact::Renamed(job) = *it { Some(job) } else { None };
+        self.other_facts.iter().filter_map(ruled).chain(status.renamed.iter().copied()).collect()
+    }
+
+    /// What later drops and commits under their names say of this cluster's versions that do not stand.
+    pub fn judged(&self, status: &RecoveryStatus) -> impl Iterator<Item = (JobId, Verdict)> {
+        let (renamed, standing) = (self.renamed(status), BTreeSet::from_iter(&status.standing));
+        let catalogued = BTreeMap::from_iter(status.tables.iter().map(|(name, job)| (job, name)));
+        let present = status.tables.iter().filter(|it| standing.contains(&it.1));
+        let present =
+            BTreeMap::from_iter(present.map(|(name, job)| (name, self.manifests.get(job))));
+        self.manifests.iter().filter_map(move |(&job, manifest)| {
+            let is_exempt = standing.contains(&job)
+                || manifest.cluster.is_some_and(|it| it != status.cluster)
+                || self.other_facts.contains(&Fact::Kept(job));
+            let own = manifest.name.as_ref().filter(|_| !is_exempt)?;
+            let name = match catalogued.get(&job) {
+                Some(&name) if is_fallback_name(name, job) => name.clone(),
+                _ if renamed.contains(&job) && !is_fallback_name(own, job) => {
+                    fallback_name(own, job)
+                }
+                _ => own.clone(),
+            };
+            // Within one epoch of the quorum the log has lost nothing, so it has seen this version end.
+            let is_replaced = present.get(&name).copied().flatten().is_some_and(|later| {
+                let ((epoch, sequence), later) = (committed_at(manifest), committed_at(later));
+                epoch == later.0 && sequence < later.1 && manifest.lineage.is_some()
+            });
+            Some((
+                job,
+                if is_replaced { Verdict::Dropped } else { self.endings.verdict(&name, manifest) },
+            ))
+        })
+    }
+
+    /// The versions that are older than every ending which is sure to be on record, and that the cluster
+    /// shows no sign of having looked after.
+    fn older_than_records(&self, status: &RecoveryStatus) -> impl Iterator<Item = JobId> {
+        let (since, renamed) = (self.endings.complete_since(), self.renamed(status));
+        let known = BTreeSet::from_iter(status.settled.iter().copied());
+        let is_forsaken = move |job: &JobId| match status.state {
+            RecoveryState::Required => self.keepers[job] < self.present.len().min(KEEPERS),
+            _ => !known.contains(job),
+        };
+        let old = self.manifests.iter().filter(move |(_, it)| committed_at(it) < since);
+        old.map(|(&job, _)| job).filter(is_forsaken).filter(move |job| {
+            !(self.dropped.contains(job)
+                || renamed.contains(job)
+                || self.other_facts.contains(&Fact::Kept(*job)))
+        })
+    }
+
+    /// The versions that get their names only on the operator's word, since they may have been dropped.
+    pub fn doubted(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
+        self.older_than_records(status).chain(self.disputed(status)).collect()
     }
 
     /// The versions of which the disks disagree whether they were dropped, and that may still be whole.
     /// An absent worker agrees with nobody, and may have any file.
-    pub fn doubted(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
+    fn disputed(&self, status: &RecoveryStatus) -> BTreeSet<JobId> {
         let is_disputed = |job: &JobId| {
             let mut manifests =
                 self.rivals.get(job).into_iter().flatten().chain(self.manifests.get(job));
@@ -349,6 +423,7 @@ pub(super) mod tests {
             record: None,
             replicated_folder: None,
             landmarks: Default::default(),
+            lineage: None,
         }
     }
 
@@ -379,6 +454,7 @@ pub(super) mod tests {
             tables: Vec::new(),
             settled: Vec::new(),
             standing: Vec::new(),
+            renamed: Default::default(),
             unknown_tables: 0,
             may_mend: false,
         }

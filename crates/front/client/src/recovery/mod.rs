@@ -11,12 +11,18 @@
 
 #[cfg(test)]
 mod disputes;
+mod endings;
+#[cfg(test)]
+mod histories;
 mod inspector;
 #[cfg(test)]
 mod interruptions;
 mod inventory;
 mod naming;
 mod plan;
+#[cfg(test)]
+mod rig;
+mod steps;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -135,6 +141,9 @@ impl Client {
                     }
                     (outcome, _) => outcome?,
                 }
+            }
+            if !is_healthy && status.state != RecoveryState::Required {
+                report.note_names(&self.recovery_status(RecoveryStep::Status, timeouts).await?);
             }
         }
         Ok(report)

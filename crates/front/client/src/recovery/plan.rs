@@ -23,12 +23,10 @@ use lazyjoin_model::{
 use lazyjoin_protocol::packed::PackedText;
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep, Restoration};
 
+use super::endings::Verdict;
 use super::inventory::{Inventory, StoredFile};
 use super::naming::{Choices, Claimant, Naming, Title};
-
-const FACTS_PER_STEP: usize = 4096;
-/// The workers that witness a step write a record of each.
-const DROPS_PER_STEP: usize = 512;
+use super::steps::Changes;
 
 #[derive(Debug)]
 pub struct RecoveryReport {
@@ -104,6 +102,18 @@ impl RecoveryReport {
         }
     }
 
+    /// Takes the names from the catalog, since a job may have taken one after the plan was made.
+    pub(super) fn note_names(&mut self, status: &RecoveryStatus) {
+        for table in &mut self.tables {
+            if status.renamed.contains(&table.version)
+                && !is_fallback_name(&table.name, table.version)
+            {
+                let name = fallback_name(&table.name, table.version);
+                table.renamed_from = Some(std::mem::replace(&mut table.name, name));
+            }
+        }
+    }
+
     /// The orphans of which no worker can have a manifest that went unread.
     pub fn discardable(&self) -> impl Iterator<Item = JobId> {
         let jobs = self.orphans.keys().copied();
@@ -142,6 +152,7 @@ pub(super) fn plan(
     };
 
     let awaited = inventory.awaited(status);
+    let holders = BTreeMap::from_iter(status.tables.iter().map(|(name, job)| (name, *job)));
     let (mut restores, mut tables) = (Vec::new(), Vec::new());
     for (last, version, manifest) in &versions {
         let (version, Some(manifest)) = (*version, manifest) else { continue };
@@ -161,8 +172,10 @@ pub(super) fn plan(
             false => is_catalog_stale || !is_catalogued,
         };
         if is_wanted {
+            let holder = holders.get(&table.name).filter(|_| !is_catalog_stale);
+            let displaces = holder.copied().filter(|&it| it != version);
             let manifest = PackedText::new(restored.encode());
-            restores.push(RecoveryStep::Restore(Restoration { version, manifest, has_rivals }));
+            restores.push(Restoration { version, manifest, has_rivals, displaces });
         }
         tables.push(table);
     }
@@ -210,32 +223,30 @@ pub(super) fn plan(
         return Ok((Vec::new(), report));
     }
 
-    let present = inventory.present().map(|worker| (worker.clone(), default_site(worker)));
-    let prepare = RecoveryStep::Prepare {
-        workers: inventory.workers_on_disks(status).chain(present).collect(),
-        dropped: dropped
-            .keys()
-            .chain(inventory.dropped_by_manifest.intersection(&recorded_drops))
-            .copied()
-            .collect(),
+    let mut changes = Changes {
+        withdrawn: dropped.into_keys().collect(),
+        renamed: inventory.renamed(status),
+        restores,
+        ..Changes::default()
     };
-    let finish = RecoveryStep::Finish { is_complete: report.is_conclusive() };
-    let mut facts = inventory.other_facts.clone();
-    facts.retain(|it| !matches!(it, Fact::Renamed(job) | Fact::Kept(job) if !stays(job)));
-    for &(_, job, _) in &versions {
-        facts.extend((!winners.contains(&job)).then_some(Fact::Renamed(job)));
-        facts.extend(doubted.contains(&job).then_some(Fact::Kept(job)));
+    changes.withdrawn.extend(inventory.dropped_by_manifest.intersection(&recorded_drops));
+    changes.renamed.retain(stays);
+    for &(_, job, manifest) in &versions {
+        changes.renamed.extend((!winners.contains(&job)).then_some(job));
+        // The endings of this cluster say nothing of another's commit, whose manifest will be this one's.
+        let is_foreign = manifest.and_then(|it| it.cluster).is_some_and(|it| it != status.cluster);
+        changes.facts.extend((is_foreign || doubted.contains(&job)).then_some(Fact::Kept(job)));
     }
-    let facts = Vec::from_iter(facts);
-    let recalls = facts.chunks(FACTS_PER_STEP).map(|it| RecoveryStep::Recall(it.to_vec()));
+    let holds = |it: &Fact| match it {
+        Fact::Renamed(_) => false,
+        Fact::Kept(job) => stays(job),
+        _ => true,
+    };
+    changes.facts.extend(inventory.other_facts.iter().copied().filter(holds));
     // The catalog hands these on to new disks. A worker that is away may still have their manifests.
     let was_lost = |job: &JobId| status.state != RecoveryState::NotNeeded && is_unaccounted(job);
-    let lost_drops = Vec::from_iter(recorded_drops.iter().copied().filter(was_lost));
-    let relearn =
-        |it: &[JobId]| RecoveryStep::Prepare { workers: Vec::new(), dropped: it.to_vec() };
-    let relearned = lost_drops.chunks(DROPS_PER_STEP).map(relearn);
-    let steps = recalls.chain(relearned).chain([prepare]).chain(restores).chain([finish]);
-    Ok((steps.collect(), report))
+    changes.lost_drops = recorded_drops.iter().copied().filter(was_lost).collect();
+    Ok((changes.into_steps(status, inventory, report.is_conclusive()), report))
 }
 
 /// Orders the claimants of a name for the operator. It decides nothing.
@@ -255,11 +266,11 @@ fn claims(
     inventory: &Inventory,
 ) -> BTreeMap<String, Vec<Claimant>> {
     let standing = BTreeSet::from_iter(&status.standing);
+    let outlived = inventory.judged(status).filter(|it| it.1 == Verdict::Outlived).map(|it| it.0);
+    let nameless = BTreeSet::from_iter(outlived.chain(inventory.renamed(status)));
     let mut claims = BTreeMap::<_, Vec<_>>::new();
     for &(ref name, version, manifest) in versions {
-        if is_fallback_name(name, version)
-            || inventory.other_facts.contains(&Fact::Renamed(version))
-        {
+        if is_fallback_name(name, version) || nameless.contains(&version) {
             continue;
         }
         let title = match manifest.and_then(|it| it.cluster) {

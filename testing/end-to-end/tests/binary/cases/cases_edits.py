@@ -37,7 +37,6 @@ def loaded(*tables: str) -> Iterator[Nodes]:
 
 
 @case
-@known_issue("B616", "replaced `t`", is_a_race=True)
 def a_delete_of_no_row_does_not_fail_a_rival_update() -> str | None:
     write("t/0.parquet", k=range(0, 20000, 2), v=[0] * 10000)
     with cluster(2, env=preloading("faults.c", SYNC_MICROS=20_000)) as nodes:

@@ -78,7 +78,6 @@ def undoes_the_delete(nodes: Nodes) -> str | None:
 
 
 @case
-@known_issue("B607", "`t` has 10 rows", is_a_race=True)
 def an_append_during_a_second_recovery_keeps_the_rows_of_its_table() -> str | None:
     with table_on_a_worker_that_is_down() as nodes:
         write("new/0.parquet", k=range(200))
@@ -97,7 +96,6 @@ def an_append_during_a_second_recovery_keeps_the_rows_of_its_table() -> str | No
 
 
 @case
-@known_issue("B608", "is back")
 def a_table_that_is_dropped_between_two_recoveries_stays_away() -> str | None:
     with table_on_a_worker_that_is_down() as nodes:
         nodes.must("sql", "INSERT INTO t VALUES (100)")
@@ -108,7 +106,6 @@ def a_table_that_is_dropped_between_two_recoveries_stays_away() -> str | None:
 
 
 @case
-@known_issue("B613", "10 deleted rows")
 def a_delete_that_is_called_committed_after_two_recoveries_has_taken_effect() -> str | None:
     delete = ["sql", "DELETE FROM t WHERE k < 10", "--job-id=erase"]
     with table_on_a_worker_that_is_down() as nodes:
@@ -142,7 +139,6 @@ def a_drop_is_not_forgotten_by_disks_that_are_too_new_to_know_of_it() -> str | N
 
 
 @case
-@known_issue("B609", "300 rows")
 def an_append_runs_once_after_many_other_jobs_and_a_change_of_all_workers() -> str | None:
     append = ["sql", "FROM arrivals", "--into=t", "--append", "--job-id"]
     write("rows/0.parquet", k=range(100))
@@ -219,7 +215,6 @@ def a_job_that_was_run_again_after_an_upgrade_stays_committed_through_a_restore(
 
 
 @case
-@known_issue("B611", "a repeat gave")
 def a_repeat_after_a_recovery_reports_what_its_job_did() -> str | None:
     jobs = [
         ["sql", "SELECT -1::BIGINT AS k", "--into=t", "--append", "--job-id=first"],
@@ -265,7 +260,6 @@ def a_recovery_finds_an_attached_file_that_has_moved() -> str | None:
 
 
 @case
-@known_issue("B614", "both choices", is_a_race=True)
 def of_two_opposite_choices_at_once_only_one_succeeds() -> str | None:
     write("old/0.parquet", k=range(100))
     write("new/0.parquet", k=range(200))

@@ -31,7 +31,10 @@ use crate::iceberg::manifest;
 use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
 use crate::iceberg::unreadable;
-use crate::output::{Edit, Found, Matches, Notes, Receipt, Run, check_refreshable, removed_by};
+use crate::output::{
+    CHANGED_SINCE_READ, Edit, Found, Matches, Notes, Receipt, Run, check_refreshable,
+    relies_on_all_rows, removed_by,
+};
 use crate::{Buckets, Result};
 
 /// A long manifest is written again as several, each of so many of the parts in which it is read.
@@ -122,15 +125,15 @@ pub(crate) async fn intend(
     };
     let mut inherited = current;
     if let Some(metadata) = &metadata {
-        if replaced
-            .is_changed_since(
-                base.existing.as_ref().and_then(|it| it.snapshot_id),
-                base.existing.as_ref().is_some_and(|it| it.is_input),
-                buckets,
-                metadata,
-            )
-            .await?
+        let (read, is_input) =
+            base.existing.as_ref().map_or((None, false), |it| (it.snapshot_id, it.is_input));
+        if is_input
+            && relies_on_all_rows(write, &[metadata.identity(MAIN_BRANCH)])
+            && Replaced::Everything.is_changed_since(read, is_input, buckets, metadata).await?
         {
+            return Err(conflict(write, &metadata.table, CHANGED_SINCE_READ));
+        }
+        if replaced.is_changed_since(read, is_input, buckets, metadata).await? {
             return Err(conflict(
                 write,
                 &metadata.table,

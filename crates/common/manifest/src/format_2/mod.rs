@@ -7,6 +7,8 @@
 //! Numbers that can pass 2^53 are hexadecimal strings, as in the names of the stored files, since
 //! many readers of JSON would round them.
 
+mod lineage;
+
 use std::collections::BTreeMap;
 
 use lazyjoin_model::{
@@ -17,6 +19,7 @@ use lazyjoin_model::{
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
 
+use self::lineage::Lineage;
 use crate::{Manifest, ManifestError, damaged};
 
 /// The values of `copies_across`. Any other rule is stored as null.
@@ -64,6 +67,8 @@ pub struct Contents {
     replicated_folder: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     landmarks: Vec<OwnersLandmark>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lineage: Option<Lineage>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -163,6 +168,7 @@ impl From<&Manifest> for Contents {
             record,
             replicated_folder,
             landmarks,
+            lineage,
         } = manifest;
         let Table { job, schema, files, delete_files, origin, hidden } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
@@ -193,6 +199,7 @@ impl From<&Manifest> for Contents {
             landmarks: (landmarks.iter())
                 .flat_map(|(&owner, own)| own.iter().map(move |it| OwnersLandmark::new(owner, it)))
                 .collect(),
+            lineage: lineage.as_deref().map(Lineage::from),
         }
     }
 }
@@ -296,6 +303,7 @@ impl TryFrom<Contents> for Manifest {
             record: decode_whole(contents.record).ok(),
             replicated_folder: contents.replicated_folder,
             landmarks,
+            lineage: contents.lineage.map(Lineage::into_model).transpose()?.map(Into::into),
         })
     }
 }
@@ -381,7 +389,8 @@ fn object(url: &str, etag: String) -> Result<Object, ManifestError> {
 }
 
 fn hexadecimal(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+    let digit = |it: u8| char::from_digit(it.into(), 16).expect("it is half a byte");
+    bytes.iter().flat_map(|byte| [byte >> 4, byte & 15].map(digit)).collect()
 }
 
 fn bytes_of(hexadecimal: &str) -> Result<Vec<u8>, ManifestError> {

@@ -1,0 +1,11 @@
+# B604: an append took effect twice after `recover`
+
+**Found by** an independent review by a model. Six clients appended under their own ids, and the coordinators' disks were lost. Each command was run again, and up to three rows were then there twice.
+
+**Cause.** A version that is replaced before it is confirmed gets no manifest. Its rows were in its successor's, which named only its own job. The record that the id is spent is stored one phase later.
+
+**Fix.** The manifest has the [lineage](lineage.md), so whatever brings back the rows brings back the ids. No entry leaves that list before the workers have recorded its name. A job also fails at its commit if the table has come to contain its name, as a second recovery can bring about.
+
+**Cost.** That of the lineage.
+
+**Test.** `an_append_that_only_its_successors_manifest_shows_does_not_run_again` in `end-to-end/tests/binary/lineage.rs`, and `client/recovery/histories.rs`.
