@@ -1,17 +1,16 @@
 """Iceberg tables as the inputs and the output of a join."""
 
+import pyarrow.parquet as pq
 import pytest
 
 from harness import (
     Joins,
-    ShownError,
     check_awkward_write,
     check_write,
     compare,
     counting,
     explain,
     kept_zeros,
-    known_issue,
     make_tables,
     session,
     table_formats,
@@ -136,17 +135,47 @@ def test_awkward_values_are_written_as_spark_writes_them(spark):
     check_awkward_write(spark, "iceberg", "ice.db.stored")
 
 
-@known_issue("B741", is_a_race=True)
-def test_the_bounds_of_a_file_include_its_row_groups_with_a_nan(spark):
+def test_the_bounds_of_a_file_hold_for_row_groups_that_have_none(spark):
     spark.sql("""
         CREATE TABLE readings USING parquet AS
-        SELECT id, IF(id <= 40, 7, id % 1000) AS k, sha2(string(id), 512) AS note,
-          CASE WHEN id < 40 THEN 1e6 WHEN id = 40 THEN double('nan') ELSE id % 100 END AS kg
-        FROM range(300000)""")
+        SELECT *, named_struct('kg', float(kg)) AS scale, double('nan') AS broken, double(id) AS sound,
+          IF(id = 40, unhex(repeat('ff', 99)), binary(note)) AS raw,
+          IF(id = 40, repeat('\\U0010FFFF', 99), note) AS label
+        FROM (
+          SELECT id, IF(id <= 40, 7, id % 1000) AS k, sha2(string(id), 512) AS note,
+            CASE WHEN id < 40 THEN 1e6 WHEN id = 40 THEN double('nan') ELSE id % 100 END AS kg
+          FROM range(150000))""")
     spark.sql("CREATE TABLE routes USING parquet AS SELECT id AS k, -id AS route FROM range(1000)")
+    table = "ice.db.weighed"
     with counting(spark) as joins:
         join = "SELECT * FROM readings JOIN routes USING (k)"
-        spark.sql(f"CREATE TABLE ice.db.weighed USING iceberg AS {join}")
+        spark.sql(f"CREATE TABLE {table} USING iceberg AS {join}")
     assert joins == Joins(completed=1, wrote_files=1)
-    if (found := len(spark.sql("SELECT id FROM ice.db.weighed WHERE kg = 1e6").collect())) != 40:
-        raise ShownError(found)
+
+    def count(where):
+        return len(spark.sql(f"SELECT id FROM {table} WHERE {where}").collect())
+
+    expected = {"kg = 1e6": 40, "scale.kg = float(1e6)": 40, "kg > 1e7": 1, "broken > 3": 150000}
+    expected |= {"raw > x'fe'": 1, "label > 'z'": 1}
+    assert {it: count(it) for it in expected} == expected
+    files = spark.sql(f"SELECT file_path, readable_metrics.* FROM {table}.files").collect()
+    (failed,) = (it for it in files if it.kg.nan_value_count)
+    assert pq.read_metadata(failed.file_path).num_row_groups > 1
+    assert (failed.kg.nan_value_count, failed.sound.nan_value_count) == (1, 0)
+    assert max(it.sound.upper_bound for it in files) == 149999
+    assert all(it.note.lower_bound < it.note.upper_bound for it in files)
+    spark.sql(f"DELETE FROM {table} WHERE kg < 1000")
+    assert count("true") == 41
+
+
+@pytest.mark.parametrize(("mode", "nans"), [("none", None), ("counts", 0)])
+def test_a_file_has_no_more_statistics_than_its_table_asks_for(spark, mode, nans):
+    spark.sql(f"CREATE TABLE {mode}_kg USING parquet AS SELECT id, double(id) AS kg FROM range(9)")
+    with counting(spark) as joins:
+        spark.sql(f"""
+            CREATE TABLE ice.db.{mode} USING iceberg
+            TBLPROPERTIES ('write.metadata.metrics.default' = '{mode}')
+            AS SELECT a.* FROM {mode}_kg a JOIN {mode}_kg b USING (id)""")
+    assert joins == Joins(completed=1, wrote_files=1)
+    files = spark.sql(f"SELECT readable_metrics.kg.* FROM ice.db.{mode}.files").collect()
+    assert {(it.nan_value_count, it.upper_bound) for it in files} == {(nans, None)}

@@ -7,7 +7,6 @@ import io.lazyjoin.spark.planner.StaysInSpark
 import io.lazyjoin.spark.tables.{IcebergInternals, IcebergTable, IcebergTypes}
 import org.apache.iceberg.{PartitionField => _, _}
 import org.apache.iceberg.encryption.PlaintextEncryptionManager
-import org.apache.iceberg.parquet.ParquetUtil
 import org.apache.iceberg.spark.SparkSchemaUtil
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -127,13 +126,12 @@ private object IcebergWrite extends Serializable {
       spec: PartitionSpec,
       session: SparkSession) =
     session.sparkContext.parallelize(files).map { file =>
-      val input = table.io.newInputFile(file.path, file.bytes)
       DataFiles.builder(spec)
         .withPath(file.path)
         .withFormat(FileFormat.PARQUET)
         .withFileSizeInBytes(file.bytes)
         .withPartition(partitionOf(file, spec))
-        .withMetrics(ParquetUtil.fileMetrics(input, MetricsConfig.forTable(table)))
+        .withMetrics(IcebergMetrics.of(file, table))
         .build()
     }.collect().toSeq
 

@@ -3,6 +3,7 @@ package io.lazyjoin.spark.writes
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
+import com.fasterxml.jackson.databind.JsonNode
 import io.lazyjoin.spark.Json
 import io.lazyjoin.spark.execution.{Folder, JoinMetrics, JoinRun}
 import io.lazyjoin.spark.planner.{EligibleJoin, JoinRequest, StaysInSpark}
@@ -55,7 +56,8 @@ final class WrittenJoin private (
             json.get("rows").asLong,
             json.get("bytes").asLong,
             json.get("partition").asScala.map(it => Option(it.textValue)).toSeq,
-            json.get("stats").asText)
+            json.get("stats").asText,
+            json.get("columns").asScala.flatMap(WrittenColumn.withFieldId).toMap)
         }.toSeq
       }
       require(files.map(_.rows).sum == joined.summary.get("rows").asLong, s"$list is incomplete")
@@ -121,10 +123,23 @@ final case class WrittenFiles(files: Seq[WrittenFile], list: String)
 /**
  * @param partition the file's value for each of the layout's partition fields, as text
  * @param stats its statistics in Delta's JSON
+ * @param columns by field id, for those that have one
  */
 final case class WrittenFile(
     path: String,
     rows: Long,
     bytes: Long,
     partition: Seq[Option[String]],
-    stats: String)
+    stats: String,
+    columns: Map[Int, WrittenColumn])
+
+/** @param isBounded whether a least and a greatest value are known between which all others lie */
+final case class WrittenColumn(nans: Long, isBounded: Boolean)
+
+object WrittenColumn {
+  def withFieldId(listed: JsonNode): Option[(Int, WrittenColumn)] =
+    Option.when(listed.hasNonNull("field_id")) {
+      val nans = listed.get("nans").asLong
+      listed.get("field_id").asInt -> WrittenColumn(nans, listed.has("min") && nans == 0)
+    }
+}
