@@ -34,6 +34,12 @@ VALUES = {
     "record": ["named_struct('n', 1, 'w', 'a')", "named_struct('n', NULL, 'w', NULL)"],
 }  # fmt: skip
 
+NESTED_NULLS = """array(1, NULL, 3) AS size, map('a', 1.5d, 'b', NULL) AS prices,
+    named_struct('n', int(NULL), 'flags', array(true, NULL)) AS box"""
+# These read a member of a nested value without asking whether it is null.
+USES_OF_NESTED_NULLS = """map_from_arrays(array('w', 'h', 'd'), size), to_xml(box),
+    to_xml(named_struct('size', size, 'prices', prices)), map_from_arrays(array(1, 2), box.flags)"""
+
 
 def frame(spark: SparkSession, salt: int) -> DataFrame:
     """Each column takes its values, and null, in an order of its own."""

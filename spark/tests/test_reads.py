@@ -65,6 +65,15 @@ def fetched(frame) -> tuple[int, int]:
     return scan.metrics().apply("fetchedBytes").value(), scan.inputPartitions().size()
 
 
+def test_a_function_may_meet_a_null_in_a_nested_value(spark, client, folder):
+    sizes = f"SELECT {awkward.NESTED_NULLS} FROM range(10)"
+    spark.sql(f"CREATE TABLE sizes USING parquet AS {sizes}")
+    client.load("sizes", folder / "warehouse" / "sizes")
+    read(spark, "sizes").createTempView("read_sizes")
+    query = f"SELECT {awkward.USES_OF_NESTED_NULLS} FROM "
+    assert_same(rows(spark.sql(f"{query} read_sizes")), rows(spark.sql(f"{query} ({sizes})")))
+
+
 def test_every_type_and_filter_gives_sparks_own_rows(spark, client, folder):
     values = awkward.frame(spark, 0).selectExpr("*", 'array(record) AS `a "é.`')
     values.write.saveAsTable("awkward")

@@ -12,6 +12,8 @@ from harness import (
     counting,
     explain,
     known_issue,
+    plugin_off,
+    rows,
     session,
     setting,
     wait_for,
@@ -160,14 +162,23 @@ def test_a_join_is_handed_over_if_they_do_not(spark, query):
     assert joins == Joins(completed=1)
 
 
-@known_issue("B742")
-def test_a_function_that_copies_an_array_may_meet_a_null_in_it(spark):
-    sizes = "SELECT id, array(1, NULL, 3) AS size FROM range(10)"
-    spark.sql(f"CREATE TABLE sizes USING parquet AS {sizes}")
-    query = "SELECT map_from_arrays(array('w', 'h', 'd'), size) FROM sizes JOIN labels USING (id)"
-    try:
+@pytest.mark.parametrize("generates_code", [True, False])
+def test_a_function_may_meet_a_null_in_a_nested_value(spark, generates_code):
+    sizes = f"SELECT id, {awkward.NESTED_NULLS} FROM range(10)"
+    spark.sql(f"CREATE TABLE IF NOT EXISTS sizes USING parquet AS {sizes}")
+    query = f"SELECT {awkward.USES_OF_NESTED_NULLS} FROM sizes JOIN labels USING (id)"
+    with setting(spark, **{"spark.sql.codegen.wholeStage": generates_code}):
         assert compare(spark, query) == Joins(completed=1)
-    except Exception as error:
-        if "Value at index is null" in str(error):
-            raise ShownError from error
-        raise
+
+
+@known_issue("B823")
+def test_a_legacy_timestamp_is_rebased_by_the_type_that_is_declared(spark, tmp_path):
+    legacy = {"datetimeRebaseModeInWrite": "LEGACY", "outputTimestampType": "TIMESTAMP_MICROS"}
+    with setting(spark, **{f"spark.sql.parquet.{key}": it for key, it in legacy.items()}):
+        spark.sql("SELECT 1L AS id, timestamp'1000-01-01' AS t").write.parquet(f"{tmp_path}/old")
+    spark.read.schema("id long, t timestamp_ntz").parquet(f"{tmp_path}/old").createTempView("old")
+    query = "SELECT t FROM old JOIN labels USING (id)"
+    with plugin_off(spark):
+        expected = rows(spark.sql(query))
+    if (found := rows(spark.sql(query))) != expected:
+        raise ShownError(found, expected)

@@ -25,11 +25,14 @@ case class LazyJoinExec(output: Seq[Attribute], @transient logical: LogicalPlan)
 
   override lazy val metrics: Map[String, SQLMetric] = JoinMetrics.create(sparkContext)
 
-  override def supportsColumnar: Boolean = true
+  override def supportsColumnar: Boolean = BatchRows.areFlat(output.map(_.dataType))
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] = batches
 
-  override protected def doExecute(): RDD[InternalRow] = ColumnarToRowExec(this).execute()
+  override protected def doExecute(): RDD[InternalRow] = {
+    val types = output.map(_.dataType)
+    batches.mapPartitions(BatchRows(_, types))
+  }
 
   @transient private lazy val batches: RDD[ColumnarBatch] = {
     import handedOver._

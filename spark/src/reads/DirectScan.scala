@@ -5,7 +5,7 @@ import java.util.OptionalLong
 import scala.jdk.CollectionConverters._
 
 import io.lazyjoin.spark.cluster.{Client, LazyJoinException, Segment}
-import io.lazyjoin.spark.execution.{BatchShape, SegmentReader, Shares}
+import io.lazyjoin.spark.execution.{BatchRows, BatchShape, SegmentReader, Shares}
 import org.apache.spark.TaskContext
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
@@ -46,7 +46,9 @@ private final case class DirectScan(
 
   override def toBatch: Batch = this
 
-  override def columnarSupportMode(): Scan.ColumnarSupportMode = Scan.ColumnarSupportMode.SUPPORTED
+  override def columnarSupportMode(): Scan.ColumnarSupportMode =
+    if (BatchRows.areFlat(readSchema.map(_.dataType))) Scan.ColumnarSupportMode.SUPPORTED
+    else Scan.ColumnarSupportMode.UNSUPPORTED
 
   override def supportedCustomMetrics(): Array[CustomMetric] = Array(new FetchedBytes)
 
@@ -84,21 +86,26 @@ private final case class ShareReaders(client: Client, shape: BatchShape)
     extends PartitionReaderFactory {
   private val CountedRowsMax = 1L << 20
 
-  override def supportColumnarReads(partition: InputPartition): Boolean = true
+  override def supportColumnarReads(partition: InputPartition): Boolean =
+    BatchRows.areFlat(shape.types)
 
   override def createReader(partition: InputPartition): PartitionReader[InternalRow] =
-    throw new UnsupportedOperationException("lazyjoin's scans are columnar")
+    read(partition)(BatchRows(_, shape.types))
 
   override def createColumnarReader(partition: InputPartition): PartitionReader[ColumnarBatch] =
+    read(partition)(identity)
+
+  private def read[T](partition: InputPartition)(items: Iterator[ColumnarBatch] => Iterator[T]) =
     partition.asInstanceOf[Share] match {
       // To count rows, the manifest is enough.
       case Share(_, Some(rows), _) if shape.types.isEmpty =>
         val sizes = Iterator.iterate(rows)(_ - CountedRowsMax).takeWhile(_ > 0)
         val noColumns = Array.empty[ColumnVector]
-        new Batches(sizes.map(it => new ColumnarBatch(noColumns, it.min(CountedRowsMax).toInt)))
+        val batches = sizes.map(it => new ColumnarBatch(noColumns, it.min(CountedRowsMax).toInt))
+        new Items(items(batches))
       case Share(arguments, rows, _) =>
         val reader = new SegmentReader(client, arguments, rows, shape, TaskContext.get())
-        new Batches(reader) {
+        new Items(items(reader)) {
           override def close(): Unit = reader.close()
           override def currentMetricsValues(): Array[CustomTaskMetric] =
             Array(new CustomTaskMetric {
@@ -109,14 +116,14 @@ private final case class ShareReaders(client: Client, shape: BatchShape)
     }
 }
 
-private class Batches(batches: Iterator[ColumnarBatch]) extends PartitionReader[ColumnarBatch] {
-  private var current = Option.empty[ColumnarBatch]
+private class Items[T](items: Iterator[T]) extends PartitionReader[T] {
+  private var current = Option.empty[T]
 
   override def next(): Boolean = {
-    current = batches.nextOption()
+    current = items.nextOption()
     current.isDefined
   }
-  override def get(): ColumnarBatch = current.get
+  override def get(): T = current.get
   override def close(): Unit = ()
 }
 
