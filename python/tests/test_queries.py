@@ -109,6 +109,27 @@ def test_two_keys_are_never_read_as_one(tmp_path: Path) -> None:
     assert lazyjoin.join(left, right, on=["a(=x", "b)=y"], into=tmp_path / "out").rows == 1
 
 
+@pytest.mark.parametrize(
+    "on",
+    [
+        {"CASE WHEN l = 1 THEN a END": "b"},
+        {"1 * case when l == 1 then a end": "CASE WHEN b = 5 THEN b END"},
+        {"(l = 1)": "(b = 5)", "a": "b"},
+        {"p=q": "b"},
+        {"p<=>q": "=b"},
+        {"it's=": "b=("},
+        {"p!": "b"},
+    ],
+)
+def test_a_pair_of_keys_is_cut_only_between_them(tmp_path: Path, on: dict[str, str]) -> None:
+    left, right = tmp_path / "l.parquet", tmp_path / "r.parquet"
+    names = {name: [5, 6] for name in ["p=q", "p<=>q", "it's=", "p!"]}
+    write(left, pa.table({"l": [1, 2], "a": [5, 5], **names}))
+    write(right, pa.table({name: [5] for name in ["b", "=b", "b=("]}))
+    lazyjoin.join(left, right, on=on, how="semi", select=["l"], into=tmp_path / "out")
+    assert pq.read_table(tmp_path / "out").to_pydict() == {"l": [1]}
+
+
 def test_the_keys_of_a_dict_keep_their_order(tmp_path: Path) -> None:
     table, out = tmp_path / "t.parquet", tmp_path / "out"
     write(table, pa.table({"k": [1], "year": [2027], "month": [3]}))

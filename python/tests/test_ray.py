@@ -15,7 +15,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 import ray
-from harness import ShownError, frozen, known_issue, wait_until, write
+from harness import frozen, wait_until, write
 from ray.cluster_utils import Cluster as RayCluster
 
 import lazyjoin
@@ -157,15 +157,17 @@ def test_each_node_reads_the_segments_that_it_holds(nodes: Any, work_dir: Path, 
         assert len(readers_of_remote_rows) < 2
 
 
-@known_issue("B743")
 def test_a_column_that_was_an_index_of_pandas_stays_a_column(nodes: Any, tmp_path: Path) -> None:
-    pd.DataFrame({"id": ["a"], "kg": [1]}).set_index("id").to_parquet(tmp_path / "scans.parquet")
+    scans = pd.DataFrame({"id": ["a", "b"], "n": pd.array([2**53 + 1, None], "Int64")}, ["x", "y"])
+    scans.set_index("id", append=True).to_parquet(tmp_path / "scans.parquet")
     with lazyjoin.ray.start(memory=MEMORY, one_copy=True) as cluster:
         cluster.load("scans", tmp_path / "scans.parquet")
         dataset: Any = cluster.dataset("scans")
-        columns = dataset.map_batches(lambda it: it, batch_format="pandas").take_all()[0].keys()
-    if "id" not in columns:
-        raise ShownError(columns)
+        assert list(dataset.to_pandas().columns) == dataset.columns()
+        assert dataset.map_batches(lambda it: it, batch_format="pandas").take_all() == [
+            {"n": 2**53 + 1, "__index_level_0__": "x", "id": "a"},
+            {"n": None, "__index_level_0__": "y", "id": "b"},
+        ]
 
 
 def test_a_task_that_is_run_again_on_another_node_reads_the_same_segments() -> None:

@@ -7,8 +7,10 @@ from contextlib import suppress
 from datetime import date, datetime
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 import duckdb
+import numpy as np
 import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -228,11 +230,35 @@ def test_a_polars_frame_has_every_row_each_time_that_it_is_used(
     assert frame.select(pl.len()).collect().item() == 10
 
 
-@known_issue("B740")
 def test_a_polars_frame_has_its_rows_though_no_column_is_read(client: Client) -> None:
-    frame = client.read("parcels").to_polars().with_row_index()
-    if (last := frame.select(pl.col("index").max()).collect().item()) != PARCELS - 1:
-        raise ShownError(last)
+    frame = client.read("parcels").to_polars()
+    assert frame.with_row_index().select(pl.col("index").max()).collect().item() == PARCELS - 1
+    for some, rows in [(frame, PARCELS), (frame.head(3), 3)]:
+        crossed = some.join(pl.LazyFrame({"rate": [1, 2]}), how="cross")
+        assert crossed.select(pl.col("rate").sum()).collect().item() == 3 * rows
+
+
+def test_a_polars_frame_takes_no_name_for_a_pattern(cluster: Cluster, tmp_path: Path) -> None:
+    write(tmp_path / "t.parquet", pa.table({"ab": [1], "^a.*$": [2], "z": [3]}))
+    cluster.client.load("patterns", tmp_path / "t.parquet")
+    frame = cluster.client.read("patterns").to_polars()
+    assert frame.select(pl.nth(2, 1)).collect(engine="in-memory").rows() == [(3, 2)]
+
+
+def test_a_polars_frame_may_have_tensors(cluster: Cluster, tmp_path: Path) -> None:
+    tensors: Any = pa.FixedShapeTensorArray.from_numpy_ndarray(np.arange(8).reshape(2, 2, 2))
+    write(tmp_path / "t.parquet", pa.table({"tensor": tensors}))
+    cluster.client.load("tensors", tmp_path / "t.parquet")
+    frame = cluster.client.read("tensors").to_polars().collect()
+    assert sorted(frame["tensor"].to_list()) == [[0, 1, 2, 3], [4, 5, 6, 7]]
+
+
+@known_issue("B822")
+def test_pandas_does_not_round_computed_integers_beside_a_null(cluster: Cluster) -> None:
+    cluster.client.sql(f"SELECT nullif(i, 0) + {2**53} AS n FROM range(2) t(i)", into="computed")
+    (found,) = cluster.client.read("computed").to_pandas()["n"].dropna()
+    if int(found) != 2**53 + 1:
+        raise ShownError(found)
 
 
 def test_a_filter_gives_only_its_rows_at_every_use(cluster: Cluster, big: pa.Table) -> None:

@@ -26,6 +26,9 @@ Keys = str | Sequence[str] | Mapping[str, str]
 
 _TRANSFORM = re.compile(r"(?i) *(identity|year|month|day|hour|bucket|truncate|void)s?\(.*\) *")
 _QUOTED = re.compile("'[^']*'|\"[^\"]*\"")
+# At the end of a key, each of `<>!` would join the equals sign that follows.
+_EQUALITY = re.compile(r"(?<![<>!])=|<=>|[<>!]$|\bIS\s+NOT\s+DISTINCT\s+FROM\b", re.IGNORECASE)
+_CASE = re.compile(r"\bCASE\b.*\bEND\b", re.IGNORECASE | re.DOTALL)
 _INNERMOST_BRACKETS = re.compile(r"\([^()]*\)")
 
 
@@ -405,8 +408,7 @@ def _flags(options: Mapping[str, object]) -> list[str]:
             case Mapping() if name == "tables":
                 flags += [f"--table={table}={os.fspath(path)}" for table, path in value.items()]
             case Mapping():
-                pairs = (f"{_one_item(name, a)}={_one_item(name, b)}" for a, b in value.items())
-                flags += _list_flags(flag, list(pairs))
+                flags += _list_flags(flag, [_pair(name, a, b) for a, b in value.items()])
             case Iterable():
                 # A set is sorted, so that a repeat of its job id is the same request.
                 items = sorted(value) if isinstance(value, set | frozenset) else value
@@ -422,9 +424,26 @@ def _list_flags(flag: str, items: list[str]) -> list[str]:
     return [f"{own}={it}" for it in items] if own and items else [f"{flag}={','.join(items)}"]
 
 
+def _pair(option: str, left: str, right: str) -> str:
+    """The command cuts a key at its first equality, which must be the one between the two."""
+    if option != "on":
+        return f"{_one_item(option, left)}={_one_item(option, right)}"
+    outer = _outer_level(left)
+    if outer is not None and not _EQUALITY.search(outer):
+        left = _one_item(option, left)
+    else:
+        left = f"({left})" if outer and _CASE.search(outer) else _quoted(left)
+    is_name = _outer_level(right) is None or right.startswith("=")
+    return f"{left}={_quoted(right) if is_name else _one_item(option, right)}"
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
 def _one_item(option: str, item: str) -> str:
     """Quotes a column's name if the command would take a part of it for syntax."""
-    quoted = '"' + item.replace('"', '""') + '"'
+    quoted = _quoted(item)
     outer = _outer_level(item)
     is_cut = "," in (item if outer is None else outer)
     match option:

@@ -79,17 +79,25 @@ class Table:
             for batch in self:
                 frame = polars.DataFrame(batch.slice(0, limit))
                 frame = frame if predicate is None else frame.filter(predicate)
-                yield frame if columns is None else frame.select(columns)
+                if columns is not None:
+                    # `select` would take some names for patterns, and keep no rows if given none.
+                    frame = frame[:, columns] if columns else frame.drop("*")
+                yield frame
                 if limit is not None and (limit := limit - batch.num_rows) <= 0:
                     return
 
-        return register_io_source(scan, schema=polars.DataFrame(self.schema.empty_table()).schema)
+        return register_io_source(scan, schema=polars.DataFrame(no_rows(self.schema)).schema)
 
     def __arrow_c_schema__(self) -> object:
         return self.schema.__arrow_c_schema__()
 
     def __arrow_c_stream__(self, requested_schema: object | None = None) -> object:
         return self.to_reader().__arrow_c_stream__(requested_schema)  # type: ignore[no-untyped-call]
+
+
+def no_rows(schema: pa.Schema) -> pa.Table:
+    """`Schema.empty_table` fails on some extension types, such as tensors."""
+    return pa.Table.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
 
 
 def stream_batches(

@@ -9,6 +9,7 @@ task's number, and executes the dataset once for each part, so each execution mu
 """
 
 import functools
+import json
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -22,7 +23,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from lazyjoin._client import _flags
 from lazyjoin._command import Json
 from lazyjoin._hosted import PortableKeys
-from lazyjoin._table import stream_batches
+from lazyjoin._table import no_rows, stream_batches
 from lazyjoin.ray._workers import Actor
 
 
@@ -41,6 +42,7 @@ def open_dataset(
 ) -> ray.data.Dataset:
     """`command` is a `lazyjoin cat` without its keys and segments."""
     dataset: ray.data.Dataset
+    schema = _without_index(schema)
     if segments := [segment for segment in segments if segment["rows"]]:
         here = NodeAffinitySchedulingStrategy(ray.get_runtime_context().get_node_id(), soft=False)
         assigner = ray.remote(_Assigner).options(num_cpus=0, scheduling_strategy=here)
@@ -52,8 +54,21 @@ def open_dataset(
             source, override_num_blocks=blocks, label_selector=dict(access.labels)
         )
     else:
-        dataset = ray.data.from_arrow(schema.empty_table())
+        dataset = ray.data.from_arrow(no_rows(schema))
     return dataset
+
+
+def _without_index(schema: pa.Schema) -> pa.Schema:
+    """Ray drops the index of a pandas frame, so no column may become one. The dtypes stay."""
+    metadata = schema.metadata or {}
+    if b"pandas" not in metadata:
+        return schema
+    document = json.loads(metadata[b"pandas"])
+    for column in document["columns"]:
+        if column.get("field_name") in document["index_columns"]:
+            column["name"] = column["field_name"]
+    document["index_columns"] = []
+    return schema.with_metadata({**metadata, b"pandas": json.dumps(document).encode()})
 
 
 class _Task(NamedTuple):
@@ -103,7 +118,7 @@ def _read(table: str, command: Sequence[str], assigner: Actor, task: _Task) -> I
     with keys.folder() as folder:
         flags = _flags({"keys": folder, "prefer": address, "segments": indexes})
         for batch in stream_batches([*command, *flags], table, sum(it["rows"] for it in segments)):
-            yield pa.Table.from_batches([batch])
+            yield pa.Table.from_batches([batch], _without_index(batch.schema))
 
 
 class _Assigner:
