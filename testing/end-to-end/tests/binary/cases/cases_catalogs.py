@@ -6,6 +6,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 from cases_lake import Answer, bucket
@@ -39,6 +40,9 @@ class Glue:
             return fault
         if path.endswith("/namespaces/db"):
             return answer(200, {"namespace": ["db"], "properties": {"location": "s3://lake"}})
+        if request.command == "DELETE":
+            self.catalog.tables.pop(path.rpartition("/")[2], None)
+            return Answer(204)
         if not path.endswith("/tables"):
             return answer(*self.catalog.answer(path, request.body))
         if json.loads(request.body).get("stage-create"):
@@ -49,9 +53,11 @@ class Glue:
 
         _, table = self.catalog.answer(path, request.body)
         metadata = TableMetadataUtil.parse_obj(table["metadata"])
-        self.catalog.tables["t"] = table["metadata-location"], metadata
-        self.catalog.commit("t", type("NoChange", (), {"requirements": (), "updates": ()}))
-        return answer(*self.catalog.answer(f"{path}/t", b""))
+        name = json.loads(request.body)["name"]
+        self.catalog.tables[name] = table["metadata-location"], metadata
+        # To commit no change writes the table's first metadata file.
+        self.catalog.commit(name, SimpleNamespace(requirements=(), updates=()))
+        return answer(*self.catalog.answer(f"{path}/{name}", b""))
 
     def sql(self, *words: str) -> Outcome:
         return outcome("sql", *words, *ALONE, env=self.env)

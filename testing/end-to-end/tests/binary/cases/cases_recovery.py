@@ -119,7 +119,6 @@ def a_delete_that_is_called_committed_after_two_recoveries_has_taken_effect() ->
 
 
 @case
-@known_issue("U3", "is back", is_a_race=True)
 def a_drop_is_not_forgotten_by_disks_that_are_too_new_to_know_of_it() -> str | None:
     with table_on_a_worker_that_is_down() as nodes:
         nodes.must("drop", "t")
@@ -171,7 +170,6 @@ def take_the_turn_of_a_fixture(host: str) -> socket.socket:
 
 
 @case
-@known_issue("B610", "its state is unknown")
 def a_job_that_was_run_again_after_an_upgrade_stays_committed_through_a_restore() -> str | None:
     archive = Path(__file__).parents[2] / "fixtures/stopped/c19fc0fc-killed.tar.xz"
     subprocess.run(["tar", "-xf", archive], check=True)
