@@ -24,7 +24,8 @@ Only a probe that the job has just created can now refuse it.
 ## A copy of the bucket
 
 A copy has the table's metadata file until the next commit. A probe would show it, but one for every append would surprise the owners of Glue and S3 Tables, which have quotas.
-So an existing table is probed only on a sign of doubt: the catalog states another address, or the file was stored a minute or more after its commit. A false sign costs only the probe.
+So on Amazon's own servers an existing table is probed only on a sign of doubt: the catalog states another address, or the file was stored a minute or more after its commit.
+That was at first the rule everywhere, and a copy that had just been made passed it. Any other endpoint is a setting that can be wrong, so it is always probed, unless the catalog states it too.
 
 ## What it costs
 

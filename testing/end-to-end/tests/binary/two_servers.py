@@ -42,6 +42,14 @@ def store_error(status, code):
     return Response(f"<Error><Code>{code}</Code><Message>No.</Message></Error>", status)
 
 
+def forbidden():
+    return Response(json.dumps({"error": {"type": "ForbiddenException"}}), 403)
+
+
+def forbid_probes(request):
+    return PROBE.encode() in request.data and forbidden()
+
+
 def dev_and_prod(warehouse="s3://services"):
     """Both have a table `t`, with a file of the same name and size. No variable names a server."""
     dev, prod = Server(), Server()
@@ -145,24 +153,14 @@ def copied():
 
 def copied_bucket():
     right, wrong = copied()
-    right.stated = {"s3.endpoint": right.url}
-    assert_all_refused(right, wrong)
-
-    def stored_later(request):
-        answer = wrong.store(request.environ | {"wsgi.input": io.BytesIO(request.data)})
-        answer.headers["Last-Modified"] = "Fri, 01 Jan 2100 00:00:00 GMT"
-        return answer
-
-    right.stated, wrong.hook = {}, stored_later
-    assert_all_refused(right, wrong)
+    for stated in [{}, {"s3.endpoint": right.url}]:
+        right.stated = stated
+        assert_all_refused(right, wrong)
 
 
-def exact_copy():
+def copy_with_no_probe():
     right, wrong = copied()
-    # However long the copying took, the catalog's times are no earlier than the copy's.
-    location, metadata = right.catalog.tables["full"]
-    now = {"last_updated_ms": int(__import__("time").time() * 1000)}
-    right.catalog.tables["full"] = location, metadata.model_copy(update=now)
+    right.hook = forbid_probes
     assert_all_refused(right, wrong, ["full"])
 
 
@@ -194,13 +192,12 @@ def right_server():
 
 def troubled_probes():
     server = Server()
-    forbidden = Response(json.dumps({"error": {"type": "ForbiddenException"}}), 403)
-    server.hook = lambda it: PROBE.encode() in it.data and forbidden
+    server.hook = forbid_probes
     server.stated = {"s3.endpoint": "http://127.0.0.1:1"}
     for ids in [1], [2]:
         server.write(ids, "iceberg:lake.db.a", "--append")
 
-    server.hook = lambda it: it.method == "DELETE" and PROBE in it.path and forbidden
+    server.hook = lambda it: it.method == "DELETE" and PROBE in it.path and forbidden()
     for name in "bc":
         server.write([1], f"iceberg:lake.db.{name}")
     assert set(server.catalog.tables) == {"a", "b", "c", PROBE}

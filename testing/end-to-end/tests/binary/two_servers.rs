@@ -34,8 +34,10 @@ fn nor_through_a_copy_of_the_bucket() {
 }
 
 #[test]
-fn nor_through_a_copy_that_has_kept_its_times_if_the_catalog_names_no_server() {
-    known_issue("B790", "the catalog has the commit", || case_among(&cases(), "exact_copy"));
+fn nor_through_a_copy_if_the_catalog_forbids_a_probe() {
+    known_issue("B790", "the catalog has the commit", || {
+        case_among(&cases(), "copy_with_no_probe")
+    });
 }
 
 #[test]

@@ -27,7 +27,7 @@ use crate::{Bucket, Buckets, Result};
 
 /// All jobs use one name, so a namespace has one at most, however many are killed or may not drop it.
 const PROBE: &str = "lazyjoin_probe";
-/// A metadata file that was stored this much later than its commit may be a copy.
+/// On Amazon's own servers, a metadata file may be a copy if it was stored this much later than its commit.
 const COPY_DELAY_MILLIS_MIN: i64 = 60_000;
 const ADVICE: &str =
     "give the catalog its server's `s3.endpoint` and keys, or set AWS_ENDPOINT_URL";
@@ -71,7 +71,8 @@ pub(super) async fn check_table(
         Sight::Denied => Err(unproved(write, &format!("`{}` may not be read", metadata.location))),
         Sight::Present { stored_at_millis } => {
             let delay = stored_at_millis.saturating_sub(metadata.table.last_updated_ms());
-            let may_be_copy = is_stated.is_some() || delay >= COPY_DELAY_MILLIS_MIN;
+            let may_be_copy =
+                bucket.endpoint.is_some() || is_stated.is_some() || delay >= COPY_DELAY_MILLIS_MIN;
             // One who may not create a table has no better proof than the file.
             if may_be_copy && !write.is_dry_run {
                 probe(buckets, write, (catalog, namespace), &bucket).await?;
