@@ -7,7 +7,8 @@
 **Fix.** A column is cast only to a type with a name, and the write converts the others. A column with too little room is widened in [the copy](bug-b676-a-failed-model-dropped-a-column.md), which takes each type from the table or the query.
 Under `validate` and `max_unmatched`, a scalar subquery of `this` is run first, and its value takes its place.
 
-**Still refused.** Those checks with `NOT IN` or `NOT EXISTS` on `this`, and a merge of a struct that has lost a field. The SQL has no way to say either.
+Only an append converts to a list or a struct, so a merge whose struct has lost a field first appends its rows to an empty table.
+B801 remains.
 
 **Cost.** Two copies of the table on the night that a column widens. A validated append does not notice a rival that commits after its subquery has run.
 

@@ -17,11 +17,11 @@ So it is `connection_named`, which dbt calls for each node before it compiles.
 | Undo the write when a hook fails | There is no time travel, and a copy of the table each night costs too much. |
 | A note on the cluster, from before the write until after the hooks | Chosen. The ids of the write and the hooks follow from its token, so the cluster's own record says what has committed. |
 
-**When a run takes a note up.** `dbt retry` does if the note is of the invocation that it retries, with the same variables. It then puts its own invocation in the note.
+**When a run takes a note up.** `dbt retry` does if the note is of the invocation that it retries, with the same variables. Each retry adds its own invocation to the note before anything can fail.
 Any run does if the query's text and the versions of the tables that it names are the same, since it would then write the same rows. A pre-hook, the clock or a location may give other rows, so they rule that out.
 To skip a night wrongly is worse than to repeat one on the user's order, so each doubt counts as a new night. If another job has changed the table since, the run stops and says so.
 
-**What remains.** A new `dbt run` repeats a blind append whose model had finished, or whose inputs were rebuilt or attached again. The first is so in every warehouse. Pre-hooks run again if the write had not committed.
+**What remains.** A new `dbt run` repeats a blind append whose model had finished, or whose inputs were rebuilt or attached again. The first is so in every warehouse, and the second is B800. Pre-hooks run again if the write had not committed.
 
 **A wrong turn.** At first each hook's id followed from its model and its text. A table's hook then attached to the last night's job. Steps now have names only under a note's token.
 

@@ -1,6 +1,7 @@
 """What dbt's own suite does not ask of an adapter."""
 
 import csv
+import json
 from typing import Any
 
 import pyarrow as pa
@@ -101,6 +102,20 @@ def test_a_check_that_a_merge_lacks_is_refused_on_the_first_night(project: Proje
     config = "config(materialized='incremental', unique_key='k', job_options={'min_rows': 1})"
     project.write("models/m.sql", f"{{{{ {config} }}}} select 1 as k")
     assert "takes no min_rows" in project.run("run", succeeds=False)["m"]
+
+
+def test_a_unit_test_takes_many_rows_and_unused_columns_of_any_type(project: Project) -> None:
+    columns = "n, list(n) as tags, timestamptz '2027-01-01'::timestamptz_ns as seen"
+    project.write("models/a.sql", f"select {columns} from (select 1 as n) group by n")
+    hour = "{{ dbt.dateadd('HOUR', 0.5, dbt.dateadd('QUARTER', 1, \"'2027-01-01'\")) }}"
+    project.write("models/b.sql", f"select n + 1 as n, {hour} as due from {{{{ ref('a') }}}}")
+    for shift in [1, 2]:
+        given = [{"input": "ref('a')", "rows": [{"n": it} for it in range(150)]}]
+        rows = [{"n": it + shift, "due": "2027-04-01 00:30:00"} for it in range(150)]
+        test = {"name": "adds", "model": "b", "given": given, "expect": {"rows": rows}}
+        project.write("models/b.yml", json.dumps({"unit_tests": [test]}))
+        message = project.run("build", succeeds=shift == 1)["adds"]
+    assert "differs" in message
 
 
 def test_a_stale_source_fails_its_freshness(project: Project) -> None:

@@ -155,13 +155,17 @@ def with_hooks(project: Project, select: str) -> None:
 
 
 def test_retries_after_a_failed_hook_add_no_row_twice(project: Project) -> None:
-    with_hooks(project, "select 1 as night, now() as seen")
-    project.run("run", succeeds=False)
+    with_hooks(project, "select {{ var('night') }} as night, now() as seen")
+    project.run("run", "--vars={night: 1}", succeeds=False)
     project.run("retry", succeeds=False)
+    model = (project.folder / "models/log.sql").read_text()
+    project.write("models/log.sql", model + "{% do run_query('typo') %}")
+    project.run("retry", succeeds=False)
+    project.write("models/log.sql", model)
     project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
     project.run("retry")
     assert [len(project.rows(it)) for it in ["log", "audit", "late"]] == [1, 1, 1]
-    project.run("run")
+    project.run("run", "--vars={night: 1}")
     assert len(project.rows("log")) == 2
 
 

@@ -156,6 +156,22 @@ def test_only_a_view_is_built_anew_when_it_becomes_incremental(
     assert project.client.describe("dbt-views").rows <= len(project.client.tables())
 
 
+def test_a_merged_struct_can_lose_a_field(project: Project, cluster: Cluster) -> None:
+    for night, size in enumerate([{"kg": 1, "cm": 2}, {"kg": 3}]):
+        arrivals = arrive(project, cluster, id=[night], size=[size])
+        incremental(project, "m", "unique_key='id'", f"from {arrivals}")
+        project.run("run")
+    assert project.rows("m") == [(0, {"kg": 1, "cm": 2}), (1, {"kg": 3, "cm": None})]
+
+
+def test_a_merged_list_can_be_empty_for_a_night(project: Project, cluster: Cluster) -> None:
+    for tags in [["a"], None]:
+        arrivals = arrive(project, cluster, id=[1], tags=[tags])
+        incremental(project, "m", "unique_key='id'", f"from {arrivals}")
+        project.run("run")
+    assert project.rows("m") == [(1, None)]
+
+
 def test_keys_in_one_string_and_times_as_text(project: Project) -> None:
     keys = "unique_key='a, b', incremental_strategy='delete+insert'"
     incremental(project, "keyed", keys, "select 1 as a, 2 as b")
@@ -166,3 +182,15 @@ def test_keys_in_one_string_and_times_as_text(project: Project) -> None:
     for _ in range(2):
         project.run("run", "--event-time-start=2027-01-01", "--event-time-end=2027-01-02")
     assert (project.rows("keyed"), project.rows("batched")) == ([(1, 2)], [("2027-01-01",)])
+
+
+def test_a_view_that_becomes_batches_keeps_every_batch_and_no_old_row(project: Project) -> None:
+    project.write("models/m.sql", "select date '2026-01-01' as day")
+    project.run("run")
+    config = (
+        "incremental_strategy='microbatch', event_time='day', batch_size='day', begin='2027-01-01'"
+    )
+    day = "{{ model.batch.event_time_start.date() if model.batch }}"
+    incremental(project, "m", config, f"select date '{day}' as day")
+    project.run("run", "--event-time-start=2027-01-01", "--event-time-end=2027-01-04")
+    assert [it.day for (it,) in project.rows("m")] == [1, 2, 3]

@@ -93,9 +93,13 @@ class LazyjoinAdapter(BaseAdapter):
             session.take_over(_table(relation))
             if config.materialized not in ("incremental", "snapshot"):
                 return
+            if self._retried:
+                Attempt(session, _table(relation)).note_retry(self._retried, get_invocation_id())
             # dbt has listed the tables before those jobs ended.
             found = session.describe(_table(relation))
             is_view = found and views.is_view(session, found.version)
+        # The cache takes a schema of which it has one table for one that it has listed.
+        self.list_relations(relation.database, relation.schema or MAIN)
         self.cache_dropped(relation)
         if found:
             self.cache_added(relation.incorporate(type="view" if is_view else "table"))
@@ -113,7 +117,7 @@ class LazyjoinAdapter(BaseAdapter):
 
             def is_repeat(earlier: Note) -> bool:
                 own = self._note(session, sql)
-                return earlier.is_repeated_by(own, self._retried, is_append, has_pre_hooks)
+                return earlier.is_repeated_by(own, is_append, has_pre_hooks)
 
             return Attempt(session, _table(relation)).resume(is_repeat, get_invocation_id())
 
@@ -155,6 +159,14 @@ class LazyjoinAdapter(BaseAdapter):
     @available.parse_none
     def fit(self, relation: BaseRelation, sql: str, on_schema_change: str) -> fitting.Fit:
         return fitting.fit(self._columns(f"from {relation}"), self._columns(sql), on_schema_change)
+
+    @available.parse_none
+    def rows_to_merge(self, relation: BaseRelation, fit: fitting.Fit, sql: str) -> str:
+        if fit.can_be_merged:
+            return f"({fit.new_rows(sql)})"
+        with self.connections.session(f"convert the rows for {relation}") as session:
+            rows = copies.convert_rows(session, cast(LazyjoinRelation, relation), fit, sql)
+        return f"(from {rows})"
 
     @available.parse_none
     def change_with_columns(

@@ -22,6 +22,7 @@ from dbt.adapters.lazyjoin.session import Session, digest, logger
 from dbt.adapters.lazyjoin.statements import names_in
 
 WRITE = "write"
+_INVOCATIONS_MAX = 100
 _JOBS_LISTED_MAX = 1000
 _CLOCKS = ("now", "today", "current_", "get_current_", "localtime", "transaction_timestamp")
 
@@ -29,7 +30,8 @@ _CLOCKS = ("now", "today", "current_", "get_current_", "localtime", "transaction
 @dataclass(frozen=True)
 class Note:
     token: str
-    invocation: str
+    invocations: list[str]
+    """The run and its retries. One that dies leaves the results of the one before it."""
     variables: str
     query: str
     inputs: str
@@ -43,13 +45,10 @@ class Note:
         has_clock = any(it[-1].lower().startswith(_CLOCKS) for it in names)
         token = secrets.token_hex(8)
         inputs = token if has_clock or "://" in sql else digest(versions)
-        return cls(token, invocation, digest(sorted(variables.items())), digest(sql), inputs)
+        return cls(token, [invocation], digest(sorted(variables.items())), digest(sql), inputs)
 
-    def is_repeated_by(
-        self, later: Self, retried: str | None, is_append: bool, has_pre_hooks: bool
-    ) -> bool:
-        """`retried` is the invocation that `dbt retry` goes on with."""
-        if (retried, later.variables) == (self.invocation, self.variables):
+    def is_repeated_by(self, later: Self, is_append: bool, has_pre_hooks: bool) -> bool:
+        if later.invocations[0] in self.invocations and later.variables == self.variables:
             # A merge of another query corrects the rows, whereas an append would double them.
             return is_append or later.query == self.query
         # A hook may bring other input.
@@ -63,17 +62,23 @@ class Attempt:
         self._session, self._table = session, table
         self._notes = f"{table}__dbt_unfinished"
 
+    def note_retry(self, retried: str, invocation: str) -> None:
+        """It comes before all that can fail, since the next retry knows only this invocation."""
+        if (note := self._left_behind()) and retried in note.invocations:
+            latest = [*note.invocations, invocation][-_INVOCATIONS_MAX:]
+            self._store(replace(note, invocations=latest))
+
     def resume(self, is_repeat: Callable[[Note], bool], invocation: str) -> bool:
         """Takes the place of an unfinished run, if that has written the same rows."""
         session = self._session
-        if session.describe(self._notes) is None:
+        if not (earlier := self._left_behind()):
             return False
-        earlier = Note(**session.client.read(self._notes).to_arrow().to_pylist()[0])
         session.token = earlier.token
         if not (is_repeat(earlier) and session.has_committed(WRITE)):
             session.token = None
             return False
-        self.begin(replace(earlier, invocation=invocation))
+        if invocation not in earlier.invocations:
+            self._store(replace(earlier, invocations=[invocation]))
         jobs = session.client.jobs(_JOBS_LISTED_MAX)
         last = next((it for it in jobs if (it.table, it.state) == (self._table, "committed")), None)
         if last and not last.id.startswith(session.prefix):
@@ -85,7 +90,7 @@ class Attempt:
 
     def begin(self, note: Note) -> None:
         self._session.token = note.token
-        self._session.load(self._notes, pa.Table.from_pylist([asdict(note)]))
+        self._store(note)
 
     def finish(self) -> None:
         """The model must not fail once its note may be gone, since a retry would run it again."""
@@ -99,6 +104,14 @@ class Attempt:
         with suppress(lazyjoin.LazyjoinError):
             if self._session.token and not self._session.has_committed(WRITE):
                 self.finish()
+
+    def _left_behind(self) -> Note | None:
+        if self._session.describe(self._notes) is None:
+            return None
+        return Note(**self._session.client.read(self._notes).to_arrow().to_pylist()[0])
+
+    def _store(self, note: Note) -> None:
+        self._session.load(self._notes, pa.Table.from_pylist([asdict(note)]))
 
 
 def retried_invocation(config: Any) -> str | None:

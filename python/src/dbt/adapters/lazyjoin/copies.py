@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable
+from dataclasses import replace
 
 from dbt_common.exceptions import DbtRuntimeError
 
@@ -22,8 +23,7 @@ def change_copy(
 ) -> None:
     """`change` writes the rows of `select` to the copy."""
     before = session.client.describe(table.table_name)
-    name = f"{table.identifier}{_COPY}{before.version}_{secrets.token_hex(4)}"
-    copy = table.incorporate(path={"identifier": name})
+    copy = _beside(table, before.version)
     kept = {it.name for it in fit.wanted}
     partition_by = [it for it in before.partition_columns if it in kept] or None
     to_copy = {"into": copy.table_name, "partition_by": partition_by}
@@ -44,6 +44,16 @@ def change_copy(
         session.drop(copy.table_name)
 
 
+def convert_rows(
+    session: Session, table: LazyjoinRelation, fit: Fit, select: str
+) -> LazyjoinRelation:
+    """Stores the rows of `select` in the table's types. The next commit outdates them."""
+    rows = _beside(table, session.client.describe(table.table_name).version)
+    session.write(fit.no_rows(table.render(), select), into=rows.table_name)
+    session.write(fit.new_rows(select), into=rows.table_name, append=True)
+    return rows
+
+
 def drop_outdated(session: Session, table: str) -> None:
     """Those of killed runs. A live run would not publish the copy of an earlier version either."""
     versions = {it.name: it.version for it in session.client.tables()}
@@ -52,3 +62,8 @@ def drop_outdated(session: Session, table: str) -> None:
             f"{table}{_COPY}{versions.get(table)}"
         ):
             session.drop(name)
+
+
+def _beside(table: LazyjoinRelation, version: str) -> LazyjoinRelation:
+    name = f"{table.identifier}{_COPY}{version}_{secrets.token_hex(4)}"
+    return replace(table, path=replace(table.path, identifier=name))

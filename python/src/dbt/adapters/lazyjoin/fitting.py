@@ -31,6 +31,12 @@ class Fit:
         return [it for it in self.wanted if _find(self.given, it) and it.arrow_type != EMPTY]
 
     @property
+    def can_be_merged(self) -> bool:
+        """Only an append converts to a list or a struct."""
+        nested = (it for it in self.columns if not it.has_sql_type)
+        return all(_kind(it) == _kind(_find(self.given, it) or it) for it in nested)
+
+    @property
     def missing(self) -> Columns:
         return [it for it in self.stored if not _find(self.given, it)]
 

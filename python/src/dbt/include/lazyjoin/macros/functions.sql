@@ -43,7 +43,9 @@
 {%- endmacro %}
 
 {% macro lazyjoin__safe_cast(field, type) -%}
-  try_cast({{ field }} as {{ type }})
+  {#- A unit test asks for a null in each column that it leaves out, and SQL has no name for these types. -#}
+  {%- set is_nameless = field == 'null' and modules.re.match('Null|\\w*List|Struct|Map|Duration', type) -%}
+  {{ 'null' if is_nameless else 'try_cast(' ~ field ~ ' as ' ~ type ~ ')' }}
 {%- endmacro %}
 
 {#- dbt's own adds a LIMIT, which is refused after an ORDER BY. -#}

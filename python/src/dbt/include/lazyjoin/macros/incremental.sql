@@ -37,6 +37,7 @@
         {% set select = adapter.with_values_for(this, select) %}
       {% endif %}
       {% set fit = lazyjoin_fit(select) %}
+      {% set source = adapter.rows_to_merge(this, fit, select) if is_merged %}
       {% call(target) lazyjoin_change(fit, select) %}
         {% if strategy == 'insert_overwrite' %}
           {% do lazyjoin_write(target, fit.new_rows(select), replace_partitions=true) %}
@@ -48,7 +49,7 @@
             'merge': get_merge_sql,
             'delete+insert': get_delete_insert_merge_sql,
             'microbatch': lazyjoin_microbatch_sql,
-          }[strategy](target.render(), '(' ~ fit.new_rows(select) ~ ')', key, fit.columns, predicates)) %}
+          }[strategy](target.render(), source, key, fit.columns, predicates)) %}
         {% endif %}
       {% endcall %}
     {% endif %}
