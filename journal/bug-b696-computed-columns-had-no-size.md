@@ -17,3 +17,5 @@ The footer's size of the columns that an expression reads would have needed no r
 In the review's local runs, the sum now ends on 16 workers, and the join shuffles 109 MB, where it was 805 to 826 MB, and 107 MB with stored columns.
 
 The scans' correction also mends the first half of B703, in which well-compressed tables failed for scratch. `short_scratch_costs_a_join_of_dense_files_only_passes` shows that. Its hot key in one row group still fails.
+
+The test of [B153](bug-b153-a-merged-file-with-no-statistics.md) had 180 MB of blobs in a tiny file, and needs a merge that copies row groups. Its tasks became so small that the merge decoded them, and could then count the nulls. Its blobs no longer compress, and it asserts the same.

@@ -118,7 +118,9 @@ fn a_footer_states_no_counts_for_strings_that_have_no_bounds() {
 fn blobs_with_no_bound_cost_a_merged_file_only_their_own_statistics() {
     let (lake, _cluster) = Lake::on_cluster();
     let create = r#"
-blobs = [b"\xff" * 15_000 + str(id).encode() if id else None for id in range(12_000)]
+import random
+# They do not compress, so every task's row group is large enough for the merge to copy it.
+blobs = [b"\xff" * 100 + random.Random(id).randbytes(4_000) if id else None for id in range(12_000)]
 rows = pa.table({"id": range(len(blobs)), "blob": blobs})
 for name, it in [("blobs", rows), ("ids", rows.select(["id"]))]:
     pq.write_table(it, "0.parquet", row_group_size=200)
