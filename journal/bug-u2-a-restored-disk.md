@@ -14,4 +14,4 @@
 
 **Cost.** A folder that is removed and written anew with fewer files needs `--accept-deletions`, as one with new names always did. One more `statx` for each level of each folder.
 
-**What no rule sees.** A backup that is copied over a running worker's files with fresh times is a rewrite. So is a deletion after a rollback in place that is then written to.
+**What no rule sees.** A backup that is copied over a running worker's files with fresh times is a rewrite. So is a deletion after a rollback in place that is then written to. `known_issue` U2 in `attach_custody` shows the first, and [the net](a-net-under-the-attach.md) would keep the rows of both.

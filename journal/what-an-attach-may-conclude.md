@@ -27,6 +27,12 @@
 | How are copies found later? | Ask each worker about every path | A scrub of 1,000 workers and 100,000 files would send about 6 GB from the leader, by arithmetic. |
 | | List to nominate, and ask about the paths | Chosen. A failed listing costs only time. |
 
+## The check
+
+`attach_nights` runs seeded nights on real processes. A user adds, moves, rewrites and deletes files, and no attach may fail. A disk rots, rolls back or is swapped, and the table's bytes may not change. At the end the catalog's holders must be the disks'. It is not in the simulator, whose disks have no inodes and no times: the rules rest on what a real file system does to those.
+
+What no rule can see would be caught by [a net](a-net-under-the-attach.md), which is not built.
+
 ## A wrong guess
 
 "Every owner's word" looked like a change of `any` to `all`. But a retirement removes an owner, which makes `all` true again. And `all` gave each late owner, which has no landmark, a veto over ordinary expiry.

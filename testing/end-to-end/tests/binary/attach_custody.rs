@@ -7,12 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node, known_issue};
 use serde_json::json;
 
 use crate::attach_inputs::place_scans;
 use crate::choices::assert_has_rows_of;
-use crate::harness::{Shell, cluster, cluster_from, spec, wait_until};
+use crate::harness::{Shell, cluster, cluster_from, contents, spec, wait_until};
 use crate::recovering::lose_coordinators;
 use crate::replicating::{
     ATTACH, copied_and_kept, delete, file, managed_copies, restart_owner, restore, start_after,
@@ -20,7 +20,7 @@ use crate::replicating::{
 };
 use crate::samples::{self, numbers};
 
-fn decaying_cluster(workers: usize) -> (Cluster, Shell) {
+pub fn decaying_cluster(workers: usize) -> (Cluster, Shell) {
     let shell = Shell::new();
     let env = shell.preload(include_str!("decay.c"), "DECAY_MARKERS");
     let spec = ClusterSpec { env, ..spec(workers) }.with_env("LAZYJOIN_SCRUB_INTERVAL", "1000h");
@@ -30,7 +30,7 @@ fn decaying_cluster(workers: usize) -> (Cluster, Shell) {
 }
 
 /// `kind` is `rotten` or `cached`, as in `decay.c`.
-fn marker(kind: &str, path: &Path, shell: &Shell) -> Option<PathBuf> {
+pub fn marker(kind: &str, path: &Path, shell: &Shell) -> Option<PathBuf> {
     let about = path.metadata().ok()?;
     Some(shell.path(&format!("{kind}-{}-{}", about.ino(), about.mtime_nsec())))
 }
@@ -167,6 +167,22 @@ fn a_backup_in_which_every_file_differs_replaces_none_though_the_worker_has_run_
         File::open(file(&folder, number)).unwrap().set_modified(yesterday).unwrap();
     }
     shell.fails(ATTACH, 1, &["`scans/0.parquet` has changed", "restored"]);
+}
+
+/// Nothing tells this from a rewrite. So the attach may take the older rows, but the newer should stay readable.
+#[test]
+fn a_backup_that_is_copied_over_a_running_workers_file_destroys_no_rows() {
+    let (_cluster, shell, folder) = with_one_owner(3);
+    let newer = fs::read(file(&folder, 0)).unwrap();
+    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
+    shell.spawn(ATTACH).wait();
+    let has_them = |table: &String| {
+        shell.ok(&format!("export {table} from-{table}"));
+        contents(&shell.path(&format!("from-{table}"))).contains(&newer)
+    };
+    known_issue("U2", "no table has", || {
+        assert!(shell.tables().iter().any(has_them), "no table has the newer rows");
+    });
 }
 
 #[test]

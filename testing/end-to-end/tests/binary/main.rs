@@ -11,6 +11,7 @@ mod addresses;
 mod atomic_renames;
 mod attach_custody;
 mod attach_inputs;
+mod attach_nights;
 mod attaching_again;
 mod audit;
 mod bad_input;
