@@ -183,6 +183,11 @@ fn restore(
     let ids = Vec::from_iter(workers.iter().map(|it| roster.find(&it.as_ref()?.0)));
     let present_id = |holder: &WorkerId| *ids.get(holder.0 as usize)?;
     for file in table.all_files_mut() {
+        // A replicated file may have lived on only with an owner that has retired. So the others own it again
+        // only once they are found to have it.
+        if replicated_folder.is_some() && file.holders.iter().any(|it| present_id(it).is_none()) {
+            file.holders.clear();
+        }
         file.holders = file.holders.iter().filter_map(present_id).collect();
     }
     table.sort();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use lazyjoin_model::{Checksum, FileStats, Location};
-use lazyjoin_protocol::Fault;
+use lazyjoin_protocol::{Fault, is_io_error};
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, DiskFile};
 
 use crate::disk::read_fault;
@@ -67,7 +67,7 @@ impl CheckedReader {
             Location::Input(relative) => {
                 let opened =
                     OpenFile::of_input(&node, relative, |node, fault| node.mount.explain(fault));
-                if matches!(opened, Err(Fault::Disk(_))) {
+                if matches!(&opened, Err(fault @ Fault::Disk(_)) if *fault != cancellation()) {
                     report_unreadable(&node, relative);
                 }
                 opened?
@@ -206,9 +206,9 @@ impl CheckedReader {
                 self.node.store.inventory.mark_suspect(StoredCopy::new(segment, &self.stats));
                 fault
             }
-            (fault, Location::Input(path)) if fault != cancellation() => {
+            (Fault::Disk(reason), Location::Input(path)) if is_io_error(&reason) => {
                 report_unreadable(&self.node, path);
-                fault
+                Fault::Disk(reason)
             }
             (fault, _) => fault,
         }

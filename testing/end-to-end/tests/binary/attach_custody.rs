@@ -122,6 +122,18 @@ fn a_former_owner_does_not_speak_for_one_that_has_retired() {
     }
 }
 
+/// The table's manifest still names both owners.
+#[test]
+fn a_former_owner_does_not_speak_for_one_that_retired_before_a_recovery() {
+    let (cluster, shell) = thinned();
+    retire(0, &cluster, &shell);
+    shell.ok("load parcels parcels");
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    wait_until_whole_with(12, &cluster, &shell);
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+}
+
 #[test]
 fn a_former_owner_does_not_speak_for_one_that_has_a_new_disk() {
     let (cluster, shell) = thinned();
@@ -150,8 +162,7 @@ fn files_expire_with_no_flag_after_one_of_their_owners_has_retired() {
 fn an_accepted_input_does_not_replace_a_file_by_reusing_its_name() {
     let (cluster, shell, folder) = with_one_owner(3);
     fs::remove_dir_all(&folder).unwrap();
-    fs::create_dir(&folder).unwrap();
-    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
+    samples::write(&file(&folder, 0), [("today", numbers(0..10))]);
     let attach = format!("{ATTACH} --accept-input {}", address(&cluster, 0));
     shell.fails(&attach, 1, &["`scans/0.parquet` has changed", "--accept-deletions"]);
 }
