@@ -38,5 +38,8 @@ ssize_t pread64(int file, void *to, size_t count, off_t offset) {
     int is_direct = fcntl(file, F_GETFL) & O_DIRECT;
     if (!access(marker_of(marker, "rotten", &about), F_OK) || (is_direct && !access(marker_of(marker, "cached", &about), F_OK)))
         ((char *)to)[middle] ^= 1;
+    // A reading that ends late lets the copies that it has already found bad be made again meanwhile.
+    snprintf(marker, sizeof marker, "%s/spoil", getenv("DECAY_MARKERS"));
+    if (is_direct && !access(marker, F_OK) && !mkdir(strcat(marker, "-is-late"), 0700)) sleep(5);
     return bytes;
 }

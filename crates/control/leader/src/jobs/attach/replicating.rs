@@ -216,6 +216,7 @@ impl Replicating {
                 self.wanted.remove(&segment);
             } else if copies.is_wanted(segment) {
                 copies.want(segment, file.stats, rule, holders);
+                copies.avoid(segment, avoided(&self.stores, &self.spoilt, segment.serial));
             } else {
                 self.waiting.entry(holders[0]).or_default().push_back((segment, holders));
             }
@@ -288,13 +289,7 @@ impl Replicating {
                 };
                 self.recopying.copies.want(segment, file.stats, draft.replicas.rule, holders);
                 self.recopying.copies.locate(segment, &file.location);
-                // One that has yet to read its copy would only answer that it has it.
-                let serial = segment.serial;
-                let is_avoided = |&(&it, store): &(&WorkerId, &Store)| {
-                    store.unread.contains(&serial)
-                        || self.spoilt.get(&(serial, it)) >= Some(&SPOILT_MAX)
-                };
-                let avoided = self.stores.iter().filter(is_avoided).map(|it| *it.0).collect();
+                let avoided = avoided(&self.stores, &self.spoilt, segment.serial);
                 self.recopying.copies.avoid(segment, avoided);
                 self.wanted.insert(segment, source);
             }
@@ -361,7 +356,9 @@ impl Replicating {
     pub fn lost(&mut self, worker: WorkerId, serial: u64) {
         let store = self.stores.entry(worker).or_default();
         store.shown.remove(&serial);
-        if store.unread.remove(&serial) {
+        store.unread.remove(&serial);
+        // A reading reports one loss twice, as it finds it and in its answer, and a new copy may come between.
+        if store.reading.as_ref().is_some_and(|(read, _)| read.contains(&serial)) {
             *self.spoilt.entry((serial, worker)).or_default() += 1;
         }
         let open = store.asked.iter_mut().chain(&mut store.reading);
@@ -428,6 +425,18 @@ fn topic(job: JobId) -> Topic {
 
 fn reading_topic(job: JobId) -> Topic {
     Topic::Job(job, Subject::ReadBack)
+}
+
+/// The workers that are to get no copy of this file. One that has yet to read its own would only answer that it has it.
+fn avoided(
+    stores: &BTreeMap<WorkerId, Store>,
+    spoilt: &BTreeMap<(u64, WorkerId), u32>,
+    serial: u64,
+) -> Vec<WorkerId> {
+    let is_avoided = |&(&it, store): &(&WorkerId, &Store)| {
+        store.unread.contains(&serial) || spoilt.get(&(serial, it)) >= Some(&SPOILT_MAX)
+    };
+    stores.iter().filter(is_avoided).map(|it| *it.0).collect()
 }
 
 fn holders_of(file: &TableFile, stores: Option<&Vec<WorkerId>>) -> Vec<WorkerId> {
