@@ -75,7 +75,9 @@ pub fn rewrite(name: String, join: &JobRequest, random: &mut StdRng) -> Operatio
     let source = if random.random_ratio(1, 3) { Rewrite::TARGET } else { &first.tables.right };
     let tables = Sides::from_fn(|_| source.to_owned());
     let changes = QueryStage { name: Rewrite::CHANGES.into(), tables, lookups: Vec::new(), spec };
-    let [marks, last] = Rewrite::stages(&[named(KEY, KEY)], random.random(), "");
+    let [marks, last] = Rewrite::stages(&[named(KEY, KEY)], random.random(), |it| {
+        format!("(CASE WHEN {} = 1 THEN {} ELSE {} END)", it[0], it[2], it[1])
+    });
     let mut own = JoinRequest { target: Some(join.into.clone()), ..first.of_stage(&last) };
     own.query.earlier = vec![changes, marks];
     let mut request = JobRequest { name, replace: false, work: Work::Join(own), ..join.clone() };

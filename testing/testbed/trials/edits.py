@@ -7,7 +7,7 @@ import time
 import traceback
 from pathlib import Path
 
-from changes import appends, statements
+from changes import appends, columns, statements
 from changes.bench import Case
 
 
@@ -33,7 +33,9 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=12, help="of each random history")
     options = parser.parse_args()
     cases = {
-        name: it for name, it in (appends.CASES | statements.CASES).items() if options.only in name
+        name: it
+        for name, it in (appends.CASES | columns.CASES | statements.CASES).items()
+        if options.only in name
     }
     outcomes = [passes(options, name, case) for name, case in cases.items()]
     sys.exit(not (outcomes and all(outcomes)))

@@ -63,7 +63,12 @@ impl Rewrite {
     }
 
     /// The stages that follow `CHANGES`. `columns` has each of the target's, with its name as an expression.
-    pub fn stages(columns: &[Named], has_values: bool, choice: &str) -> [QueryStage; 2] {
+    /// `assigned` writes the choice of a column's value from a position, which is 0 for its old value, and the columns.
+    pub fn stages(
+        columns: &[Named],
+        has_values: bool,
+        assigned: fn(&[&str]) -> String,
+    ) -> [QueryStage; 2] {
         let named = |name: &str, expression: &str| Named {
             name: name.into(),
             expression: expression.into(),
@@ -94,7 +99,7 @@ impl Rewrite {
             sides.left.push(named(&old, expression));
             sides.right.extend(has_values.then(|| named(&new, &new)));
             let chosen =
-                format!("{choice}(CASE WHEN {} THEN {new} ELSE {old} END)", Rewrite::STAYS);
+                assigned(&[&format!("CASE WHEN {} THEN 1 ELSE 0 END", Rewrite::STAYS), &old, &new]);
             result.push(named(name, if has_values { &chosen } else { &old }));
         }
         if has_values {

@@ -212,6 +212,12 @@ pub fn common_unit(operands: &[Expr]) -> Result<Option<Arc<str>>> {
     }
 }
 
+/// See [`crate::COUNTED_IN`].
+pub fn counted_in(mut operands: Vec<Expr>) -> Result<Expr> {
+    operands[1].unit = Some(operands[1].constant_text("the unit")?.into());
+    common_unit(&operands).map(|_| operands.swap_remove(0))
+}
+
 /// Multiplying and dividing are how a unit is changed, so they give a bare number.
 fn keeps_unit(op: &Op) -> bool {
     use Arithmetic::{Add, Subtract};

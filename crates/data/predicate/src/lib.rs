@@ -62,11 +62,14 @@ pub use names::{Columns, Names, Unresolved};
 pub use parse::is_comparison;
 pub use prune::Bounds;
 pub use statistics::Statistics;
-pub use syntax::{AS_CHAR, AS_STORED, ChoiceSyntax, IN_MICROSECONDS, Syntax, TRUE_ON_ERROR};
+pub use syntax::{
+    AS_CHAR, AS_STORED, ASSIGNED, COUNTED_IN, ChoiceKind, ChoiceSyntax, IN_MICROSECONDS, Syntax,
+    TRUE_ON_ERROR,
+};
 pub use text::padding;
 pub use types::{
     COLLATED, GEOMETRY, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal,
-    instant, opaque, widened, without_marks,
+    instant, opaque, unit, widened, without_marks,
 };
 
 /// An expression whose names and types have been checked against a table.

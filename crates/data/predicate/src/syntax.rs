@@ -16,6 +16,11 @@ use crate::literals::literal;
 pub const AS_STORED: &str = "as_stored";
 /// The planner's function, for use within [`AS_STORED`], that cuts each INT96 of a nested column to microseconds.
 pub const IN_MICROSECONDS: &str = "in_microseconds";
+/// The planner's function, for use within [`AS_STORED`], that gives a table's column new values. Its first argument
+/// says which of the columns after it a row takes, counted from 0, and any other number gives a null.
+pub const ASSIGNED: &str = "assigned";
+/// The planner's function that refuses a number which has been computed in another unit than its second argument names.
+pub const COUNTED_IN: &str = "counted_in";
 /// The planner's function that has text compared as a `CHAR` of the length that is its second argument.
 pub const AS_CHAR: &str = "as_char";
 /// The planner's function that is true where its argument is true or fails.
@@ -30,8 +35,16 @@ pub struct ChoiceSyntax<'a> {
     pub columns: Vec<&'a str>,
     /// Which of them a row takes.
     pub position: Syntax,
-    /// Whether it is wanted [`IN_MICROSECONDS`].
-    pub is_cut: bool,
+    pub kind: ChoiceKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ChoiceKind {
+    Plain,
+    /// See [`IN_MICROSECONDS`].
+    InMicroseconds,
+    /// See [`ASSIGNED`].
+    Assigned,
 }
 
 impl Syntax {
@@ -46,10 +59,7 @@ impl Syntax {
 
     /// The column's name, if the expression is only a reference to a top-level column.
     pub fn as_column(&self) -> Option<&str> {
-        match &self.0 {
-            Term::Column(path) if path.len() == 1 => Some(&path[0]),
-            _ => None,
-        }
+        self.0.as_column()
     }
 
     /// Takes apart `as_stored(...)` of a `coalesce` or a `CASE` that yields one of some top-level columns, or
@@ -57,8 +67,23 @@ impl Syntax {
     pub fn as_choice(&self) -> Option<ChoiceSyntax<'_>> {
         let Term::Call(Op::Named(name, _), inner) = &self.0 else { return None };
         let (AS_STORED, [Term::Call(op, terms)]) = (&**name, &**inner) else { return None };
-        let is_cut = matches!(op, Op::Named(name, _) if &**name == IN_MICROSECONDS);
-        let op = if is_cut { &Op::Coalesce } else { op };
+        let (op, kind) = match op {
+            Op::Named(name, _) if &**name == IN_MICROSECONDS => {
+                (&Op::Coalesce, ChoiceKind::InMicroseconds)
+            }
+            Op::Named(name, _) if &**name == ASSIGNED => {
+                let (position, columns) = terms.split_first()?;
+                let columns = columns.iter().map(Term::as_column).collect::<Option<_>>()?;
+                let position =
+                    Op::Cast { to: DataType::Int64, is_lenient: false }.of([position.clone()]);
+                return Some(ChoiceSyntax {
+                    columns,
+                    position: Syntax(position),
+                    kind: ChoiceKind::Assigned,
+                });
+            }
+            _ => (op, ChoiceKind::Plain),
+        };
         let (mut columns, mut branches) = (Vec::new(), Vec::new());
         for (at, term) in terms.iter().enumerate() {
             let is_last = at + 1 == terms.len();
@@ -77,7 +102,7 @@ impl Syntax {
                 _ => return None,
             }
         }
-        Some(ChoiceSyntax { columns, position: Syntax(Op::Case.of(branches)), is_cut })
+        Some(ChoiceSyntax { columns, position: Syntax(Op::Case.of(branches)), kind })
     }
 
     /// The names of the top-level columns that it reads, with repetitions.
@@ -181,5 +206,14 @@ impl Op {
 impl Term {
     pub fn negated_if(self, is_negated: bool) -> Term {
         if is_negated { Op::Not.of([self]) } else { self }
+    }
+}
+
+impl Term {
+    fn as_column(&self) -> Option<&str> {
+        match self {
+            Term::Column(path) if path.len() == 1 => Some(&path[0]),
+            _ => None,
+        }
     }
 }

@@ -81,19 +81,19 @@ pub use footer::{
 pub use guard::{caught, expects_panic, guarded};
 pub use indexed::{Indexed, index};
 pub use input::{
-    Description, DiskFile, FileError, Origin, PREFETCH_BYTES, PageSpiller, PageStreams, Prefetched,
-    RangeSink, Remote, SpillPages, bounded_batches, cancellable, checksum_range, describe,
-    describe_remote, describe_summed, describe_with, next_page_size, page_spiller_in_memory,
-    stats_estimator,
+    Description, DiskFile, FileError, Misreadings, Origin, PREFETCH_BYTES, PageSpiller,
+    PageStreams, Prefetched, RangeSink, Remote, SpillPages, bounded_batches, cancellable,
+    checksum_range, describe, describe_remote, describe_summed, describe_with, next_page_size,
+    page_spiller_in_memory, stats_estimator,
 };
 pub use join::{
     BlockHandle, JoinError, JoinInput, Joined, StoredBlock, join, join_in_layout, light_level,
     partition_bytes_max,
 };
 pub use layout::{
-    MergeSource, Merged, NewScratch, PartitionKeys, Piece, PieceFormat, Recutter, ResolvedLayout,
-    SMALL_FILE_BYTES, Scratch, StoredLeaf, encodings_of, is_mergeable, merge_files, plain_layout,
-    scratch_in_memory,
+    FoundCategories, MergeSource, Merged, NewScratch, PartitionKeys, Piece, PieceFormat, RecutFile,
+    Recutter, ResolvedLayout, SMALL_FILE_BYTES, Scratch, StoredLeaf, encodings_of, is_mergeable,
+    merge_files, plain_layout, scratch_in_memory,
 };
 pub use merge::{
     BandChunk, Division, Merge, MergeError, ReadAt, RunSelection, RunSource, StoredRun,
@@ -122,12 +122,13 @@ pub use scan::{
 pub use schema::{
     ColumnIdentity, DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError,
     SchemaError, StoredAs, column_identities, columns, declare, evolved_column, logical_type,
-    merge_schema_into, partition_columns, plain_variant, scalar_text, self_describing_nodes, unify,
+    merge_schema_into, partition_columns, plain_variant, scalar_text, self_describing_nodes,
+    split_untyped, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use steps::{
-    LookupRows, ResolvedLookup, aggregate_types, column_types, element_type, is_aggregate,
-    list_type, project_schema, types_that_hide_nanoseconds,
+    LookupRows, ResolvedLookup, aggregate_types, column_types, element_type, in_milliseconds,
+    is_aggregate, list_type, project_schema, types_that_hide_nanoseconds,
 };
 pub use sums::{CHUNK_BYTES, Checksummer, ChunkSums};
 

@@ -86,7 +86,7 @@ pub fn add_partition_columns(
         let values: BTreeSet<_> =
             partition_values.iter().filter_map(|own| of_folder(own, name)).collect();
         let is_instant = values.iter().any(|it| has_offset(it));
-        let are_numbers = values.iter().all(|&it| it == NULL || it.parse::<i64>().is_ok());
+        let are_numbers = values.iter().all(|it| is_number(it));
         let mut types = values.into_iter().filter(|value| !is_null(value)).map(ValueType::of);
         let value_type = types.next().filter(|&first| types.all(|value_type| value_type == first));
         let value_type = value_type.unwrap_or(ValueType::Text);
@@ -233,6 +233,11 @@ fn declared_micros(text: &str) -> Option<i64> {
 
 /// Whether the text is null in a column of numbers or times. In a column of text only Hive's marker
 /// is null, and `null` is a word.
+/// Whether a folder's value can be taken for an integer, as `09` can.
+pub(crate) fn is_number(value: &str) -> bool {
+    value == NULL || value.parse::<i64>().is_ok()
+}
+
 fn is_null(text: &str) -> bool {
     text == NULL || text.eq_ignore_ascii_case("null")
 }

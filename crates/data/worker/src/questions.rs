@@ -90,7 +90,7 @@ pub async fn answer(
         Question::Adopt(links) => {
             store::adopt(&node, links, &watch).await.map(Answer::MissingCopies)
         }
-        Question::Recut(task) => recut(&node, *task, &watch).await.map(Answer::Recut),
+        Question::Recut(task) => recut(&node, *task, &watch).await,
         Question::CountMarks(list) => count_marks(&node, *list, &watch).await,
         Question::StrikeMarked(task) => strike_marked(&node, *task, &watch).await,
         Question::VerifyInputs(files) => {

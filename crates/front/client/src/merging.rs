@@ -19,9 +19,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{Deletes, DeletionVector, Encodings, FileStats, Layout, MIB, Table};
 use lazyjoin_rows::{
-    ExecContext, JoinError, Mark, MergeSource, PieceFormat, ResolvedLayout, SMALL_FILE_BYTES,
-    encodings_of, evolved_column, is_mergeable, merge_files, parse_footer, rewrite_file,
-    scratch_in_memory,
+    ExecContext, InPlace, JoinError, Mark, MergeSource, PieceFormat, ResolvedLayout,
+    SMALL_FILE_BYTES, encodings_of, evolved_column, is_mergeable, merge_files, parse_footer,
+    rewrite_file, scratch_in_memory,
 };
 use lazyjoin_storage::decode_deletion_vector;
 
@@ -51,6 +51,17 @@ fn has_mark_or_hidden_column(path: &Path, table_columns: usize) -> bool {
         let about = footer.file_metadata();
         matches!(Mark::of(about), Mark::Of(_)) || about.schema().get_fields().len() > table_columns
     })
+}
+
+fn are_described_alike(table: &Table, paths: Vec<PathBuf>) -> impl FnOnce() -> bool + use<> {
+    let columns = InPlace::of(&table.schema);
+    move || {
+        let footer = |path| parse_footer(&File::open(path).ok()?).ok();
+        let described =
+            |path| columns.as_ref().ok()?.as_described_by(footer(path)?.file_metadata());
+        let mut all = paths.iter().filter_map(described);
+        all.next().is_none_or(|first| all.all(|it| it == first))
+    }
 }
 
 fn read_vector((vector, path): (DeletionVector, PathBuf)) -> io::Result<Deletes> {
@@ -86,7 +97,12 @@ impl Staging {
     /// rows that were written.
     async fn rewrite_parts(&self, table: &Table, parts: Vec<Part>) -> Result<Vec<Part>, Error> {
         let cancellation = Cancellation::default();
-        let has_evolved = matches!(evolved_column(&table.schema), Ok(Some(_)));
+        let comparing =
+            are_described_alike(table, parts.iter().map(|it| it.path.clone()).collect());
+        let do_differ = matches!(evolved_column(&table.schema), Ok(Some(_)))
+            || !tokio::task::spawn_blocking(comparing)
+                .await
+                .map_err(|it| self.writing()(it.into()))?;
         // A file that also has its partition columns would differ from the others.
         let in_folders = lazyjoin_rows::partition_columns(table).map_or(0, |it| it.len());
         let columns =
@@ -96,9 +112,7 @@ impl Staging {
             let cancelled = cancellation.0.clone();
             let vector = file.vector().map(|it| (it.clone(), self.vector_file(&it.file)));
             let rewrite = move || {
-                if !has_evolved
-                    && vector.is_none()
-                    && !has_mark_or_hidden_column(&part.path, columns)
+                if !do_differ && vector.is_none() && !has_mark_or_hidden_column(&part.path, columns)
                 {
                     return Ok(part);
                 }

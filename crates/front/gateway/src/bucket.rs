@@ -22,9 +22,10 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::{Access, Reader};
+use crate::checks::check_file;
 use crate::delta_log::log_of;
 use crate::listing::{Page, Query};
-use crate::names::{BUCKET, NOT_PLAIN, Name, Tag};
+use crate::names::{BUCKET, Form, NOT_PLAIN, Name, Tag};
 use crate::refusal::Refusal;
 use crate::transfers::Transfers;
 use crate::versions::{Version, Versions};
@@ -79,7 +80,7 @@ impl Bucket {
 
     async fn contents(&'static self, table: &str, name: Name<'_>) -> Result<Contents, Refusal> {
         let (tag, index) = match name {
-            Name::Data(tag, index) | Name::Vector(tag, index) => (tag, index),
+            Name::Data(tag, index, _) | Name::Vector(tag, index) => (tag, index),
             Name::NotPlain => {
                 let reason = self.versions.latest(table).await?.obstacle_to_plain;
                 return Err(reason.map_or(Refusal::Withdrawn, |reason| {
@@ -109,7 +110,10 @@ impl Bucket {
         let table = version.files.table();
         let file = table.files.get(index).ok_or(Refusal::Absent)?;
         let (made, stored) = match (name, file.vector().zip(table.vector_file_of(file))) {
-            (Name::Data(..), _) => (Bytes::new(), (file.clone(), 0..file.stats.bytes)),
+            (Name::Data(.., form), _) => {
+                check_file((&version, index), form, &self.versions, &self.transfers).await?;
+                (Bytes::new(), (file.clone(), 0..file.stats.bytes))
+            }
             (_, Some((vector, holder))) => (
                 Bytes::from_static(&vector_file::HEADER),
                 (holder.clone(), vector.offset..vector.offset + vector.bytes),
@@ -146,12 +150,10 @@ impl Bucket {
             self.versions.renew(version).await?;
             let sent = admission.sent();
             let piece = match stored {
-                Some((file, _)) => admission.fetch(file, &rest).await.inspect_err(|_| {
-                    // A recovery may give a version that lacks files others. One with a log has had them all.
-                    if version.log.lock().expect("not poisoned").is_none() {
-                        self.versions.forget(version);
-                    }
-                })?,
+                Some((file, _)) => admission
+                    .fetch(file, &rest)
+                    .await
+                    .inspect_err(|_| self.versions.doubt(version))?,
                 None => admission.hold(made.slice(rest.start as usize..rest.end as usize)),
             };
             range.start += piece.len() as u64;
@@ -180,7 +182,7 @@ impl Bucket {
         let last =
             query.after.strip_prefix(table).and_then(|it| Name::parse(it.strip_prefix('/')?));
         let (found, first) = match last {
-            Some(Name::Data(tag, index)) => {
+            Some(Name::Data(tag, index, _)) => {
                 let version = self.versions.numbered(table, tag.number).await?;
                 (if version.tag == tag { Ok(version) } else { Err(Refusal::Withdrawn) }, index)
             }
@@ -211,7 +213,11 @@ impl Bucket {
             return Ok(query.page([entry(NOT_PLAIN.into(), NOT_PLAIN_BYTES)].into_iter()));
         }
         let files = version.files.table().files.iter().enumerate().skip(first);
-        Ok(query.page(files.map(|(index, it)| entry(version.tag.data_name(index), it.stats.bytes))))
+        Ok(query.page(
+            files.map(|(index, it)| {
+                entry(version.tag.data_name(index, Form::Plain), it.stats.bytes)
+            }),
+        ))
     }
 }
 

@@ -11,6 +11,7 @@ use lazyjoin_storage::{ServedFile, ServedLogWriter};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::names::Form;
 use crate::refusal::Refusal;
 use crate::transfers::Transfers;
 use crate::versions::{LogOutcome, Version, Versions, list_bytes};
@@ -40,7 +41,7 @@ pub(crate) async fn log_of(
             }
             outcome
         });
-        writing.map(|it| it.unwrap_or_else(|_| Err(stopping()))).boxed().shared()
+        writing.map(|it| it.unwrap_or_else(|_| Err(Refusal::stopping()))).boxed().shared()
     };
     let log = version.log.lock().expect("not poisoned").get_or_insert_with(start).clone();
     let late = || Refusal::Unavailable("the table's log is still being made; try again".into());
@@ -81,10 +82,10 @@ async fn write(version: &Arc<Version>, versions: &Versions, transfers: &Transfer
         let version = version.clone();
         let adding = spawn_blocking(move || {
             let (file, footer) = (&version.files.table().files[index], &footer[..]);
-            let (name, vector_id) = (tag.data_name(index), tag.vector_id(index));
+            let (name, vector_id) = (tag.data_name(index, Form::Delta), tag.vector_id(index));
             writer.add(ServedFile { file, name, vector_id, footer }).map(|()| writer)
         });
-        writer = adding.await.map_err(|_| stopping())?.map_err(unservable)?;
+        writer = adding.await.map_err(|_| Refusal::stopping())?.map_err(unservable)?;
     }
     let log = writer.finish().map_err(unservable)?;
     let kept = crate::limits::permits(log.iter().map(|(_, bytes)| bytes.len() as u64).sum());
@@ -127,8 +128,4 @@ async fn read(
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes)
-}
-
-fn stopping() -> Refusal {
-    Refusal::Unavailable("the worker is stopping".into())
 }

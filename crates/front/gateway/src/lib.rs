@@ -15,6 +15,7 @@
 mod access;
 mod authority;
 mod bucket;
+mod checks;
 mod delta_log;
 mod limits;
 mod listing;

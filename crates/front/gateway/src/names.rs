@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `_delta_log/…` | only under that prefix, so that no glob takes the checkpoint for data |
 //! | `part-NUMBER-DIGEST-INDEX.parquet` | only if the files by themselves are exactly the table |
-//! | [`NOT_PLAIN`] | in their place otherwise; reading it is an error |
+//! | `delta-NUMBER-DIGEST-INDEX.parquet` | never; it is the same file, as the log names it |
+//! | [`NOT_PLAIN`] | in place of the `part`s otherwise; reading it is an error |
 //! | `deletion_vector_ID.bin` | never |
 
 use lazyjoin_model::DELTA_LOG_FOLDER;
@@ -23,12 +24,19 @@ pub(crate) struct Tag {
     pub digest: u32,
 }
 
+/// How a reader has come to a file, which decides what it would get wrong.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Form {
+    Plain,
+    Delta,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Name<'a> {
     /// With the number of the version that it belongs to, unless it stands for the latest.
     Log(&'a str, Option<u64>),
     /// With its position among the table's files.
-    Data(Tag, usize),
+    Data(Tag, usize, Form),
     /// The deletion vector of that file.
     Vector(Tag, usize),
     NotPlain,
@@ -45,8 +53,9 @@ pub(crate) fn sequence_of(number: u64) -> Option<u64> {
 
 impl Tag {
     /// They sort by `index`.
-    pub fn data_name(self, index: usize) -> String {
-        format!("part-{}-{:08x}-{index:08}.parquet", self.number, self.digest)
+    pub fn data_name(self, index: usize, form: Form) -> String {
+        let start = if form == Form::Plain { "part" } else { "delta" };
+        format!("{start}-{}-{:08x}-{index:08}.parquet", self.number, self.digest)
     }
 
     pub fn vector_id(self, index: usize) -> u128 {
@@ -67,11 +76,13 @@ impl Name<'_> {
         if name == NOT_PLAIN {
             return Some(Name::NotPlain);
         }
-        let mut fields = name.strip_prefix("part-")?.strip_suffix(".parquet")?.split('-');
+        let mut fields = name.strip_suffix(".parquet")?.split('-').skip(1);
         let number = fields.next()?.parse().ok()?;
         let tag = Tag { number, digest: u32::from_str_radix(fields.next()?, 16).ok()? };
         let index = fields.next()?.parse().ok()?;
-        (tag.data_name(index) == name).then_some(Name::Data(tag, index))
+        let form =
+            [Form::Plain, Form::Delta].into_iter().find(|&it| tag.data_name(index, it) == name)?;
+        Some(Name::Data(tag, index, form))
     }
 }
 
@@ -82,7 +93,12 @@ mod tests {
     #[test]
     fn a_name_gives_back_its_version_and_its_file() {
         let tag = Tag { number: u64::MAX - 1, digest: 0xf000_000a };
-        assert_eq!(Name::parse(&tag.data_name(70_000)), Some(Name::Data(tag, 70_000)));
+        for form in [Form::Plain, Form::Delta] {
+            assert_eq!(
+                Name::parse(&tag.data_name(70_000, form)),
+                Some(Name::Data(tag, 70_000, form))
+            );
+        }
         let vector = vector_file::name(tag.vector_id(70_000));
         assert_eq!(Name::parse(&vector), Some(Name::Vector(tag, 70_000)));
         for other in ["", "part-2-0000000a-1.parquet", "../part-2-0000000a-00000001.parquet"] {

@@ -23,6 +23,12 @@ pub(crate) enum Refusal {
     Unavailable(String),
 }
 
+impl Refusal {
+    pub fn stopping() -> Refusal {
+        Refusal::Unavailable("the worker is stopping".into())
+    }
+}
+
 impl From<Error> for Refusal {
     fn from(error: Error) -> Refusal {
         match error {

@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::checks::Checks;
 use crate::limits::{Limits, permits};
 use crate::names::{Tag, number_of, sequence_of};
 use crate::refusal::Refusal;
@@ -51,6 +52,8 @@ pub(crate) struct Version {
     pub lease: Lease,
     pub tag: Tag,
     pub files: LeasedFiles<'static>,
+    pub columns: InPlace,
+    pub checks: Checks,
     /// Why its files by themselves are not exactly the table, if they are not.
     pub obstacle_to_plain: Option<&'static str>,
     /// No earlier than its commit, whose time the catalog does not have.
@@ -132,6 +135,14 @@ impl Versions {
         self.open().retain(|it| !std::ptr::eq(&**it, version));
     }
 
+    /// Call it when a file is out of reach. A recovery may give a version that lacks files others, but one with a log
+    /// has had them all.
+    pub fn doubt(&self, version: &Version) {
+        if version.log.lock().expect("not poisoned").is_none() {
+            self.forget(version);
+        }
+    }
+
     /// Takes `bytes` more for a table that will then have `total_bytes`, and forgets idle versions to make room.
     pub async fn reserve(
         &self,
@@ -189,6 +200,9 @@ impl Versions {
         if table.is_in_object_storage() {
             return Err(Refusal::Unservable(Error::InObjects(name.into()).to_string()));
         }
+        check_columns_fit([&table.schema]).map_err(|it| Refusal::Unservable(it.to_string()))?;
+        let columns =
+            InPlace::of(&table.schema).map_err(|it| Refusal::Unservable(it.to_string()))?;
         let version = Arc::new(Version {
             name: name.into(),
             lease,
@@ -196,8 +210,10 @@ impl Versions {
                 number: number_of(lease.sequence),
                 digest: xxh3_64(exact_version(table).as_bytes()) as u32,
             },
-            obstacle_to_plain: obstacle_to_plain(table, &lease)?,
+            obstacle_to_plain: obstacle_to_plain(table, &columns, &lease),
             files,
+            columns,
+            checks: Checks::default(),
             opened_at: SystemTime::now(),
             log: Mutex::default(),
             renewal: Renewal { tried_at: asked_at, granted_at: Some(asked_at) }.into(),
@@ -228,11 +244,9 @@ pub(crate) fn list_bytes(lease: &Lease) -> u64 {
     VERSION_BYTES + COPIES * lease.encoded_bytes + FILE_BYTES * lease.files
 }
 
-fn obstacle_to_plain(table: &Table, lease: &Lease) -> Result<Option<&'static str>, Refusal> {
-    check_columns_fit([&table.schema]).map_err(|it| Refusal::Unservable(it.to_string()))?;
-    let columns = InPlace::of(&table.schema).map_err(|it| Refusal::Unservable(it.to_string()))?;
+fn obstacle_to_plain(table: &Table, columns: &InPlace, lease: &Lease) -> Option<&'static str> {
     let has_deletes = table.files.iter().any(|it| !it.deletes.is_empty());
-    Ok(if lease.is_refreshed || has_deletes || !table.hidden.is_empty() {
+    if lease.is_refreshed || has_deletes || !table.hidden.is_empty() {
         Some("its files can hold rows that a refresh has removed")
     } else if table.files.iter().any(|it| !it.partition_values.is_empty()) {
         Some("its files lack its partition columns")
@@ -240,5 +254,5 @@ fn obstacle_to_plain(table: &Table, lease: &Lease) -> Result<Option<&'static str
         Some("its files differ in their columns")
     } else {
         table.files.is_empty().then_some("it has no rows, and so no files")
-    })
+    }
 }

@@ -23,7 +23,7 @@ use std::fmt::{self, Display};
 use lazyjoin_model::{
     Checks, JoinRequest, KeyCounts, Named, Query, QueryStage, Rewrite, Schema, WriteMode,
 };
-use lazyjoin_predicate::{AS_STORED, excerpt};
+use lazyjoin_predicate::excerpt;
 
 use crate::writes::{Change, Write};
 
@@ -120,7 +120,7 @@ pub fn compile(sql: &str, setting: &Setting) -> Result<Compiled> {
 fn rewrite(changes: &JoinRequest, target: &Table, has_values: bool) -> JoinRequest {
     let columns = lazyjoin_rows::columns(&target.schema).expect("it has been resolved").into_iter();
     let columns = columns.map(|(name, _)| Named { expression: template::identifier(&name), name });
-    let following = Rewrite::stages(&Vec::from_iter(columns), has_values, AS_STORED);
+    let following = Rewrite::stages(&Vec::from_iter(columns), has_values, template::assigned);
     let [mut first, other_plan] = [stages(changes), changes.other_plan.clone()].map(|mut all| {
         if let Some(last) = all.last_mut() {
             last.name = Rewrite::CHANGES.into();

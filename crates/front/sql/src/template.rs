@@ -289,3 +289,9 @@ pub fn is_word(name: &str) -> bool {
     name.starts_with(|it: char| !it.is_ascii_digit())
         && name.chars().all(|it| it.is_ascii_alphanumeric() || it == '_')
 }
+
+/// A call of [`lazyjoin_predicate::ASSIGNED`].
+pub fn assigned(arguments: &[&str]) -> String {
+    use lazyjoin_predicate::{AS_STORED, ASSIGNED};
+    format!("{AS_STORED}({ASSIGNED}({}))", arguments.join(", "))
+}

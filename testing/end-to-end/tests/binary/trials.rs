@@ -74,6 +74,11 @@ fn cluster_tables_agree_with_duckdb_after_appends_and_replaced_partitions() {
 }
 
 #[test]
+fn an_edit_leaves_every_type_and_every_other_value_as_it_was() {
+    passes("edits", "--only columns");
+}
+
+#[test]
 fn random_statements_that_write_leave_the_rows_that_duckdb_has() {
     passes("edits", "--only statements-history");
 }

@@ -89,9 +89,9 @@ pub fn answer(
                 Answer::MissingCopies(links.into_iter().map(|link| link.to).collect())
             })
         }
-        Question::Recut(task) => {
-            store.recut(&task, hardware, env).map(|it| Answer::Recut(vec![it]))
-        }
+        Question::Recut(task) => store
+            .recut(&task, hardware, env)
+            .map(|it| Answer::Recut { files: vec![it], categories: Default::default() }),
         Question::CountMarks(list) => store.marks(&list, hardware, env).map(Answer::MarksCounted),
         Question::StrikeMarked(task) => store.strike(&task, hardware, env),
         Question::VerifyInputs(files) => {

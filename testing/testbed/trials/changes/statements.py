@@ -198,7 +198,7 @@ def refusals(options: argparse.Namespace, home: Path) -> None:
             ("DELETE FROM theirs", "is attached"),
             ("DELETE FROM T", "spells `T` as `t`"),
             (f"DELETE FROM '{feed.as_uri()}/'", "change data feed"),
-            ("UPDATE t SET tags = NULL", "a null or a value of another type for `tags`"),
+            ("UPDATE t SET tags = 1", "`tags` is Int32 in the result"),
             ("UPDATE t SET other = 1", "no column `other`"),
             ("UPDATE t SET k = id * 4000000000", "4000000000"),
             ("UPDATE t SET k = sum(id)", "SET"),

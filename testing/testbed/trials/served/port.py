@@ -1,5 +1,6 @@
 """What the S3 port gives and refuses, request by request."""
 
+import datetime
 import hashlib
 import http.client
 import io
@@ -223,4 +224,51 @@ def starting(options, home):
                 local.terminate()
 
 
-CASES = {f"port: {it.__name__}": it for it in [starting, credentials, versions, damage, limits]}
+def values(options, home):
+    """A file is served in each form only if its readers would get the table's own values from it."""
+    spark = "org.apache.spark.sql.parquet.row.metadata"
+    marked = {"name": "v", "type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(3)"}}
+    chars = {spark: json.dumps({"type": "struct", "fields": [marked]})}
+    legacy = {"org.apache.spark.version": "3.5.1", "org.apache.spark.legacyDateTime": ""}
+    day, time = datetime.date, datetime.datetime
+
+    def reasons(table):
+        log = log_of(site.s3(), table)
+        (checkpoint,) = [it for key, it in log.items() if key.endswith(".parquet")]
+        added = pq.read_table(io.BytesIO(checkpoint))["add"].to_pylist()
+        forms = [[f"{table}/{it['path']}" for it in added if it], listed(site.s3(), f"{table}/")]
+        return ["".join(refusal(get, site.s3(), it) or "" for it in keys) for keys in forms], log
+
+    with Site(options, home) as site:
+        for column, metadata, as_delta, as_plain in [
+            (pa.array([time(1700, 1, 1), None, time(2200, 1, 1, 0, 0, 0, 1)]), {}, "", ""),
+            (pa.array([time(2027, 1, 1), time(9999, 12, 31)]), {}, "1677 to 2262", "1677 to 2262"),
+            (pa.array([[], [time(2027, 1, 1), time(1, 1, 1)]]), {}, "1677 to 2262", "1677 to 2262"),
+            (pa.array([1000, 1001], pa.timestamp("ns")), {}, "nanoseconds", ""),
+            (pa.array([day(1600, 1, 1), day(2027, 1, 1)]), legacy, "", ""),
+            (pa.array([day(2027, 1, 1), day(1500, 6, 15)]), legacy, "calendar", "calendar"),
+            (pa.array([day(1500, 6, 15)]), {}, "", ""),
+            (pa.array(["a"]), chars, "padding", "padding"),
+            (pa.array(["a  "]), chars, "", ""),
+        ]:
+            rows = pa.table({"v": column}, metadata=metadata)
+            pq.write_table(rows, home / "v.parquet", use_deprecated_int96_timestamps=True)
+            site.run("load", "t", home / "v.parquet", "--replace")
+            found, log = reasons("t")
+            for reason, wanted in zip(found, [as_delta, as_plain], strict=True):
+                assert wanted in reason and reason[:3] == ("400" if wanted else ""), (column, found)
+            if as_plain:
+                value = "v::TIMESTAMPTZ" if pa.types.is_timestamp(column.type) else "v"
+                site.run("sql", f"SELECT {value} AS v FROM t", "--into=copy", "--replace")
+                assert pa.types.is_list(column.type) or reasons("copy")[0] == ["", ""]
+        assert any(b"char(3)" in it for key, it in log.items() if key.endswith(".json"))
+
+        site.attach_scans(1000)
+        site.attach_parcels(0)
+        site.join("refreshed", "--refresh", "--select=scan,weight")
+        site.run("sql", "INSERT INTO refreshed VALUES (-1, -1)")
+        (as_delta, as_plain), _ = reasons("refreshed")
+        assert not as_delta and "_lazyjoin_class" in as_plain, (as_delta, as_plain)
+
+
+CASES = {f"port: {it.__name__}": it for it in [starting, values, credentials, versions, damage, limits]}

@@ -1,5 +1,6 @@
 //! What a leader asks a worker, and the answers, grouped by subject.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::{
@@ -135,7 +136,11 @@ pub enum Answer {
     /// Those of the segments asked about that are missing or damaged.
     MissingCopies(Vec<SegmentId>),
     /// The new files, and the segments that can stay, with their partition values and no holders.
-    Recut(Vec<TableFile>),
+    Recut {
+        files: Vec<TableFile>,
+        /// The values of the layout's categorical leaves whose categories it does not list, unless they are too many.
+        categories: BTreeMap<u32, BTreeSet<String>>,
+    },
     /// Positions among the target's files, each with its number of ids.
     MarksCounted(Vec<(u32, u64)>),
     /// The file that was stored, and the vectors in it, each with its file's position in the target.

@@ -17,7 +17,7 @@ use lazyjoin_model::{
     SegmentId, Summary, Table, TableFile, Work, WorkerId, WriteMode,
 };
 use lazyjoin_protocol::session::{Answer, Question, Recut, StrikeMarked};
-use lazyjoin_rows::{Fitting, InPlace};
+use lazyjoin_rows::{Fitting, FoundCategories, InPlace};
 
 use super::errands::Errands;
 use crate::cluster::views::{Decider, Observer, Proposer};
@@ -47,6 +47,7 @@ pub(crate) struct Editing {
     vector_files: Vec<TableFile>,
     /// A file that a worker has written has the job's own name, and that worker as its holder.
     added: Vec<TableFile>,
+    categories: BTreeSet<FoundCategories>,
 }
 
 /// How the job's result would join its table as that is now, or why it cannot.
@@ -65,7 +66,7 @@ pub(crate) fn fit(
              lies, or copy it into a table with `lazyjoin sql`"
         )));
     }
-    let fitting = Fitting::new(base, result, &request.write.partition_by);
+    let fitting = Fitting::new(base, result, &request.write.partition_by, request.mode());
     let fitting = fitting.map_err(|error| Failure::BadJoin(error.to_string()))?;
     match request.mode() == WriteMode::ReplacePartitions && fitting.layout.partition_by.is_empty() {
         true => Err(Failure::BadJoin(format!(
@@ -123,6 +124,7 @@ impl Editing {
             vectors: BTreeMap::new(),
             vector_files: Vec::new(),
             added,
+            categories: BTreeSet::new(),
         })
     }
 
@@ -193,7 +195,10 @@ impl Editing {
     ) {
         let held = |file| TableFile { holders: vec![worker], ..file };
         match self.errands.answer(number, answer, cluster) {
-            Some((Answer::Recut(files), _)) => self.added.extend(files.into_iter().map(held)),
+            Some((Answer::Recut { files, categories }, _)) => {
+                self.added.extend(files.into_iter().map(held));
+                self.categories.insert(categories);
+            }
             Some((Answer::Struck(file, vectors), _)) => {
                 self.vector_files.push(held(*file));
                 self.vectors.extend(vectors);
@@ -221,7 +226,9 @@ impl Editing {
         let mismatch = || Failure::Mismatch("its files do not add up to its rows".into());
         let result = cluster.catalog().tables().table(self.result);
         result.filter(|it| it.rows() == summary.rows).ok_or_else(mismatch)?;
-        let mut table = Table::new(self.job, self.fitting.table.clone(), Vec::new());
+        let schema = self.fitting.table(&self.added, &self.categories);
+        let schema = schema.map_err(|error| Failure::BadJoin(error.to_string()))?;
+        let mut table = Table::new(self.job, schema, Vec::new());
         if let Some(base) = cluster.catalog().kept_by(&job.request).map(|it| &it.table) {
             table.files = self.kept(base, job.request.mode()).ok_or_else(mismatch)?;
             table.hidden = [&base.hidden[..], &self.vector_files].concat();

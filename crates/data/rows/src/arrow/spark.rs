@@ -20,17 +20,13 @@ pub struct SparkTypes {
 impl SparkTypes {
     pub fn of(table: &ArrowTable) -> Result<SparkTypes, ArrowTableError> {
         let lacking = |column: &str| ArrowTableError::NotForSpark { column: column.to_owned() };
-        let mut json = match DeltaSchema::of_fields(&table.fields) {
+        let json = match DeltaSchema::with_chars(&table.fields) {
             Err(SchemaError::NotForDelta { column, .. }) => return Err(lacking(&column)),
             schema => schema?.json,
         };
         let mut hints = Vec::new();
         for (position, field) in table.fields.iter().enumerate() {
-            let column = &mut json["fields"][position];
-            hints.push(member(column).ok_or_else(|| lacking(field.name()))?);
-            if let Some(metadata) = field.char_metadata() {
-                column["metadata"] = metadata;
-            }
+            hints.push(member(&json["fields"][position]).ok_or_else(|| lacking(field.name()))?);
         }
         Ok(SparkTypes { json, arrow: Schema::new(hints).into() })
     }

@@ -31,6 +31,7 @@ mod disk_file;
 mod header;
 mod hits;
 mod hybrid;
+mod in_place;
 mod leaf;
 mod limits;
 mod lz;
@@ -75,6 +76,7 @@ pub use describe::{
 };
 pub use disk_file::DiskFile;
 pub use header::next_page_size;
+pub use in_place::Misreadings;
 use leaf::{Absent, LeafPlan};
 pub(crate) use limits::check_row;
 pub(crate) use limits::check_size;

@@ -3,6 +3,7 @@
 
 use parquet::basic::Repetition;
 
+use super::domain::Domain;
 use crate::JoinError;
 use crate::bits::put_varint;
 use crate::column::{Column, SLOT_BYTES, Values, place};
@@ -23,6 +24,8 @@ struct LeafPlan {
     target: Leaf,
     /// Absent if the result lacks that column.
     source: Option<Source>,
+    /// Absent if all of the source's values are in it.
+    domain: Option<Domain>,
 }
 
 /// The leaf of the result that fills a leaf of the table.
@@ -30,6 +33,8 @@ struct Source {
     index: usize,
     leaf: Leaf,
     conversion: Option<Conversion>,
+    /// Its unit, if it is a timestamp.
+    timestamp_nanos: Option<i64>,
     /// For each definition level of the source's entries, the level in the target's. It is `None`
     /// for a null where the target allows none.
     definitions: Vec<Option<u8>>,
@@ -66,6 +71,8 @@ enum Violation {
     Null,
     /// With the value, for people to read.
     Unfit(String),
+    /// With what the rows have, for people to read.
+    OutOfDomain(String),
     Malformed,
     Variant(FileError),
 }
@@ -73,18 +80,25 @@ enum Violation {
 impl Conformer {
     pub fn new(table: &[Field], result: &[Field]) -> Result<Conformer, LayoutError> {
         let sources = Vec::from_iter(result.iter().flat_map(Field::leaves));
-        let targets = table.iter().flat_map(|it| {
-            it.leaves().into_iter().zip(it.varchar_lengths()).zip(std::iter::repeat(it))
-        });
-        let plan =
-            |(((target, length), column), mapping): (((Leaf, _), &Field), Option<LeafMapping>)| {
-                LeafPlan {
-                    source: mapping.map(|it| Source::new(&sources, it, &target, length)),
-                    column: column.name().to_owned(),
-                    target,
-                }
-            };
-        Ok(Conformer(targets.zip(map_result(table, result)?).map(plan).collect()))
+        let units = Vec::from_iter(result.iter().flat_map(Field::timestamp_units));
+        let own_domains = Vec::from_iter(result.iter().flat_map(Domain::of));
+        let (mut mappings, mut plans) = (map_result(table, result)?.into_iter(), Vec::new());
+        for column in table {
+            let leaves = column.leaves().into_iter().zip(column.varchar_lengths());
+            for (((target, length), domain), mapping) in
+                leaves.zip(Domain::of(column)).zip(&mut mappings)
+            {
+                let source = mapping.map(|it| Source {
+                    timestamp_nanos: units[it.leaf],
+                    ..Source::new(&sources, it, &target, length)
+                });
+                let is_narrower =
+                    |it: &Source| domain != Domain::default() && domain != own_domains[it.index];
+                let domain = source.as_ref().is_some_and(is_narrower).then_some(domain);
+                plans.push(LeafPlan { column: column.name().to_owned(), target, source, domain });
+            }
+        }
+        Ok(Conformer(plans))
     }
 
     /// The leaf of the result whose values fill a leaf of the table.
@@ -111,25 +125,52 @@ impl Conformer {
         selections: &[Option<Selection<'c>>],
         rows: usize,
     ) -> Result<Conformed<'c>, JoinError> {
+        Conformed::new(&self.0, selections, rows)
+    }
+
+    /// As [`Conformer::apply`], for a table of that one leaf.
+    pub fn apply_to<'c>(
+        &self,
+        leaf: usize,
+        selections: &[Option<Selection<'c>>],
+        rows: usize,
+    ) -> Result<Conformed<'c>, JoinError> {
+        Conformed::new(&self.0[leaf..=leaf], selections, rows)
+    }
+}
+
+impl<'c> Conformed<'c> {
+    fn new(
+        plans: &[LeafPlan],
+        selections: &[Option<Selection<'c>>],
+        rows: usize,
+    ) -> Result<Conformed<'c>, JoinError> {
+        let all_rows = Vec::from_iter(0..rows as u32);
         let conform = |plan: &LeafPlan| {
-            plan.apply(selections, rows).map_err(|violation| {
+            let checked = plan.apply(selections, rows).and_then(|leaf| {
+                if let Some((domain, values)) = plan.domain.as_ref().zip(leaf.selection(&all_rows))
+                {
+                    domain.check(&plan.target, values).map_err(Violation::OutOfDomain)?;
+                }
+                Ok(leaf)
+            });
+            checked.map_err(|violation| {
                 let why = match violation {
                     Violation::Null => "a null where the table says NOT NULL".into(),
                     Violation::Unfit(value) => {
                         format!("a value beyond the range or precision of the table's type: {value}; cast or cut it with --select")
                     }
+                    Violation::OutOfDomain(what) => what,
                     Violation::Malformed => "a malformed value".into(),
                     Violation::Variant(error) => format!("an unusable variant: {error}"),
                 };
                 JoinError::Unfit(format!("column `{}` of the result has {why}", plan.column))
             })
         };
-        let leaves = self.0.iter().map(conform).collect::<Result<_, _>>()?;
-        Ok(Conformed { leaves, all_rows: (0..rows as u32).collect() })
+        let leaves = plans.iter().map(conform).collect::<Result<_, _>>()?;
+        Ok(Conformed { leaves, all_rows })
     }
-}
 
-impl Conformed<'_> {
     pub fn count(&self) -> usize {
         self.all_rows.len()
     }
@@ -146,10 +187,16 @@ impl Conformed<'_> {
     }
 
     pub fn leaf(&self, index: usize) -> Option<Selection<'_>> {
-        match &self.leaves[index] {
+        self.leaves[index].selection(&self.all_rows)
+    }
+}
+
+impl ConformedLeaf<'_> {
+    fn selection<'a>(&'a self, all_rows: &'a [u32]) -> Option<Selection<'a>> {
+        match self {
             ConformedLeaf::Unchanged(selection) => *selection,
             ConformedLeaf::Converted(column) => {
-                Some(Selection { column, has_nulls: true, rows: &self.all_rows })
+                Some(Selection { column, has_nulls: true, rows: all_rows })
             }
         }
     }
@@ -254,6 +301,7 @@ impl Source {
                 && definitions.iter().zip(0..).all(is_same_level),
             leaf,
             conversion,
+            timestamp_nanos: None,
             definitions,
             has_values,
             shredded,
@@ -270,9 +318,10 @@ impl Source {
         conversion.apply(values, out).map(drop).map_err(|_| {
             let word = values.words[out.words.len() - converted];
             let number = self.leaf.number.and_then(|it| read_number(it, values, word));
-            let nanos = number
-                .filter(|_| conversion.drops_digits())
-                .and_then(|it| it.as_i128().try_into().ok());
+            let unit = self.timestamp_nanos;
+            let nanos = number.zip(unit).filter(|_| conversion.drops_digits());
+            let nanos =
+                nanos.and_then(|(it, unit)| i64::try_from(it.as_i128()).ok()?.checked_mul(unit));
             Violation::Unfit(match (nanos, number) {
                 (Some(nanos), _) => {
                     chrono::DateTime::from_timestamp_nanos(nanos).naive_utc().to_string()

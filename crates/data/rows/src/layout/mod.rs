@@ -13,8 +13,10 @@
 //! be published as it is, and otherwise a sequence of blocks, which cost no footer.
 
 mod conform;
+mod domain;
 mod long_rows;
 mod merge;
+mod new_categories;
 mod partition_keys;
 mod partitioner;
 mod pieces;
@@ -31,16 +33,17 @@ use lazyjoin_model::{
 use parquet::schema::types::SchemaDescriptor;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use self::conform::Conformer;
-pub(crate) use self::conform::NestedKey;
+pub(crate) use self::conform::{Conformer, NestedKey};
+pub(crate) use self::domain::each_entry;
 pub use self::merge::{MergeSource, Merged, encodings_of, is_mergeable, merge_files};
+pub use self::new_categories::FoundCategories;
 pub use self::partition_keys::PartitionKeys;
 use self::partitioner::PartitionColumn;
 pub(crate) use self::pieces::damaged;
 pub use self::pieces::{
     NewScratch, Piece, PieceFormat, SMALL_FILE_BYTES, Scratch, scratch_in_memory,
 };
-pub use self::recut::Recutter;
+pub use self::recut::{RecutFile, Recutter};
 use self::rules::ResolvedRules;
 pub(crate) use self::writer::LayoutWriter;
 use crate::column::Kind;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use lazyjoin_model::{FileStats, PartitionTuple, PartitionValues, Schema};
 
 use super::merge::unreadable;
+use super::new_categories::{CategoryFinder, FoundCategories};
 use super::partitioner::Partitioner;
 use super::{Conformer, LayoutWriter, ResolvedLayout};
 use crate::column::Batch;
@@ -20,12 +21,16 @@ use crate::{ExecContext, JoinError, NewScratch};
 const PAGES_DIVISOR: usize = 6;
 const BATCH_DIVISOR: usize = 48;
 
+/// Where a new file lies in the output, and what it has.
+pub type RecutFile = (Range<u64>, FileStats, PartitionValues);
+
 /// It is given each file in turn. Its output is the new files, one after another.
 pub struct Recutter<'a> {
     layout: &'a ResolvedLayout,
     result: Vec<Field>,
     context: ExecContext<'a>,
     writer: LayoutWriter<'a>,
+    categories: CategoryFinder,
     _oversized: OversizedScope,
 }
 
@@ -42,7 +47,8 @@ impl<'a> Recutter<'a> {
         let (result, bytes) = (schema::decode(result).map_err(unfit)?, context.memory_bytes / 2);
         let writer =
             LayoutWriter::new((layout, 0), (&result, &[]), bytes, context, out, new_scratch)?;
-        Ok(Recutter { layout, result, context, writer, _oversized })
+        let categories = CategoryFinder::new(&layout.0.columns);
+        Ok(Recutter { layout, result, context, writer, categories, _oversized })
     }
 
     /// The file's partition, if all its rows have the same. It reads only the columns that decide that.
@@ -79,20 +85,21 @@ impl<'a> Recutter<'a> {
             for some in numbers.chunks(step) {
                 let is_own_group =
                     is_long && self.writer.limits().overflows(batch.row_bytes(some[0] as usize));
-                self.writer.append(&selections(batch, some), some.len(), is_own_group)?;
+                let selections = selections(batch, some);
+                self.categories.add(self.writer.conformer(), &selections, some.len())?;
+                self.writer.append(&selections, some.len(), is_own_group)?;
             }
         }
         Ok(())
     }
 
-    /// Returns where each file lies in the output.
-    pub fn finish(self) -> Result<Vec<(Range<u64>, FileStats, PartitionValues)>, JoinError> {
+    pub fn finish(self) -> Result<(Vec<RecutFile>, FoundCategories), JoinError> {
         let (_, pieces, files) = self.writer.finish_with(0)?;
         assert_eq!(pieces.len(), files.len(), "every piece is a file");
         let pieces = pieces.into_iter().zip(files);
-        pieces
-            .map(|(it, stats)| Ok((it.range, stats, values_of(self.layout, &it.partition)?)))
-            .collect()
+        let files =
+            pieces.map(|(it, stats)| Ok((it.range, stats, values_of(self.layout, &it.partition)?)));
+        Ok((files.collect::<Result<_, JoinError>>()?, self.categories.finish()))
     }
 }
 

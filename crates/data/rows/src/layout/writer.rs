@@ -116,6 +116,10 @@ impl<'a> LayoutWriter<'a> {
         })
     }
 
+    pub fn conformer(&self) -> &Conformer {
+        &self.conformer
+    }
+
     pub fn limits(&self) -> &SegmentWriter<'a> {
         &self.first
     }

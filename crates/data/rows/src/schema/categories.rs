@@ -17,7 +17,7 @@ use super::{Field, hint};
 
 /// Limits on the size of a column's categories, because they are kept in the catalog and repeated
 /// in every row group of a result.
-const UNORDERED_BYTES_MAX: usize = 32 << 10;
+pub const UNORDERED_BYTES_MAX: usize = 32 << 10;
 pub const ORDERED_BYTES_MAX: usize = 256 << 10;
 
 /// Polars lists the categories of an `Enum` here, each after its length and a semicolon.
@@ -42,6 +42,30 @@ impl Categories {
 impl Field {
     pub fn categories(&self, leaf: usize) -> Option<&[String]> {
         self.metadata.categories.0.get(&leaf).map(Vec::as_slice)
+    }
+
+    /// Returns false, and changes nothing, if the leaf's are unknown or cannot be merged with these.
+    pub(super) fn add_categories(&mut self, leaf: usize, new: &[String]) -> bool {
+        let merged = self.categories(leaf).and_then(|it| merge(it, new, self.leaf_hints()[leaf]));
+        let Some(merged) = merged else { return false };
+        let mut leaves = 0..;
+        self.hint = hint::map_leaves(&self.hint, &mut |hint| {
+            let mut hint = hint.clone();
+            if leaves.next() == Some(leaf) && hint.metadata().contains_key(POLARS_ENUM_KEY) {
+                let listed =
+                    merged.iter().map(|it| format!("{};{it}", it.len())).collect::<String>();
+                hint.metadata_mut().insert(POLARS_ENUM_KEY.to_owned(), listed);
+            }
+            hint
+        });
+        self.metadata.categories.0.insert(leaf, merged);
+        self.widen_codes();
+        true
+    }
+
+    pub(super) fn forget_categories(&mut self, leaf: usize) {
+        self.metadata.categories.0.remove(&leaf);
+        self.widen_codes();
     }
 
     /// Reads this column's categories from one file. Given a leaf and a row group, `dictionary`
@@ -98,6 +122,15 @@ impl Field {
 /// Only strings are read back as categories. pyarrow reads a dictionary of numbers as numbers.
 pub fn is_categorical(hint: &Hint) -> bool {
     matches!(hint.data_type(), DataType::Dictionary(_, values) if values.is_string() || values.is_binary())
+}
+
+/// Whether Polars keeps something about a categorical under this key of a hint's metadata.
+pub fn is_polars_key(key: &str) -> bool {
+    key.starts_with("_PL_ENUM") || key.starts_with("_PL_CAT")
+}
+
+pub fn includes(all: &[String], some: &[String], hint: &Hint) -> bool {
+    merge(all, some, hint).is_some_and(|merged| merged == all)
 }
 
 /// The union of two lists of categories, or `None` if it is too large. Ordered lists can be merged

@@ -28,7 +28,22 @@ impl DeltaSchema {
         DeltaSchema::of_fields(&decode(schema)?)
     }
 
-    pub(crate) fn of_fields(fields: &[Field]) -> Result<DeltaSchema, SchemaError> {
+    /// The same for readers of files that exist, with the metadata by which Spark pads `CHAR`s and compares them.
+    pub fn for_readers(schema: &Schema) -> Result<DeltaSchema, SchemaError> {
+        DeltaSchema::with_chars(&decode(schema)?)
+    }
+
+    pub(crate) fn with_chars(fields: &[Field]) -> Result<DeltaSchema, SchemaError> {
+        let mut schema = DeltaSchema::of_fields(fields)?;
+        for (at, field) in fields.iter().enumerate() {
+            if let Some(marker) = field.metadata.spark.as_ref().and_then(|it| it.char_marker()) {
+                schema.json["fields"][at]["metadata"] = json!({ spark::CHAR_TYPE: marker });
+            }
+        }
+        Ok(schema)
+    }
+
+    fn of_fields(fields: &[Field]) -> Result<DeltaSchema, SchemaError> {
         let mut types = BTreeSet::new();
         if let Some(column) = duplicate_name(fields.iter().map(Field::name)) {
             return Err(SchemaError::DeltaDuplicateName { column: column.to_owned() });
@@ -48,14 +63,6 @@ impl DeltaSchema {
             .map(column)
             .collect::<Result<Value, SchemaError>>()?;
         Ok(DeltaSchema { json: json!({ "type": "struct", "fields": columns }), types })
-    }
-}
-
-impl Field {
-    /// The metadata by which Spark pads its `CHAR`s, and compares them.
-    pub(crate) fn char_metadata(&self) -> Option<Value> {
-        let marker = self.metadata.spark.as_ref()?.char_marker()?;
-        Some(json!({ spark::CHAR_TYPE: marker }))
     }
 }
 

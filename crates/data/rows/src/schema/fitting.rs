@@ -1,17 +1,20 @@
 //! Fits a result's columns to those of a table on the cluster, which keeps its files as they are.
 
-use lazyjoin_model::{Layout, PartitionField, Schema, Table, Transform};
+use std::collections::BTreeSet;
+
+use lazyjoin_model::{Layout, PartitionField, Schema, Table, TableFile, Transform, WriteMode};
 
 use super::{
-    Field, LayoutError, ScalarClass, ScalarType, SchemaError, decode, encode, hint, map_result,
+    Assignment, Field, LayoutError, ScalarClass, ScalarType, SchemaError, decode, encode,
+    map_result,
 };
-use crate::{ResolvedLayout, plain_layout};
+use crate::{FoundCategories, ResolvedLayout, partition_values, plain_layout};
 
 /// How a result becomes files of a table.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Fitting {
-    /// The table's columns afterwards. They have the types that they had, but may have become nullable.
-    pub table: Schema,
+    /// The table's columns, as each [`Assignment`] leaves them.
+    table: Schema,
     /// That of the new files.
     pub layout: Layout,
     /// Whether the result's own files have the columns of that layout.
@@ -19,11 +22,13 @@ pub struct Fitting {
 }
 
 impl Fitting {
-    /// With no `table`, the result is to be all of a new one.
+    /// With no `table`, the result is to be all of a new one. That of a rewrite comes from a full join, so its
+    /// dtypes for pandas say nothing of its nulls.
     pub fn new(
         table: Option<&Table>,
         result: &Schema,
         asked: &[PartitionField],
+        mode: WriteMode,
     ) -> Result<Fitting, LayoutError> {
         if let Some(field) = asked.iter().find(|it| it.transform != Transform::Identity) {
             return Err(LayoutError::PartitionTransform(field.name.clone()));
@@ -45,22 +50,17 @@ impl Fitting {
             let place = partition_by.iter().position(|it| it == column.name());
             place.map(|_| check_partition_type(column)).transpose()?;
             let source = source_of(column, &result);
-            let alike =
-                source.filter(|it| column.unify(it).is_some() && has_lengths_of(it, column));
+            let Assignment { column: mut own, written: field, is_as_stored } =
+                Assignment::new(column, source)?;
             has_same_columns &=
-                alike.is_some() && result.get(at).is_some_and(|it| it.name() == column.name());
-            let field = match (alike, source) {
-                (Some(source), _) => source.with(column.name(), source.is_nullable()),
-                (_, Some(source)) if !can_be_converted(source, column) => {
-                    return Err(LayoutError::Type {
-                        column: column.name().into(),
-                        result: source.type_text(),
-                        table: column.type_text(),
-                    });
-                }
-                _ => nullable[at].clone().rewritten(),
-            };
-            let mut own = column.unify(&field).ok_or(SchemaError::Malformed)?;
+                is_as_stored && result.get(at).is_some_and(|it| it.name() == column.name());
+            // pandas would round the integers of a plain column that has nulls.
+            if mode != WriteMode::Rewrite
+                && source.is_some_and(Field::is_masked)
+                && !column.is_masked()
+            {
+                own = own.null_padded();
+            }
             own.metadata.partition_place = place;
             united.push(own);
             written.push(field);
@@ -75,6 +75,30 @@ impl Fitting {
         };
         ResolvedLayout::new(&layout)?;
         Ok(Fitting { table: encoded(&united)?, layout, has_same_columns })
+    }
+
+    /// The table's columns once it has these files. `found` has what each [`Recutter`](crate::Recutter) has found.
+    pub fn table(
+        &self,
+        added: &[TableFile],
+        found: &BTreeSet<FoundCategories>,
+    ) -> Result<Schema, SchemaError> {
+        let (mut columns, mut positions) = (decode(&self.table)?, 0..);
+        for (column, written) in columns.iter_mut().zip(decode(&self.layout.schema)?) {
+            for (leaf, position) in (0..column.leaves().len()).zip(&mut positions) {
+                let mut add = |found: &FoundCategories| {
+                    let new = found.get(&position).map(|it| Vec::from_iter(it.iter().cloned()));
+                    new.is_some_and(|it| column.add_categories(leaf, &it))
+                };
+                if written.categories(leaf).is_none() && !found.iter().all(&mut add) {
+                    column.forget_categories(leaf);
+                }
+            }
+            let mut folders =
+                added.iter().filter_map(|it| written.partition_value(&it.partition_values));
+            column.metadata.has_numbered_folders &= folders.all(partition_values::is_number);
+        }
+        encode(&columns).map_err(|_| SchemaError::Malformed)
     }
 }
 
@@ -107,19 +131,6 @@ fn same_partitions(table: &Table, asked: &[PartitionField]) -> Result<Vec<String
 fn source_of<'a>(column: &Field, result: &'a [Field]) -> Option<&'a Field> {
     let is_alike = |it: &&Field| it.name().to_lowercase() == column.name().to_lowercase();
     super::find(result, column.name()).or_else(|| result.iter().find(is_alike))
-}
-
-/// Other text must be padded and measured. Taken as it is, it would make plain text of a `CHAR` or a `VARCHAR`.
-fn has_lengths_of(source: &Field, column: &Field) -> bool {
-    let [own, wanted] = [source, column].map(|it| it.metadata.spark.as_ref()?.char_marker());
-    wanted.is_none() || own == wanted
-}
-
-/// A conversion goes by Parquet's types, so it knows nothing of durations, categories or extension types.
-fn can_be_converted(source: &Field, column: &Field) -> bool {
-    let is_plain =
-        |it: &Field| it.is_ordinary() && !hint::leaves(&it.hint).into_iter().any(hint::is_ordered);
-    source.is_untyped() || (is_plain(source) && is_plain(column) && !column.is_untyped())
 }
 
 /// These are the types whose values can be read back from a folder's name, and are equal if they are spelled alike.

@@ -9,7 +9,7 @@ use base64::prelude::BASE64_STANDARD;
 use parquet::arrow::{ARROW_SCHEMA_META_KEY, encode_arrow_schema};
 use parquet::file::metadata::KeyValue;
 
-use super::categories::{POLARS_ENUM_KEY, enum_of_both};
+use super::categories::{POLARS_ENUM_KEY, enum_of_both, is_polars_key};
 use super::{find_value, int128};
 
 /// The continuation marker and the length, which come before an IPC message.
@@ -55,10 +55,52 @@ pub fn unify(ours: &Hint, theirs: &Hint) -> Option<Hint> {
         metadata.insert(key.clone(), shared.to_owned());
     }
     if !matches!(data_type, DataType::Dictionary(..)) {
-        metadata.retain(|key, _| !key.starts_with("_PL_ENUM") && !key.starts_with("_PL_CAT"));
+        metadata.retain(|key, _| !is_polars_key(key));
     }
     let hint = ours.clone().with_data_type(data_type).with_metadata(metadata);
     Some(hint.with_nullable(ours.is_nullable() || theirs.is_nullable()))
+}
+
+/// `ours`, with nulls allowed wherever `theirs` allows them.
+pub fn allowing_nulls_of(ours: &Hint, theirs: &Hint) -> Hint {
+    let mut others = children(theirs.data_type()).iter();
+    let data_type = map_children(ours.data_type(), &mut |own| {
+        others.next().map_or_else(|| own.clone(), |other| allowing_nulls_of(own, other))
+    });
+    ours.clone().with_data_type(data_type).with_nullable(ours.is_nullable() || theirs.is_nullable())
+}
+
+/// Whether readers give both one type, but for where it allows nulls, and the width of its codes.
+pub fn have_same_type(ours: &Hint, theirs: &Hint) -> bool {
+    let defining = |it: &Hint| {
+        let mut metadata = it.metadata().clone();
+        metadata.retain(|key, _| is_type_key(key));
+        let data_type = match it.data_type() {
+            DataType::Dictionary(_, values) => {
+                DataType::Dictionary(DataType::Null.into(), values.clone())
+            }
+            other => map_children(other, &mut |_| Hint::new("", DataType::Null, true)),
+        };
+        (data_type, is_ordered(it), metadata)
+    };
+    let mut parts = children(ours.data_type()).iter().zip(children(theirs.data_type()));
+    defining(ours) == defining(theirs) && parts.all(|(ours, theirs)| have_same_type(ours, theirs))
+}
+
+pub fn list_lengths(hint: &Hint) -> Vec<Vec<Option<usize>>> {
+    let own = match hint.data_type() {
+        DataType::FixedSizeList(_, length) => vec![Some(*length as usize)],
+        other if matches!(other, DataType::Map(..)) || element(other).is_some() => vec![None],
+        _ => Vec::new(),
+    };
+    match children(hint.data_type()) {
+        [] => vec![own],
+        parts => parts
+            .iter()
+            .flat_map(|it| list_lengths(it))
+            .map(|it| [&own[..], &it].concat())
+            .collect(),
+    }
 }
 
 /// Whether equal stored values mean the same under the extension types of both.

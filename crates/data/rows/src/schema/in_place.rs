@@ -1,7 +1,11 @@
 //! Says whether other programs get a table's own values if they read its files as they lie.
 
+use std::collections::HashMap;
+
+use arrow_schema::DataType;
 use lazyjoin_model::{PartitionValues, Scalar, Schema};
 use parquet::basic::{LogicalType, TimeUnit};
+use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::Type;
 
 use super::{Evolution, Field, ScalarType, SchemaError, decode, node};
@@ -19,9 +23,25 @@ impl InPlace {
         InPlace(fields.into())
     }
 
+    pub(crate) fn column(&self, name: &str) -> Option<&Field> {
+        super::find(&self.0, name)
+    }
+
     /// Whether any one file shows the columns of all, which is what readers of a folder assume.
     pub fn has_uniform_files(&self) -> bool {
         self.0.iter().all(|it| it.evolution() == Evolution::None && it.metadata.stored_as.is_none())
+    }
+
+    /// What a file's footer makes of the table's columns for Arrow's readers and for pandas, who read a folder as its
+    /// first file says. It is `None` if the footer cannot be used.
+    pub fn as_described_by(&self, footer: &FileMetaData) -> Option<Vec<Option<(DataType, bool)>>> {
+        let stored = super::fields_of(footer).ok()?;
+        let stored = HashMap::<_, _>::from_iter(stored.iter().map(|it| (it.name(), it)));
+        let described = |column: &Field| {
+            let own = stored.get(column.name())?;
+            Some((own.hint.data_type().clone(), column.is_masked() && own.is_masked()))
+        };
+        Some(self.0.iter().map(described).collect())
     }
 
     /// Why a reader that is told the table's [`DeltaSchema`](super::DeltaSchema) could misread the files.

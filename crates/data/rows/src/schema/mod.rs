@@ -11,6 +11,7 @@
 //!
 //! A [`Schema`], which the catalog stores, holds all of these as a Parquet file with no rows.
 
+mod assignment;
 mod categories;
 mod chars;
 mod computed;
@@ -51,7 +52,11 @@ use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
-pub(crate) use categories::{ORDERED_BYTES_MAX as CATEGORY_BYTES_MAX, is_categorical};
+pub(crate) use assignment::Assignment;
+pub(crate) use categories::{
+    ORDERED_BYTES_MAX as CATEGORY_BYTES_MAX, UNORDERED_BYTES_MAX as UNORDERED_CATEGORY_BYTES_MAX,
+    is_categorical,
+};
 pub(crate) use computed::{append_array, computed_field};
 pub use delta::DeltaSchema;
 pub use delta_columns::DeltaColumns;
@@ -149,6 +154,14 @@ pub fn self_describing_nodes(schema: &Schema) -> Result<Vec<TypePtr>, (String, S
         .collect()
 }
 
+/// The columns that have a type, and the names of those that have only nulls, which fit any column of a table.
+pub fn split_untyped(schema: &Schema) -> Result<(Schema, Vec<String>), SchemaError> {
+    let (untyped, typed): (Vec<_>, Vec<_>) =
+        decode(schema)?.into_iter().partition(Field::is_untyped);
+    let typed = encode(&typed).map_err(|_| SchemaError::Malformed)?;
+    Ok((typed, untyped.iter().map(|it| it.name().to_owned()).collect()))
+}
+
 /// The name and type of each column, for people to read.
 pub fn columns(schema: &Schema) -> Result<Vec<(String, String)>, SchemaError> {
     Ok(decode(schema)?.iter().map(|field| (field.name().to_owned(), field.type_text())).collect())
@@ -176,6 +189,11 @@ impl Field {
             metadata: Metadata::default(),
             lookalikes: Vec::new(),
         }
+    }
+
+    /// A column that has only nulls.
+    pub fn untyped() -> Field {
+        key::build((parquet::basic::Type::INT32, -1), Some(parquet::basic::LogicalType::Unknown))
     }
 
     /// Its value in a file, if it is a partition column there.
@@ -229,6 +247,25 @@ impl Field {
     pub fn varchar_lengths(&self) -> Vec<Option<usize>> {
         let marker = self.metadata.spark.as_ref().and_then(|it| it.char_marker());
         chars::lengths(&self.node, marker.unwrap_or_default(), "varchar")
+    }
+
+    /// For each leaf, the fixed length of each list or map above it, from the outermost.
+    pub fn list_lengths(&self) -> Vec<Vec<Option<usize>>> {
+        hint::list_lengths(&self.hint)
+    }
+
+    /// For each leaf that is a timestamp, the nanoseconds in the unit that it is stored in.
+    pub fn timestamp_units(&self) -> Vec<Option<i64>> {
+        fn units(node: &Type) -> Vec<Option<i64>> {
+            match logical_type(node) {
+                _ if node.is_group() => node.get_fields().iter().flat_map(|it| units(it)).collect(),
+                Some(parquet::basic::LogicalType::Timestamp(it)) => {
+                    vec![Some(key::stored_nanos(it.unit))]
+                }
+                _ => vec![leaf::is_int96(node).then_some(1)],
+            }
+        }
+        units(&self.node)
     }
 
     pub fn leaf_hints(&self) -> Vec<&Hint> {

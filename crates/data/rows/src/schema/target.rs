@@ -9,7 +9,8 @@ use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::{Type, TypePtr};
 
 use super::{
-    Field, LeafMapping, ScalarType, Shredding, StoredAs, ValueSource, Widening, leaf, node, variant,
+    Field, LeafMapping, ScalarType, Shredding, StoredAs, ValueSource, Widening, leaf, node,
+    unit_nanos, variant,
 };
 
 /// Why a result cannot be written in a layout. Each message says what to do.
@@ -46,7 +47,7 @@ pub enum LayoutError {
 }
 
 /// For each leaf of `table`, the leaf of `result` that fills it, counted over all its columns. It is
-/// `None` if the result lacks the whole column.
+/// `None` if the result lacks the whole column, or has only nulls of no type in it.
 pub fn map_result(
     table: &[Field],
     result: &[Field],
@@ -54,6 +55,15 @@ pub fn map_result(
     let nodes = |fields: &[Field]| Vec::from_iter(fields.iter().map(|field| field.node.clone()));
     let mut leaves = Vec::new();
     map_members(&nodes(table), &nodes(result), &[], 0, &mut leaves)?;
+    let [wanted, own] =
+        [table, result].map(|it| Vec::from_iter(it.iter().flat_map(Field::duration_units)));
+    for (mapping, to) in leaves.iter_mut().zip(wanted) {
+        if let Some(LeafMapping { leaf, source: ValueSource::Stored(widening) }) = mapping
+            && let Some((from, to)) = own[*leaf].zip(to)
+        {
+            *widening = Widening::between_units(unit_nanos(from), unit_nanos(to));
+        }
+    }
     Ok(leaves)
 }
 
@@ -82,9 +92,11 @@ fn map_members(
     let starts = leaf_starts(result, first_leaf);
     for (member, position) in table.iter().zip(positions) {
         match position {
-            Some(at) => map_node(member, &result[at], path, starts[at], leaves)?,
+            Some(at) if !node::is_untyped(&result[at]) || node::is_untyped(member) => {
+                map_node(member, &result[at], path, starts[at], leaves)?
+            }
             None if !member.is_optional() => return Err(LayoutError::NotInResult(name(member))),
-            None => {
+            _ => {
                 let source = ValueSource::Absent { shared_depth: path.len(), default: None };
                 let absent = (!path.is_empty()).then_some(LeafMapping { leaf: first_leaf, source });
                 leaves.extend(std::iter::repeat_n(absent, leaf::leaves(member).len()));

@@ -117,11 +117,7 @@ impl Widening {
             ) => Some(Widening::None),
             (Time { unit_nanos: from }, Time { unit_nanos: to })
             | (Timestamp { unit_nanos: from }, Timestamp { unit_nanos: to }) => {
-                Some(if from < to {
-                    Widening::Divide((to / from).into())
-                } else {
-                    Widening::multiply((from / to).into())
-                })
+                Some(Widening::between_units(from, to))
             }
             (Other, Bytes) => match node::logical_type(result) {
                 Some(LogicalType::Uuid | LogicalType::Bson) => {
@@ -130,6 +126,14 @@ impl Widening {
                 _ => Widening::for_reading(result, table),
             },
             _ => Widening::between(result, table),
+        }
+    }
+
+    /// From one unit of time to another, both in nanoseconds. It drops no digits.
+    pub(super) fn between_units(from: i64, to: i64) -> Widening {
+        match from < to {
+            true => Widening::Divide((to / from).into()),
+            false => Widening::multiply((from / to).into()),
         }
     }
 

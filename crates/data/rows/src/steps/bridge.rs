@@ -52,6 +52,12 @@ pub fn column_types(schema: &Schema) -> Result<Vec<(String, DataType)>, SchemaEr
     Ok(schema::decode(schema)?.iter().map(typed).collect())
 }
 
+/// For each column, whether it is a timestamp that is stored in milliseconds. Expressions see microseconds.
+pub fn in_milliseconds(schema: &Schema) -> Result<Vec<bool>, SchemaError> {
+    let is_it = |it: &Field| !it.is_nested() && it.timestamp_units() == [Some(1_000_000)];
+    Ok(schema::decode(schema)?.iter().map(is_it).collect())
+}
+
 /// As [`column_types`] gives it: a struct, whose one field no statement can name.
 pub fn list_type(element: &DataType) -> DataType {
     DataType::Struct(vec![arrow_schema::Field::new(ELEMENT, element.clone(), true)].into())

@@ -32,7 +32,8 @@ use aggregate::Aggregate;
 pub use aggregate::{aggregate_types, is_aggregate};
 pub(crate) use bridge::{RowCondition, RowExpression, RowScope};
 pub use bridge::{
-    column_types, element_type, list_type, project_schema, types_that_hide_nanoseconds,
+    column_types, element_type, in_milliseconds, list_type, project_schema,
+    types_that_hide_nanoseconds,
 };
 use filter::Filter;
 use firsts::FirstsStep;

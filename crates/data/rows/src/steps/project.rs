@@ -138,7 +138,7 @@ impl Projecting<'_> {
             let append = |values| append_array(&values, leaf, &mut column);
             expression.evaluate(&operands, self.context, append)?;
             if let Some(choice) = choice {
-                column = choice.gather(rows, &column);
+                column = choice.gather(rows, &column)?;
             }
             // Only a row that comes alone can exceed the budget, and then in all its columns together.
             if rows.count == 1 {

@@ -46,7 +46,11 @@ impl Target {
         existing: Option<&Definition>,
         time_millis: u64,
     ) -> Result<Target> {
-        let (result, mode) = (DeltaSchema::of(&write.result).map_err(unfit)?, write.mode);
+        let (typed, untyped) = match existing.is_none() || write.mode.replaces_all() {
+            true => (write.result.clone(), Vec::new()),
+            false => lazyjoin_rows::split_untyped(&write.result).map_err(unfit)?,
+        };
+        let (result, mode) = (DeltaSchema::of(&typed).map_err(unfit)?, write.mode);
         let (mut definition, mut warning) = (Definition::new(write.job, time_millis), None);
         let mut takes_columns = true;
         if let Some(existing) = existing {
@@ -109,7 +113,10 @@ impl Target {
         }
         let (mut layout, properties) =
             (definition.layout(&schema)?, &definition.metadata["configuration"]);
-        let is_written = |name: &str| find_column(&result.json, name).is_some();
+        let is_written = |name: &str| {
+            find_column(&result.json, name).is_some()
+                || untyped.iter().any(|it| it.to_lowercase() == name.to_lowercase())
+        };
         *layout.rules = rules::of((&schema, &layout), properties, &is_written, time_millis)?;
         if let Some(formats) = properties["delta.universalFormat.enabledFormats"].as_str() {
             warning = Some(format!(

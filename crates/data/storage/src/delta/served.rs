@@ -67,7 +67,7 @@ impl ServedLogWriter {
         }
         // Readers expect a table to keep its id from one version to the next.
         let mut definition = Definition::new(JobId(xxh3_64(name.as_bytes())), 0);
-        let schema = DeltaSchema::of(&table.schema).map_err(text)?;
+        let schema = DeltaSchema::for_readers(&table.schema).map_err(text)?;
         definition.set_columns(&schema, false).map_err(text)?;
         if has_vectors {
             definition.enable_vectors();

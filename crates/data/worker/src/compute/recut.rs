@@ -5,10 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use lazyjoin_model::{FileStats, Location, PartitionValues, SegmentId, TableFile};
+use lazyjoin_model::{FileStats, Location, SegmentId, TableFile};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Recut, Scan};
-use lazyjoin_rows::{Checksummer, ExecContext, Recutter, ResolvedLayout};
+use lazyjoin_protocol::session::{Answer, Recut, Scan};
+use lazyjoin_rows::{
+    Checksummer, ExecContext, FoundCategories, RecutFile, Recutter, ResolvedLayout,
+};
 
 use super::scan_file::ScanFile;
 use super::{Steps, WRITE_BUFFER_BYTES, join_fault, new_scratch, page_spiller};
@@ -19,16 +21,12 @@ use crate::pool::Lane;
 use crate::store::Draft;
 use crate::waits::InputWatch;
 
-pub async fn recut(
-    node: &Arc<Node>,
-    task: Recut,
-    watch: &InputWatch,
-) -> Result<Vec<TableFile>, Fault> {
+pub async fn recut(node: &Arc<Node>, task: Recut, watch: &InputWatch) -> Result<Answer, Fault> {
     let (shared, steps, first) = (node.clone(), watch.steps().clone(), task.first);
     let writing = node.compute.run_in(Lane::Urgent(0), move |cancelled| {
         contained(|| write(&shared, &task, cancelled, &steps))
     });
-    let Written { mut files, all, pieces } = writing.await?;
+    let Written { mut files, all, pieces, categories } = writing.await?;
     let all = Arc::new(all);
     for ((range, stats, partition_values), serial) in pieces.into_iter().zip(first.serial..) {
         let (segment, shared, all) = (SegmentId { serial, ..first }, node.clone(), all.clone());
@@ -38,7 +36,7 @@ pub async fn recut(
         files
             .push(TableFile { partition_values, ..TableFile::at(Location::Store(segment), stats) });
     }
-    Ok(files)
+    Ok(Answer::Recut { files, categories })
 }
 
 struct Written {
@@ -46,7 +44,8 @@ struct Written {
     files: Vec<TableFile>,
     /// The new files, one after another.
     all: Draft,
-    pieces: Vec<(Range<u64>, FileStats, PartitionValues)>,
+    pieces: Vec<RecutFile>,
+    categories: FoundCategories,
 }
 
 fn write(
@@ -75,9 +74,9 @@ fn write(
             None => recutter.add(split).map_err(join_fault)?,
         }
     }
-    let pieces = recutter.finish().map_err(join_fault)?;
+    let (pieces, categories) = recutter.finish().map_err(join_fault)?;
     let all = out.into_inner().map_err(|error| write_fault(error.into_error()))?;
-    Ok(Written { files, all, pieces })
+    Ok(Written { files, all, pieces, categories })
 }
 
 /// Blocks.

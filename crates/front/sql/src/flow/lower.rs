@@ -303,6 +303,14 @@ impl Planner<'_> {
     }
 
     pub fn computed(&mut self, flow: &mut Flow, scalar: Scalar, name: &str) -> Column {
+        let scalar = match scalar {
+            // It chooses among whole columns.
+            Scalar::Call(choice, operands) if choice.text.starts_with(AS_STORED) => {
+                let stored = |it: &Scalar| Scalar::from(&self.computed(flow, it.clone(), ""));
+                Scalar::Call(choice, operands.iter().map(stored).collect())
+            }
+            other => other,
+        };
         let mut latest = flow.after.iter().rev().take_while(|it| it.is_row_wise());
         let same = latest.find_map(|operation| match operation {
             Operation::Compute(column, it) if *it == scalar => Some(column),

@@ -4,6 +4,7 @@
 //! `USING` merges columns. So each column gets a name of its own here, such as `c7`, and each operator
 //! becomes a call of its [`Template`]. This is an allow-list: syntax that is not named here is refused.
 
+mod assignment;
 mod chars;
 mod expression;
 mod failing;

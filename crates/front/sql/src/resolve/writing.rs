@@ -4,15 +4,13 @@
 use std::collections::BTreeSet;
 
 use arrow_schema::DataType;
-use lazyjoin_model::{Rewrite, Schema};
-use lazyjoin_predicate::{AS_STORED, char_length};
+use lazyjoin_model::Rewrite;
 use sqlparser::ast::{
     Assignment, AssignmentTarget, Expr, Insert, MergeAction, MergeClause, MergeClauseKind,
-    MergeInsertKind, MergeUpdateKind, ObjectName, Query, SetExpr, TableWithJoins, Values,
+    MergeInsertKind, MergeUpdateKind, ObjectName, Query, TableWithJoins,
 };
-use sqlparser::dialect::DuckDbDialect;
-use sqlparser::parser::Parser;
 
+use super::assignment::{Destination, bare_values, with_casts};
 use super::from::{Tables, named};
 use super::scope::{Column, Scope};
 use super::stars::parts;
@@ -26,6 +24,7 @@ use crate::{Result, SqlError, Table, joined, quote, unsupported};
 struct Target {
     tables: Tables,
     id: Term,
+    destinations: Vec<Destination>,
 }
 
 /// What one `WHEN` does with a row. Its values are by the positions of the target's columns.
@@ -59,9 +58,14 @@ impl Resolver<'_> {
                 let mut items = self.identity(&target.id);
                 items.push((Rewrite::STAYS.into(), self.call(Template::test("true"), &[])));
                 for (at, column) in target.tables.columns.iter().enumerate() {
-                    let value =
-                        values.iter().find(|it| it.0 == at).map_or(&column.term, |it| &it.1);
-                    items.push((Rewrite::value(at), value.clone()));
+                    let value = match values.iter().find(|it| it.0 == at) {
+                        Some((_, null)) if null.data_type().is_null() => {
+                            self.chosen("-1", &[], &[&column.term], column.term.data_type())
+                        }
+                        Some((_, value)) => value.clone(),
+                        None => column.term.clone(),
+                    };
+                    items.push((Rewrite::value(at), value));
                 }
                 self.project(&items, &clauses)
             }
@@ -79,24 +83,18 @@ impl Resolver<'_> {
         source: &'a Query,
         context: &Context<'a>,
     ) -> Result<Relation> {
-        let columns = column_types(&table.schema)?;
-        let names = Vec::from_iter(columns.iter().map(|it| &*it.0));
+        let columns = Destination::all_of(&table.schema)?;
+        let names = Vec::from_iter(columns.iter().map(|it| &*it.name));
         let listed = insert.columns.iter().map(|it| position(&names, it, None));
         let mut places = listed.collect::<Result<Vec<_>>>()?;
         if places.is_empty() {
             places.extend(0..names.len());
         }
-        let rows = match (
-            &*source.body,
-            &source.with,
-            &source.order_by,
-            &source.limit_clause,
-            &source.fetch,
-        ) {
-            (SetExpr::Values(values), None, None, None, None) if !insert.by_name => {
-                self.values(&with_casts(values, places.iter().map(|&at| &columns[at].1)), context)?
+        let rows = match bare_values(source).filter(|_| !insert.by_name) {
+            Some(values) => {
+                self.values(&with_casts(values, places.iter().map(|&at| &columns[at])), context)?
             }
-            _ => self.query(source, context)?,
+            None => self.query(source, context)?,
         };
         if insert.by_name {
             let found = rows.columns.iter().map(|(name, _)| position_of(&names, name));
@@ -105,17 +103,13 @@ impl Resolver<'_> {
         check_places(&names, &places, rows.columns.len())?;
         let mut items = Vec::new();
         for (at, (_, term)) in places.into_iter().zip(&rows.columns) {
-            let (name, data_type) = &columns[at];
-            match self.cast(term, data_type) {
-                Some(cast) => items.push((name.clone(), cast)),
-                None if Template::cast(data_type).is_some() => return Err(unfit(name)),
-                None if term.data_type().is_null() => {}
-                // The table's writer converts it if no value changes, and otherwise refuses.
-                None => items.push((name.clone(), term.clone())),
-            }
-        }
-        if items.is_empty() {
-            return Err(SqlError::Unsupported("an INSERT of nothing but nested nulls".into()));
+            let value = self.fitted(term, &columns[at])?;
+            let value = if value.data_type().is_null() {
+                self.chosen("-1", &[], &[], value.data_type())
+            } else {
+                value
+            };
+            items.push((columns[at].name.clone(), value));
         }
         self.project(&items, &format!("FROM ({})", rows.sql))
     }
@@ -128,7 +122,11 @@ impl Resolver<'_> {
             &write.table,
         )?;
         let (_, id) = rows.columns.pop().expect("it has just been added");
-        Ok(Target { tables: named(rows, Some(write.own_name.clone()), write.alias)?, id })
+        Ok(Target {
+            tables: named(rows, Some(write.own_name.clone()), write.alias)?,
+            id,
+            destinations: Destination::all_of(&table.schema)?,
+        })
     }
 
     /// The `FROM` and the `WHERE` of the target's rows beside those of some others, and the columns of all.
@@ -240,7 +238,7 @@ impl Resolver<'_> {
         scope: &Scope,
     ) -> Result<Action> {
         let names = Vec::from_iter(target.tables.columns.iter().map(|it| &*it.name));
-        let mut values = match action {
+        let values = match action {
             MergeAction::DoNothing { .. } => return Ok(Action::Nothing),
             MergeAction::Delete { .. } => return Ok(Action::Delete),
             MergeAction::Update(it)
@@ -268,10 +266,6 @@ impl Resolver<'_> {
             },
             _ => return Err(unsupported(action)),
         };
-        // A new row has the target's columns as nulls.
-        values.retain(|(_, term)| {
-            !term.data_type().is_null() || matches!(action, MergeAction::Update(_))
-        });
         self.cast_for(target, values).map(Action::Write)
     }
 
@@ -299,16 +293,13 @@ impl Resolver<'_> {
         target: &Target,
         values: Vec<(usize, Term)>,
     ) -> Result<Vec<(usize, Term)>> {
-        let cast = |(at, value): (usize, Term)| {
-            let column = &target.tables.columns[at];
-            let to = match column.term.data_type() {
-                // The table's writer pads it, and refuses it if it is too long.
-                own if char_length(&own).is_some() && own != value.data_type() => DataType::Utf8,
-                own => own,
-            };
-            Ok((at, self.cast(&value, &to).ok_or_else(|| unfit(&column.name))?))
+        let cast =
+            |(at, value): (usize, Term)| Ok((at, self.fitted(&value, &target.destinations[at])?));
+        let is_untyped = |term: &Term| term.data_type().is_null();
+        let changes = |(at, value): &(usize, Term)| {
+            !is_untyped(value) || !is_untyped(&target.tables.columns[*at].term)
         };
-        values.into_iter().map(cast).collect()
+        values.into_iter().filter(changes).map(cast).collect()
     }
 
     /// Whether a row stays, and its value in each column, if it gets the action of this `number`.
@@ -322,27 +313,28 @@ impl Resolver<'_> {
         let stays = Template::test(&format!("$0 IN ({})", joined(writing, ", ")));
         let mut items = vec![(Rewrite::STAYS.into(), self.call(stays, &[number]))];
         for (at, Column { name, term: old, .. }) in target.tables.columns.iter().enumerate() {
-            let (mut text, mut operands) = (String::new(), vec![number, old]);
+            let (mut cases, mut columns) = (String::new(), vec![old.clone()]);
             for (action, values) in actions.iter().enumerate() {
-                if let Action::Write(values) = values
-                    && let Some((_, value)) = values.iter().find(|it| it.0 == at)
-                {
-                    text += &format!(" WHEN {} = {action} THEN {}", hole(0), hole(operands.len()));
-                    operands.push(value);
+                let Action::Write(values) = values else { continue };
+                let Some((_, value)) = values.iter().find(|it| it.0 == at) else { continue };
+                if value.data_type().is_null() {
+                    cases += &format!(" WHEN {} = {action} THEN -1", hole(0));
+                    continue;
                 }
+                cases += &format!(" WHEN {} = {action} THEN {}", hole(0), columns.len());
+                // It is computed only for the rows of its action, since it may fail on others.
+                let guarded = format!("CASE WHEN {} = {action} THEN {} END", hole(0), hole(1));
+                columns.push(match value.is_column() {
+                    true => value.clone(),
+                    false => {
+                        self.typed_call(guarded, Kind::Fence, &[number, value]).checked(name)?
+                    }
+                });
             }
-            let case = format!("CASE{text} ELSE {} END", hole(1));
-            let value = match operands.iter().all(|it| it.is_column()) {
-                _ if text.is_empty() => old.clone(),
-                // A choice among columns keeps how they are stored, and may be nested.
-                true => {
-                    let text = format!("{AS_STORED}({case})");
-                    self.call(
-                        Template { text, data_type: old.data_type(), kind: Kind::Fence },
-                        &operands,
-                    )
-                }
-                false => self.typed_call(case, Kind::Other, &operands).checked(name)?,
+            let (position, columns) = (format!("CASE{cases} ELSE 0 END"), Vec::from_iter(&columns));
+            let value = match cases.is_empty() {
+                true => old.clone(),
+                false => self.chosen(&position, &[number], &columns, old.data_type()),
             };
             items.push((Rewrite::value(at), value));
         }
@@ -355,10 +347,6 @@ impl Resolver<'_> {
             Template::new(&format!("$0 // {}", 1_u64 << Rewrite::POSITION_BITS), DataType::Int64);
         vec![(Rewrite::ROW.into(), id.clone()), (Rewrite::FILE.into(), self.call(file, &[id]))]
     }
-}
-
-fn column_types(schema: &Schema) -> Result<Vec<(String, DataType)>> {
-    lazyjoin_rows::column_types(schema).map_err(|error| SqlError::Invalid(error.to_string()))
 }
 
 /// What a query must select to pass these columns on.
@@ -406,26 +394,4 @@ fn starred(names: &[&str], source: Option<&Tables>) -> Result<Vec<(usize, Term)>
             "`*` needs a source with the table's columns, in their order; list the columns instead",
         ),
     }
-}
-
-/// In an `INSERT`, DuckDB casts each value by itself, and seeks no common type for a column.
-fn with_casts<'a>(values: &Values, types: impl Iterator<Item = &'a DataType>) -> Values {
-    let mut values = values.clone();
-    for (at, data_type) in types.enumerate() {
-        let Some(text) = Template::cast(data_type).map(|it| it.fill(&["NULL"])) else { continue };
-        let cast =
-            Parser::new(&DuckDbDialect).try_with_sql(&text).and_then(|mut it| it.parse_expr());
-        for value in values.rows.iter_mut().filter_map(|row| row.get_mut(at)) {
-            let mut cast = cast.clone().expect("a template is valid");
-            if let Expr::Cast { expr, .. } = &mut cast {
-                std::mem::swap(&mut **expr, value);
-                *value = cast;
-            }
-        }
-    }
-    values
-}
-
-fn unfit(column: &str) -> SqlError {
-    SqlError::Unsupported(format!("a null or a value of another type for {}", quote(column)))
 }

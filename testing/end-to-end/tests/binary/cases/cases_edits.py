@@ -51,7 +51,6 @@ def a_delete_of_no_row_does_not_fail_a_rival_update() -> str | None:
 
 
 @case
-@known_issue("B646", "it stored")
 def values_in_brackets_are_each_cast_to_their_column() -> str | None:
     empty = "SELECT 0::BIGINT AS n, '' AS s WHERE false"
     outcome("sql", empty, "--into=t", "--format=delta", *ALONE).must()
@@ -62,7 +61,6 @@ def values_in_brackets_are_each_cast_to_their_column() -> str | None:
 
 
 @case
-@known_issue("B647", "'7'")
 def an_append_does_not_give_old_rows_the_default_of_its_source() -> str | None:
     """The source's footer has what Spark writes after `ADD COLUMN x BIGINT DEFAULT 7`."""
     write("t/0.parquet", id=[0])
@@ -81,7 +79,6 @@ def an_append_does_not_give_old_rows_the_default_of_its_source() -> str | None:
 
 
 @case
-@known_issue("B653", "and then cat exited 2")
 def an_append_of_other_ordered_categories_leaves_a_table_that_can_be_read() -> str | None:
     for name, categories in ("t", ["light", "heavy"]), ("new", ["light", "bulky"]):
         size = pa.DictionaryArray.from_arrays(pa.array([0, 1], pa.int8()), categories, ordered=True)
@@ -93,7 +90,6 @@ def an_append_of_other_ordered_categories_leaves_a_table_that_can_be_read() -> s
 
 
 @case
-@known_issue("B654", "changed the types")
 def a_change_of_one_row_keeps_the_zones_and_categories_of_its_columns() -> str | None:
     seen = pa.array([1798846200_000000] * 2, pa.timestamp("us", "Europe/Oslo"))
     write("t/0.parquet", id=[1, 2], seen=seen, hub=pa.array(["a", "b"]).dictionary_encode())
@@ -112,7 +108,6 @@ def a_change_of_one_row_keeps_the_zones_and_categories_of_its_columns() -> str |
 
 
 @case
-@known_issue("B655", "incompatible")
 def folders_with_leading_zeros_still_join_with_integers_after_a_delete() -> str | None:
     for month in 1, 2, 10:
         write(f"scans/month={month:02}/0.parquet", id=[month])
@@ -126,7 +121,6 @@ def folders_with_leading_zeros_still_join_with_integers_after_a_delete() -> str 
 
 
 @case
-@known_issue("B656", "precision")
 def a_time_with_microseconds_can_be_set_in_a_column_of_milliseconds() -> str | None:
     write("t/0.parquet", seen=pa.array([0], pa.timestamp("ms")))
     with loaded("t") as nodes:
@@ -175,7 +169,6 @@ def the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed() -> s
 
 
 @case
-@known_issue("B744", "pandas reads")
 def the_export_of_an_appended_table_has_its_exact_values_in_pandas() -> str | None:
     import pandas as pd
 

@@ -50,6 +50,16 @@ impl Metadata {
         spark.or_else(|| Some(self.geo.as_ref()?.type_text()))
     }
 
+    /// Whether the same values of `node` are read alike under both, whatever their comments.
+    pub fn is_read_like(&self, other: &Metadata, node: &Type) -> bool {
+        let [ours, theirs] =
+            [self, other].map(|it| it.spark.clone().unwrap_or_else(|| spark::Column::infer(node)));
+        ours.char_marker() == theirs.char_marker()
+            && ours.exists_default() == theirs.exists_default()
+            && ours.unify(theirs).is_some()
+            && self.geo == other.geo
+    }
+
     /// False if both are geometries, and the same bytes mean different places in them.
     pub fn places_agree(&self, other: &Metadata) -> bool {
         self.geo.as_ref().zip(other.geo.as_ref()).is_none_or(|(a, b)| a.unify(b).is_some())
@@ -132,15 +142,17 @@ impl Field {
         self.with(self.name(), true)
     }
 
+    /// Whether pandas reads it with a dtype that keeps integers exact beside nulls.
+    pub(super) fn is_masked(&self) -> bool {
+        self.metadata.pandas.as_ref().is_some_and(|it| it.is_masked())
+    }
+
     /// Copies to a key of a newly made common type the metadata of `key` that does not depend on
     /// its type, such as a comment. `other` is the other side's key.
     pub(super) fn described_like(mut self, key: &Field, other: &Field) -> Field {
         self.hint.set_metadata(super::hint::descriptive_metadata(&key.hint));
         self.metadata.spark = key.metadata.spark.as_ref().map(|it| it.retyped(&self.node));
-        if [key, other]
-            .iter()
-            .any(|it| it.metadata.pandas.as_ref().is_some_and(|it| it.is_masked()))
-        {
+        if key.is_masked() || other.is_masked() {
             self.metadata.pandas = pandas::Column::masked(&self);
         }
         self

@@ -337,15 +337,20 @@ fn defaults(write: &TableWrite, schema: &Schema) -> Result<Vec<(String, Vec<u8>)
     let fields = schema.field_id_to_fields().values();
     let mut with_default = Vec::from_iter(fields.filter(|it| it.write_default.is_some()));
     with_default.sort_by_key(|it| it.id);
+    let (typed, untyped) =
+        lazyjoin_rows::split_untyped(&write.result).map_err(|why| refused(write, why))?;
     let (mut result, mut constants) = (None, Vec::new());
     for field in with_default {
         let name = schema.name_by_field_id(field.id).unwrap_or_default();
-        let result = result.get_or_insert_with(|| definition::schema(&write.result, None));
+        let result = result.get_or_insert_with(|| definition::schema(&typed, None));
         let result = result.as_ref().map_err(|why| refused(write, why))?;
         let is_written = |name| result.field_by_name_case_insensitive(name).is_some();
         // A struct that the result lacks is null, so its members need no value.
         let parent = name.strip_suffix(&field.name).and_then(|it| it.strip_suffix('.'));
-        if is_written(name) || !parent.is_none_or(is_written) {
+        if is_written(name)
+            || untyped.iter().any(|it| it.to_lowercase() == name.to_lowercase())
+            || !parent.is_none_or(is_written)
+        {
             continue;
         }
         let plain = match (&field.write_default, field.field_type.as_primitive_type()) {
