@@ -1,6 +1,6 @@
 # B730: an append takes a table out of its second rack
 
-**Found by** a model that tested the release binary. **It is open.**
+**Found by** a model that tested the release binary.
 
 ## How it showed
 
@@ -9,3 +9,5 @@ A table was loaded across two racks. While one was down, a row was appended with
 ## The cause
 
 By reading: `Submission::redundancy` chooses the rule of an edit from its flag and the roster, and never looks at the table whose files it keeps.
+
+**Fix.** It is [B755](bug-b755-an-edit-changes-the-rule-for-copies.md), which has the fix, its cost and its test.

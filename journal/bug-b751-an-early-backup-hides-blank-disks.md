@@ -6,4 +6,11 @@
 
 **Cause,** by reading. The stale catalog has no table, so `Keepers::is_whole` is true, and the blank disks are never marked. When the epoch is disproved, nothing makes blank again the disks whose first position is of that epoch.
 
-It is open.
+**Fix.** When a disk stops being blank, its mark is renamed for the quorum's epoch. `recover` counts a disk as blank if it was filled in or after the epoch whose catalog has proved to be old.
+To have the worker mark itself again when it hears of that would miss one that is down just then.
+
+**What is left,** by reading. If those coordinators are lost too before `recover` has run, the old epoch is no longer known, and such a disk is trusted.
+
+**Cost.** One more empty file in a worker's `--data`, which an earlier release ignores, and two fields in messages.
+
+**Test.** The case `a_backup_from_before_the_first_worker_does_not_hide_blank_disks`.

@@ -6,4 +6,9 @@
 
 **Cause,** by reading. `Submission::redundancy` never looks at the version whose files the job keeps, and the new version takes the job's rule.
 
-It is open.
+**Fix.** A version that keeps its table's rows keeps its rule. The job's own rule now only says when it may commit, and by default it is no stricter than the table's. So an append with `--copies-across machines` still commits while a rack is down, and leaves the table short until repair has reached that rack again.
+To refuse the flag on such a table would need no change of the commit, but nothing could then be appended during the outage. Commits in an earlier release's log replay as they did, since they state no expectation.
+
+**Cost.** Nothing is stored anew. A table whose rule an earlier edit has changed stays so until it is made again.
+
+**Test.** The case `an_insert_leaves_a_table_its_rule_for_copies`.

@@ -57,6 +57,8 @@ pub struct RecoveryStatus {
     pub cluster: ClusterId,
     pub has_leader: bool,
     pub state: RecoveryState,
+    /// The epoch from which the quorum's catalog has lacked what a recovery brings back, once there is a leader.
+    pub epoch: Option<u64>,
     /// Every worker that is known of, and whether it has a session with the leader.
     pub workers: Vec<(Address, bool)>,
     pub tables: Vec<(String, JobId)>,
@@ -109,4 +111,7 @@ pub struct StoreListing {
     pub workers: Option<(ClusterId, Vec<Address>)>,
     /// Whether the disk was empty, and has not been in a cluster with a whole catalog since.
     pub is_blank: bool,
+    /// The epoch of the quorum in which it stopped being blank, unless an operator has accepted it.
+    pub filled_in: Option<u64>,
+    pub is_ephemeral: bool,
 }

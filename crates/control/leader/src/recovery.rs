@@ -100,6 +100,7 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
         cluster: cluster.settings.cluster,
         has_leader: true,
         state: catalog.recovery().state(),
+        epoch: Some(catalog.recovery().epoch()),
         workers: workers.collect(),
         tables: tables.map(|(name, version)| (name.into(), version.table.job)).collect(),
         settled: catalog.known_versions().collect(),

@@ -3,7 +3,10 @@
 //!
 //! A disk is filled once it has taken over all records of a whole cluster, which is one that has its catalog and a
 //! manifest of every table. Until then an empty file marks it, and no position is stored without that file.
-//! Nothing else on the disk is evidence, since a leader sends its files in any order. Calls block.
+//! Nothing else on the disk is evidence, since a leader sends its files in any order.
+//!
+//! A catalog that passed for whole can prove to be a backup's. So the mark is then renamed for the epoch of the quorum
+//! that filled the disk, by which a recovery knows whether to trust that. Calls block.
 
 use std::fs::{self, File};
 use std::io;
@@ -15,6 +18,7 @@ use lazyjoin_model::Tenure;
 use crate::disk::{Disk, unless_absent};
 
 const FILE_NAME: &str = "blank.lazyjoin";
+const FILLED: &str = "filled.lazyjoin-";
 
 /// The [`Witness`](crate::witness::Witness) owns it, and tells it whether the disk has a position.
 pub struct Blankness {
@@ -55,14 +59,41 @@ impl Blankness {
         self.is_filled_early = false;
     }
 
-    /// The disk has been filled, or the operator has given up the one before it.
-    pub fn end(&mut self, has_position: bool) -> io::Result<()> {
-        self.is_filled_early = !has_position;
-        if self.disk.watch(|| fs::exists(self.path()))? {
-            self.disk.watch(|| unless_absent(fs::remove_file(self.path())))?;
+    pub fn fill(&mut self, has_position: bool, epoch: u64) -> io::Result<()> {
+        if self.is_blank(has_position)? {
+            self.before_position(has_position)?;
+            let filled = self.disk.data.join(format!("{FILLED}{epoch}"));
+            self.disk.watch(|| fs::rename(self.path(), filled))?;
+            self.is_filled_early = !has_position;
             self.disk.sync(&self.disk.data)?;
         }
         Ok(())
+    }
+
+    /// The operator has given up the disk before this one.
+    pub fn accept(&mut self, has_position: bool) -> io::Result<()> {
+        self.is_filled_early = !has_position;
+        let filled = self.filled_in()?.map(|it| self.disk.data.join(format!("{FILLED}{it}")));
+        for path in filled.into_iter().chain([self.path()]) {
+            self.disk.watch(|| unless_absent(fs::remove_file(path)))?;
+        }
+        self.disk.sync(&self.disk.data)
+    }
+
+    /// The epoch in which the disk was last filled, unless it has been accepted since.
+    pub fn filled_in(&self) -> io::Result<Option<u64>> {
+        let mut latest = None;
+        for entry in
+            self.disk.watch(|| unless_absent(fs::read_dir(&self.disk.data)))?.into_iter().flatten()
+        {
+            let name = entry?.file_name();
+            latest = latest.max(name.to_str().and_then(|it| it.strip_prefix(FILLED)?.parse().ok()));
+        }
+        Ok(latest)
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        self.tenure
     }
 
     fn needs_mark(&self, has_position: bool) -> bool {

@@ -5,8 +5,10 @@
 use std::io;
 use std::sync::Arc;
 
+use lazyjoin_model::Tenure;
 use lazyjoin_protocol::recovery::{Inspected, Inspection, StoreListing};
 
+use crate::blank::Blankness;
 use crate::disk::read_fault;
 use crate::node::Node;
 use crate::store;
@@ -16,7 +18,9 @@ pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
     let inspected = match inspection {
         Inspection::Store => file_ops.run(move || list(&shared)).await.map(Inspected::Store),
         Inspection::AcceptBlank => {
-            let accept = move || shared.witness.end_blankness().and_then(|()| list(&shared));
+            let accept = move || {
+                shared.witness.with_blankness(Blankness::accept).and_then(|()| list(&shared))
+            };
             file_ops.run(accept).await.map(Inspected::Store)
         }
         Inspection::Manifest(job, offset) => {
@@ -33,12 +37,18 @@ pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
 }
 
 fn list(node: &Node) -> io::Result<StoreListing> {
+    let blankness = |it: &mut Blankness, has_position| {
+        Ok((it.is_blank(has_position)?, it.filled_in()?, it.tenure()))
+    };
+    let (is_blank, filled_in, tenure) = node.witness.with_blankness(blankness)?;
     Ok(StoreListing {
         cluster: node.witness.newest().map(|position| position.cluster),
         segments: node.store.list(None)?,
         manifests: node.store.manifests.list()?,
         facts: node.store.drop_records.list()?,
         workers: node.members.saved()?,
-        is_blank: node.witness.is_blank()?,
+        is_blank,
+        filled_in,
+        is_ephemeral: tenure != Tenure::Stable,
     })
 }

@@ -51,16 +51,13 @@ impl Witness {
         self.position.get()
     }
 
-    /// See [`crate::blank`]. Blocks.
-    pub fn is_blank(&self) -> io::Result<bool> {
+    /// Runs `work` on the disk's [`Blankness`], with whether the disk has a position. Blocks.
+    pub fn with_blankness<T>(
+        &self,
+        work: impl FnOnce(&mut Blankness, bool) -> io::Result<T>,
+    ) -> io::Result<T> {
         let path = lock(&self.position.path);
-        lock(&self.blankness).is_blank(self.position.is_on_disk(&path)?)
-    }
-
-    /// See [`Blankness::end`]. Blocks.
-    pub fn end_blankness(&self) -> io::Result<()> {
-        let path = lock(&self.position.path);
-        lock(&self.blankness).end(self.position.is_on_disk(&path)?)
+        work(&mut lock(&self.blankness), self.position.is_on_disk(&path)?)
     }
 
     /// Whether this process has been given a position since its memory may last have gone back, and its
@@ -223,6 +220,16 @@ mod tests {
 
     const POSITION: WitnessedPosition =
         WitnessedPosition { cluster: ClusterId(0xfeed), term: 7, index: 1234 };
+
+    impl Witness {
+        fn is_blank(&self) -> io::Result<bool> {
+            self.with_blankness(|it, has_position| it.is_blank(has_position))
+        }
+
+        fn end_blankness(&self) -> io::Result<()> {
+            self.with_blankness(|it, has_position| it.fill(has_position, 1))
+        }
+    }
 
     fn load_from(data: &Path) -> io::Result<Witness> {
         Witness::load(Arc::new(Disk::new(data.into())), Tenure::Stable)

@@ -294,6 +294,10 @@ impl Catalog {
             true => Summary { redundancy: version.rule(), ..summary },
             false => with_totals(summary, &version.table.files, version.rule()),
         };
+        // The job's own rule only says when it may commit. Repair gives its files that of their table.
+        if let Some(base) = self.continued_by(job).filter(|_| job.request.mode().keeps_rows()) {
+            version.redundancy = base.redundancy.or(version.redundancy);
+        }
         version.lineage =
             job.expects.map(|_| self.lineage_after(job, &version.table, &summary).into());
         let successor = self.continued_by(job).map(|_| id);

@@ -54,6 +54,8 @@ impl<'a> Inspector<'a> {
             manifests,
             workers,
             is_blank: listing.is_blank,
+            filled_in: listing.filled_in,
+            is_ephemeral: listing.is_ephemeral,
         })
     }
 

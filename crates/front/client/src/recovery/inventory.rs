@@ -23,6 +23,8 @@ pub(super) struct Store {
     /// Each manifest, or why it cannot be read.
     pub manifests: Vec<(JobId, Result<Manifest, String>)>,
     pub is_blank: bool,
+    pub filled_in: Option<u64>,
+    pub is_ephemeral: bool,
 }
 
 /// Why a worker's store was not listed.
@@ -66,6 +68,9 @@ pub(super) struct Inventory {
     pub catalogued_files: BTreeMap<JobId, Vec<(SegmentId, FileStats)>>,
     /// The workers that run on a blank disk, or on one of this other cluster.
     changed_disks: BTreeMap<Address, Option<ClusterId>>,
+    /// The epoch in which each disk stopped being blank.
+    filled_in: BTreeMap<Address, u64>,
+    ephemeral: BTreeSet<Address>,
     /// The versions with a record of a drop that is known to be true.
     dropped: BTreeSet<JobId>,
     /// For each version, how many workers have a record of its drop that may be false.
@@ -82,15 +87,19 @@ pub(super) struct Inventory {
 impl Inventory {
     pub fn add(&mut self, worker: Address, store: Result<Store, Unseen>) {
         self.changed_disks.remove(&worker);
-        let Store { workers, segments, facts, manifests, is_blank } = match store {
-            Ok(store) => store,
-            Err(Unseen::Failed(reason)) => return drop(self.absent.insert(worker, reason)),
-            Err(Unseen::OtherCluster(other)) => {
-                self.absent.insert(worker.clone(), format!("{worker} belongs to cluster {other}"));
-                self.changed_disks.insert(worker, Some(other));
-                return;
-            }
-        };
+        let Store { workers, segments, facts, manifests, is_blank, filled_in, is_ephemeral } =
+            match store {
+                Ok(store) => store,
+                Err(Unseen::Failed(reason)) => return drop(self.absent.insert(worker, reason)),
+                Err(Unseen::OtherCluster(other)) => {
+                    self.absent
+                        .insert(worker.clone(), format!("{worker} belongs to cluster {other}"));
+                    self.changed_disks.insert(worker, Some(other));
+                    return;
+                }
+            };
+        self.filled_in.extend(filled_in.map(|it| (worker.clone(), it)));
+        self.ephemeral.extend(is_ephemeral.then(|| worker.clone()));
         self.changed_disks.extend(is_blank.then(|| (worker.clone(), None)));
         let mut maybe_dropped = BTreeSet::new();
         for StoredCopy { segment, bytes, checksum } in segments {
@@ -163,6 +172,14 @@ impl Inventory {
     /// disk is of. A whole catalog knows all that those disks did.
     pub fn changed_disks(&self, status: &RecoveryStatus) -> BTreeMap<Address, Option<ClusterId>> {
         let mut changed = self.changed_disks.clone();
+        // A catalog that has proved to be old has given a disk no more than it had.
+        let filled =
+            self.filled_in.iter().filter(|it| status.epoch.is_some_and(|since| since <= *it.1));
+        let stable = self.workers_on_disks(status).filter(|it| !it.1.is_ephemeral());
+        let taken = stable.map(|it| it.0).filter(|it| self.ephemeral.contains(it));
+        for worker in filled.map(|it| it.0.clone()).chain(taken) {
+            changed.entry(worker).or_default();
+        }
         changed.retain(|_, _| status.state != RecoveryState::NotNeeded);
         changed
     }
@@ -447,6 +464,7 @@ pub(super) mod tests {
 
     pub fn lost_catalog() -> RecoveryStatus {
         RecoveryStatus {
+            epoch: None,
             cluster: ClusterId(1),
             has_leader: true,
             state: RecoveryState::Required,

@@ -138,7 +138,6 @@ def an_insert_reports_its_changed_rows() -> str | None:
 
 
 @case
-@known_issue("B755", "two_machines")
 def an_insert_leaves_a_table_its_rule_for_copies() -> str | None:
     write("t/0.parquet", k=range(100))
     with cluster(4, worker_flags=lambda name: ["--rack", "a" if name < "w2" else "b"]) as nodes:

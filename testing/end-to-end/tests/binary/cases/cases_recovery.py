@@ -293,7 +293,6 @@ def a_recovery_does_not_wait_for_a_worker_that_has_retired() -> str | None:
 
 
 @case
-@known_issue("B750", "100 rows", is_a_race=True)
 def an_ephemeral_worker_does_not_pass_for_the_lost_one_whose_address_it_has() -> str | None:
     with table_on_a_worker_that_is_down() as nodes:
         nodes.must("sql", "DELETE FROM t WHERE k < 50")
@@ -308,7 +307,6 @@ def an_ephemeral_worker_does_not_pass_for_the_lost_one_whose_address_it_has() ->
 
 
 @case
-@known_issue("B751", "100 rows", is_a_race=True)
 def a_backup_from_before_the_first_worker_does_not_hide_blank_disks() -> str | None:
     def back_up(nodes: Nodes) -> None:
         nodes.kill(*nodes.coordinators)
