@@ -706,7 +706,6 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Equality deletes: sets that remember their files](equality-deletes.md)
 - [A long Delta log](long-delta-logs.md)
 - [Glue, S3 Tables, and keys with two slashes](amazons-catalogs.md)
-- [Credentials that a catalog hands out](vended-credentials.md)
 - [B512 to B519: results on the wrong server, and five needless failures around a catalog's credentials](bug-b512-a-result-on-the-wrong-server.md)
 - [B532: a look for a commit waited behind other tables](bug-b532-a-look-waited-its-turn.md)
 - [The wheel holds the binary once](the-wheel.md)

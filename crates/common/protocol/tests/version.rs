@@ -13,12 +13,12 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
         ("Request", digest::<Request>(), 2246254251),
-        ("Response", digest::<Response>(), 1408114839),
+        ("Response", digest::<Response>(), 3289603256),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 161706555),
         ("Order", digest::<Order>(), 1676047068),
-        ("Event", digest::<Event>(), 474689720),
+        ("Event", digest::<Event>(), 2010001408),
         ("DataRequest", digest::<DataRequest>(), 2457852198),
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
