@@ -11,3 +11,5 @@
 **Test.** `a_stray_file_hides_neither_a_lost_copy_nor_a_new_one`, and a case for each in `cases_attaching.py`.
 
 **Cost.** The regular look-up sends each owner its paths, where the owner used to send them.
+
+**Two cases missed a moment.** Those of B626 and B627 waited for the owner to leave the file's holders. One run waited in vain: the owner was struck, and was a holder again within moments, with the second managed copy. They now wait for that copy.

@@ -47,6 +47,11 @@ def replicated(folder: str = "") -> Iterator[Nodes]:
         yield nodes
 
 
+def has_two_managed_copies(path: str, nodes: Nodes) -> bool:
+    """The holders would not show a lost file for long, since its owner may be given the second copy."""
+    return len(copies_of(path, nodes.workers)) >= 2
+
+
 def let_the_times_of_files_settle() -> None:
     """A worker does not trust the times of a file that has just been written."""
     time.sleep(3)
@@ -81,9 +86,9 @@ def a_managed_copy_is_the_source_when_the_owners_file_cannot_be_read() -> str | 
 def the_deletion_of_a_file_is_noticed_beside_a_stray_one() -> str | None:
     with replicated() as nodes:
         Path("w0/input/scans/today.csv").write_text("k\n1\n")
-        os.remove(FIRST)
+        os.rename(FIRST, "away.parquet")
         nodes.must("scrub")
-        is_noticed = until(lambda: "w0" not in nodes.holders("scans")[0], patience(LISTING_SECONDS))
+        is_noticed = until(lambda: has_two_managed_copies("away.parquet", nodes), patience(LISTING_SECONDS))
         return unless(is_noticed, "the deleted file still counts as one of two copies")
 
 
@@ -91,15 +96,15 @@ def the_deletion_of_a_file_is_noticed_beside_a_stray_one() -> str | None:
 def a_name_that_vanishes_during_a_listing_costs_no_other_file_its_copy() -> str | None:
     """To a listing, a link to nothing is a file that went just after its name was read."""
     with replicated() as nodes:
-
-        def owned() -> int:
-            return sum("w0" in holders for holders in nodes.holders("scans")[::4])
-
         os.symlink("nothing", "w0/input/scans/gone.parquet")
-        # The loss of this file shows that the folder has been listed.
-        os.remove(FIRST)
-        awaited(lambda: owned() < 2)
-        return unless(not until(lambda: owned() == 0, 3), "both of w0's copies were struck")
+        # The loss of this file shows that the folder has been searched.
+        os.rename(FIRST, "away.parquet")
+        awaited(lambda: has_two_managed_copies("away.parquet", nodes))
+
+        def is_struck() -> bool:
+            return "w0" not in nodes.holders("scans")[4] or has_two_managed_copies("w0/input/scans/4.parquet", nodes)
+
+        return unless(not until(is_struck, 3), "both of w0's copies were struck")
 
 
 @case
