@@ -88,7 +88,9 @@ def the_deletion_of_a_file_is_noticed_beside_a_stray_one() -> str | None:
         Path("w0/input/scans/today.csv").write_text("k\n1\n")
         os.rename(FIRST, "away.parquet")
         nodes.must("scrub")
-        is_noticed = until(lambda: has_two_managed_copies("away.parquet", nodes), patience(LISTING_SECONDS))
+        is_noticed = until(
+            lambda: has_two_managed_copies("away.parquet", nodes), patience(LISTING_SECONDS)
+        )
         return unless(is_noticed, "the deleted file still counts as one of two copies")
 
 
@@ -102,7 +104,9 @@ def a_name_that_vanishes_during_a_listing_costs_no_other_file_its_copy() -> str 
         awaited(lambda: has_two_managed_copies("away.parquet", nodes))
 
         def is_struck() -> bool:
-            return "w0" not in nodes.holders("scans")[4] or has_two_managed_copies("w0/input/scans/4.parquet", nodes)
+            return "w0" not in nodes.holders("scans")[4] or has_two_managed_copies(
+                "w0/input/scans/4.parquet", nodes
+            )
 
         return unless(not until(is_struck, 3), "both of w0's copies were struck")
 
