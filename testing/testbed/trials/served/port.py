@@ -271,4 +271,6 @@ def values(options, home):
         assert not as_delta and "_lazyjoin_class" in as_plain, (as_delta, as_plain)
 
 
-CASES = {f"port: {it.__name__}": it for it in [starting, values, credentials, versions, damage, limits]}
+CASES = {
+    f"port: {it.__name__}": it for it in [starting, values, credentials, versions, damage, limits]
+}
