@@ -6,6 +6,8 @@
 
 **Fix.** The manifest has the [lineage](lineage.md), so whatever brings back the rows brings back the ids. No entry leaves that list before the workers have recorded its name. A job also fails at its commit if the table has come to contain its name, as a second recovery can bring about.
 
+The first form of this fix listed only the jobs that continue a table. But the `load --replace` beneath an append may have had no manifest either, and its repeat would then have replaced the table again. So the list begins with that job.
+
 **Cost.** That of the lineage.
 
 **Test.** `an_append_that_only_its_successors_manifest_shows_does_not_run_again` in `end-to-end/tests/binary/lineage.rs`, and `client/recovery/histories.rs`.

@@ -146,6 +146,29 @@ def rival_editors(it: Errand) -> None:
     it.claim(NO_LOST_UPDATE, f"the table after {outcomes}", place.read(NO_LOST_UPDATE), truth)
 
 
+def rival_inserters(it: Errand) -> None:
+    """Four clients add the same batches of rows, each only if the table lacks it."""
+    place, outcomes = Place(it, it.rng.choice(["cluster", None])), dict[tuple[int, int], int]()
+    table = f"--table=s={an_input(it, 's', it.scans)}"
+    rows = "SELECT scan, {} AS batch FROM s"
+    it.ask(APPEND, "sql", rows.format(0), table, *place.words)
+
+    def client(number: int) -> None:
+        for batch in 1, 2, 3:
+            missing = f"{rows.format(batch)} WHERE NOT EXISTS (FROM t WHERE batch = {batch})"
+            words = statement(it, place, f"INSERT INTO t {missing}", table)
+            outcomes[number, batch] = submit(it, NO_LOST_UPDATE, words, may_fail=True)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(client, range(4)))
+    if set(outcomes.values()) - {0, 1}:
+        raise CutShort
+    batches = {0} | {batch for (_, batch), code in outcomes.items() if code == 0}
+    values = ", ".join(f"({batch})" for batch in batches)
+    truth = it.sql(f"SELECT scan, batch FROM scans, (VALUES {values}) v(batch)")
+    it.claim(NO_LOST_UPDATE, f"the table after {outcomes}", place.read(NO_LOST_UPDATE), truth)
+
+
 @a_round(2)
 def edits(it: Nemesis) -> None:
-    it.under_any_faults([one_editor, one_editor, rival_editors])
+    it.under_any_faults([one_editor, one_editor, rival_editors, rival_inserters])

@@ -16,7 +16,7 @@ pub struct Lineage {
     pub rows_of: JobId,
     /// The quorum's epoch at the commit. With the commit's sequence, it orders commits even if a log has gone back.
     pub quorum_epoch: u64,
-    /// The jobs that have changed the table in part, or made it of its own rows, oldest first.
+    /// The job that began the table, and each that has continued it.
     pub applied: Vec<Applied>,
     /// Whether `applied` has let go of some, so that a job may be in the table without being listed.
     pub has_forgotten: bool,

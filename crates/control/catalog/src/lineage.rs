@@ -102,9 +102,7 @@ impl Catalog {
             }
             (lineage.applied, lineage.has_forgotten) = (earlier.applied, earlier.has_forgotten);
         }
-        if keeps_rows || base.is_some() {
-            lineage.applied.push(entry_of(job, summary));
-        }
+        lineage.applied.push(entry_of(job, summary));
         self.bound(&mut lineage);
         lineage
     }

@@ -61,3 +61,12 @@ impl Endings {
 pub(super) fn committed_at(manifest: &Manifest) -> (u64, u64) {
     manifest.lineage.as_ref().map_or((0, 0), |it| (it.quorum_epoch, manifest.order.sequence))
 }
+
+/// Whether the log that has committed a version, which has its name now, is sure to have seen the other end.
+pub(super) fn has_replaced(present: &Manifest, other: &Manifest) -> bool {
+    let mut contained = present.lineage.iter().flat_map(|it| &it.applied);
+    let ((epoch, sequence), later) = (committed_at(other), committed_at(present));
+    // Within one epoch of the quorum, the log has lost nothing.
+    other.lineage.is_some() && epoch == later.0 && sequence < later.1
+        || contained.any(|it| it.job == other.table.job)
+}

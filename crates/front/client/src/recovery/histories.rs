@@ -9,7 +9,7 @@ use std::time::Duration;
 use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, RecoveryCommand};
 use lazyjoin_model::*;
 use lazyjoin_protocol::client::{JobState, Refusal, Reply, Request, Response};
-use lazyjoin_protocol::recovery::RecoveryStep;
+use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -87,8 +87,8 @@ impl World {
         self.disk.facts.extend(self.catalog.earlier_records(None, u64::MAX, 0..usize::MAX));
     }
 
-    fn repeat(&mut self, job: JobId) {
-        let reply = self.ask(Request::Submit(request(job, WriteMode::Append).into()));
+    fn repeat(&mut self, job: JobId, mode: WriteMode) {
+        let reply = self.ask(Request::Submit(request(job, mode).into()));
         let is_confirmed = match reply {
             Ok(Response::Job(it)) if matches!(it.state, JobState::Ended(Outcome::Committed(_))) => {
                 true
@@ -98,26 +98,30 @@ impl World {
             }
             other => panic!("{job} runs again: {other:?}"),
         };
-        assert_eq!(is_confirmed, self.contained.contains(&job), "the repeat of {job}");
+        let is_current = self.contained.last() == Some(&job);
+        let holds = is_current || mode.keeps_rows() && self.contained.contains(&job);
+        assert_eq!(is_confirmed, holds, "the repeat of {job}");
     }
 }
 
 #[test]
 fn a_table_has_one_history_through_recoveries_that_have_few_records() {
     for seed in 0..100 {
-        let (random, mut world, mut appends) =
+        let (random, mut world, mut jobs) =
             (&mut StdRng::seed_from_u64(seed), World::default(), Vec::new());
         world.begin_epoch();
         for step in 0..40 {
             match (random.random_range(0..12), world.contained.first().copied()) {
                 // Only the last of several commits gets a manifest.
-                (0..4, _) => {
+                (0..5, _) => {
                     for number in 0..random.random_range(1..4) {
-                        appends.push(JobId(seed << 16 | step << 8 | number));
-                        world.commit(appends[appends.len() - 1], WriteMode::Append);
+                        let job = JobId(seed << 16 | step << 8 | number);
+                        let replaces = random.random_ratio(1, 6);
+                        let mode = if replaces { WriteMode::Replace } else { WriteMode::Append };
+                        world.commit(job, mode);
+                        jobs.push((job, mode));
                     }
                 }
-                (4, _) => world.commit(JobId(seed << 16 | step << 8), WriteMode::Replace),
                 (5, Some(_)) => {
                     let version = world.catalog.tables().named(TABLE).unwrap().table.job;
                     let drop = Request::Drop { table: TABLE.into(), version, token: step };
@@ -126,15 +130,9 @@ fn a_table_has_one_history_through_recoveries_that_have_few_records() {
                 }
                 (6 | 7, _) if !world.disk.manifests.is_empty() => {
                     // The coordinators may have been lost before any worker had recorded these names.
-                    let unrecorded =
-                        world.catalog.tables().named(TABLE).and_then(|it| it.lineage.clone());
-                    let names = Vec::from_iter(
-                        unrecorded.iter().flat_map(|it| &it.applied).map(|it| it.name),
-                    );
-                    world
-                        .disk
-                        .facts
-                        .retain(|it| !matches!(it, Fact::Spent(name) if names.contains(name)));
+                    let name = |job: &JobId| (Ending::hash_of(&format!("job-{job}")), 0);
+                    let spent = Vec::from_iter(world.contained.iter().map(name).map(Fact::Spent));
+                    world.disk.facts.retain(|it| !spent.contains(it));
                     world.catalog = Catalog::default();
                     world.begin_epoch();
                     world
@@ -144,7 +142,9 @@ fn a_table_has_one_history_through_recoveries_that_have_few_records() {
                     world.recover();
                 }
                 (8, _) => world.begin_epoch(),
-                _ => appends.choose(random).into_iter().for_each(|&job| world.repeat(job)),
+                _ => {
+                    jobs.choose(random).into_iter().for_each(|&(job, mode)| world.repeat(job, mode))
+                }
             }
             // Its answer waits until the worker has the manifests and the records.
             world.ask(Request::Scrub).unwrap();
@@ -193,5 +193,33 @@ fn a_manifest_that_is_older_than_the_records_of_drops_is_a_question_for_the_oper
         }
         let report = plan(&lost_catalog(), &inventory, &Choices::default()).unwrap().1;
         assert_eq!(report.disputes.contains_key(TABLE), is_asked);
+    }
+}
+
+#[test]
+fn a_replaced_version_that_a_worker_returns_with_is_left_out_though_no_record_of_it_is_left() {
+    for (mode, has_restarted) in [(WriteMode::Replace, false), (WriteMode::Append, true)] {
+        let mut world = World::default();
+        world.commit(JobId(1), WriteMode::Replace);
+        world.ask(Request::Scrub).unwrap();
+        has_restarted.then(|| world.begin_epoch());
+        world.commit(JobId(2), mode);
+        world.ask(Request::Scrub).unwrap();
+
+        let manifests = world.disk.manifests.into_iter().map(|(job, it)| (job, Ok(it))).collect();
+        let mut inventory = Inventory::default();
+        inventory.add(Address("w:1".into()), Ok(Store { manifests, ..Store::default() }));
+        let status = RecoveryStatus {
+            state: RecoveryState::NotNeeded,
+            tables: vec![(TABLE.into(), JobId(2))],
+            settled: vec![JobId(2)],
+            standing: vec![JobId(2)],
+            ..lost_catalog()
+        };
+        let report = plan(&status, &inventory, &Choices::default()).unwrap().1;
+        assert_eq!(
+            (report.tables.len(), Vec::from_iter(report.dropped.into_keys())),
+            (1, vec![JobId(1)])
+        );
     }
 }

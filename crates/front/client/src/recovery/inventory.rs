@@ -11,7 +11,7 @@ use lazyjoin_model::{
 use lazyjoin_protocol::recovery::RecoveryStatus;
 use lazyjoin_protocol::session::StoredCopy;
 
-use super::endings::{Endings, Verdict, committed_at};
+use super::endings::{Endings, Verdict, committed_at, has_replaced};
 
 /// The listing of one worker's store.
 #[derive(Default)]
@@ -291,11 +291,8 @@ impl Inventory {
                 }
                 _ => own.clone(),
             };
-            // Within one epoch of the quorum the log has lost nothing, so it has seen this version end.
-            let is_replaced = present.get(&name).copied().flatten().is_some_and(|later| {
-                let ((epoch, sequence), later) = (committed_at(manifest), committed_at(later));
-                epoch == later.0 && sequence < later.1 && manifest.lineage.is_some()
-            });
+            let later = present.get(&name).copied().flatten();
+            let is_replaced = later.is_some_and(|later| has_replaced(later, manifest));
             Some((
                 job,
                 if is_replaced { Verdict::Dropped } else { self.endings.verdict(&name, manifest) },
