@@ -4,8 +4,9 @@
 use std::fs;
 
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{Location, TableFile};
+use lazyjoin_model::{Checksum, FileStats, Location, TableFile};
 use lazyjoin_testbed::Cluster;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{Shell, cluster, copy_folder};
 use crate::recovering::{lose_coordinators, start, version};
@@ -32,15 +33,29 @@ fn with_manifest(change: impl Fn(&mut Manifest)) -> (Cluster, Shell) {
 
 #[test]
 fn a_table_whose_manifest_is_larger_than_any_request_of_a_client_is_recovered() {
-    const FILES: usize = 20_000;
+    recover_files(20_000, 3400);
+}
+
+#[test]
+#[ignore = "it takes a minute and some gigabytes"]
+fn a_table_of_as_many_files_as_a_load_may_have_is_recovered() {
+    recover_files(1 << 20, 40);
+}
+
+fn recover_files(count: usize, folder_bytes: usize) {
     let (_cluster, shell) = with_manifest(|manifest| {
+        let first = manifest.table.files[0].clone();
         let file = |at| TableFile {
-            location: Location::Input(format!("scans/{}/{at}.parquet", "x".repeat(3400))),
-            ..manifest.table.files[0].clone()
+            location: Location::Input(format!("scans/{}/{at}.parquet", "x".repeat(folder_bytes))),
+            stats: FileStats {
+                checksum: Checksum(xxh3_64(&usize::to_le_bytes(at))),
+                ..first.stats
+            },
+            ..first.clone()
         };
-        manifest.table.files = (0..FILES).map(file).collect();
+        manifest.table.files = (0..count).map(file).collect();
     });
-    assert_eq!(shell.json("recover")["tables"][1]["files"], FILES);
+    assert_eq!(shell.json("recover")["tables"][1]["files"], count);
     assert_eq!(shell.tables(), ["parcels", "scans"]);
     shell.ok("drop scans");
 }
