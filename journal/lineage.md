@@ -50,3 +50,6 @@ At its bounds it is about 1.5 MB, which every commit of that table copies once a
 
 - The simulator's `HISTORY_SEEDS` race appends, inserts, rewrites, replacements, drops and repeats under faults. `oracle/batches.rs` models a table as a set of batches, for every family of seeds.
 - `client/recovery/histories.rs` adds recoveries, with the real plan and leader, one worker, and three records of ended versions. The simulator itself still runs no `recover`.
+
+Three patches in `testing/planted` put the old rules for repeats, appends and drops back, and those seeds catch each. At first only one seed in 300 caught the drop, since
+a simulated client sent it right after its look-up. Some now pause in between.

@@ -56,6 +56,8 @@ pub enum Operation {
     Cancel(String),
     Read(String),
     Drop(String),
+    /// Pauses for so long between looking the table up and dropping it.
+    SlowDrop(String, Duration),
     Status,
     /// Asks for the worker on this host to retire, and polls until it has. If that takes too long,
     /// the client cancels the retirement.
@@ -90,7 +92,9 @@ impl Operation {
             }
             Operation::Insert(request) => Request::Table(request.into.clone()),
             Operation::Cancel(name) => Request::Cancel(name.clone()),
-            Operation::Read(table) | Operation::Drop(table) => Request::Table(table.clone()),
+            Operation::Read(table) | Operation::Drop(table) | Operation::SlowDrop(table, _) => {
+                Request::Table(table.clone())
+            }
             Operation::Status => Request::Status,
             &Operation::Retire(host, losses) => Request::Retire(address(host), Some(losses)),
         }
@@ -151,6 +155,11 @@ pub fn deliver_reply(world: &mut World, ticket: Ticket, reply: Reply) {
             (client.operations[0], client.request, client.sent) =
                 (Operation::Run(request, Vec::new()), None, None);
             return;
+        }
+        (Operation::SlowDrop(table, pause), Ok(Response::Table(found, _))) => {
+            world.clients[at].trigger =
+                Trigger { after: Milestone::Start, delay: world.env.now + pause };
+            Some(Request::Drop { table, version: found.job, token: ticket.0 })
         }
         (Operation::Drop(table), Ok(Response::Table(found, _))) => {
             Some(Request::Drop { table, version: found.job, token: ticket.0 })

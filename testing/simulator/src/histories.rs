@@ -42,7 +42,9 @@ impl Scenario {
                 5 => rewrite(name, &join, random),
                 _ => Operation::Insert(append(name)),
             };
-            let drop = random.random_ratio(1, 4).then(|| Operation::Drop(join.into.clone()));
+            let pause = Duration::from_millis(random.random_range(0..8000));
+            let drop =
+                random.random_ratio(1, 4).then(|| Operation::SlowDrop(join.into.clone(), pause));
             for operations in [vec![rival, own], Vec::from_iter(drop)] {
                 let after = match random.random() {
                     true => Milestone::RefreshSubmitted(night),
