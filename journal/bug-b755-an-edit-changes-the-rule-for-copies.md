@@ -6,8 +6,10 @@
 
 **Cause,** by reading. `Submission::redundancy` never looks at the version whose files the job keeps, and the new version takes the job's rule.
 
-**Fix.** A version that keeps its table's rows keeps its rule. The job's own rule now only says when it may commit, and by default it is no stricter than the table's. So an append with `--copies-across machines` still commits while a rack is down, and leaves the table short until repair has reached that rack again.
+**Fix.** A version that keeps its table's rows keeps its rule. The job's own rule now only says when it may commit. So an append with `--copies-across machines` still commits while a rack is down, and leaves the table short until repair has reached that rack again.
 To refuse the flag on such a table would need no change of the commit, but nothing could then be appended during the outage. Commits in an earlier release's log replay as they did, since they state no expectation.
+
+A first version also gave a job its table's weaker rule by default. The simulator's oracle refused that in 4 of 200 seeds, since the manual promises a job two racks whenever there are two. It was not needed, and is gone.
 
 **Cost.** Nothing is stored anew. A table whose rule an earlier edit has changed stays so until it is made again.
 

@@ -392,9 +392,6 @@ impl Submission {
                 let counted =
                     roster.staying().filter(|(id, it)| !it.site.is_ephemeral() || is_here(*id));
                 let sites = Vec::from_iter(counted.map(|(_, it)| &it.site));
-                let kept = cluster.catalog().kept_by(request).and_then(|it| it.rule());
-                let inherited =
-                    kept.filter(|it| !it.is_across_racks()).map(|_| FailureDomain::Machines);
                 match request.copies_across {
                     None if cluster.settings.is_hosted && sites.len() < 2 => Ok(Redundancy::OneCopy),
                     _ if !sites.is_empty() && !sites.iter().any(|it| it.keeps_tables()) => {
@@ -403,7 +400,7 @@ impl Submission {
                              s3://lake/table/, or start two workers without that flag".into(),
                         ))
                     }
-                    wanted => Redundancy::choose(wanted.or(inherited), &sites),
+                    wanted => Redundancy::choose(wanted, &sites),
                 }
             }
         }
