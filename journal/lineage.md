@@ -54,10 +54,10 @@ At its bounds it is about 1.5 MB, which every commit of that table copies once a
 Three patches in `testing/planted` put the old rules for repeats, appends and drops back, and those seeds catch each. At first only one seed in 300 caught the drop, since
 a simulated client sent it right after its look-up. Some now pause in between.
 
-The suite runs 300 of those seeds. Of the next 1,500, none broke the serial order, but eight broke another promise, each by a plain append under faults. They are open, and their causes were not found:
+The suite runs 300 of those seeds. Of the next 1,500, none broke the serial order, but eight broke another promise, each by a plain append under faults. They are open:
 
 | Seeds | The oracle says |
 |---|---|
-| 56000428, 56000620, 56000785 | The append has the rule of two machines where two racks are due. In the first, a new worker had just joined. |
+| 56000428, 56000620, 56000785 | The append has the rule of two machines where two racks are due. In the first, a second rack had just joined. An edit now keeps its table's rule, and `check_rule` has yet to allow for that. |
 | 56000686, 56001008, 56001496, 56001602 | It outlasts its stall timeout. In 56001008, one disk is full and another gives errors. |
 | 56000588 | It fails for a file that lacks two confirmed copies, and no fault justifies that. |
