@@ -1,11 +1,13 @@
-# B731: only a stalled join has the lead handed over
+# B731: a leader that was cut off from two holders failed an append
 
-**Found by** a model that tested the release binary. **It is open.**
+**Found by** a tester, a model, with partial cuts.
 
-## How it showed
+**How it showed.** Two holders reached both followers and not the leader. A join had the lead handed over and committed. An append or an attach failed after its stall timeout.
 
-The two holders of a file were cut off from the leader, and reached both other coordinators. A join of that table had the lead handed over, and committed in 6 s. An append to it exited with 1 after its stall timeout. With one worker cut off, so did an attach.
+**Cause.** The leader looked only at the timers of joins when it decided to hand over.
 
-## The cause
+**Fix.** It looks at the timer of every job's present stage (`leader/handover.rs`).
 
-By reading: `Handover::is_due` asks only the stall timers of joins. Those of adoptions, errands, loads and attaches never count.
+**Test.** The case `an_append_gets_another_leader_if_its_own_is_cut_off_from_the_tables_holders`.
+
+**Cost.** Any job that stands still can now move the lead, up to three times, while some worker reaches only a follower.

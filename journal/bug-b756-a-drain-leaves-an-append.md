@@ -1,9 +1,13 @@
-# B756: draining holders do not stay for an append to their table
+# B756: draining holders did not stay for an append to their table
 
-**Found by** a model that tested the release binary.
+**Found by** a tester, a model, as an operator.
 
-**How it showed.** Both holders of a table got SIGTERM during an append to it. They left before its commit, after under 20 of their 90 s, and the append exited with 1 for want of their file. If the statement also reads the table, they stay and it commits.
+**How it showed.** The last holders of a table got SIGTERM during an append to it. They left long before their drain time, and the append failed.
 
-**Cause,** by reading. `last_holders` in `leader/src/workers/draining.rs` goes by `Job::pins`, which lacks the version that an append keeps. [B78](bug-b78-a-drain-leaves-a-job.md) was the same mistake for other jobs.
+**Cause.** A drain waited for the versions that jobs pin. An append pins none of its table, since it builds on whichever is the latest.
 
-It is open.
+**Fix.** A drain also waits for the version that an edit would keep (`workers/draining.rs`).
+
+**Test.** The case `the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed`.
+
+**Cost.** Such a worker stops later, within its drain time.

@@ -12,7 +12,7 @@
 //!   attach JOB min_copies=2
 //!     file bytes=N parts=3 on=0,2 [hot_share=0.3 hot_weight=600]
 //!   load JOB [abandon]                                           its files have no `on`
-//!   join JOB left=a right=b type=Inner policy=Lazy [abandon]
+//!   join JOB left=a right=b type=Inner policy=Lazy [abandon] [append] [recut]
 //!   cancel job=NAME | read table=NAME | drop table=NAME | status
 //!   retire worker=1 data_loss=Refused
 //! fault kind=PairCut worker=1 [other=2] at=SegmentAccepted+50ms [lasts=2000ms]
@@ -32,7 +32,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lazyjoin_model::{
-    AttachOptions, DataLoss, JobRequest, JoinRequest, JoinSpec, JoinType, Policy, Sides, Site, Work,
+    AttachOptions, DataLoss, JobRequest, JoinRequest, JoinSpec, JoinType, Policy, Sides, Site,
+    Work, WriteMode,
 };
 use lazyjoin_protocol::session::Capacity;
 
@@ -155,18 +156,22 @@ impl<'a> Fields<'a> {
             },
             "join" => {
                 let join_type = named(self.text("type")?, &JoinType::ALL)?;
+                let mut spec = JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], join_type);
+                // A table that spells its column in another way has the result's files recut.
+                spec.select
+                    .extend(self.flag("recut").then(|| format!("{KEY} AS {}", KEY.to_uppercase())));
                 Work::Join(JoinRequest {
                     query: Box::default(),
                     other_plan: Vec::new(),
                     target: None,
                     tables: Sides { left: self.get("left")?, right: self.get("right")? },
-                    spec: JoinSpec::new(vec![Sides::from_fn(|_| KEY.into())], join_type),
+                    spec,
                     policy: named(self.text("policy")?, &Policy::ALL)?,
                 })
             }
             _ => bail!("unknown keyword `{keyword}`"),
         };
-        let request = JobRequest {
+        let mut request = JobRequest {
             is_sole_writer: false,
             trusts_reads_within: None,
             refresh: false,
@@ -186,6 +191,7 @@ impl<'a> Fields<'a> {
             write: Default::default(),
             work,
         };
+        request.write.mode = self.flag("append").then_some(WriteMode::Append);
         let operation = if self.flag("abandon") { Operation::Abandon } else { Operation::Run };
         Ok(operation(request, Vec::new()))
     }

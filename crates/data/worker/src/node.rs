@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::authorization::Authorizer;
-use crate::compute::ClassSets;
+use crate::compute::{ClassSets, PastRecuts};
 use crate::coordinators::Coordinators;
 use crate::disk::Disk;
 use crate::input::{Input, InputThreads};
@@ -67,6 +67,7 @@ pub struct Node {
     pub class_sets: ClassSets,
     pub sieves: Sieves,
     pub postings: Postings,
+    pub past_recuts: PastRecuts,
     pub runs: Arc<Runs>,
     pub spools: Arc<Spools>,
     pub connections: Connections,
@@ -139,6 +140,7 @@ impl Node {
             class_sets: ClassSets::default(),
             sieves: Sieves::default(),
             postings: Postings::default(),
+            past_recuts: PastRecuts::default(),
             sums: SumsCache::new(budget.sums_bytes),
             packables: Packables::default(),
             runs,

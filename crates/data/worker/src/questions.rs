@@ -18,8 +18,7 @@ use tokio::time::timeout;
 
 use crate::compute::isolation::{Input, Work, try_isolated};
 use crate::compute::{
-    count_marks, file_fault, for_question, page_spiller, recut, sample, size_estimate,
-    strike_marked,
+    count_marks, file_fault, for_question, page_spiller, sample, size_estimate, strike_marked,
 };
 use crate::disk::{read_fault, write_fault};
 use crate::input::OpenFile;
@@ -90,7 +89,7 @@ pub async fn answer(
         Question::Adopt(links) => {
             store::adopt(&node, links, &watch).await.map(Answer::MissingCopies)
         }
-        Question::Recut(task) => recut(&node, *task, &watch).await,
+        Question::Recut(task) => node.past_recuts.recut(&node, *task, &watch).await,
         Question::CountMarks(list) => count_marks(&node, *list, &watch).await,
         Question::StrikeMarked(task) => strike_marked(&node, *task, &watch).await,
         Question::VerifyInputs(files) => {

@@ -27,6 +27,8 @@ pub struct Store {
     pub lost: Vec<SegmentId>,
     /// The same for the user's own files.
     pub differing: Vec<(String, Checksum)>,
+    /// What each job has had made of these segments.
+    past_recuts: BTreeMap<(JobId, Vec<SegmentId>), TableFile>,
 }
 
 impl Store {
@@ -108,6 +110,11 @@ impl Store {
         hardware: &mut Hardware,
         env: &mut Environment,
     ) -> Result<TableFile, Fault> {
+        let task = (first.job, Vec::from_iter(segments.iter().map(|it| it.0)));
+        let past = self.past_recuts.get(&task);
+        if let Some(file) = past.filter(|it| hardware.disk.file(&it.location).is_some()) {
+            return Ok(file.clone());
+        }
         hardware.try_write(env)?;
         for &(id, stats) in segments {
             self.read(&Location::Store(id), stats, hardware, env)?;
@@ -118,7 +125,9 @@ impl Store {
         env.history
             .recut_from
             .insert(stats.checksum, segments.iter().map(|it| it.1.checksum).collect());
-        self.write(*first, stats, hardware, env)
+        let file = self.write(*first, stats, hardware, env)?;
+        self.past_recuts.insert(task, file.clone());
+        Ok(file)
     }
 
     pub fn marks(

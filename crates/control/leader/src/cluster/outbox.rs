@@ -56,6 +56,8 @@ pub(crate) enum Topic {
     Inventory(Vec<SegmentId>),
     /// To confirm these copies, which a listing has shown and the catalog does not name.
     Found(Vec<SegmentId>),
+    /// To give these names to files that it stores under others.
+    Relinked(Vec<SegmentId>),
     /// To list or read attached files that the catalog does not credit to the worker.
     InputSearch,
     /// To verify copies that must outlive those of this retiring worker.
@@ -85,7 +87,7 @@ impl Topic {
 /// What a running job has asked about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Subject {
-    /// The files of an attach, or the links of a refresh.
+    /// The files of an attach, the links of a refresh, or what earlier leaders have left of an edit.
     Files,
     /// The managed copies of an attach.
     Replicas,

@@ -8,13 +8,13 @@
 //! The same goes for a holder that is retiring. The copies that its retirement makes are of the old names,
 //! and are abandoned at the commit, so frequent refreshes would otherwise keep it for ever.
 //!
-//! Nothing is logged until the commit. A new leader draws other names, and the sweep after the commit
+//! Nothing is logged until the commit. A new leader draws other names for the links, and the sweep after the commit
 //! deletes the earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{Job, JobCommand, Tables};
+use lazyjoin_catalog::{Catalog, Job, JobCommand, Tables};
 use lazyjoin_model::{
     Deletes, JobId, Location, Record, Redundancy, Schema, SegmentId, Summary, Table, TableFile,
     WorkerId,
@@ -22,8 +22,10 @@ use lazyjoin_model::{
 use lazyjoin_protocol::session::{Answer, Heartbeat, Link, Question};
 use rand::Rng;
 
+use super::editing::Editing;
 use super::recopying::{EndedCopy, Recopying};
 use super::refresh::{has_given_up, may_start_over, start_over};
+use super::rescues::Stranded;
 use super::securing::{Securing, Standing};
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::read_back::REPLACE_AFTER;
@@ -49,6 +51,8 @@ pub(crate) struct Adoption {
     pub securing: Securing,
     /// The copies under the old names that were on their way when the stages ended.
     earlier_copies: Recopying,
+    /// Those under the old names, of an edit's files that no holder can link.
+    rescues: Recopying,
     /// Set once the workers that stay have turned out unable to take the files of those that retire.
     relies_on_retiring: bool,
     /// For an edit, two holders that meet this link a file, and no more. Trimming waits until no job reads a
@@ -56,7 +60,9 @@ pub(crate) struct Adoption {
     pair_rule: Option<Redundancy>,
     /// Since when an edit has lacked some file, which it cannot make again.
     lacks_file_since: Option<Duration>,
-    /// Set once a refresh has lost a file and must start over, or an edit must choose its files again.
+    /// Set once the files that were written for an edit have had their copies.
+    has_own_copies: bool,
+    /// Set once a refresh has lost a file and must start over.
     pub is_abandoned: bool,
     /// If an edit has lost files that were written for it, the workers that have failed to deliver them.
     pub shunned: Option<BTreeSet<WorkerId>>,
@@ -67,7 +73,9 @@ pub(super) enum Author {
     /// Its record names the files as the table does.
     Refresh(Box<Record>),
     Edit {
-        base: Option<JobId>,
+        editing: Box<Editing>,
+        /// If not, the table has only the files that were written for it, and is not committed.
+        is_in_turn: bool,
         may_recut_again: bool,
     },
 }
@@ -187,6 +195,7 @@ impl Adoption {
         let rule = Attainable::now(cluster.observer()).demanded(securing.rule);
         let pair_rule = matches!(author, Author::Edit { .. }).then_some(rule);
         let (holders, earlier_copies, relies_on_retiring, is_abandoned) = Default::default();
+        let has_own_copies = has_own_copies(&table, &links, &securing, cluster.observer());
         Adoption {
             table,
             author,
@@ -195,12 +204,41 @@ impl Adoption {
             holders,
             securing,
             earlier_copies,
+            rescues: Recopying::default(),
             relies_on_retiring,
             pair_rule,
             lacks_file_since: None,
+            has_own_copies,
             is_abandoned,
             shunned: None,
         }
+    }
+
+    /// Whether it is an edit that needs nothing but its turn.
+    pub(super) fn awaits_turn(&self) -> bool {
+        matches!(self.author, Author::Edit { is_in_turn: false, .. }) && self.has_own_copies
+    }
+
+    pub(super) fn holds_turn(&self, catalog: &Catalog) -> bool {
+        matches!(self.author, Author::Edit { is_in_turn: true, .. })
+            && self.has_own_copies
+            && !self.is_overtaken(catalog)
+    }
+
+    /// Whether it is an edit that links the files of a version which another job has replaced.
+    pub(super) fn is_overtaken(&self, catalog: &Catalog) -> bool {
+        matches!(&self.author, Author::Edit { editing, is_in_turn: true, .. } if editing.is_outdated(catalog))
+    }
+
+    /// What an edit keeps for its next try: its files with their holders, and the copies that are wanted.
+    pub(super) fn into_editing(mut self, cluster: &mut Director) -> (Option<Editing>, Recopying) {
+        self.earlier_copies.wind_down(|_| false, cluster);
+        self.rescues.wind_down(|_| false, cluster);
+        let Author::Edit { mut editing, .. } = self.author else {
+            return (None, self.securing.into_copies());
+        };
+        editing.set_holders(|it| self.securing.holders(it).to_vec());
+        (Some(*editing), self.securing.into_copies())
     }
 
     /// Lets those of the copies end that are under way. Their targets then link them like any holder.
@@ -212,6 +250,7 @@ impl Adoption {
 
     pub fn copied(&mut self, copy: &EndedCopy, cluster: &mut Director) {
         self.earlier_copies.ended(copy, cluster);
+        self.rescues.ended(copy, cluster);
         self.securing.copied(copy, cluster);
     }
 
@@ -219,14 +258,14 @@ impl Adoption {
     pub fn review(&mut self, cluster: &mut Director) {
         let job = cluster.catalog().jobs().running(self.table.job);
         let Some(job) = job.filter(|_| !self.is_abandoned) else { return };
-        if let Author::Edit { base, may_recut_again } = self.author {
+        let rule = job.redundancy;
+        if let Author::Edit { may_recut_again, .. } = self.author {
             self.shunned = self.failing_writers(cluster.observer()).filter(|_| may_recut_again);
-            let present = cluster.catalog().kept_by(&job.request).map(|it| it.table.job);
-            if present != base || self.shunned.is_some() {
-                self.is_abandoned = true;
-                self.earlier_copies.wind_down(|_| false, cluster);
-                return self.securing.abandon_copies(cluster);
+            if self.shunned.is_some() || self.is_overtaken(cluster.catalog()) {
+                return;
             }
+            self.has_own_copies = self.has_own_copies
+                || has_own_copies(&self.table, &self.links, &self.securing, cluster.observer());
             // Copies of the other files may go on being made, but are no progress without this one.
             let (missing, now) = (self.unavailable_file(cluster.observer()), cluster.fleet.now());
             self.lacks_file_since = missing.map(|_| self.lacks_file_since.unwrap_or(now));
@@ -235,12 +274,13 @@ impl Adoption {
             {
                 return self.give_up(name, cluster);
             }
+            self.rescue(cluster);
         } else if may_start_over(job) && self.has_lost_file(job, cluster.observer()) {
             self.is_abandoned = true;
             return start_over(job.id, &mut cluster.decider());
         }
         self.relies_on_retiring |= self.securing.timer.is_half_spent(cluster.fleet.now())
-            || !Attainable::now(cluster.observer()).allows(job.redundancy);
+            || !Attainable::now(cluster.observer()).allows(rule);
         self.earlier_copies.wind_down(|_| true, cluster);
         let linkers = Linkers::new(&self.holders, self.relies_on_retiring, self.pair_rule);
         let promised = |name, cluster: Observer| {
@@ -251,6 +291,11 @@ impl Adoption {
             holders
         };
         match self.securing.review(promised, cluster) {
+            // Whoever has the turn is advancing, or this would have it too.
+            Standing::Secured(_) if self.awaits_turn() => {
+                self.securing.timer.advance(cluster.fleet.now())
+            }
+            Standing::Secured(_) if self.awaits_base(cluster.observer()) => {}
             Standing::Secured(confirmations) => {
                 let table = self.securing.as_confirmed(&self.table, cluster.observer());
                 let summary = self.summary.clone().into();
@@ -261,8 +306,9 @@ impl Adoption {
                         confirmations,
                         summary,
                     },
-                    Author::Edit { base, .. } => {
-                        JobCommand::Edit { table, base, confirmations, summary }
+                    Author::Edit { is_in_turn: false, .. } => return,
+                    Author::Edit { ref editing, .. } => {
+                        JobCommand::Edit { table, base: editing.base, confirmations, summary }
                     }
                 };
                 cluster.log.conclude(self.table.job, commit);
@@ -273,6 +319,26 @@ impl Adoption {
             Standing::Awaiting(_) => self.ask_for_links(cluster),
             Standing::AwaitingWitnesses => {}
         }
+    }
+
+    /// A commit on a version that is not confirmed yet makes its round of witnessing begin again. A stream of those
+    /// would hold up the replies about every table.
+    fn awaits_base(&self, cluster: Observer) -> bool {
+        let Author::Edit { editing, .. } = &self.author else { return false };
+        editing.base.is_some_and(|it| cluster.catalog().tables().without_manifest().contains(&it))
+            && !self.securing.timer.is_stalling(cluster.fleet.now())
+    }
+
+    fn rescue(&mut self, cluster: &mut Director) {
+        let failing = self.holders.iter().filter(|(_, it)| it.failed_at.is_some());
+        let failing = BTreeSet::from_iter(failing.map(|(&worker, _)| worker));
+        let is_linked = |link: &Link| {
+            self.securing.holders(link.to).iter().any(|&it| cluster.fleet.delivers(it))
+        };
+        let unlinked = self.links.values().filter(|it| !is_linked(it));
+        let files = unlinked.map(|it| source(it.from, cluster.catalog().tables()));
+        let stranded = Stranded::among(files, &failing, cluster.observer());
+        stranded.rescue(&mut self.rescues, &failing, cluster);
     }
 
     fn has_lost_file(&self, job: &Job, cluster: Observer) -> bool {
@@ -300,11 +366,11 @@ impl Adoption {
             Some(it) => (it.from, source(it.from, cluster.catalog().tables()).holders.clone()),
             None => (name, self.securing.holders(name).to_vec()),
         };
-        let file = match self.author {
-            Author::Edit { base: Some(base), .. } if file.job == base => {
+        let file = match &self.author {
+            Author::Edit { editing, .. } if editing.base == Some(file.job) => {
                 format!(
                     "segment {file} of `{}`",
-                    cluster.catalog().tables().name_of(base).unwrap_or_default()
+                    cluster.catalog().tables().name_of(file.job).unwrap_or_default()
                 )
             }
             _ => format!("segment {file}"),
@@ -385,8 +451,10 @@ impl Adoption {
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         self.securing.hear(worker, heartbeat, cluster);
-        if self.earlier_copies.hear(worker, heartbeat, cluster.fleet.now()) {
-            self.securing.timer.advance(cluster.fleet.now());
+        for copies in [&mut self.earlier_copies, &mut self.rescues] {
+            if copies.hear(worker, heartbeat, cluster.fleet.now()) {
+                self.securing.timer.advance(cluster.fleet.now());
+            }
         }
         let is_ours = |&number: &u64| cluster.outbox.topic(worker, number) == Some(&self.topic());
         if heartbeat.advancing_questions.iter().any(is_ours) {
@@ -407,7 +475,20 @@ impl Adoption {
         *holder = Holder { setbacks: holder.setbacks + 1, ..Holder::default() };
         self.securing.end_session(worker);
         self.earlier_copies.copies.forget(worker);
+        self.rescues.copies.forget(worker);
     }
+}
+
+/// Whether each file that is not linked is said to be on enough workers.
+fn has_own_copies(
+    table: &Table,
+    links: &BTreeMap<SegmentId, Link>,
+    securing: &Securing,
+    cluster: Observer,
+) -> bool {
+    let (roster, names) = (cluster.catalog().roster(), table.all_files().map(|it| &it.location));
+    let mut own = names.filter_map(Location::segment).filter(|it| !links.contains_key(it));
+    own.all(|it| roster.spreads(securing.rule, securing.holders(it).iter().copied()))
 }
 
 fn source(segment: SegmentId, tables: &Tables) -> &TableFile {

@@ -24,18 +24,21 @@ pub(super) struct Answering {
 }
 
 impl Answering {
-    /// Returns the jobs that have made progress. `asks_all` says whether each worker has its own part of a job.
+    /// Returns the jobs that have made progress. `asks_all` says whether each worker has its own part of a job,
+    /// and `first_try` which earlier question one repeats.
     pub fn hear(
         &mut self,
         worker: WorkerId,
         heartbeat: &Heartbeat,
         outbox: &Outbox,
         asks_all: impl Fn(JobId) -> bool,
+        first_try: impl Fn(JobId, Subject) -> Subject,
     ) -> Vec<JobId> {
         let before = self.steps.insert(worker, heartbeat.answering.clone()).unwrap_or_default();
         let advanced = |&(number, steps): &(u64, u64)| {
             let &Topic::Job(job, subject) = outbox.topic(worker, number)? else { return None };
             let from = before.iter().find(|it| it.0 == number).map_or(0, |it| it.1);
+            let subject = first_try(job, subject);
             let effort = self.efforts.entry((job, subject, asks_all(job).then_some(worker)));
             effort.or_default().advance(from, steps).then_some(job)
         };

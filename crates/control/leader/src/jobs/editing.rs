@@ -5,8 +5,8 @@
 //! many small ones. A holder *recuts* the others. For a rewrite, the holders of its marks then make the new
 //! deletion vectors.
 //!
-//! Nothing is logged before the commit, which is of the table as it is by then. So if another job
-//! commits first, this begins again, and the two take effect one after the other.
+//! The commit is of the table as it is by then. If another job commits first, this goes on with the files that it
+//! has, unless the table now wants others, and the two take effect one after the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +20,8 @@ use lazyjoin_protocol::session::{Answer, Question, Recut, StrikeMarked};
 use lazyjoin_rows::{Fitting, FoundCategories, InPlace};
 
 use super::errands::Errands;
-use crate::cluster::views::{Decider, Observer, Proposer};
+use super::leftovers::Leftovers;
+use crate::cluster::views::{Director, Observer, Proposer};
 use crate::limits::LOADED_FILES_MAX;
 use crate::progress::stall_timer::StallTimer;
 
@@ -39,6 +40,7 @@ pub(crate) struct Editing {
     kept_bytes_min: u64,
     first_serial: u64,
     pub(super) errands: Errands,
+    pub(super) leftovers: Leftovers,
     marked: Arc<[Marked]>,
     /// Whether the errands have gone on from the result to the lists of marks.
     is_striking: bool,
@@ -119,6 +121,7 @@ impl Editing {
             kept_bytes_min,
             first_serial: random >> 1,
             errands,
+            leftovers: Leftovers::default(),
             marked: job.earlier.as_ref().and_then(|it| it.marked.clone()).unwrap_or_default(),
             is_striking: false,
             vectors: BTreeMap::new(),
@@ -128,23 +131,54 @@ impl Editing {
         })
     }
 
-    pub fn is_done(&self) -> bool {
-        self.errands.is_done() && (self.is_striking || self.struck().next().is_none())
+    /// Takes over the work of one that began on an earlier version. Returns whether that work fits this one.
+    pub fn resume(&mut self, earlier: Editing) -> bool {
+        let fits = self.fitting.layout == earlier.fitting.layout
+            && self.fitting.has_same_columns == earlier.fitting.has_same_columns
+            && (self.base == earlier.base || self.marked.is_empty());
+        if fits {
+            *self = Editing { base: self.base, fitting: self.fitting.clone(), ..earlier };
+        }
+        fits
     }
 
-    /// Whether another job has changed the table, so that this must begin again.
+    /// The files that workers have written for it.
+    pub fn written(&self) -> BTreeMap<SegmentId, TableFile> {
+        let own = |file: &TableFile| file.location.segment().filter(|it| it.job == self.job);
+        let files = self.added.iter().chain(&self.vector_files);
+        files.filter_map(|file| Some((own(file)?, file.clone()))).collect()
+    }
+
+    pub fn set_holders(&mut self, holders_of: impl Fn(SegmentId) -> Vec<WorkerId>) {
+        for file in self.added.iter_mut().chain(&mut self.vector_files) {
+            if let Some(segment) = file.location.segment().filter(|it| it.job == self.job) {
+                file.holders = holders_of(segment);
+            }
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.errands.is_done() && !self.is_strike_due() && self.leftovers.are_known()
+    }
+
+    fn is_strike_due(&self) -> bool {
+        !self.is_striking && self.struck().next().is_some()
+    }
+
+    /// Whether another job has changed the table, so that a new one must [resume](Self::resume) this.
     pub fn is_outdated(&self, catalog: &Catalog) -> bool {
         let job = catalog.jobs().running(self.job);
         job.and_then(|job| catalog.kept_by(&job.request)).map(|it| it.table.job) != self.base
     }
 
-    pub fn review(&mut self, cluster: &mut Decider) {
+    pub fn review(&mut self, cluster: &mut Director) {
+        self.leftovers.review(self.job, &mut cluster.asker());
         let catalog = cluster.catalog();
         let Some(job) = catalog.jobs().running(self.job).filter(|_| !self.is_outdated(catalog))
         else {
             return;
         };
-        if self.errands.is_done() && !self.is_done() {
+        if self.errands.is_done() && self.is_strike_due() {
             let lists = job.earlier.as_ref().and_then(|it| catalog.tables().table(it.marks()?));
             let wanted = BTreeSet::from_iter(self.struck().map(|it| it.list as usize));
             self.errands.go_on_with(lists.expect("they are pinned"), |at| wanted.contains(&at), 0);
@@ -214,7 +248,8 @@ impl Editing {
 
     /// The next version, with its files under their present names. Call it once this is done, and
     /// while the base is current.
-    pub fn finish(self, cluster: Observer) -> Result<(Table, Summary), Failure> {
+    pub fn finish(&mut self, cluster: Observer) -> Result<(Table, Summary), Failure> {
+        self.added.iter_mut().for_each(|file| self.leftovers.credit(file));
         let job = cluster.catalog().jobs().running(self.job).expect("it is running");
         let mut summary = job.ended_stages();
         let sum = |of: fn(&TableFile) -> u64| self.added.iter().map(of).sum();
@@ -234,7 +269,7 @@ impl Editing {
             table.hidden = [&base.hidden[..], &self.vector_files].concat();
             table.hidden = table.vector_files().cloned().collect();
         }
-        table.files.extend(self.added);
+        table.files.extend_from_slice(&self.added);
         match table.files.len() {
             count if count > LOADED_FILES_MAX => Err(Failure::TooManyFiles(count)),
             _ => Ok((table, summary)),

@@ -1,16 +1,19 @@
 //! Has each file of a stage's result read by one worker that can, a batch at a time.
 //!
 //! A batch whose worker fails, leaves or stands still is taken apart, and its files go to their other holders.
+//! If none of those has room for the work, the file is first copied to a worker that has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lazyjoin_model::{Failure, JobId, Table, TableFile, WorkerId};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::{Answer, Question};
+use lazyjoin_protocol::session::{Answer, Heartbeat, Question};
 
+use super::recopying::Recopying;
+use super::rescues::Stranded;
 use crate::cluster::outbox::{Subject, Topic};
-use crate::cluster::views::{Decider, Observer, Proposer};
+use crate::cluster::views::{Decider, Director, Observer, Proposer};
 use crate::progress::stall_timer::StallTimer;
 
 const BATCH_FILES_MAX: usize = 1024;
@@ -30,7 +33,12 @@ pub(super) struct Errands {
     waiting: Vec<usize>,
     asked: BTreeMap<u32, Batch>,
     batches: u32,
+    /// The number of the first batch that each file was in.
+    first_batches: BTreeMap<usize, u32>,
     failures: BTreeMap<WorkerId, (Duration, String)>,
+    /// The workers whose disks have refused their last batch.
+    refusing: BTreeSet<WorkerId>,
+    pub rescues: Recopying,
 }
 
 struct Batch {
@@ -48,6 +56,7 @@ impl Errands {
         timer: StallTimer,
     ) -> Errands {
         let (shunned, waiting, asked, batches, failures) = Default::default();
+        let (first_batches, refusing, rescues) = Default::default();
         let mut errands = Errands {
             job,
             result: result.job,
@@ -57,7 +66,10 @@ impl Errands {
             waiting,
             asked,
             batches,
+            first_batches,
             failures,
+            refusing,
+            rescues,
         };
         errands.go_on_with(result, is_wanted, batch_bytes);
         errands
@@ -72,6 +84,7 @@ impl Errands {
     ) {
         let is_due = |&at: &usize| result.files[at].stats.rows > 0 && is_wanted(at);
         self.waiting = (0..result.files.len()).filter(is_due).collect();
+        self.first_batches.clear();
         (self.result, self.batch_bytes) = (result.job, batch_bytes);
     }
 
@@ -79,11 +92,22 @@ impl Errands {
         self.waiting.is_empty() && self.asked.is_empty()
     }
 
+    /// The batch whose work this one does again, or else itself.
+    pub fn first_try(&self, number: u32) -> u32 {
+        self.asked.get(&number).map_or(number, |it| self.first_batches[&it.files[0]])
+    }
+
+    pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, now: Duration) {
+        if self.rescues.hear(worker, heartbeat, now) {
+            self.timer.advance(now);
+        }
+    }
+
     /// `question` is told the batch's number, which no other has, and the positions of its files.
     pub fn review(
         &mut self,
         question: impl Fn(u32, &Table, &[usize]) -> Question,
-        cluster: &mut Decider,
+        cluster: &mut Director,
     ) {
         if cluster.catalog().jobs().running(self.job).is_none() || self.is_done() {
             return;
@@ -96,7 +120,7 @@ impl Errands {
             let obstacles = [first].into_iter().chain(failures).collect();
             return self.timer.give_up(obstacles, &mut cluster.proposer());
         }
-        self.take_back(cluster);
+        self.take_back(&mut cluster.decider());
         let Some(table) = cluster.log.catalog().tables().table(self.result) else { return };
         for (worker, files) in self.share_out(table, cluster.observer()) {
             cluster.outbox.ask(
@@ -104,9 +128,14 @@ impl Errands {
                 question(self.batches, table, &files),
                 self.topic(self.batches),
             );
+            files.iter().for_each(|&at| _ = self.first_batches.entry(at).or_insert(self.batches));
             self.asked.insert(self.batches, Batch { worker, asked_at: cluster.fleet.now(), files });
             self.batches += 1;
         }
+        let open = self.waiting.iter().chain(self.asked.values().flat_map(|it| &it.files));
+        let open = open.map(|&at| &table.files[at]);
+        let stranded = Stranded::among(open, &self.refusing, cluster.observer());
+        stranded.rescue(&mut self.rescues, &self.refusing, cluster);
     }
 
     /// Returns the answer with the positions of its files, unless it is a failure.
@@ -119,11 +148,15 @@ impl Errands {
         let (batch, now) = (self.asked.remove(&number)?, cluster.fleet.now());
         let Answer::Failed { fault, .. } = answer else {
             self.timer.advance(now);
+            self.refusing.remove(&batch.worker);
             return Some((answer, batch.files));
         };
         match &fault {
             Fault::Unreadable(why) => cluster.log.fail(self.job, Failure::BadJoin(why.clone())),
             Fault::FailsJob(failure) => cluster.log.fail(self.job, Failure::clone(failure)),
+            Fault::DiskFull | Fault::ScratchFull | Fault::Disk(_) => {
+                self.refusing.insert(batch.worker);
+            }
             _ => {}
         }
         self.failures.insert(batch.worker, (now, fault.to_string()));
@@ -166,8 +199,11 @@ impl Errands {
             let order = |it: &WorkerId| {
                 (
                     !fleet.delivers(*it),
+                    self.refusing.contains(it),
                     failed_at(*it),
                     self.shunned.contains(it),
+                    // A repair must not change the batches, whose answers the workers keep for the next leader.
+                    holders.iter().skip(2).any(|later| later == it),
                     loads.get(it).map(|it| it.0),
                 )
             };

@@ -18,6 +18,8 @@ use crate::tables::showing::{Outlook, Showing, by_holder, review_gap};
 /// Nothing forecasts the stages that have yet to be planned. They take about so many times as long as the
 /// first ones, so a pass that is longer than all of them begins while the tally leaves the disks idle.
 const UNPLANNED_OVER_PLANNED: f64 = 2.0;
+/// Once so many jobs have overtaken an edit, it has one stall timeout left in which to begin again.
+const OVERTAKINGS_MAX: u32 = 8;
 
 /// It lasts from a refresh's first step in this term to its end.
 pub(super) struct Keeping {
@@ -32,6 +34,7 @@ pub(super) struct Keeping {
     pub losses: u32,
     /// The workers that an edit would rather not have write its files again.
     pub shunned: BTreeSet<WorkerId>,
+    pub overtakings: Overtakings,
 }
 
 impl Keeping {
@@ -46,6 +49,7 @@ impl Keeping {
             review_due_at: now,
             losses: 0,
             shunned: BTreeSet::new(),
+            overtakings: Overtakings::default(),
         }
     }
 
@@ -98,6 +102,25 @@ impl Keeping {
     pub fn hand_over(&mut self) -> Recopying {
         self.showing = Showing::new(self.job, Subject::Kept, self.rule, self.since);
         std::mem::take(&mut self.recopying)
+    }
+}
+
+/// The commits that have undone some of an edit's work. Whole replacements take no turns, and may never stop.
+#[derive(Default)]
+pub(super) struct Overtakings {
+    pub count: u32,
+    /// That of the last which was within the budget.
+    excused_at: Duration,
+}
+
+impl Overtakings {
+    /// Returns whether the edit may begin again.
+    pub fn add(&mut self, stall_timeout: Duration, now: Duration) -> bool {
+        self.count += 1;
+        if self.count <= OVERTAKINGS_MAX {
+            self.excused_at = now;
+        }
+        now - self.excused_at <= stall_timeout
     }
 }
 

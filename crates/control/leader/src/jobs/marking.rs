@@ -5,7 +5,7 @@ use lazyjoin_model::{Failure, Fate, JobId, Marked, Table};
 use lazyjoin_protocol::session::{Answer, Question};
 
 use super::errands::Errands;
-use crate::cluster::views::{Decider, Proposer};
+use crate::cluster::views::{Director, Proposer};
 use crate::progress::stall_timer::StallTimer;
 
 pub(crate) struct Marking {
@@ -33,7 +33,7 @@ impl Marking {
             .any(|it| it.awaits_count())
     }
 
-    pub fn review(&mut self, cluster: &mut Decider) {
+    pub fn review(&mut self, cluster: &mut Director) {
         let question = |_, lists: &Table, at: &[usize]| {
             Question::CountMarks(lists.files[at[0]].clone().into())
         };

@@ -4,7 +4,7 @@
 //! Unlogged --> Attach, Listing or Load
 //!    |-------> Join                                (it waits while four others run, or see `heavy`)
 //!    |-------> Staging --> Adoption or Unchanged   (a refresh, whose stages are Joins of their own)
-//!    |-------> Staging --> Editing <--> Adoption   (an edit, whose own join is a stage too)
+//!    |-------> Staging --> Editing <--> Adoption   (an edit, whose own join is a stage too: see `edit_turns`)
 //!    |-------> Staging <--> Marking                (a rewrite, before its own join)
 //!    |-------> Staging --> Join                    (a query with earlier stages)
 //!    `-------> Preflight --> Join --> Finishing <--> Publishing       (into object storage)
@@ -18,11 +18,13 @@ mod answering;
 pub mod attach;
 mod displacing;
 mod earlier;
+mod edit_turns;
 pub mod editing;
 mod errands;
 mod heavy;
 mod keeping;
 mod kept_work;
+mod leftovers;
 mod load;
 mod marking;
 mod patience;
@@ -30,6 +32,7 @@ mod precedence;
 mod recopying;
 pub mod refresh;
 mod repeats;
+mod rescues;
 mod runner;
 mod securing;
 mod sharing;
@@ -46,13 +49,12 @@ use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::client::Request;
 use lazyjoin_protocol::session::{Answer, Heartbeat, JobEvent, Order, RetainedWork};
 use lazyjoin_scheduler::Fleet;
-use rand::Rng;
 
-use self::adoption::{Adoption, Author};
+use self::adoption::Adoption;
 use self::answering::Answering;
 use self::attach::Attach;
 use self::displacing::Displacing;
-use self::editing::Editing;
+use self::edit_turns::Edits;
 use self::keeping::Keeping;
 use self::kept_work::KeptWork;
 use self::load::Load;
@@ -74,9 +76,6 @@ use crate::objects::{
 };
 use crate::progress::history::note_end;
 use crate::progress::stall_timer::StallTimer;
-
-/// After so many tries, an edit waits for the only holder of a file that was recut.
-const RECUTS_MAX: u32 = 8;
 
 /// A runner for each running job.
 #[derive(Default)]
@@ -164,7 +163,9 @@ impl Jobs {
 
     pub fn hear(&mut self, worker: WorkerId, heartbeat: &Heartbeat, cluster: Observer) {
         let asks_all = |job| matches!(self.runners.get(&job), Some(Runner::Attach(_)));
-        for job in self.answering.hear(worker, heartbeat, cluster.outbox, asks_all) {
+        let first_try =
+            |job, subject| self.runners.get(&job).map_or(subject, |it| it.first_try(subject));
+        for job in self.answering.hear(worker, heartbeat, cluster.outbox, asks_all, first_try) {
             if let Some(timer) = self.runners.get_mut(&job).and_then(Runner::question_timer) {
                 timer.note_progress(&mut self.contention.progress, cluster.fleet.now());
             }
@@ -207,6 +208,11 @@ impl Jobs {
         if let Some(Runner::Join(join)) = self.get_mut(job) {
             join.stalls.probes.answered(worker, answer, fleet);
         }
+    }
+
+    /// That of the job's present stage, if it has one that could stand still.
+    pub fn timer(&mut self, job: JobId) -> Option<StallTimer> {
+        self.get_mut(job)?.stage_timer().copied()
     }
 
     /// Whether the job has segments of its own that its runner looks after.
@@ -290,7 +296,7 @@ impl Jobs {
                 Runner::Finishing(finishing) => !finishing.is_current(cluster.catalog()),
                 Runner::Publishing(publishing) => !publishing.is_current(cluster.catalog()),
                 Runner::Marking(marking) => marking.is_over(cluster.catalog()),
-                _ if runner.is_abandoned(cluster.catalog()) => {
+                _ if runner.is_abandoned() => {
                     cluster
                         .outbox
                         .cancel_questions(|it| matches!(it, Topic::Job(of, _) if *of == job));
@@ -302,13 +308,8 @@ impl Jobs {
                 if !matches!(runner, Runner::Rechecking(_)) {
                     self.repeats.end_stage(job);
                 }
-                match (std::mem::replace(runner, Runner::Queued), self.keepings.get_mut(&job)) {
-                    (Runner::Join(mut join), _) => join.close(cluster),
-                    (Runner::Adoption(it), Some(keeping)) if it.shunned.is_some() => {
-                        keeping.losses += 1;
-                        keeping.shunned.extend(it.shunned.into_iter().flatten());
-                    }
-                    _ => {}
+                if let Runner::Join(mut join) = std::mem::replace(runner, Runner::Queued) {
+                    join.close(cluster);
                 }
             }
         }
@@ -324,10 +325,11 @@ impl Jobs {
         }
         for job in Vec::from_iter(running.iter().map(|job| job.id)) {
             // A job from an earlier term is logged already.
+            let is_edit_due = self.edits().is_due(job, cluster.observer());
             match *self.runners.entry(job).or_insert(Runner::Queued) {
                 Runner::Unlogged { sequence } if cluster.log.is_logged(sequence) => {}
                 Runner::Queued => {}
-                Runner::Editing(ref it) if it.is_done() => {}
+                _ if is_edit_due => {}
                 _ => continue,
             }
             if let Some(mut runner) = self.start(job, cluster) {
@@ -389,7 +391,8 @@ impl Jobs {
                 Runner::Marking(it.into())
             }
             Work::Join(_) if request.is_edit() && running.stage.is_none() => {
-                self.advance_edit(job, timer, cluster)?
+                let is_taken_over = self.repeats.is_taken_over(job);
+                self.edits().advance(job, timer, is_taken_over, cluster)?
             }
             Work::Join(_) if running.awaits_earlier() => Runner::Staging,
             Work::Join(_) if refresh.is_some() => self.advance_refresh(job, timer, cluster)?,
@@ -447,37 +450,8 @@ impl Jobs {
         })
     }
 
-    fn advance_edit(
-        &mut self,
-        id: JobId,
-        timer: StallTimer,
-        cluster: &mut Director,
-    ) -> Option<Runner> {
-        let (catalog, random) = (cluster.log.catalog(), cluster.random.random());
-        let job = catalog.jobs().running(id)?;
-        let new = || Keeping::new(id, job.redundancy, cluster.fleet.now());
-        let keeping = self.keepings.entry(id).or_insert_with(new);
-        if job.awaits_earlier() {
-            return Some(Runner::Staging);
-        }
-        let base = catalog.kept_by(&job.request).map(|it| it.table.job);
-        let editing = match self.runners.insert(id, Runner::Queued) {
-            Some(Runner::Editing(it)) if it.base == base => Ok(*it),
-            _ => Editing::new(job, random, timer, catalog),
-        };
-        let finished = match editing {
-            Ok(mut it) if !it.is_done() => {
-                it.errands.shunned.clone_from(&keeping.shunned);
-                return Some(Runner::Editing(it.into()));
-            }
-            editing => editing.and_then(|it| it.finish(cluster.observer())),
-        };
-        let securing = Securing::new(id, job.redundancy, timer, keeping.since);
-        let (table, summary) = finished.map_err(|failure| cluster.log.fail(id, failure)).ok()?;
-        let author = Author::Edit { base, may_recut_again: keeping.losses < RECUTS_MAX };
-        let mut adoption = Adoption::new(table, author, summary, securing, cluster);
-        adoption.await_copies(keeping.hand_over(), cluster);
-        Some(Runner::Adoption(adoption.into()))
+    fn edits(&mut self) -> Edits<'_> {
+        Edits { runners: &mut self.runners, keepings: &mut self.keepings }
     }
 
     fn start_join(

@@ -1,5 +1,6 @@
-//! Fails a job whose stage begins again under leader after leader. The work of a listing ends with its
-//! leader's sessions and is progress again under the next, so its stall timer would never expire.
+//! Fails a job whose stage begins again under leader after leader. The work of a listing, and all that
+//! follows the last stage of an edit or a refresh, is not logged and is progress again under the next leader, so
+//! its stall timer would never expire.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,23 +32,32 @@ impl Repeats {
         self.0.insert(job, Repeat { lost_seconds, began_at: None });
     }
 
+    pub fn is_taken_over(&self, job: JobId) -> bool {
+        self.0.contains_key(&job)
+    }
+
     pub fn end_stage(&mut self, job: JobId) {
         self.0.remove(&job);
     }
 
     /// Only earlier terms can fail the job, so a leader that begins a repeat gives it all the time it needs.
-    pub fn review(&mut self, job: JobId, runner: &Runner, cluster: &mut Proposer) {
+    pub fn review(&mut self, job: JobId, runner: &mut Runner, cluster: &mut Proposer) {
         let Some(running) = cluster.catalog().jobs().running(job) else { return };
         let (logged, now) = (running.repeated_seconds, cluster.fleet.now());
         let each_max =
             running.request.stall_timeout.as_secs().div_ceil(REPEATS_PER_STALL_TIMEOUT).max(1);
-        let seconds = match (self.0.get_mut(&job), runner.listing_timer()) {
+        let seconds = match (self.0.get_mut(&job), runner.repeated_timer()) {
             (None, _) => 0,
             (Some(_), None) => return,
             (Some(repeat), Some(timer)) if repeat.lost_seconds / REPEATS_MIN >= each_max => {
-                let obstacle = "leader after leader was lost before the table's files had been \
-                                listed; keep a majority of the coordinators up for that long";
-                return timer.give_up(vec![obstacle.into()], cluster);
+                let obstacle = "leader after leader was lost before its files had been listed or \
+                                secured; keep a majority of the coordinators up for that long";
+                let timer = *timer;
+                return match runner {
+                    // It cannot fail until its table has answered.
+                    Runner::Rechecking(it) => it.has_outlasted_leaders = true,
+                    _ => timer.give_up(vec![obstacle.into()], cluster),
+                };
             }
             (Some(repeat), Some(_)) => {
                 let own = now - *repeat.began_at.get_or_insert(now);

@@ -3,13 +3,13 @@
 //! The matches for events have no wildcards, so a new runner does not compile until it says what it does
 //! when a worker is heard, gains or loses a copy, or leaves.
 
-use lazyjoin_catalog::Catalog;
 use lazyjoin_model::{SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
 
 use super::adoption::Adoption;
 use super::attach::Attach;
 use super::editing::Editing;
+use super::errands::Errands;
 use super::load::Load;
 use super::marking::Marking;
 use super::recopying::EndedCopy;
@@ -79,8 +79,6 @@ macro_rules! without_holders {
             | Runner::Queued
             | Runner::Unclaimed(_)
             | Runner::Staging
-            | Runner::Marking(_)
-            | Runner::Editing(_)
             | Runner::Listing(_)
             | Runner::Preflight(_)
             | Runner::Rechecking(_)
@@ -116,9 +114,10 @@ impl Runner {
             (Runner::Marking(it), Subject::Errand(number)) => {
                 it.answer(number, answer, &mut cluster.proposer());
                 if it.errands.is_done() {
-                    it.review(&mut cluster.decider());
+                    it.review(cluster);
                 }
             }
+            (Runner::Editing(it), Subject::Files) => it.leftovers.listed(worker, answer),
             (Runner::Editing(it), Subject::Errand(number)) => {
                 it.answer(worker, number, answer, &mut cluster.proposer())
             }
@@ -158,6 +157,24 @@ impl Runner {
             Runner::Adoption(it) => Some(&mut it.securing),
             Runner::Unchanged(it) => Some(&mut it.securing),
             Runner::Join(_) | Runner::Attach(_) | without_holders!() => None,
+            Runner::Marking(_) | Runner::Editing(_) => None,
+        }
+    }
+
+    fn errands(&mut self) -> Option<&mut Errands> {
+        match self {
+            Runner::Marking(it) => Some(&mut it.errands),
+            Runner::Editing(it) => Some(&mut it.errands),
+            _ => None,
+        }
+    }
+
+    /// The question whose work this one does again, or else itself.
+    pub(super) fn first_try(&self, subject: Subject) -> Subject {
+        match (self, subject) {
+            (Runner::Marking(it), Subject::Errand(at)) => Subject::Errand(it.errands.first_try(at)),
+            (Runner::Editing(it), Subject::Errand(at)) => Subject::Errand(it.errands.first_try(at)),
+            _ => subject,
         }
     }
 
@@ -166,6 +183,7 @@ impl Runner {
         match self {
             Runner::Join(_) | Runner::Load(_) | Runner::Adoption(_) => true,
             Runner::Attach(it) => it.is_storing(),
+            Runner::Marking(_) | Runner::Editing(_) => false,
             Runner::Unchanged(_) | without_holders!() => false,
         }
     }
@@ -175,14 +193,12 @@ impl Runner {
         matches!(self, Runner::Rechecking(_) | Runner::Unclaimed(_))
     }
 
-    /// Whether a refresh or an edit must decide again what to do.
-    pub(super) fn is_abandoned(&self, catalog: &Catalog) -> bool {
-        if let Runner::Editing(it) = self {
-            return it.is_outdated(catalog);
-        }
+    /// Whether a refresh must decide again what to do.
+    pub(super) fn is_abandoned(&self) -> bool {
         match self {
             Runner::Adoption(it) => it.is_abandoned,
             Runner::Unchanged(it) => it.is_abandoned,
+            Runner::Marking(_) | Runner::Editing(_) => false,
             Runner::Join(_) | Runner::Load(_) | Runner::Attach(_) | without_holders!() => false,
         }
     }
@@ -200,6 +216,8 @@ impl Runner {
             Runner::Adoption(it) => it.hear(worker, heartbeat, cluster),
             Runner::Unchanged(it) => it.securing.hear(worker, heartbeat, cluster),
             Runner::Attach(it) => it.hear(worker, heartbeat, cluster),
+            Runner::Marking(it) => it.errands.hear(worker, heartbeat, cluster.fleet.now()),
+            Runner::Editing(it) => it.errands.hear(worker, heartbeat, cluster.fleet.now()),
             without_holders!() => {}
         }
     }
@@ -215,6 +233,8 @@ impl Runner {
             adoption.copied(copy, cluster);
         } else if let Some(securing) = self.securing() {
             securing.copied(copy, cluster);
+        } else if let Some(errands) = self.errands() {
+            errands.rescues.ended(copy, cluster);
         } else if let Runner::Attach(attach) = self
             && attach.job == copy.segment.job
         {
@@ -256,6 +276,8 @@ impl Runner {
             Runner::Adoption(it) => it.end_session(worker),
             Runner::Unchanged(it) => it.securing.end_session(worker),
             Runner::Attach(it) => it.end_session(worker),
+            Runner::Marking(it) => it.errands.rescues.copies.forget(worker),
+            Runner::Editing(it) => it.errands.rescues.copies.forget(worker),
             // It looks at the sessions in each review.
             Runner::Join(_) => {}
             without_holders!() => {}
@@ -280,25 +302,26 @@ impl Runner {
         }
     }
 
-    /// The timer of a job that is listing a table's files, which a new leader would begin again.
-    pub(super) fn listing_timer(&self) -> Option<&StallTimer> {
+    /// The timer of a job whose present work a new leader would begin again.
+    pub(super) fn repeated_timer(&mut self) -> Option<&mut StallTimer> {
         match self {
-            Runner::Attach(it) => Some(&it.timer),
-            Runner::Listing(it) => Some(&it.timer),
-            Runner::Preflight(it) => Some(&it.timer),
-            Runner::Finishing(it) => it.is_inspecting().then_some(&it.timer),
+            Runner::Attach(_) | Runner::Listing(_) | Runner::Preflight(_) => self.stage_timer(),
+            Runner::Rechecking(_) | Runner::Recording(_) => self.stage_timer(),
+            Runner::Marking(_) | Runner::Editing(_) => self.stage_timer(),
+            Runner::Adoption(_) | Runner::Unchanged(_) => self.stage_timer(),
+            Runner::Finishing(it) => it.is_inspecting().then_some(&mut it.timer),
             _ => None,
         }
     }
 
-    /// The timer of the stage that the catalog has the job at. A wait that a new epoch imposes is no such stage.
+    /// The timer of the stage that the catalog has the job at, or of the look that a new epoch puts before it.
     pub(super) fn stage_timer(&mut self) -> Option<&mut StallTimer> {
         match self {
             Runner::Join(join) => Some(&mut join.stalls.timer),
             Runner::Load(_) | Runner::Adoption(_) | Runner::Unchanged(_) => {
                 self.securing().map(|it| &mut it.timer)
             }
-            Runner::Rechecking(_) => None,
+            Runner::Rechecking(it) if it.has_answer() => None,
             _ => self.question_timer(),
         }
     }
@@ -316,8 +339,8 @@ impl Runner {
             Runner::Join(join) => join.review(&mut contention.progress, cluster),
             Runner::Attach(attach) => attach.review(cluster),
             Runner::Load(load) => load.review(cluster),
-            Runner::Marking(marking) => marking.review(&mut cluster.decider()),
-            Runner::Editing(editing) => editing.review(&mut cluster.decider()),
+            Runner::Marking(marking) => marking.review(cluster),
+            Runner::Editing(editing) => editing.review(cluster),
             Runner::Adoption(adoption) => adoption.review(cluster),
             Runner::Unchanged(unchanged) => unchanged.review(cluster),
             Runner::Listing(listing) => listing.review(&mut cluster.decider()),

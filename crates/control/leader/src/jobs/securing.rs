@@ -30,6 +30,8 @@ pub(crate) struct Securing {
     /// The most copies that have been confirmed at once.
     confirmed_max: usize,
     reviewed_at: Duration,
+    /// Set once the copies that are to replace late holders have had their time. Progress does not unset it.
+    relies_on_late: bool,
 }
 
 pub(super) enum Standing {
@@ -53,7 +55,17 @@ impl Securing {
     pub fn new(job: JobId, rule: Redundancy, timer: StallTimer, since: Duration) -> Securing {
         let showing = Showing::new(job, Subject::ReadBack, rule, since);
         let (files, recopying, confirmed_max, reviewed_at) = Default::default();
-        Securing { rule, timer, files, showing, recopying, confirmed_max, reviewed_at }
+        let relies_on_late = false;
+        Securing {
+            rule,
+            timer,
+            files,
+            showing,
+            recopying,
+            confirmed_max,
+            reviewed_at,
+            relies_on_late,
+        }
     }
 
     /// Goes on with these copies of the same files.
@@ -71,7 +83,7 @@ impl Securing {
     }
 
     pub fn holders(&self, segment: SegmentId) -> &[WorkerId] {
-        &self.files[&segment].holders
+        self.files.get(&segment).map_or(&[], |file| &file.holders)
     }
 
     /// That is progress, unless the file keeps losing its copies.
@@ -104,8 +116,9 @@ impl Securing {
         copies.wanted().filter(|&it| copies.has_failed(it))
     }
 
-    pub(super) fn abandon_copies(&mut self, cluster: &mut Director) {
-        self.recopying.wind_down(|_| false, cluster);
+    /// The copies that it wants, for another to [go on with](Self::continuing).
+    pub(super) fn into_copies(self) -> Recopying {
+        self.recopying
     }
 
     /// The table, with only those holders that count.
@@ -184,6 +197,8 @@ impl Securing {
     ) -> bool {
         let (view, mut steps, mut is_needed) = (cluster.observer(), Vec::new(), false);
         let (fleet, roster) = (view.fleet, view.catalog().roster());
+        let mut wanted = Vec::new();
+        self.relies_on_late |= self.timer.is_half_spent(fleet.now());
         for (&segment, File { stats, holders, .. }) in &self.files {
             if roster.spreads(self.rule, self.confirmed(segment, view)) {
                 self.recopying.copies.end(segment, None, &mut steps);
@@ -197,8 +212,10 @@ impl Securing {
             };
             let mut sources = Vec::from_iter(holders.iter().copied().filter(is_expected));
             // If the copy does not come, the late holder that it was to replace may have caught up.
-            let may_do_without = self.timer.is_half_spent(fleet.now())
-                && roster.spreads(self.rule, sources.iter().copied());
+            let is_replacement = roster.spreads(self.rule, sources.iter().copied());
+            let may_do_without = is_replacement
+                && (self.relies_on_late
+                    || self.recopying.copies.has_nowhere_to_go(segment, fleet, roster));
             let is_in_time = |it: &WorkerId| !self.showing.late.contains(*it, segment);
             if sources.iter().any(is_in_time) {
                 sources.retain(is_in_time);
@@ -215,8 +232,16 @@ impl Securing {
             let expected = sources.iter().copied().chain(promised);
             if !roster.spreads(self.rule, expected) {
                 is_needed |= !may_do_without;
-                self.recopying.copies.want(segment, *stats, self.rule, sources);
-                self.recopying.copies.avoid(segment, holders.clone());
+                wanted.push((segment, *stats, sources, is_replacement));
+            }
+        }
+        // A late holder may yet catch up, so its replacements do not share links with the copies that must be made.
+        let is_any_short = wanted.iter().any(|&(.., is_replacement)| !is_replacement);
+        let copies = &mut self.recopying.copies;
+        for (segment, stats, sources, is_replacement) in wanted {
+            if !(is_replacement && is_any_short) || copies.is_wanted(segment) {
+                copies.want(segment, stats, self.rule, sources);
+                copies.avoid(segment, self.files[&segment].holders.clone());
             }
         }
         self.recopying.review(steps, cluster);

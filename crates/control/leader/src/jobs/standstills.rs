@@ -20,9 +20,12 @@ pub(super) struct Standstills(BTreeSet<JobId>);
 impl Standstills {
     pub fn hand_to(&mut self, job: JobId, runner: &mut Runner, catalog: &Catalog) {
         self.0.retain(|&it| catalog.jobs().running(it).is_some());
+        // The stage that follows a recheck is the one that the job was at.
+        let is_stage = !matches!(runner, Runner::Rechecking(_));
         if let Some((timer, running)) = runner.stage_timer().zip(catalog.jobs().running(job))
-            && self.0.insert(job)
+            && !self.0.contains(&job)
         {
+            self.0.extend(is_stage.then_some(job));
             timer.inherit(Duration::from_secs(running.standstill_seconds));
         }
     }

@@ -222,7 +222,7 @@ impl Leader {
     /// Whether to transfer the lead now, to the follower that `seekers` workers without a leader
     /// are calling. Ask after each tick.
     pub fn should_hand_over(&mut self, seekers: usize) -> bool {
-        self.handover.is_due(seekers, &self.jobs, &mut self.cluster.proposer())
+        self.handover.is_due(seekers, &mut self.jobs, &mut self.cluster.proposer())
     }
 
     fn tick(&mut self) {
@@ -462,6 +462,9 @@ impl Leader {
             }
             Topic::Found(asked) => {
                 maintenance.found_confirmed(worker, asked, answer, &mut cluster.decider())
+            }
+            Topic::Relinked(names) => {
+                maintenance.relinked(worker, names, answer, &mut cluster.decider())
             }
             Topic::InputSearch => {
                 maintenance.input_search.answered(worker, answer, &mut cluster.decider())

@@ -28,6 +28,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(60);
 pub(crate) struct Rechecking {
     write: Arc<TableWrite>,
     pub timer: StallTimer,
+    /// Set once leader after leader has begun this look, so that its steps are no progress.
+    pub has_outlasted_leaders: bool,
     request: HedgedRequest,
     looks: Option<Looks>,
 }
@@ -42,11 +44,15 @@ struct Looks {
 impl Rechecking {
     pub fn new(job: JobId, timer: StallTimer, catalog: &Catalog) -> Rechecking {
         let (write, request) = (running_write(job, catalog), HedgedRequest::default());
-        Rechecking { write, timer, request, looks: None }
+        Rechecking { write, timer, has_outlasted_leaders: false, request, looks: None }
     }
 
     pub fn is_current(&self, catalog: &Catalog) -> bool {
         catalog.jobs().running(self.write.job).is_some_and(Job::may_only_look)
+    }
+
+    pub fn has_answer(&self) -> bool {
+        self.looks.is_some()
     }
 
     pub fn review(&mut self, cluster: &mut Decider) {
@@ -84,8 +90,10 @@ impl Rechecking {
     }
 
     pub fn progress(&self, cluster: Observer) -> Progress {
+        let now = cluster.fleet.now();
+        let is_overdue = self.has_outlasted_leaders && now > self.timer.started_at + PAUSE_MIN;
         let obstacle =
-            self.waited().has_expired(cluster.fleet.now()).then(|| self.obstacle(cluster));
+            (is_overdue || self.waited().has_expired(now)).then(|| self.obstacle(cluster));
         // A client that is told of an unknown outcome leaves, and so would claim nothing.
         let unknown_outcome = obstacle.clone().filter(|_| self.looks.is_none());
         let warnings = Vec::from_iter(obstacle);

@@ -27,6 +27,8 @@ pub(crate) struct StallTimer {
     advanced_at: Duration,
     /// For how long the job stood still at the ends of earlier terms.
     inherited: Duration,
+    /// Whether it has got further in this stage and term than under any earlier leader.
+    pub has_gained: bool,
 }
 
 impl StallTimer {
@@ -38,6 +40,7 @@ impl StallTimer {
             started_at: now,
             advanced_at: now,
             inherited: Duration::ZERO,
+            has_gained: false,
         }
     }
 
@@ -52,7 +55,7 @@ impl StallTimer {
 
     /// The job has gained something that is not merely done again under each leader.
     pub fn forget_earlier_terms(&mut self) {
-        self.inherited = Duration::ZERO;
+        (self.inherited, self.has_gained) = (Duration::ZERO, true);
     }
 
     /// What the next leader is to inherit. Work that has `risen_at` some time may yet turn out to be progress.

@@ -92,6 +92,7 @@ impl Maintenance {
         self.found.remove(&worker);
         self.unshown.remove(&worker);
         self.repairs.copies.forget(worker);
+        self.repairs.relinking.forget(worker);
         self.trimming.forget(worker);
         self.input_search.forget(worker);
         self.repairs.invalidate();
@@ -246,6 +247,7 @@ impl Maintenance {
 
         let is_trimming = self.trimming.has_backlog(&self.repairs.moves);
         let steps = self.repairs.review(is_trimming, cluster.observer());
+        self.repairs.relinking.ask(cluster.outbox);
         cluster.fleet.set_heirs(self.repairs.copies.urgent_targets());
         self.carry_out(steps, cluster);
         self.lost_early
@@ -365,6 +367,26 @@ impl Maintenance {
         if !copies.is_empty() && !outbox.is_asking(worker, |it| matches!(it, Topic::Found(_))) {
             let topic = Topic::Found(copies.iter().map(|&(segment, _)| segment).collect());
             outbox.ask(worker, Question::Confirm(copies), topic);
+        }
+    }
+
+    /// The worker was asked to give these names to files that it has under others.
+    pub fn relinked(
+        &mut self,
+        worker: WorkerId,
+        names: Vec<SegmentId>,
+        answer: Answer,
+        cluster: &mut Decider,
+    ) {
+        match answer {
+            Answer::MissingCopies(missing) if missing.len() < names.len() => {
+                missing.into_iter().for_each(|name| self.repairs.relinking.note_missing(name))
+            }
+            _ => self.repairs.relinking.note_refusal(worker, cluster.fleet.now()),
+        }
+        // A version may have gone meanwhile, and a link whose sync has failed may be there.
+        for job in BTreeSet::from_iter(names.iter().map(|name| name.job)) {
+            cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
         }
     }
 

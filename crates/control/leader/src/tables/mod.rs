@@ -10,6 +10,7 @@ pub mod maintenance;
 mod moves;
 mod pace;
 mod placement;
+mod relinking;
 mod repairs;
 pub mod rules;
 pub mod showing;

@@ -10,6 +10,7 @@ use lazyjoin_scheduler::{Copies, RETIRING_FLOWS_PER_LINK, Shares, Step};
 
 use super::moves::Moves;
 use super::placement::{self, Shortage, counts};
+use super::relinking::Relinking;
 use crate::cluster::views::Observer;
 
 /// How many repairs run at once. They are few enough to leave most of each link to running jobs.
@@ -20,6 +21,7 @@ const REPAIRS_PER_WORKER: usize = 3;
 pub(crate) struct Repairs {
     pub copies: Copies,
     pub(super) moves: Moves,
+    pub(super) relinking: Relinking,
     /// The state in which the last review found no file short of copies. There is no need to go
     /// through all files again until that changes, or a copy is lost.
     all_sound_in: Option<State>,
@@ -57,8 +59,9 @@ impl Repairs {
         let versions = catalog.tables().versions().map(|version| version.table.job);
         let state = Some(State { versions: versions.collect(), uncounted: uncounted.collect() });
         if self.all_sound_in != state {
-            let (shortages, is_any_short) = placement::shortages(cluster);
+            let (mut shortages, is_any_short) = placement::shortages(cluster);
             self.all_sound_in = state.filter(|_| !is_any_short);
+            self.relinking.sift(&mut shortages, &self.copies, cluster);
             self.repair(shortages, cluster, &mut steps);
         }
         if self.ordinary.running + self.retiring.running == 0 && !is_trimming {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_catalog::WorkerCommand;
+use lazyjoin_catalog::{Job, WorkerCommand};
 use lazyjoin_model::WorkerState::{self, Resting, Silent, Up};
 use lazyjoin_model::{Redundancy, Table, WorkerId};
 use lazyjoin_protocol::session::Order;
@@ -41,7 +41,7 @@ pub(crate) fn dismiss_unneeded(jobs: &Jobs, cluster: &mut Asker) {
     }
 }
 
-/// The holders of the files that some job may yet read, and that no worker which stays can serve. A job
+/// The holders of the files that some job may yet read or link, and that no worker which stays can serve. A job
 /// that has too few workers left to store its result has no use for its inputs.
 fn last_holders(cluster: Observer) -> BTreeSet<WorkerId> {
     let (catalog, fleet) = (cluster.catalog(), cluster.fleet);
@@ -49,7 +49,8 @@ fn last_holders(cluster: Observer) -> BTreeSet<WorkerId> {
         let mut rules = job.join.iter().map(|join| join.ledger.redundancy());
         rules.any(|rule| do_enough_stay(rule, &[Up, Resting, Silent], cluster))
     });
-    let pinned = BTreeSet::from_iter(jobs.flat_map(|job| job.pins()));
+    let kept = |job: &Job| catalog.kept_by(&job.request).map(|it| it.table.job);
+    let pinned = BTreeSet::from_iter(jobs.flat_map(|job| job.pins().chain(kept(job))));
     let tables = pinned.into_iter().filter_map(|it| catalog.tables().table(it));
     let will_serve =
         |&it: &WorkerId| fleet.delivers(it) && !fleet.is_disk_stalled(it) && !fleet.is_draining(it);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use lazyjoin_catalog::{Command, JobCommand};
 use lazyjoin_leader::Input;
 use lazyjoin_model::{Work, WorkerId};
+use lazyjoin_protocol::client::{JobState, Request, Response};
 use lazyjoin_protocol::objects::StorageResponse;
 use lazyjoin_protocol::session::{Answer, Event, Heartbeat, Question};
 
@@ -118,5 +119,40 @@ fn a_listing_outlasts_eight_leaders_and_any_number_within_two_stall_timeouts() {
         for script in listings() {
             assert_eq!(terms_survived(script, terms), terms.len());
         }
+    }
+}
+
+/// Restarts the whole quorum every 20 s, while a job's table never answers. Returns after how many restarts
+/// the job's client is told that its outcome is unknown.
+fn restarts_until_unknown(takes_steps: bool) -> Option<u32> {
+    let (mut script, _) = Script::inspecting(None);
+    for restarts in 1..=20 {
+        script = script.in_next_epoch();
+        for steps in 1..=40 {
+            script.now += Duration::from_millis(500);
+            script.witness_and_confirm();
+            for worker in 0..2 {
+                let asked = script.questions_of(worker).into_iter().filter(|_| takes_steps);
+                let answering = asked.map(|it| (it, steps)).collect();
+                let beat = Event::Heartbeat(Heartbeat { answering, ..Heartbeat::default() });
+                script.feed([Input::Event(WorkerId(worker), beat)]);
+            }
+            script.feed([Input::Tick]);
+        }
+        let reply = script.reply_to(Request::Job { name: "join".into(), wait: Duration::ZERO });
+        let Ok(Response::Job(job)) = reply else { panic!("{reply:?}") };
+        if matches!(&job.state, JobState::Running(it) if it.unknown_outcome.is_some()) {
+            return Some(restarts);
+        }
+    }
+    None
+}
+
+/// B533
+#[test]
+fn a_look_at_a_table_that_outlasts_every_quorum_ends_the_wait_of_its_client() {
+    for takes_steps in [false, true] {
+        let restarts = restarts_until_unknown(takes_steps);
+        assert!(restarts.is_some_and(|it| (6..=10).contains(&it)), "{takes_steps}: {restarts:?}");
     }
 }

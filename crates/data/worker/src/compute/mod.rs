@@ -7,6 +7,7 @@ pub mod isolation;
 mod join;
 mod lookups;
 mod marks;
+mod past_recuts;
 mod recut;
 mod scan;
 mod scan_file;
@@ -20,7 +21,7 @@ pub use isolation::{ISOLATED_COMMAND, read_isolated};
 pub use join::{FilteredOut, JoinWork, WRITE_BUFFER_BYTES, join_fault, new_scratch};
 pub use lookups::Lookups;
 pub use marks::{count_marks, strike_marked};
-pub use recut::recut;
+pub use past_recuts::PastRecuts;
 pub use scan::{
     KeptKeys, ScanOutcome, ScanWork, for_question, read_for_planner, resolve, sample, size_estimate,
 };

@@ -85,7 +85,6 @@ def joinable(workers: int, rows: int) -> Iterator[Nodes]:
 
 
 @case
-@known_issue("B702", "the insert exited")
 def an_insert_commits_though_both_holders_of_a_file_are_full() -> str | None:
     write("rows/0.parquet", k=range(1000))
     with cluster(2) as nodes:
@@ -194,7 +193,6 @@ def a_refresh_that_trusts_recent_reads_does_not_wait_for_a_slow_disk() -> str | 
 
 
 @case
-@known_issue("B710", "a load exited", is_a_race=True)
 def a_burst_of_appends_to_one_table_does_not_fail_a_load_of_another() -> str | None:
     write("rows/0.parquet", k=[1])
     with cluster(3, 3, env=preloading("faults.c", SYNC_MICROS=100_000)) as nodes:

@@ -5,6 +5,7 @@ import os
 import random
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
@@ -148,7 +149,6 @@ def an_insert_leaves_a_table_its_rule_for_copies() -> str | None:
 
 
 @case
-@known_issue("B756", "the append exited", is_a_race=True)
 def the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed() -> str | None:
     write("t/0.parquet", pad=[b""])
     with cluster(2, worker_flags=lambda name: ["--drain-time=600s"]) as nodes:
@@ -180,3 +180,26 @@ def the_export_of_an_appended_table_has_its_exact_values_in_pandas() -> str | No
         nodes.must("export", "t", "out")
     found = sorted(pd.read_parquet("out")["id"].dropna().tolist())
     return unless(found == wanted, f"pandas reads {found} for {wanted}")
+
+
+@case
+def the_leased_versions_of_a_table_still_share_its_files_after_a_retirement() -> str | None:
+    for number in range(6):
+        write(f"t/{number}.parquet", pad=[random.randbytes(100) for _ in range(2000)])
+    write("row/0.parquet", pad=[b""])
+    with cluster(4) as nodes:
+
+        def stored(*names: str) -> int:
+            paths = [path for it in names for path in Path(it, "data/store").glob("*/*.parquet")]
+            return sum({it.st_ino: it.st_size for it in map(os.stat, paths)}.values())
+
+        for table in "t", "row":
+            nodes.must("load", table, table)
+        one_copy = sum(path.stat().st_size for path in Path("t").iterdir())
+        for _ in range(6):
+            nodes.must("sql", "FROM row", "--into=t", "--append")
+            arrow("cat", "t", "--lease=1h", *nodes.flags)
+        leaver = min(max(nodes.holders("t"), key=len))
+        nodes.must("retire", nodes.address(leaver))
+        copies = stored(*set(nodes.workers) - {leaver}) / one_copy
+        return unless(copies < 2.5, f"the disks have {copies:.1f} times the table's bytes")

@@ -28,7 +28,6 @@ def cut_off_the_leader(nodes: Nodes) -> str:
 
 
 @case
-@known_issue("B533", "has not ended", is_a_race=True)
 def a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing() -> str | None:
     """A standstill is carried from leader to leader, for two stall timeouts in all."""
     refresh = ["join", "t", "t", "--on=k", "--into=s3://lake/out/", "--refresh"]
@@ -49,7 +48,6 @@ def a_refresh_that_cannot_be_planned_fails_though_its_leaders_keep_changing() ->
 
 
 @case
-@known_issue("B731", "the append exited", is_a_race=True)
 def an_append_gets_another_leader_if_its_own_is_cut_off_from_the_tables_holders() -> str | None:
     write("rows/0.parquet", k=range(100))
     with cluster(0, 3) as nodes:
@@ -64,7 +62,6 @@ def an_append_gets_another_leader_if_its_own_is_cut_off_from_the_tables_holders(
 
 
 @case
-@known_issue("B734", "the join exited", is_a_race=True)
 def a_join_that_advances_gets_another_leader_after_each_of_four_cuts() -> str | None:
     for number in range(12):
         keys = range(number * 1000, number * 1000 + 1000)

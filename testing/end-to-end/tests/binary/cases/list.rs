@@ -225,6 +225,8 @@ cases! {
     a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses,
     // B690
     the_endpoint_honours_the_conditions_and_ranges_of_s3,
+    // B697
+    the_leased_versions_of_a_table_still_share_its_files_after_a_retirement,
     // B699
     the_last_copies_on_a_very_slow_disk_are_sent_before_it_reads_back_the_rest,
     // B700
