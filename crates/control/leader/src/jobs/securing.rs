@@ -30,7 +30,7 @@ pub(crate) struct Securing {
     /// The most copies that have been confirmed at once.
     confirmed_max: usize,
     reviewed_at: Duration,
-    /// Set once the copies that are to replace late holders have had their time. Progress does not unset it.
+    /// Set once the copies that are to replace late holders have had their time. Their progress gives them no more.
     relies_on_late: bool,
 }
 
@@ -198,7 +198,7 @@ impl Securing {
         let (view, mut steps, mut is_needed) = (cluster.observer(), Vec::new(), false);
         let (fleet, roster) = (view.fleet, view.catalog().roster());
         let mut wanted = Vec::new();
-        self.relies_on_late |= self.timer.is_half_spent(fleet.now());
+        self.relies_on_late |= self.timer.has_run_for_half(fleet.now());
         for (&segment, File { stats, holders, .. }) in &self.files {
             if roster.spreads(self.rule, self.confirmed(segment, view)) {
                 self.recopying.copies.end(segment, None, &mut steps);

@@ -103,6 +103,11 @@ impl StallTimer {
         self.spent(now) > self.stall_timeout / 2
     }
 
+    /// The same, or that long has passed since it was started, with progress or without.
+    pub fn has_run_for_half(&self, now: Duration) -> bool {
+        self.is_half_spent(now) || now - self.started_at > self.stall_timeout / 2
+    }
+
     /// Whether a job that cannot fail has waited so long that it is to end with its outcome unknown.
     pub fn is_hopeless(&self, now: Duration) -> bool {
         self.spent(now) > self.stall_timeout.max(TRYING_MAX)
