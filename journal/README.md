@@ -395,6 +395,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [What stays of the work after 0.1](what-stays.md)
 - [The manual of 0.2: what went where](the-manual-of-0-2.md)
 - [What the fixes of c19fc0fc cost](cost-of-the-fixes-of-c19fc0fc.md)
+- [The tests that changed with the fixes of 8c22211a](tests-changed-with-the-fixes-of-8c22211a.md)
 
 ## Decisions behind the fixes of 48ea14f5
 
