@@ -202,6 +202,7 @@ def a_new_worker_is_not_taken_for_an_owner_that_retired_during_an_attach() -> st
         awaited(lambda: not Path("armed").exists())
         nodes.must("retire", nodes.address("w0"))
         if attach.poll() is not None:
+            end(attach).must()
             raise Missed("the attach ended before the retirement")
         os.remove("held")
         end(attach).must()

@@ -4,7 +4,7 @@ import json
 import os
 import random
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -191,7 +191,13 @@ def the_leased_versions_of_a_table_still_share_its_files_after_a_retirement() ->
 
         def stored(*names: str) -> int:
             paths = [path for it in names for path in Path(it, "data/store").glob("*/*.parquet")]
-            return sum({it.st_ino: it.st_size for it in map(os.stat, paths)}.values())
+            sizes = {}
+            for path in paths:
+                # A surplus copy may be trimmed just now.
+                with suppress(FileNotFoundError):
+                    found = path.stat()
+                    sizes[found.st_ino] = found.st_size
+            return sum(sizes.values())
 
         for table in "t", "row":
             nodes.must("load", table, table)

@@ -12,7 +12,6 @@ from rig import (
     case,
     cluster,
     end,
-    known_issue,
     preloading,
     unless,
     until,
@@ -79,6 +78,7 @@ def a_join_that_advances_gets_another_leader_after_each_of_four_cuts() -> str | 
         for _ in range(4):
             Path("cut").unlink(missing_ok=True)
             if until(lambda: join.poll() is not None, 4):
+                end(join).must()
                 raise Missed("the join ended before the fourth cut")
             cut = cut_off_the_leader(nodes)
             until(lambda old=cut: nodes.leader() != old, 25)

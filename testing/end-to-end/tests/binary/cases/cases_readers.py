@@ -146,7 +146,7 @@ def the_endpoint_follows_the_replacement_of_every_coordinator() -> str | None:
 
 
 @case
-@known_issue("B688", "a request for 8 bytes got", is_a_race=True)
+@known_issue("B688", "a request for 8 bytes was kept waiting", is_a_race=True)
 def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str | None:
     for name in "w0", "w1":
         noise = random.Random(1)
@@ -160,6 +160,8 @@ def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str |
         disk("w0").set_rate(1e6)
         reader = endpoint.client(read_timeout=patience(20))
         found = status(reader.get_object, **file, Range="bytes=-8")
+        if found in (None, 503):
+            return "a request for 8 bytes was kept waiting"
         return unless(found == 206, f"a request for 8 bytes got {found}")
 
 
@@ -173,8 +175,11 @@ def a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses() -> str |
         nodes.must("load", "later", "rows")
         nodes.kill(*others)
         replace = ["sql", "FROM t WHERE k < 10", "--into=t", "--replace", "--stall-timeout=10s"]
-        if nodes.outcome(*replace).code != 3:
-            raise Missed("the replacement did not wait for witnesses")
+        replaced = nodes.outcome(*replace)
+        if replaced.code == 1:
+            raise Missed("the replacement failed before it needed witnesses")
+        if replaced.code != 3:
+            return f"the replacement {replaced}"
         found = status(endpoint.client().get_object, **CHECKPOINT)
         return unless(found == 200, f"a reader got {found}")
 
