@@ -395,7 +395,180 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [What stays of the work after 0.1](what-stays.md)
 - [The manual of 0.2: what went where](the-manual-of-0-2.md)
 - [What the fixes of c19fc0fc cost](cost-of-the-fixes-of-c19fc0fc.md)
+
+## Decisions behind the fixes of 8c22211a
+
+- [A net under the attach: a design that is not built](a-net-under-the-attach.md)
+- [Binding a statement to its table](binding-a-statement-to-its-table.md)
+- [Checking files as they are served](checking-served-files.md)
+- [Edits take turns, and keep what they have written](edits-take-turns.md)
+- [A table has one history](lineage.md)
+- [Proving that a worker reaches its catalog's server](proving-a-catalogs-server.md)
+- [Taking over a dbt run](taking-over-a-dbt-run.md)
 - [The tests that changed with the fixes of 8c22211a](tests-changed-with-the-fixes-of-8c22211a.md)
+- [The table owns its columns](the-table-owns-its-columns.md)
+- [What an attach may conclude](what-an-attach-may-conclude.md)
+
+## The bugs of 8c22211a
+
+- [B533: a job into a store never ended while the whole quorum kept restarting](bug-b533-restarts-hid-a-standstill.md)
+- [B600: a repeated append exited with 0, and its rows were not in the table](bug-b600-repeat-confirmed-rows-that-were-gone.md)
+- [B601: `drop` exited with 0, and the table kept its rows](bug-b601-drop-left-the-table.md)
+- [B602: an `INSERT` made a dropped table again](bug-b602-insert-revived-a-dropped-table.md)
+- [B603: racing inserts added one key four times](bug-b603-racing-inserts-doubled-a-key.md)
+- [B604: an append took effect twice after `recover`](bug-b604-append-doubled-after-recover.md)
+- [B605: one large manifest made `recover` fail, and no table was served](bug-b605-large-manifest-blocked-recover.md)
+- [B606: `recover` brought back a table that was dropped 20,000 replacements ago](bug-b606-dropped-table-returned.md)
+- [B607: an append during a second `recover` made its table anew](bug-b607-append-during-a-second-recovery.md)
+- [B608: a drop between two recoveries was undone](bug-b608-drop-between-recoveries-was-undone.md)
+- [B609: a committed append ran again after a change of all workers](bug-b609-append-ran-again-on-new-workers.md)
+- [B610: a job that had ended as `upgraded` ran again after its commit](bug-b610-upgraded-job-ran-twice.md)
+- [B611: after `recover`, a repeat failed or miscounted](bug-b611-repeat-after-recover-was-wrong.md)
+- [B612: `recover` calls an attached table lost if one of its files has moved](bug-b612-recover-loses-a-moved-attachment.md)
+- [B613: the repeat of a `DELETE` that a recovery had undone said `committed`](bug-b613-repeat-confirmed-an-undone-delete.md)
+- [B614: two opposite choices at once left a table without its name](bug-b614-two-choices-unnamed-a-table.md)
+- [B615: `recover` waits for a worker that has retired](bug-b615-recover-waits-for-a-retired-worker.md)
+- [B616: a `DELETE` of no row failed a rival `UPDATE`](bug-b616-idle-delete-failed-a-rival.md)
+- [B617: a flipped bit passed for a rewrite](bug-b617-rot-passed-for-a-rewrite.md)
+- [B618: one owner spoke for all](bug-b618-one-owner-spoke-for-all.md)
+- [B619: a new disk reused a name](bug-b619-a-new-disk-reused-a-name.md)
+- [B620: a folder with brackets in its name](bug-b620-a-folder-with-brackets.md)
+- [B621: a swapped disk passed for a deletion](bug-b621-a-swapped-disk.md)
+- [B622 and B628: kept files and their partition columns](bug-b622-kept-files-lost-a-partition-value.md)
+- [B623: a shared input counted as two copies](bug-b623-a-shared-input-counted-twice.md)
+- [B624: `retire` trusted the page cache](bug-b624-retire-trusted-the-page-cache.md)
+- [B625: an unreadable own copy was never replaced](bug-b625-an-unreadable-own-copy.md)
+- [B626, B627 and B629: a listing spoke for files that it had not seen](bug-b626-a-stray-file-hid-a-deletion.md)
+- [B627: a vanished file struck all copies](bug-b627-a-vanished-file-struck-all-copies.md)
+- [B628: a new partition type beside kept files](bug-b628-a-new-partition-type-beside-kept-files.md)
+- [B629: the copies of a globbed table were never found](bug-b629-copies-of-a-globbed-table.md)
+- [B630: a returned file was not used](bug-b630-a-returned-file-was-not-used.md)
+- [B631: a repeat failed while an owner was down](bug-b631-a-repeat-with-an-owner-down.md)
+- [B632 and B634: a draft outlived what it was made from](bug-b632-overlapping-attaches-stalled.md)
+- [B633: a late owner had no landmark](bug-b633-a-late-owner-had-no-landmark.md)
+- [B634: a new worker inherited files](bug-b634-a-new-worker-inherited-files.md)
+- [B635: a restart forgot a changed file](bug-b635-a-restart-forgot-a-changed-file.md)
+- [B636: a `WITH` that was read twice gave the values of other columns](bug-b636-a-with-gave-other-columns.md)
+- [B637: an `UPDATE` cut the nanoseconds off other rows](bug-b637-an-update-cut-other-rows.md)
+- [B638: an append kept the number of a duration, and changed its unit](bug-b638-an-append-changed-durations.md)
+- [B639: an edit made plain text of a `CHAR`](bug-b639-an-edit-stripped-a-char.md)
+- [B640: `INSERT … NULL` stored a column's default](bug-b640-a-null-became-the-default.md)
+- [B641: a write in a `WITH` was left out](bug-b641-a-write-in-a-with-was-left-out.md)
+- [B642: a descending percentile of wide decimals lay outside the values](bug-b642-a-descending-percentile.md)
+- [B643: the alias of `count(*)` counted a subquery's rows](bug-b643-a-count-of-the-wrong-query.md)
+- [B644: the total of a `ROLLUP` lost its partner](bug-b644-a-total-lost-its-partner.md)
+- [B645: equal values had a deviation](bug-b645-equal-values-had-a-deviation.md)
+- [B646: `VALUES` in brackets stored other values](bug-b646-values-in-brackets.md)
+- [B647: an append gave old rows its source's default](bug-b647-an-append-filled-old-rows.md)
+- [B648: under grouping sets, an expression was taken for a group by its spelling](bug-b648-a-group-known-by-its-spelling.md)
+- [B649: the median of two equal decimals was another number](bug-b649-a-median-through-a-double.md)
+- [B650: `date_diff` rounded nanoseconds into the next year](bug-b650-nanoseconds-rounded-into-the-next-year.md)
+- [B651: a series up to `infinity` was empty, and a geometry as text gave its bytes](bug-b651-an-endless-series-and-a-geometry-as-text.md)
+- [B652: an order that came through a join was dropped](bug-b652-an-order-through-a-join.md)
+- [B653: one appended row made an ordered categorical unreadable](bug-b653-an-append-spoiled-a-categorical.md)
+- [B654: an edit changed a column's zone, and made plain text of a categorical](bug-b654-an-edit-changed-types.md)
+- [B655: after an edit, folders such as `month=01` no longer joined with integers](bug-b655-an-edit-blocked-a-join-on-folders.md)
+- [B656: `now()` was refused for a column of milliseconds](bug-b656-valid-updates-were-refused.md)
+- [B657: `AND` did not guard a JSON field across tables](bug-b657-json-was-not-guarded.md)
+- [B658: `IGNORE NULLS` was refused after a function's call](bug-b658-ignore-nulls-after-a-call.md)
+- [B659: an `INSERT` reports no `changed_rows`](bug-b659-an-insert-has-no-changed-rows.md)
+- [B660: the `--memory` that a long `string_agg` named would not do](bug-b660-a-memory-that-would-not-do.md)
+- [B661: `--replace` through the wrong server took a sound table for damaged](bug-b661-a-sound-table-taken-for-damaged.md)
+- [B662: one catalog's files went to another's server](bug-b662-one-catalog-got-anothers-server.md)
+- [B663: a column that was renamed while a statement was planned lost its values](bug-b663-a-renamed-column-was-erased.md)
+- [B664: an `INSERT` into `t@tz=UTC` made a second table, which hid the first](bug-b664-an-insert-made-a-second-table.md)
+- [B665: an attached copy of its table hid a rival's commit from a `MERGE`](bug-b665-an-attached-copy-hid-a-rival.md)
+- [B666: an append undid what an owner had made of a placeholder](bug-b666-an-append-undid-an-owners-columns.md)
+- [B667: a change feed under its old name showed copied rows as changed](bug-b667-the-old-name-of-the-change-feed.md)
+- [B668: nothing could be committed to an Iceberg folder after some changes of its partitioning](bug-b668-specs-that-the-library-refuses.md)
+- [B669: one throttled request to Glue failed a job](bug-b669-glues-throttling-failed-a-job.md)
+- [B670: a compaction of another partition failed a `MERGE`](bug-b670-a-compaction-failed-a-statement.md)
+- [B671: a placeholder refused nanoseconds, and a missing table was taken for an outage](bug-b671-a-placeholders-version-and-a-404.md)
+- [B672: the job of a killed dbt run committed later](bug-b672-a-dead-dbt-run-commits-later.md)
+- [B673: a CTE hid the table of `this`, `ref` or `source`](bug-b673-a-cte-hid-a-ref.md)
+- [B674: `database` was ignored, so dev replaced prod](bug-b674-database-was-ignored.md)
+- [B675: a column whose name changed case lost its history](bug-b675-a-change-of-case-erased-a-column.md)
+- [B676: a model that failed had already dropped a column](bug-b676-a-failed-model-dropped-a-column.md)
+- [B677: a seed's `12,50` was stored as 1250](bug-b677-seeds-were-misread.md)
+- [B678: a view that became incremental kept its old rows](bug-b678-a-view-kept-its-rows.md)
+- [B679: `query` repeated or reordered categories](bug-b679-query-broke-categories.md)
+- [B680: served INT96s and legacy dates were misread](bug-b680-served-times-were-misread.md)
+- [B681: a refreshed table's hidden column was served after an edit](bug-b681-a-hidden-column-was-served.md)
+- [B682: a served `CHAR` was plain text](bug-b682-a-served-char-was-plain-text.md)
+- [B683: `dbt retry` after a failed hook added the rows again](bug-b683-a-retry-after-a-hook-doubled-rows.md)
+- [B684: Ctrl-C at the start of a dbt job was followed by its commit](bug-b684-an-early-ctrl-c-committed.md)
+- [B685: Spark's Delta frame of a served table mixes two versions](bug-b685-a-spark-frame-mixes-versions.md)
+- [B686: the S3 endpoint serves requests that were signed long ago](bug-b686-old-signatures-are-served.md)
+- [B687: an S3 endpoint does not follow `replace-coordinator`](bug-b687-the-endpoint-loses-its-coordinators.md)
+- [B688: an S3 endpoint stays with a very slow holder](bug-b688-the-endpoint-stays-with-a-slow-holder.md)
+- [B689: an unconfirmed replacement makes its table unreadable over S3](bug-b689-an-unconfirmed-commit-blocks-readers.md)
+- [B690: the S3 endpoint ignores three conditions, and a range in `HeadObject`](bug-b690-the-endpoint-ignores-conditions.md)
+- [B691: eight dbt models built on their first night, and failed on the second](bug-b691-second-nights-failed.md)
+- [B692: the tutorial's step 7 failed as it was written](bug-b692-the-tutorials-nightly-job-failed.md)
+- [B693: a join never ended if one side gave no column](bug-b693-a-side-with-no-column.md)
+- [B694: a large append never ended beside small ones](bug-b694-a-large-append-starved.md)
+- [B695: a partitioned result never ended on small disks, or while leaders changed](bug-b695-a-partitioned-result-never-ended.md)
+- [B696: computed columns had no size, so one task took a whole table](bug-b696-computed-columns-had-no-size.md)
+- [B697: a repair copied each leased version apart](bug-b697-leased-versions-filled-the-disks.md)
+- [B698: beside a full and a slow disk, a commit took one step a minute](bug-b698-a-commit-took-one-step-a-minute.md)
+- [B699: after a loss, a very slow disk reads back while its last copies wait](bug-b699-nothing-is-copied-from-a-dying-disk.md)
+- [B700: a disk that writes wrong bytes gets every copy if the other target is slow](bug-b700-a-spoiling-disk-gets-every-copy.md)
+- [B701: two disks that each hang on one file can fail a commit](bug-b701-two-hanging-files-fail-a-commit.md)
+- [B702 (also B490): no edit while both holders of one file were full](bug-b702-an-edit-beside-two-full-disks.md)
+- [B703: short scratch fails a hot key in one row group](bug-b703-a-hot-key-in-one-row-group.md)
+- [B704: many dictionaries of short codes pass the bound on memory](bug-b704-dictionaries-of-short-codes.md)
+- [B705: a join of 49,000 columns can be failed as stuck](bug-b705-many-columns-fail-as-stuck.md)
+- [B706: with no cluster, many files pass the bound on memory](bug-b706-many-files-with-no-cluster.md)
+- [B707: a row under the limit is refused if its struct is the key](bug-b707-a-long-struct-as-a-key.md)
+- [B708: a dead worker stops rebalancing](bug-b708-a-dead-worker-stops-rebalancing.md)
+- [B709: an `export` fails beside a trickle of inserts](bug-b709-an-export-beside-inserts.md)
+- [B710: a burst of appends made a load of another table exit with 3](bug-b710-a-burst-held-up-other-tables.md)
+- [B711: a wide join's result is refused as an input](bug-b711-a-wide-result-is-refused.md)
+- [B712: an incremental night can cost more than `--replace`](bug-b712-an-incremental-night-costs-more.md)
+- [B713: nights with expiring files leave a result nearly twice as large](bug-b713-split-groups-are-never-compacted.md)
+- [B714: a large dictionary in scratch costs a read call for each value](bug-b714-a-read-for-each-value.md)
+- [B715: a partitioned result waits for one slow disk](bug-b715-a-partitioned-result-waits-for-a-slow-disk.md)
+- [B716: with `--trust-reads-within`, a refresh waits for one slow disk](bug-b716-a-trusting-refresh-waits-for-a-slow-disk.md)
+- [B717: the leader's time grows with the square of a table's files](bug-b717-the-square-of-the-files.md)
+- [B718: a filter that drops each file's first rows has the big table sent to every worker](bug-b718-a-filter-broadcasts-the-big-table.md)
+- [B719: some results give no rows back to a refresh](bug-b719-a-result-gives-nothing-back.md)
+- [B720: one night compacts nearly all of a table with no partitions](bug-b720-one-night-compacts-everything.md)
+- [B721: compacted files are read every night, until something changes](bug-b721-compacted-files-are-read-every-night.md)
+- [B730: an append takes a table out of its second rack](bug-b730-an-append-changes-the-rule-of-its-table.md)
+- [B731: a leader that was cut off from two holders failed an append](bug-b731-only-joins-hand-the-lead-over.md)
+- [B732: a load of a few files waits for one slow disk](bug-b732-a-small-load-waits-for-a-slow-disk.md)
+- [B733: a repeat that finds its commit reports no `changed_rows`](bug-b733-a-repeat-loses-changed-rows.md)
+- [B734: a join that advanced failed at the fourth cut of its leader](bug-b734-three-hand-overs-for-good.md)
+- [B740: a Polars frame has no rows if its query reads none of its columns](bug-b740-a-polars-frame-with-no-columns.md)
+- [B741: the Spark plugin commits false bounds to Iceberg](bug-b741-false-bounds-in-iceberg-from-spark.md)
+- [B742: Spark's functions fail on a null in an array that comes from a join](bug-b742-a-null-in-an-array-in-spark.md)
+- [B743: a Ray dataset loses a column that pandas wrote as its index](bug-b743-an-index-column-on-ray.md)
+- [B744: an appended table's export was rounded or unreadable in pandas](bug-b744-an-export-whose-files-differ.md)
+- [B750: `recover` takes an ephemeral worker for the lost stable one whose address it has](bug-b750-an-ephemeral-worker-passes-for-a-lost-one.md)
+- [B751: a backup from before the first worker hides blank disks from `recover`](bug-b751-an-early-backup-hides-blank-disks.md)
+- [B752: after `recover`, the repeat of a write to Delta or Iceberg advises a new id](bug-b752-a-repeat-into-a-store-after-recover.md)
+- [B753: after a restore, a dropped table's leased version is served again](bug-b753-a-restored-lease-serves-a-dropped-table.md)
+- [B754: a leased version of an attached table blocks `retire`](bug-b754-a-lease-blocks-a-retirement.md)
+- [B755: a change in part gives the whole table that job's rule for copies](bug-b755-an-edit-changes-the-rule-for-copies.md)
+- [B756: draining holders did not stay for an append to their table](bug-b756-a-drain-leaves-an-append.md)
+- [B757: after `recover`, S3 credentials still work but cannot be revoked by name](bug-b757-recover-forgets-s3-credentials.md)
+- [B770: a spoilt managed copy was not made again](bug-b770-a-spoilt-copy-was-not-made-again.md)
+- [B780: a `TIMETZ` loses its `+00` as text (open)](bug-b780-a-time-with-a-zone-as-text.md)
+- [B781: the least 64-bit timestamp is taken for `-infinity` (open)](bug-b781-the-least-timestamp.md)
+- [B790: an exact copy of the bucket passes for the catalog's server (open)](bug-b790-an-exact-copy-of-the-bucket.md)
+- [B800 (open): a new `dbt run` repeats the append of a failed run](bug-b800-a-new-dbt-run-repeats-an-append.md)
+- [B801 (open): a validated dbt append cannot filter by `NOT IN`](bug-b801-validate-with-not-in.md)
+- [B802 (open): a dbt unit test cannot stand in for a `location`](bug-b802-a-unit-test-of-a-location.md)
+- [B820: Python's `on={...}` was cut at an equals sign in its left key](bug-b820-a-pair-of-keys-cut-in-the-wrong-place.md)
+- [B821: `to_polars()` failed on a tensor column](bug-b821-a-tensor-column-in-polars.md)
+- [B822: pandas rounds a statement's integers if one is null](bug-b822-computed-integers-in-pandas.md)
+- [B823: a legacy timestamp that Spark declares as the other type is days off](bug-b823-a-legacy-timestamp-of-another-type.md)
+- [U1: a blank disk passed for a used one](bug-u1-a-blank-disk-passed-for-a-used-one.md)
+- [U2: a restored disk deleted the last copies of newer rows](bug-u2-a-restored-disk.md)
+- [U3: a new disk stopped being blank before it knew of earlier drops](bug-u3-a-new-disk-forgot-a-drop.md)
+- [U5: managed copies were not read back](bug-u5-managed-copies-were-not-read-back.md)
+- [U8: rows in a file with a side file's name](bug-u8-side-files-with-rows.md)
+- [U9: an unmounted disk was left out](bug-u9-an-unmounted-disk.md)
 
 ## Decisions behind the fixes of 48ea14f5
 
@@ -707,7 +880,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Equality deletes: sets that remember their files](equality-deletes.md)
 - [A long Delta log](long-delta-logs.md)
 - [Glue, S3 Tables, and keys with two slashes](amazons-catalogs.md)
-- [B512 to B519: results on the wrong server, and five needless failures around a catalog's credentials](bug-b512-a-result-on-the-wrong-server.md)
+- [B512 and B519: results on the wrong server](bug-b512-a-result-on-the-wrong-server.md)
 - [B532: a look for a commit waited behind other tables](bug-b532-a-look-waited-its-turn.md)
 - [The wheel holds the binary once](the-wheel.md)
 
