@@ -14,6 +14,7 @@ from harness import Cluster, wait_until
 from project import Project
 
 import lazyjoin
+from dbt.adapters.lazyjoin.attempts import Note
 from dbt.adapters.lazyjoin.session import LazyjoinCredentials, Session
 from lazyjoin._command import Run
 
@@ -167,6 +168,28 @@ def test_retries_after_a_failed_hook_add_no_row_twice(project: Project) -> None:
     assert [len(project.rows(it)) for it in ["log", "audit", "late"]] == [1, 1, 1]
     project.run("run", "--vars={night: 1}")
     assert len(project.rows("log")) == 2
+
+
+def test_a_retry_that_skips_a_model_keeps_its_rows_known(project: Project) -> None:
+    with_hooks(project, "select now() as seen")
+    project.run("run", succeeds=False)
+    settings = "{name: freight, profile: freight, flags: {skip_nodes_if_on_run_start_fails: true}"
+    project.write("dbt_project.yml", settings + ", on-run-start: typo}")
+    assert project.run("retry", succeeds=False)["log"] is None
+    project.write("dbt_project.yml", settings + "}")
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
+    assert "earlier run" in project.run("retry")["log"]
+    assert len(project.rows("log")) == 1
+
+
+def test_an_input_in_quotes_may_have_changed(project: Project, cluster: Cluster) -> None:
+    session, news = session_on(cluster), f"{project.schema}.news"
+    queries = [f"from {news}", f"from '{news}'", "from 'iceberg:a.b'", "from 's3://a/b'"]
+    inputs = set()
+    for night in [1, 2]:
+        project.client.sql(f"SELECT {night} AS night", into=news, replace=True)
+        inputs |= {(it, Note.new(session, it, "run", {}).inputs) for it in queries}
+    assert len(inputs) == 2 * len(queries)
 
 
 def test_the_night_after_a_failed_hook_is_not_taken_for_its_retry(project: Project) -> None:

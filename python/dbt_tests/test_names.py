@@ -1,10 +1,12 @@
 """Which table a name means, and the settings that a cluster cannot honour."""
 
+from datetime import date
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from dbt.cli.main import dbtRunner
-from harness import SCANS, Cluster
+from harness import SCANS, Cluster, write
 from project import Project
 
 
@@ -39,6 +41,28 @@ def test_a_relation_can_name_its_columns(tmp_path: Path, cluster: Cluster, schem
     project.run("run")
     rows = cluster.client.read(f"{schema}.rest".removeprefix("main.")).to_arrow().to_pylist()
     assert rows == [{"n": 2, "text": f'"{schema}"."pairs".n'}]
+
+
+def test_names_are_told_from_values_texts_and_comments(tmp_path: Path, cluster: Cluster) -> None:
+    project = Project(tmp_path, cluster, "main")
+    rows = pa.table({"n": [1], "times": [{"seen": date(2027, 1, 2)}]})
+    write(cluster.input / "stops" / "0.parquet", rows)
+    cluster.client.load("stops", cluster.input / "stops")
+    project.write("models/raw.yml", "sources: [{name: main, tables: [{name: stops}]}]")
+    stops = "{{ source('main', 'stops') }}"
+    queries = {
+        "member": f"select extract(day from s.times.seen) - 1 from {stops} s",
+        "unlike": f"select n from {stops} s where date '2027-01-01' is distinct from s.times.seen",
+        "both_ways": f"select stops.n from {stops} where {stops}.n = 1",
+        "escaped": f"select length(E'\\'') from {stops} where 'a' <> 'b'",
+        "dollars": f"select length($$'$$) from {stops} where 'a' <> 'b'",
+        "nested": f"/* /* old */ it's */ select n from {stops} where 'a' <> 'b'",
+    }
+    for name, query in queries.items():
+        project.write(f"models/{name}.sql", f"from ({query}) as t(n)")
+    project.run("run")
+    for name in queries:
+        assert cluster.client.read(name).to_arrow()["n"].to_pylist() == [1], name
 
 
 def test_debug_reaches_the_cluster(project: Project) -> None:

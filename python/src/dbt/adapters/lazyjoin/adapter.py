@@ -20,7 +20,13 @@ from dbt_common.exceptions import DbtRuntimeError
 from dbt_common.invocation import get_invocation_id
 
 from dbt.adapters.lazyjoin import copies, fitting, seeds, views
-from dbt.adapters.lazyjoin.attempts import WRITE, Attempt, Note, retried_invocation
+from dbt.adapters.lazyjoin.attempts import (
+    WRITE,
+    Attempt,
+    Note,
+    note_retry_of_all,
+    retried_invocation,
+)
 from dbt.adapters.lazyjoin.connections import LazyjoinConnections, respond
 from dbt.adapters.lazyjoin.names import (
     MAIN,
@@ -63,6 +69,7 @@ class LazyjoinAdapter(BaseAdapter):
     def __init__(self, config: Any, mp_context: Any) -> None:
         super().__init__(config, mp_context)
         self._retried = retried_invocation(config)
+        self._has_connected = False
 
     @contextmanager
     def connection_named(
@@ -70,6 +77,11 @@ class LazyjoinAdapter(BaseAdapter):
     ) -> Iterator[None]:
         """dbt calls this before it compiles a node, which may already read the node's table."""
         with super().connection_named(name, query_header_context, should_release_connection):
+            is_first, self._has_connected = not self._has_connected, True
+            if is_first and self._retried:
+                # A failure here ends the retry before it writes its results.
+                with self.connections.session("note the retry") as session:
+                    note_retry_of_all(session, self._retried, get_invocation_id())
             if not self._is_about_to_write(node := query_header_context):
                 yield
                 return

@@ -18,10 +18,11 @@ from dbt_common.exceptions import DbtRuntimeError
 
 import lazyjoin
 from dbt.adapters.lazyjoin.names import table_name
-from dbt.adapters.lazyjoin.session import Session, digest, logger
-from dbt.adapters.lazyjoin.statements import names_in
+from dbt.adapters.lazyjoin.session import Session, digest, ignoring, logger
+from dbt.adapters.lazyjoin.statements import names_in, texts_in
 
 WRITE = "write"
+_NOTES = "__dbt_unfinished"
 _INVOCATIONS_MAX = 100
 _JOBS_LISTED_MAX = 1000
 _CLOCKS = ("now", "today", "current_", "get_current_", "localtime", "transaction_timestamp")
@@ -39,12 +40,13 @@ class Note:
 
     @classmethod
     def new(cls, session: Session, sql: str, invocation: str, variables: Any) -> Self:
-        names = names_in(sql)
-        read = {table_name(it).lower() for it in names}
+        names, texts = names_in(sql), texts_in(sql)
+        read = {it.lower() for it in [*map(table_name, names), *texts]}
         versions = sorted(it.version for it in session.client.tables() if it.name.lower() in read)
         has_clock = any(it[-1].lower().startswith(_CLOCKS) for it in names)
+        has_location = "://" in sql or any(it.startswith("iceberg:") for it in texts)
         token = secrets.token_hex(8)
-        inputs = token if has_clock or "://" in sql else digest(versions)
+        inputs = token if has_clock or has_location else digest(versions)
         return cls(token, [invocation], digest(sorted(variables.items())), digest(sql), inputs)
 
     def is_repeated_by(self, later: Self, is_append: bool, has_pre_hooks: bool) -> bool:
@@ -60,11 +62,12 @@ class Attempt:
 
     def __init__(self, session: Session, table: str) -> None:
         self._session, self._table = session, table
-        self._notes = f"{table}__dbt_unfinished"
+        self._notes = table + _NOTES
 
     def note_retry(self, retried: str, invocation: str) -> None:
         """It comes before all that can fail, since the next retry knows only this invocation."""
-        if (note := self._left_behind()) and retried in note.invocations:
+        note = self._left_behind()
+        if note and retried in note.invocations and invocation not in note.invocations:
             latest = [*note.invocations, invocation][-_INVOCATIONS_MAX:]
             self._store(replace(note, invocations=latest))
 
@@ -112,6 +115,14 @@ class Attempt:
 
     def _store(self, note: Note) -> None:
         self._session.load(self._notes, pa.Table.from_pylist([asdict(note)]))
+
+
+def note_retry_of_all(session: Session, retried: str, invocation: str) -> None:
+    """A retry may skip a model, which the next one then runs."""
+    for table in session.client.tables():
+        if table.name.endswith(_NOTES):
+            with ignoring("no_such_table"):
+                Attempt(session, table.name.removesuffix(_NOTES)).note_retry(retried, invocation)
 
 
 def retried_invocation(config: Any) -> str | None:

@@ -5,12 +5,20 @@ The `sql` command takes as flags what dbt's macros and users' hooks write as `CR
 """
 
 import re
+from collections import Counter
 from dataclasses import dataclass
 from itertools import pairwise
 
 from dbt.adapters.lazyjoin.names import MAIN, quote, table_name
 
-_GAP = r"(?:\s|--[^\n]*+|/\*(?:(?!\*/|/\*).)*+\*/)"
+
+def _comment(depth: int) -> str:
+    inner = f"|{_comment(depth - 1)}" if depth > 1 else ""
+    return rf"/\*(?:(?!\*/|/\*).{inner})*+\*/"
+
+
+_GAP = rf"(?:\s|--[^\n]*+|{_comment(depth=8)})"
+_TEXT = r"(?P<text>'(?:[^']|'')*+'|[eE]'(?:[^'\\]|\\.|'')*+'|(?P<tag>\$\w*+\$).*?(?P=tag))"
 _PART = r'"(?:[^"]|"")++"|\w++'
 _NAME = rf"(?P<name>(?:{_PART})(?:\.(?:{_PART}))*+)"
 
@@ -28,8 +36,8 @@ _CREATE = _head(
 _DROP = _head(rf"drop table (?P<may_be_absent>if exists )?{_NAME}{_END}")
 _CHANGE = _head(r"(?:insert|update|delete|merge)\b")
 _WITH = _head(r"with\b")
-_TOKEN = re.compile(rf"{_GAP}|'[^']*+'|{_PART}|.", re.DOTALL)
-_NAME_OR_OTHER = re.compile(rf"{_GAP}|'[^']*+'|{_NAME}(?P<star>\.\*)?", re.DOTALL)
+_TOKEN = re.compile(rf"{_GAP}|{_TEXT}|{_PART}|.", re.DOTALL)
+_NAME_OR_OTHER = re.compile(rf"{_GAP}|{_TEXT}|{_NAME}(?P<star>\.\*)?", re.DOTALL)
 _BEFORE_TABLE = {"from", "join", "into", "update", "using"}
 _BEFORE_ROWS = {*_BEFORE_TABLE, "", "all", "any", "as", "exists", "in", "union"}
 _SELECT = _head(r"select\b")
@@ -89,25 +97,41 @@ def names_in(sql: str) -> list[list[str]]:
     return [_parts(it["name"]) for it in _NAME_OR_OTHER.finditer(sql) if it["name"]]
 
 
+def texts_in(sql: str) -> list[str]:
+    """What stands between the quotes of each text."""
+    found = (it for it in _NAME_OR_OTHER.finditer(sql) if it["text"])
+    return [it["text"].split(it["tag"] or "'", 1)[1].removesuffix(it["tag"] or "'") for it in found]
+
+
 def for_cluster(sql: str) -> tuple[str, dict[str, str]]:
     """Returns the statement, and the `tables` that say which table each `main.NAME` is.
 
     A column cannot follow both a schema and a table, so such a table's name becomes one word.
     """
     names = names_in(sql)
-    pairs = {_pair(it) for before, it in pairwise(names) if before[0].lower() in _BEFORE_TABLE}
+    # `FROM` also precedes a struct's member, as in `extract(day FROM scan.times.seen)`.
+    after_from = (it for before, it in pairwise(names) if before[0].lower() in _BEFORE_TABLE)
+    pairs = {_pair(it) for it in after_from if len(it) == 2}
     in_main = [it for it in names if len(it) > 1 and it[0].lower() == MAIN]
     pairs |= {_pair(it) for it in in_main if len(it) == 2}
     found = [it for it in _NAME_OR_OTHER.finditer(sql) if it["name"]]
-    owners = {
-        _pair(it) for it, at in zip(names, found, strict=True) if len(it) + bool(at["star"]) > 2
-    }
+    lengths = [len(it) + bool(at["star"]) for it, at in zip(names, found, strict=True)]
+    owners = pairs & {_pair(it) for it, length in zip(names, lengths, strict=True) if length > 2}
+    # Its columns may also follow its name alone, if that is the name of nothing else.
+    others = {it[0].lower() for it, length in zip(names, lengths, strict=True) if length == 1}
+    tables = {_pair(it): it[1].lower() for it in names if len(it) > 1 and _pair(it) in pairs}
+    counts = Counter([*others, *tables.values()])
+    short = {tables[it]: it for it in owners if counts[tables[it]] == 1}
 
     def spell(token: re.Match[str]) -> str:
         parts = _parts(token["name"] or "")
-        if _pair(parts) not in pairs & owners:
+        if _pair(parts) in owners:
+            parts[:2] = [".".join(parts[:2])]
+        elif parts and parts[0].lower() in short and _pair(parts) not in pairs:
+            parts[0] = short[parts[0].lower()]
+        else:
             return token[0]
-        return ".".join(map(quote, [".".join(parts[:2]), *parts[2:]])) + (token["star"] or "")
+        return ".".join(map(quote, parts)) + (token["star"] or "")
 
     return _NAME_OR_OTHER.sub(spell, sql), {_pair(it): it[1] for it in in_main if "=" not in it[1]}
 
