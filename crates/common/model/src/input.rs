@@ -129,10 +129,10 @@ impl InputHistory {
     }
 }
 
-/// A file system that is mounted at or below `--input`.
+/// A file system that `--input` lies on, or that is mounted below it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MountedDisk {
-    /// Its mount point, relative to `--input` and with no links in it.
+    /// Its mount point, relative to `--input` and with no links in it. Empty if it is that folder or above it.
     pub path: String,
     /// Its top folder, which outlasts a reboot. Another disk has another.
     pub root: Inode,

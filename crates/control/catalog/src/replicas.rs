@@ -104,13 +104,8 @@ impl Replicas {
 
     /// Whether both have the user's copy of this file on one disk, so that it is a single copy.
     pub fn share_a_disk(&self, file: &TableFile, workers: [WorkerId; 2]) -> bool {
-        let [ours, theirs] =
-            workers.map(|it| self.landmarks.get(&it).map_or(&[][..], Vec::as_slice));
-        let is_shared = |own: &Landmark| {
-            theirs.iter().any(|it| (&it.path, it.file) == (&own.path, own.file))
-                && own.covers(&file.location.to_string())
-        };
-        workers.iter().all(|&it| self.counts_on_input(file, it)) && ours.iter().any(is_shared)
+        workers.iter().all(|&it| self.counts_on_input(file, it))
+            && see_one_disk(&self.landmarks, file, workers)
     }
 
     fn is_owner(&self, worker: WorkerId) -> bool {
@@ -140,12 +135,16 @@ impl Replicas {
         new.into_iter().for_each(|file| self.of_mut(file).owners.push(worker));
     }
 
-    /// Its files may have lived on only there. So another owner that has none of its own by now loses its say.
+    /// Its files may have lived on only there. So another owner that has none of its own by now loses its say,
+    /// unless it sees the very same disk.
     pub(crate) fn note_owner_leaves(&mut self, worker: WorkerId, table: &Table) {
         for Replica { position, owners, stores } in self.files.values_mut() {
             if owners.contains(&worker) {
-                let holders = &table.files[*position as usize].holders;
-                owners.retain(|it| holders.contains(it) && !stores.contains(it));
+                let file = &table.files[*position as usize];
+                owners.retain(|&it| {
+                    file.holders.contains(&it) && !stores.contains(&it)
+                        || see_one_disk(&self.landmarks, file, [it, worker])
+                });
             }
         }
     }
@@ -170,6 +169,19 @@ impl Replica {
         let segment = SegmentId { job: table.job, serial };
         ManagedFile { segment, file: &table.files[self.position as usize], stores: &self.stores }
     }
+}
+
+/// Whether both have one landmark for the place of this file.
+fn see_one_disk(
+    landmarks: &BTreeMap<WorkerId, Vec<Landmark>>,
+    file: &TableFile,
+    workers: [WorkerId; 2],
+) -> bool {
+    let [ours, theirs] = workers.map(|it| landmarks.get(&it).map_or(&[][..], Vec::as_slice));
+    ours.iter().any(|own| {
+        theirs.iter().any(|it| (&it.path, it.file) == (&own.path, own.file))
+            && own.covers(&file.location.to_string())
+    })
 }
 
 fn serial(file: &TableFile) -> u64 {

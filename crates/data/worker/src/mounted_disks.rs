@@ -48,18 +48,17 @@ impl<'a> DiskCheck<'a> {
                 }
             }
         }
-        // Some programs remove a mount point when they unmount it.
+        // Some programs remove a mount point when they unmount it, and a new container lacks the folders above it too.
         let is_removed = |path: &Path| {
-            path.parent() == Some(folder)
-                && root
-                    .join(path)
-                    .symlink_metadata()
-                    .is_err_and(|it| it.kind() == ErrorKind::NotFound)
+            let next = path.strip_prefix(folder).ok().and_then(|it| it.iter().next());
+            let about = next.map(|name| real.join(name).symlink_metadata());
+            about.is_some_and(|it| it.is_err_and(|it| it.kind() == ErrorKind::NotFound))
         };
         let is_met =
             |it: &mut MountedDisk| folder.starts_with(&it.path) || is_removed(it.path.as_ref());
         let is_gone = |it: &MountedDisk| {
-            !Place::of(&root.join(&it.path)).is_ok_and(|now| now.identity == it.root)
+            let is_there = |point: &Path| Place::of(point).is_ok_and(|now| now.identity == it.root);
+            !mount_points(root, it.path.as_ref()).iter().any(|point| is_there(point))
         };
         report.gone.extend(unmet.extract_if(.., is_met).filter(is_gone));
     }
@@ -69,9 +68,19 @@ impl<'a> DiskCheck<'a> {
     }
 }
 
+/// Where the disk that brings this folder may be mounted, the nearest first. That of `--input` may be above it.
+fn mount_points(root: &Path, folder: &Path) -> Vec<PathBuf> {
+    match folder.as_os_str().is_empty() {
+        true => root.ancestors().map(Path::to_owned).collect(),
+        false => vec![root.join(folder)],
+    }
+}
+
+/// The root file system is none, since it cannot be missing, and each container has a new one.
 fn disk_at(root: &Path, folder: &Path) -> Option<MountedDisk> {
-    let path = root.join(folder);
-    let (own, above) = (Place::of(&path).ok()?, Place::of(path.parent()?).ok()?);
-    let disk = MountedDisk { path: folder.to_str()?.into(), root: own.identity };
-    (!own.mount.is_same_mount(above.mount)).then_some(disk)
+    mount_points(root, folder).iter().find_map(|point| {
+        let (own, above) = (Place::of(point).ok()?, Place::of(point.parent()?).ok()?);
+        let disk = MountedDisk { path: folder.to_str()?.into(), root: own.identity };
+        (!own.mount.is_same_mount(above.mount)).then_some(disk)
+    })
 }

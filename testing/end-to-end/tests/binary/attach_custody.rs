@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -275,6 +275,29 @@ fn workers_that_share_an_input_are_one_copy_even_after_a_scrub_and_a_recovery() 
 }
 
 #[test]
+fn files_of_a_shared_input_expire_after_the_worker_that_scanned_them_has_retired() {
+    let shell = Shell::new();
+    let input = shell.path("shared");
+    restore(&shell, &input.join("scans"), 0..6);
+    let cluster =
+        Cluster::start(ClusterSpec { shared_input: Some(input.clone()), ..spec(3) }).unwrap();
+    let shell = shell.on(&cluster);
+    shell.ok(ATTACH);
+    // The holders of a file are the one that scans it and the one that has its managed copy.
+    let first = fs::read(file(&input.join("scans"), 0)).unwrap();
+    let copies = managed_copies(&cluster, &shell);
+    let copy = copies.iter().find(|it| fs::read(it).unwrap() == first).unwrap();
+    let holders = shell.json("segments scans")["segments"][0]["holders"].to_string();
+    let scans_it = |&it: &usize| {
+        holders.contains(&format!("\"{}\"", address(&cluster, it)))
+            && !copy.starts_with(cluster.data_dir(Node::Worker(it)))
+    };
+    retire((0..3).find(scans_it).unwrap(), &cluster, &shell);
+    delete(&input.join("scans"), 0..2);
+    assert_eq!(shell.json(ATTACH)["rows"], 8_000);
+}
+
+#[test]
 fn a_stray_file_hides_neither_a_lost_copy_nor_a_new_one() {
     let (cluster, shell, folder) = with_one_owner(3);
     fs::write(folder.join("rejects.csv"), "id\n1\n").unwrap();
@@ -340,6 +363,55 @@ fn a_disk_below_the_input_that_an_earlier_attach_saw_is_missed_in_namespaces() {
     restore(&shell, &shell.path("volume"), 5..6);
     let _worker = start();
     assert_eq!(shell.json("attach tuesday scans --min-copies 1")["rows"], 2_000);
+}
+
+/// It may have tonight's files, or those of another table.
+#[test]
+fn a_replicated_table_misses_a_disk_that_had_none_of_its_files_in_namespaces() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    restore(&shell, &shell.path("input/scans"), 0..3);
+    for folder in ["volume", "input/scans/newer"] {
+        fs::create_dir(shell.path(folder)).unwrap();
+    }
+    let worker = start_after("mount --bind volume input/scans/newer", &cluster, &shell);
+    shell.ok(ATTACH);
+    drop(worker);
+    restore(&shell, &shell.path("volume"), 3..6);
+    let _worker = start_after("true", &cluster, &shell);
+    shell.fails(ATTACH, 1, &["mounted at `scans/newer`"]);
+    shell.ok(&format!("{ATTACH} --accept-deletions {}", address(&cluster, 2)));
+    assert_eq!(shell.json(ATTACH)["rows"], 6_000);
+}
+
+#[test]
+fn a_disk_is_missed_with_the_folders_above_its_mount_point_in_namespaces() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    restore(&shell, &shell.path("input/scans"), 0..3);
+    restore(&shell, &shell.path("volume"), 3..6);
+    fs::create_dir_all(shell.path("input/scans/site/disk")).unwrap();
+    let attach = "attach scans scans --replace --min-copies 1";
+    let worker = start_after("mount --bind volume input/scans/site/disk", &cluster, &shell);
+    assert_eq!(shell.json(attach)["rows"], 12_000);
+    drop(worker);
+    fs::remove_dir_all(shell.path("input/scans/site")).unwrap();
+    let _worker = start_after("true", &cluster, &shell);
+    shell.fails(attach, 1, &["mounted at `scans/site/disk`"]);
+}
+
+#[test]
+fn a_disk_that_is_mounted_above_the_input_is_missed_in_namespaces() {
+    let (cluster, shell) = cluster_from(ClusterSpec { spare_workers: 1, ..spec(2) });
+    restore(&shell, &shell.path("volume/input/scans"), 0..5);
+    // Written while the disk was not mounted.
+    restore(&shell, &shell.path("disk/input/scans"), 5..6);
+    symlink("disk/input", shell.path("input")).unwrap();
+    let attach = "attach scans scans --replace --min-copies 1";
+    for _ in 0..2 {
+        let _worker = start_after("mount --bind volume disk", &cluster, &shell);
+        assert_eq!(shell.json(attach)["rows"], 10_000);
+    }
+    let _worker = start_after("true", &cluster, &shell);
+    shell.fails(attach, 1, &["mounted at or above its --input"]);
 }
 
 #[test]

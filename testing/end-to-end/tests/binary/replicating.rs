@@ -416,6 +416,10 @@ fn files_outlive_a_bound_folder_that_is_not_mounted_again_in_namespaces() {
     assert_eq!(shell.json(ATTACH)["rows"], 12_000);
     drop(worker);
     let _worker = start_after("true", &cluster, &shell);
+    shell.fails(ATTACH, 1, &["mounted at `scans/older`"]);
+    // The catalog now forgets the disk, which leaves only the table's landmarks.
+    let owner = cluster.address(Node::Worker(2));
+    shell.ok(&format!("attach other scans --min-copies 1 --accept-input {owner}"));
     shell.fails(ATTACH, 1, &["only 1 of the 6 files"]);
 }
 

@@ -174,7 +174,7 @@ impl Evidence {
 /// The rest of a sentence that begins with the address of a worker that lacks this disk.
 pub fn disk_fault(disk: &MountedDisk) -> String {
     let place = match disk.path.as_str() {
-        "" => "its --input".into(),
+        "" => "or above its --input".into(),
         path => format!("`{path}`"),
     };
     format!("no longer has the disk that an earlier attach found mounted at {place}")

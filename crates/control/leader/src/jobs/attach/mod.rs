@@ -420,9 +420,8 @@ impl Attach {
         }
         note_input_state(worker, state, cluster.log);
         let history = cluster.catalog().inputs().history(worker);
-        // Where there are managed copies to inherit, each missing file is judged by its landmarks.
-        let inherits = self.options.replicates && self.earlier(cluster.catalog()).is_some();
-        let gone = described.disks.gone.first().filter(|_| !inherits);
+        let is_right_disk = self.options.accepted_deletions.contains(&address);
+        let gone = described.disks.gone.first().filter(|_| !is_right_disk);
         let fault = history.fault(state).or(gone.map(evidence::disk_fault));
         if fault.is_none() {
             self.note_sighting(worker, described, cluster.catalog());
