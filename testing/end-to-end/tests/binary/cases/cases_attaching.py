@@ -252,3 +252,52 @@ def files_move_to_new_workers_while_a_dead_one_is_not_retired() -> str | None:
         awaited(lambda: all(len(it - {"w0"}) > 1 for it in nodes.holders("t")))
         is_even = until(lambda: (it := stored_mib())[-1] - it[0] <= 6, patience(30))
         return unless(is_even, f"the workers store {stored_mib()} MiB")
+
+
+@case
+@known_issue("B834", "took the rotten bytes")
+def a_change_of_mode_does_not_let_rot_pass_for_a_rewrite() -> str | None:
+    land(0, 0, rows=1000)
+    with cluster(2, env=preloading("../decay.c", DECAY_MARKERS=os.getcwd())) as nodes:
+        nodes.must(*ATTACH)
+        about = os.stat(FIRST)
+        os.mkdir(f"rotten-{about.st_ino}-{about.st_mtime_ns % 10**9}")
+        awaited(lambda: os.chmod(FIRST, 0o640) or os.stat(FIRST).st_ctime_ns > about.st_ctime_ns)
+        attach = nodes.outcome(*ATTACH)
+        return unless(attach.code or not attach["replicated"]["copied_files"], "the attach took the rotten bytes")
+
+
+def land_after(earlier: str, name: str) -> None:
+    """Times advance only with the kernel's tick."""
+    awaited(lambda: land(0, name) or os.stat(f"w0/input/scans/{name}.parquet").st_ctime_ns > os.stat(earlier).st_ctime_ns)
+
+
+@case
+@known_issue("B835", "--accept-deletions")
+def the_oldest_partition_may_expire_after_a_change_of_its_mode() -> str | None:
+    oldest, newest = "w0/input/scans/day=1", "w0/input/scans/day=2/0.parquet"
+    land(0, "day=1/0")
+    land_after(f"{oldest}/0.parquet", "day=2/0")
+    awaited(lambda: os.chmod(oldest, 0o750) or os.stat(oldest).st_ctime_ns > os.stat(newest).st_ctime_ns)
+    with cluster(2) as nodes:
+        nodes.must(*ATTACH)
+        nodes.kill("w0")
+        shutil.rmtree(oldest)
+        nodes.add("w0")
+        attach = nodes.outcome(*ATTACH)
+        return unless(attach.code == 0, f"the attach {attach}")
+
+
+@case
+@known_issue("B836", "is damaged")
+def a_partition_may_be_replaced_by_a_staged_one_of_the_same_size() -> str | None:
+    staged, live = "w0/input/staged", "w0/input/scans/day=1"
+    write(f"{staged}/0.parquet", k=[1])
+    write(f"{live}/0.parquet", k=[2])
+    land(0, "day=2/0")
+    with cluster(2) as nodes:
+        nodes.must(*ATTACH)
+        shutil.rmtree(live)
+        os.rename(staged, live)
+        attach = nodes.outcome(*ATTACH)
+        return unless(attach.code == 0, f"the attach {attach}")

@@ -299,6 +299,12 @@ cases! {
     a_time_with_a_zone_keeps_its_offset_as_text,
     // B781
     the_least_timestamp_is_finite,
+    // B834
+    a_change_of_mode_does_not_let_rot_pass_for_a_rewrite,
+    // B835
+    the_oldest_partition_may_expire_after_a_change_of_its_mode,
+    // B836
+    a_partition_may_be_replaced_by_a_staged_one_of_the_same_size,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
