@@ -11,6 +11,7 @@ from pathlib import Path
 
 from cases_control import copies_of
 from rig import (
+    PATIENTLY,
     Missed,
     Nodes,
     awaited,
@@ -301,3 +302,22 @@ def a_partition_may_be_replaced_by_a_staged_one_of_the_same_size() -> str | None
         os.rename(staged, live)
         attach = nodes.outcome(*ATTACH)
         return unless(attach.code == 0, f"the attach {attach}")
+
+
+@case
+def an_old_file_may_expire_though_a_search_finds_copies_during_the_attach() -> str | None:
+    with replicated() as nodes:
+        holders = nodes.holders("scans")
+        given = next((number for number in range(8) if "w0" not in holders[number]), None)
+        if given is None:
+            raise Missed("one worker has a copy of every file")
+        shutil.copy(f"w{given % 4}/input/scans/{given}.parquet", "w0/input/scans")
+        os.remove(FIRST)
+        # It has every listing at once, and waits for a fifth worker.
+        attach = nodes.begin(*ATTACH, "--min-workers=5", "--job-id=night", *PATIENTLY, "--json")
+        awaited(lambda: "night" in nodes.ask("status").stdout)
+        nodes.must("scrub")
+        awaited(lambda: "w0" in nodes.holders("scans")[given])
+        nodes.start("w4")
+        attached = end(attach)
+        return unless(attached.code == 0 and attached["rows"] == 700, f"the attach {attached}")

@@ -305,6 +305,8 @@ cases! {
     the_oldest_partition_may_expire_after_a_change_of_its_mode,
     // B836
     a_partition_may_be_replaced_by_a_staged_one_of_the_same_size,
+    // B837
+    an_old_file_may_expire_though_a_search_finds_copies_during_the_attach,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,

@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, JobCommand, Version, WorkerCommand};
 use lazyjoin_model::{
-    Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, LeftOut,
-    Location, MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState,
+    Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Landmark,
+    LeftOut, Location, MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState,
     managed_serial,
 };
 use lazyjoin_protocol::session::{
@@ -60,6 +60,8 @@ pub(crate) struct Attach {
     schemas: Schemas,
     /// The workers whose answers show that a file which they did not list is not there.
     sighted: BTreeMap<WorkerId, Sighting>,
+    /// Those that each worker was last asked to recognize.
+    asked_landmarks: BTreeMap<WorkerId, Vec<Landmark>>,
     states: States,
     left_out: LeftOut,
     /// The disks that each of them is to be known by, once the attach commits.
@@ -88,6 +90,7 @@ impl Attach {
             evidence,
             schemas,
             sighted: BTreeMap::new(),
+            asked_landmarks: BTreeMap::new(),
             states: States::new(),
             left_out: LeftOut::default(),
             disks: BTreeMap::new(),
@@ -100,6 +103,7 @@ impl Attach {
         if cluster.catalog().jobs().running(self.job).is_none() {
             return;
         }
+        self.discard_outdated_draft(cluster.catalog());
         self.take_back_lapsed_answers(cluster.observer());
         let roster = cluster.catalog().roster();
         if roster.stable().count() == 0 && roster.iter().len() > 0 {
@@ -119,13 +123,13 @@ impl Attach {
         self.ready_at = None;
         for &worker in &awaited {
             if !cluster.outbox.is_asking_about(worker, self.job) {
-                let replicas = self.earlier(cluster.catalog()).and_then(|it| it.replicas.as_ref());
-                let landmarks = replicas.and_then(|it| it.landmarks.get(&worker)).cloned();
+                let landmarks = self.landmarks(worker, cluster.catalog()).to_vec();
+                self.asked_landmarks.insert(worker, landmarks.clone());
                 let question = Question::Describe {
                     job: self.job,
                     folder: self.folder.clone(),
                     marks: self.options.marks,
-                    landmarks: self.options.replicates.then(|| landmarks.unwrap_or_default()),
+                    landmarks: self.options.replicates.then_some(landmarks),
                     disks: cluster.catalog().inputs().disks(worker).to_vec(),
                 };
                 cluster.outbox.ask(worker, question, Topic::Job(self.job, Subject::Files));
@@ -133,8 +137,25 @@ impl Attach {
         }
     }
 
+    /// Those by which the worker's listing is to be judged.
+    fn landmarks<'a>(&self, worker: WorkerId, catalog: &'a Catalog) -> &'a [Landmark] {
+        let earlier = self.earlier(catalog).filter(|_| self.options.replicates);
+        earlier
+            .and_then(|it| it.replicas.as_ref()?.landmarks.get(&worker))
+            .map_or(&[], Vec::as_slice)
+    }
+
+    /// A search or another attach may have given the worker landmarks since it was asked, of which its answer says nothing.
+    fn has_unasked_landmarks(&self, worker: WorkerId, catalog: &Catalog) -> bool {
+        let is_asked = |it| self.asked_landmarks.get(&worker).is_some_and(|all| all.contains(it));
+        self.draft.is_none() && !self.landmarks(worker, catalog).iter().all(is_asked)
+    }
+
     /// Listing can take hours, so the answer of a worker that is only silent is kept until the time is up.
     fn take_back_lapsed_answers(&mut self, cluster: Observer) {
+        let is_outdated = |&it: &WorkerId| self.has_unasked_landmarks(it, cluster.catalog());
+        let outdated = Vec::from_iter(self.answered.iter().copied().filter(is_outdated));
+        outdated.into_iter().for_each(|worker| self.confirmers.withdraw(worker));
         let is_time_up = self.timer.has_expired(cluster.fleet.now());
         let has_lapsed = |&worker: &WorkerId| match is_time_up {
             true => self.confirmers.counted(worker, cluster).is_none(),
@@ -224,7 +245,6 @@ impl Attach {
     }
 
     fn publish(&mut self, mut warnings: Vec<String>, evidence: &Evidence, cluster: &mut Director) {
-        self.discard_outdated_draft(cluster.catalog());
         let is_unified = self.draft.is_some() || self.schemas.unify_some();
         if !is_unified || self.timer.awaits_witnesses(&mut cluster.proposer()) {
             return;
