@@ -265,12 +265,20 @@ def a_change_of_mode_does_not_let_rot_pass_for_a_rewrite() -> str | None:
         os.mkdir(f"rotten-{about.st_ino}-{about.st_mtime_ns % 10**9}")
         awaited(lambda: os.chmod(FIRST, 0o640) or os.stat(FIRST).st_ctime_ns > about.st_ctime_ns)
         attach = nodes.outcome(*ATTACH)
-        return unless(attach.code or not attach["replicated"]["copied_files"], "the attach took the rotten bytes")
+        return unless(
+            attach.code or not attach["replicated"]["copied_files"],
+            "the attach took the rotten bytes",
+        )
 
 
 def land_after(earlier: str, name: str) -> None:
     """Times advance only with the kernel's tick."""
-    awaited(lambda: land(0, name) or os.stat(f"w0/input/scans/{name}.parquet").st_ctime_ns > os.stat(earlier).st_ctime_ns)
+    awaited(
+        lambda: (
+            land(0, name)
+            or os.stat(f"w0/input/scans/{name}.parquet").st_ctime_ns > os.stat(earlier).st_ctime_ns
+        )
+    )
 
 
 @case
@@ -279,7 +287,9 @@ def the_oldest_partition_may_expire_after_a_change_of_its_mode() -> str | None:
     oldest, newest = "w0/input/scans/day=1", "w0/input/scans/day=2/0.parquet"
     land(0, "day=1/0")
     land_after(f"{oldest}/0.parquet", "day=2/0")
-    awaited(lambda: os.chmod(oldest, 0o750) or os.stat(oldest).st_ctime_ns > os.stat(newest).st_ctime_ns)
+    awaited(
+        lambda: os.chmod(oldest, 0o750) or os.stat(oldest).st_ctime_ns > os.stat(newest).st_ctime_ns
+    )
     with cluster(2) as nodes:
         nodes.must(*ATTACH)
         nodes.kill("w0")
