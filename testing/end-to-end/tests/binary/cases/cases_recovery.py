@@ -306,8 +306,10 @@ def an_ephemeral_worker_does_not_pass_for_the_lost_one_whose_address_it_has() ->
         return undoes_the_delete(nodes)
 
 
-@case
-def a_backup_from_before_the_first_worker_does_not_hide_blank_disks() -> str | None:
+@contextmanager
+def blank_disks_on_a_backup_from_before_the_first_worker() -> Iterator[Nodes]:
+    """Only w0 has its own disk, and it is down. It has missed the deletion of half of `t`."""
+
     def back_up(nodes: Nodes) -> None:
         nodes.kill(*nodes.coordinators)
         for name in nodes.coordinators:
@@ -323,9 +325,35 @@ def a_backup_from_before_the_first_worker_does_not_hide_blank_disks() -> str | N
         for name in "w1", "w2":
             shutil.rmtree(f"{name}/data")
         nodes.add("w1", "w2")
+        yield nodes
+
+
+@case
+def a_backup_from_before_the_first_worker_does_not_hide_blank_disks() -> str | None:
+    with blank_disks_on_a_backup_from_before_the_first_worker() as nodes:
         nodes.start("w0")
         awaited(lambda: "recover" in nodes.outcome("tables").error)
         return undoes_the_delete(nodes)
+
+
+@case
+@known_issue("B841", "the cluster serves on")
+def a_late_worker_stops_a_restored_cluster_that_has_restarted_since() -> str | None:
+    with blank_disks_on_a_backup_from_before_the_first_worker() as nodes:
+        # Its commit shows that the new disks are witnesses.
+        awaited(lambda: nodes.outcome("load", "later", "arrivals", "--replace").code == 0)
+        nodes.kill(*nodes.coordinators)
+        for name in nodes.coordinators:
+            nodes.start(name)
+        nodes.wait_until_seen("up", "w1", "w2")
+        nodes.start("w0")
+
+        def has_stopped() -> bool:
+            return "recover" in nodes.outcome("tables").error
+
+        late = nodes.address("w0")
+        awaited(lambda: has_stopped() or late in str(nodes.outcome("status").get("workers")))
+        return unless(has_stopped(), "the cluster serves on, without the tables of its last worker")
 
 
 @case

@@ -283,6 +283,8 @@ cases! {
     an_ephemeral_worker_does_not_pass_for_the_lost_one_whose_address_it_has,
     // B751
     a_backup_from_before_the_first_worker_does_not_hide_blank_disks,
+    // B841
+    a_late_worker_stops_a_restored_cluster_that_has_restarted_since,
     // B752
     a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input,
     // B753
