@@ -38,7 +38,7 @@ None of these was built.
 Replicas take their snapshots at different points, and replay the rest of their logs with the new code. If replayed commits gained a lineage, the replicas would
 differ. So only a job whose `Submit` states an expectation makes one, and the old check stays for the verdicts of old commands.
 
-A version with no lineage has its list read from the jobs that the catalog remembers: back through those that kept rows, to the first that did not, was dropped or was recovered.
+A version with no lineage has its list read from the jobs that the catalog remembers: back through those that kept rows or [read the table](bug-b840-an-earlier-compaction-disowned-an-append.md), to the first that did neither, was dropped or was recovered.
 The first new edit stores that. Its test starts on the folders of a build that had edited, replaced and dropped tables.
 
 ## What it costs

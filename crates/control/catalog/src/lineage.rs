@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use lazyjoin_model::{
     Applied, Expectation, Failure, ForgottenState, JobId, JobRequest, Lineage, Outcome, Rewrite,
-    StageSummary, Summary, Table, WriteMode,
+    StageSummary, Summary, Table, Work, WriteMode,
 };
 
 use crate::abridged::{abridged, digest};
@@ -136,9 +136,7 @@ impl Catalog {
         let replaced = LazyCell::new(|| self.replaced());
         for Ended { job, outcome } in [last].into_iter().chain(earlier) {
             let Outcome::Committed(summary) = outcome else { continue };
-            if !job.request.mode().keeps_rows()
-                || job.id != last.job.id && !replaced.contains(&job.id)
-            {
+            if !continues(&job.request) || job.id != last.job.id && !replaced.contains(&job.id) {
                 break;
             }
             lineage.applied.push(entry_of(job, summary));
@@ -169,6 +167,12 @@ impl Catalog {
             .is_some_and(|(job, _)| job.id == entry.job && job.is_repeated_by(request));
         (is_known || is_same(request) || is_same(&abridged(request))).then_some(*entry)
     }
+}
+
+/// As [`Catalog::continued_by`], for a job that has stated no expectation.
+fn continues(request: &JobRequest) -> bool {
+    request.mode().keeps_rows()
+        || matches!(&request.work, Work::Join(join) if join.inputs().any(|it| *it == request.into))
 }
 
 fn entry_named<'a>(name: &str, lineage: &'a Lineage) -> Option<&'a Applied> {

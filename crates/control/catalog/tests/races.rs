@@ -11,7 +11,7 @@ use lazyjoin_ledger::{Entry, Segment};
 use lazyjoin_model::{
     Commit, Compaction, Failure, FileLists, Intent, JobId, JobRequest, JoinRequest, JoinSpec,
     JoinType, Layout, Outcome, Output, Partitioning, Plan, Policy, Redundancy, Schema, SegmentId,
-    Sides, Table, Url, Work,
+    Sides, Table, Url, Work, WriteMode,
 };
 
 fn submit(job: u64, into: &str, replace: bool, reads: Option<u64>) -> Command {
@@ -98,6 +98,27 @@ fn a_join_into_its_own_input_does_not_undo_a_commit_that_it_never_read() {
     let mut catalog = after(made.into_iter().chain(joins).chain(others));
     assert_eq!(catalog.apply(publish(3)), Err(Failure::InputReplaced("t".into()).into()));
     assert_eq!(version_of(&catalog, "t"), Some(2));
+}
+
+/// Those commands state no expectation, so their versions have no lineage.
+#[test]
+fn an_earlier_releases_append_outlasts_a_compaction_and_no_other_replacement() {
+    let with = |job, change: &dyn Fn(&mut JobRequest)| {
+        let mut command = submit(job, "t", job > 1, None);
+        let Command::Job(JobCommand::Submit { request, .. }) = &mut command else { unreachable!() };
+        change(request);
+        [command, publish(job)]
+    };
+    for input in ["t", "other"] {
+        let append = with(1, &|it| it.write.mode = Some(WriteMode::Append));
+        let tables = Sides::from_fn(|_| input.to_owned());
+        let join =
+            JoinRequest::new(tables, JoinSpec::new(Vec::new(), JoinType::Inner), Policy::Lazy);
+        let replacement = with(2, &|it| it.work = Work::Join(join.clone()));
+        let catalog = after(append.into_iter().chain(replacement));
+        let (append, _) = catalog.jobs().named("job-1").unwrap();
+        assert_eq!(catalog.applied(&append.request).is_some(), input == "t", "from {input}");
+    }
 }
 
 #[test]
