@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from rig import (
     ALONE,
+    Missed,
     Nodes,
     Outcome,
     arrow,
@@ -209,3 +210,30 @@ def the_leased_versions_of_a_table_still_share_its_files_after_a_retirement() ->
         nodes.must("retire", nodes.address(leaver))
         copies = stored(*set(nodes.workers) - {leaver}) / one_copy
         return unless(copies < 2.5, f"the disks have {copies:.1f} times the table's bytes")
+
+
+@case
+@known_issue("B880", "kept replacing its table", is_a_race=True)
+def an_append_that_waits_for_a_rack_does_not_fail_the_others_of_its_table() -> str | None:
+    write("t/0.parquet", k=[0])
+    append = ["sql", "SELECT 1::BIGINT AS k", "--into=t", "--append", "--json"]
+    with cluster(2, 3, worker_flags=lambda name: ["--rack=a"]) as nodes:
+        nodes.must("load", "t", "t")
+        nodes.add("w2", "w3", "w4", "w5", flags=("--rack=a",))
+        nodes.add("w6", flags=("--rack=b",))
+        nodes.must("load", "later", "t")
+        # Without the table's holders, the append stays between its result and its commit.
+        nodes.take_down("w0", "w1")
+        stuck = nodes.begin(*append, "--copies-across=racks", "--stall-timeout=1h", "--job-id=a")
+        try:
+            awaited(lambda: nodes.outcome("job", "a").get("stages") == {"all": 2, "ended": 2})
+            nodes.take_down("w6")
+            nodes.add("w0", "w1")
+            small = [*append, "--copies-across=machines", "--stall-timeout=15s"]
+            failed = [it for it in map(end, [nodes.begin(*small) for _ in range(24)]) if it.code]
+        finally:
+            stuck.kill()
+    overtaken = [it for it in failed if "kept replacing" in it.error]
+    if failed and not overtaken:
+        raise Missed(f"an append {failed[0]}")
+    return f"{len(overtaken)} appends failed, and one {overtaken[0]}" if overtaken else None
