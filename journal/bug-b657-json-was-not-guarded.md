@@ -8,4 +8,4 @@ An independent review by a model found it. `WHERE format = 'json' AND payload ->
 
 **Tests.** `another_table_guards_every_operator_that_can_fail`, and `a_condition_on_another_table_guards_a_field_of_json`.
 
-**Cost.** These operators now have the plans that a cast has. A join by an `OR` that has one, such as `abs` of an integer, tests every pair.
+**Cost.** These operators now have the plans that a cast has. A join by an `OR` that has one outside its keys, such as `abs` of an integer, tests every pair. For keys, see [B854](bug-b854-an-or-lost-its-keys.md).

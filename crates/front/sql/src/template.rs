@@ -7,7 +7,7 @@ use std::hash::Hash;
 
 use arrow_schema::{DataType, TimeUnit};
 use lazyjoin_model::{Frame, JoinType, WindowFunction};
-use lazyjoin_predicate::{HUGEINT, PredicateError, UUID, decimal, opaque};
+use lazyjoin_predicate::{AS_STORED, ASSIGNED, HUGEINT, PredicateError, UUID, decimal, opaque};
 use xxhash_rust::xxh3::Xxh3;
 
 /// A hole is the operand's position between two of these, which no statement may contain.
@@ -141,6 +141,11 @@ impl Windowing {
 }
 
 impl Template {
+    /// Whether its text is that of [`assigned`].
+    pub fn is_assigned(&self) -> bool {
+        self.text.starts_with(&format!("{AS_STORED}({ASSIGNED}("))
+    }
+
     /// From text of the compiler's own, in which `$0` and `$1` are the holes.
     pub fn new(text: &str, data_type: DataType) -> Template {
         let text =
@@ -292,6 +297,5 @@ pub fn is_word(name: &str) -> bool {
 
 /// A call of [`lazyjoin_predicate::ASSIGNED`].
 pub fn assigned(arguments: &[&str]) -> String {
-    use lazyjoin_predicate::{AS_STORED, ASSIGNED};
     format!("{AS_STORED}({ASSIGNED}({}))", arguments.join(", "))
 }

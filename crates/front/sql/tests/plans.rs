@@ -142,6 +142,16 @@ fn an_or_gives_keys_to_every_kind_of_join() {
 }
 
 #[test]
+fn an_or_keeps_keys_that_can_fail_until_one_does() {
+    for how in JoinType::ALL {
+        let statement = format!("SELECT x FROM x {how} JOIN y ON x.k = y.k OR abs(x.x) = y.y");
+        let has_no_key = |it: &QueryStage| format!("{:?}", it.spec.on).contains("true");
+        assert!(!sampled_plan(&statement).iter().any(has_no_key), "{how}");
+        assert!(compile(&statement, &setting()).unwrap().other_plan.iter().any(has_no_key));
+    }
+}
+
+#[test]
 fn each_join_of_an_or_reduces_its_own_pairs() {
     let pairs = "FROM x JOIN y ON x.few = y.few OR x.k = y.k WHERE x.x > y.y";
     for statement in [

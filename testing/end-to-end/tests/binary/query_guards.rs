@@ -126,6 +126,22 @@ fn another_table_guards_a_key() {
 }
 
 #[test]
+fn an_or_of_large_tables_guards_its_keys() {
+    let shell = Shell::empty();
+    let rows = "md5(i::TEXT) AS ballast FROM range(1000) AS r(i)";
+    let text = "if(i % 2 = 0, 'none', (i + 1)::TEXT) AS s";
+    shell.write_query_table("a", &format!("SELECT i AS id, {text}, {rows}"));
+    shell.write_query_table("b", &format!("SELECT i AS k, {rows}"));
+    for (how, count) in [("INNER", "1499"), ("FULL", "1499"), ("SEMI", "1000"), ("ANTI", "0")] {
+        // Only a condition on both tables guards the key.
+        let on = "id = k OR ((id & (k | 1) & 1) = 1 AND s::INT = k)";
+        let guarded = format!("sql `SELECT count(*) FROM a {how} JOIN b ON {on}`");
+        assert_eq!(shell.json(&guarded)["values"][0][0], count, "{how}");
+    }
+    shell.fails("sql `SELECT count(*) FROM a JOIN b ON id = k OR s::INT = k`", 2, &["'none'"]);
+}
+
+#[test]
 fn the_outer_row_guards_a_filter_of_a_subquery() {
     let shell = tables();
     let query = "FROM c WHERE EXISTS (FROM a WHERE id = k AND s::INT > 3)";

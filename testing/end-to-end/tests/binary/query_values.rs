@@ -154,6 +154,8 @@ fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
         ("j", "j NOT BETWEEN 1 AND 5", "NOT (j BETWEEN 1 AND 5)"),
         ("j", "j <> 1", "NOT (j = 1)"),
         ("j", "if(j > 0, 5, 6)", "IF(j > 0, 5, 6)"),
+        ("j", "nullif(j, 1)", "nullif(t.j, 1)"),
+        ("j", "if(j > 0, 5, 6)", "if((\"j\" > 0), 5, 6)"),
         ("j", "j >= 1", "NOT (j < 1)"),
         ("s", "substring(s FROM 2 FOR 1)", "substring(s, 2, 1)"),
         ("s", "substr(s, 2)", "substring(s, 2)"),
@@ -165,6 +167,8 @@ fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
     }
     queries.extend([
         "SELECT k, j FROM t GROUP BY ROLLUP (k > 0 AND j > 0, k, j) HAVING k > 0 AND j > 0",
+        "SELECT k, j > 0 AS b FROM t x GROUP BY ROLLUP (k, b) HAVING count(*) > 1 AND k IN (SELECT k FROM t WHERE j > x.k)",
+        "SELECT nullif(t.j, 1) AS v, count(*) AS n FROM t GROUP BY ROLLUP (nullif(j, 1))",
         "SELECT k, sum(count(*)) OVER (ORDER BY k RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING) AS n FROM t GROUP BY CUBE (k, k + 1)",
         "SELECT t::DATE AS d, k FROM t x WHERE EXISTS (FROM t WHERE t::DATE = x.t::DATE) GROUP BY ROLLUP (x.t::DATE, k)",
     ].map(String::from));

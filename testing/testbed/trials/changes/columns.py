@@ -241,6 +241,22 @@ def computed(options: argparse.Namespace, home: Path) -> None:
         bench.check("in brackets", bench.cat("u"), "u")
 
 
+def wide(options: argparse.Namespace, home: Path) -> None:
+    """A `MERGE` computes more columns than a stage may have steps."""
+    names = [f"c{it}" for it in range(300)]
+    with Bench(options, home) as bench:
+        for table, kind, ids in [("t", "BIGINT", "0, 3"), ("new", "INTEGER", "2, 5")]:
+            values = ", ".join(f"(i * {len(table)} + {it[1:]})::{kind} AS {it}" for it in names)
+            bench.load(table, f"SELECT i AS id, {values} FROM range({ids}) AS r(i)")
+        sums = ", ".join(f"{it} = t.{it} + new.{it}" for it in names)
+        for update in ["*", sums]:
+            statement = f"""MERGE INTO t USING new ON t.id = new.id
+                WHEN MATCHED THEN UPDATE SET {update} WHEN NOT MATCHED THEN INSERT *"""
+            bench.json("sql", statement)
+            bench.duck.execute(statement)
+            bench.check(update[:20], bench.cat("t"), "t")
+
+
 def refused(options: argparse.Namespace, home: Path) -> None:
     with Bench(options, home) as bench:
         first = rows(COLUMNS, range(4), range(1, 5))
@@ -404,5 +420,5 @@ def defaults(options: argparse.Namespace, home: Path) -> None:
 
 
 CASES: dict[str, Case] = {
-    f"columns-{it.__name__}": it for it in [edits, computed, refused, metadata, exported, defaults]
+    f"columns-{it.__name__}": it for it in [edits, computed, wide, refused, metadata, exported, defaults]
 }

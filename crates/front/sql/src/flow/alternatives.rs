@@ -27,8 +27,9 @@ impl Planner<'_> {
     pub(super) fn alternatives(&self, flows: &Sides<Flow>, on: &On) -> Option<Vec<Alternative>> {
         let pair = flows.map(|it| it);
         let is_large = Side::BOTH.iter().all(|&it| flows[it].size.bytes > FEW_ROWS_BYTES);
-        // A key is computed for every row, and so could fail where the `OR` does not.
-        if !is_large || on.nearest.is_some() || self.is_checked || self.can_fail(on) {
+        // A key is computed for every row, and so could fail where the `OR` does not. The other plan then follows.
+        let needs_guards = self.is_cautious && self.can_fail(on);
+        if !is_large || on.nearest.is_some() || self.is_checked || needs_guards {
             return None;
         }
         let is_new = |it: &Key| on.keys.iter().all(|key| key.sides != it.sides);
@@ -45,7 +46,11 @@ impl Planner<'_> {
             own.keys.extend(on.keys.iter().cloned());
             Alternative { test: test.clone(), on: own }
         };
-        Some(operands(&any, Kind::Any)?.iter().map(alternative).collect())
+        let all = Vec::from_iter(operands(&any, Kind::Any)?.iter().map(alternative));
+        // No earlier branch would guard a condition, and its failure would end the job.
+        let can_fail =
+            |it: &Alternative| it.on.conditions.iter().any(|it| it.can_fail(self.resolved));
+        (!all.iter().any(can_fail)).then_some(all)
     }
 
     pub(super) fn join_by_any(

@@ -105,10 +105,13 @@ impl Planner<'_> {
                     }
                 }
                 let (mut flow, row) = self.lower(&it.input)?;
-                let column = |(name, expr): (&String, _)| {
-                    Ok((name.clone(), self.column(&mut flow, expr, &row, name)?))
+                // All operands come before the first choice. In turns, each column would take a step of its own.
+                let scalars = self.scalars(&it.expr, &row)?.into_iter();
+                let scalars = Vec::from_iter(scalars.map(|it| self.among_columns(&mut flow, it)));
+                let column = |(name, scalar): (&String, _)| {
+                    (name.clone(), self.computed(&mut flow, scalar, name))
                 };
-                let row = names_of(plan).zip(&it.expr).map(column).collect::<Result<_>>()?;
+                let row = names_of(plan).zip(scalars).map(column).collect();
                 Ok((flow, row))
             }
             LogicalPlan::Aggregate(it) => self.group(it),
@@ -302,15 +305,19 @@ impl Planner<'_> {
         self.sql_value(column).map_or(column.clone(), |it| self.computed(flow, it, ""))
     }
 
-    pub fn computed(&mut self, flow: &mut Flow, scalar: Scalar, name: &str) -> Column {
-        let scalar = match scalar {
-            // It chooses among whole columns.
-            Scalar::Call(choice, operands) if choice.text.starts_with(AS_STORED) => {
+    /// A choice that assigns is among whole columns, so this computes its operands.
+    fn among_columns(&mut self, flow: &mut Flow, scalar: Scalar) -> Scalar {
+        match scalar {
+            Scalar::Call(choice, operands) if choice.is_assigned() => {
                 let stored = |it: &Scalar| Scalar::from(&self.computed(flow, it.clone(), ""));
                 Scalar::Call(choice, operands.iter().map(stored).collect())
             }
             other => other,
-        };
+        }
+    }
+
+    pub fn computed(&mut self, flow: &mut Flow, scalar: Scalar, name: &str) -> Column {
+        let scalar = self.among_columns(flow, scalar);
         let mut latest = flow.after.iter().rev().take_while(|it| it.is_row_wise());
         let same = latest.find_map(|operation| match operation {
             Operation::Compute(column, it) if *it == scalar => Some(column),

@@ -29,10 +29,9 @@ impl Resolver<'_> {
     pub(super) fn condition(&mut self, clause: &str, tree: &Expr, scope: &Scope) -> Result<String> {
         let mut all = Vec::new();
         let mut conjuncts = chain(tree, &BinaryOperator::And);
-        if scope.sets.is_some()
-            && scope.groups.into_iter().flatten().any(|it| it.data_type() == DataType::Boolean)
-        {
-            // The whole may be a group.
+        let has_and = |it: &Term| it.data_type() == DataType::Boolean && it.text.contains(" AND ");
+        if scope.sets.is_some() && scope.groups.into_iter().flatten().any(has_and) {
+            // The whole may be a group. Only then, since its subqueries are no longer conjuncts.
             conjuncts = vec![tree];
         }
         // A subquery can be grouped by a key only if nothing else refers to the outer row.

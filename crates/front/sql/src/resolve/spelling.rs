@@ -23,8 +23,8 @@ pub fn as_duckdb_parses(tree: &Expr, groups: &GroupByExpr) -> Option<Expr> {
             it.data_type
         ));
     }
-    // These are macros, which are expanded only if they are no group.
-    let expands = || !lower(groups).contains(&lower(tree));
+    // A macro is expanded only if it is no group. A group may name the same columns in another way.
+    let expands = |name: &str| !lower(groups).contains(&format!("{name}("));
     let mut own = tree.clone();
     let mut parts = Vec::from_iter(operands(&mut own)?.into_iter().map(|it| it.clone()));
     let call = |name: &str, count| format!("{name}({})", joined(vec!["x"; count], ", "));
@@ -52,8 +52,8 @@ pub fn as_duckdb_parses(tree: &Expr, groups: &GroupByExpr) -> Option<Expr> {
             _ if it.over.is_some() || it.filter.is_some() => return None,
             ("date", 1) => "x::DATE".into(),
             ("ifnull", 2) => call("coalesce", 2),
-            ("date_add", 2) if expands() => "x + x".into(),
-            ("nullif", 2) if expands() => {
+            (name @ "date_add", 2) if expands(name) => "x + x".into(),
+            (name @ "nullif", 2) if expands(name) => {
                 let (left, right) =
                     (Expr::Nested(parts[0].clone().into()), Expr::Nested(parts[1].clone().into()));
                 let is_equal = Expr::BinaryOp {
@@ -64,7 +64,7 @@ pub fn as_duckdb_parses(tree: &Expr, groups: &GroupByExpr) -> Option<Expr> {
                 parts = vec![is_equal, parsed("NULL")?, parts.swap_remove(0)];
                 "CASE WHEN x THEN x ELSE x END".into()
             }
-            ("if", 3) if expands() => "CASE WHEN x THEN x ELSE x END".into(),
+            (name @ "if", 3) if expands(name) => "CASE WHEN x THEN x ELSE x END".into(),
             _ => return None,
         },
         Expr::Substring { special: false, shorthand: false, substring_from: Some(_), .. } => {

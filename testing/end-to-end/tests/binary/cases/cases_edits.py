@@ -140,6 +140,18 @@ def an_insert_reports_its_changed_rows() -> str | None:
 
 
 @case
+@known_issue("B851", "[3.6, 3600.0]")
+def a_computed_duration_gets_the_unit_of_its_table() -> str | None:
+    write("t/0.parquet", wait=pa.array([3600 * 10**9], pa.duration("ns")))
+    write("new/0.parquet", wait=pa.array([3600 * 10**6], pa.duration("us")))
+    with loaded("t", "new") as nodes:
+        nodes.outcome("sql", "SELECT coalesce(wait, 0) AS wait FROM new", "--into=t", "--append")
+        counts = nodes.must("sql", "SELECT wait::BIGINT FROM t")["values"]
+        seconds = sorted(int(it) / 10**9 for [it] in counts)
+        return unless(set(seconds) == {3600}, f"the table has {seconds} seconds")
+
+
+@case
 def an_insert_leaves_a_table_its_rule_for_copies() -> str | None:
     write("t/0.parquet", k=range(100))
     with cluster(4, worker_flags=lambda name: ["--rack", "a" if name < "w2" else "b"]) as nodes:

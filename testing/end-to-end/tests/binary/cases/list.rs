@@ -311,6 +311,8 @@ cases! {
     an_old_file_may_expire_though_a_search_finds_copies_during_the_attach,
     // B880
     an_append_that_waits_for_a_rack_does_not_fail_the_others_of_its_table,
+    // B851
+    a_computed_duration_gets_the_unit_of_its_table,
     // Guards, which held on release 0.1 too.
     a_write_to_the_log_commits_once_whatever_becomes_of_its_answer,
     a_job_id_commits_once_on_a_cluster_that_is_killed_at_the_write,
