@@ -420,5 +420,6 @@ def defaults(options: argparse.Namespace, home: Path) -> None:
 
 
 CASES: dict[str, Case] = {
-    f"columns-{it.__name__}": it for it in [edits, computed, wide, refused, metadata, exported, defaults]
+    f"columns-{it.__name__}": it
+    for it in [edits, computed, wide, refused, metadata, exported, defaults]
 }
