@@ -2,7 +2,7 @@
 
 **Found by** the model that fixed [B512](bug-b512-a-result-on-the-wrong-server.md), while it listed what that fix cannot see.
 
-**How it shows.** Your endpoint names a copy of the catalog's bucket, which has an existing table's current metadata file, and you may not create a table in its namespace.
+**How it shows.** Your endpoint names a copy of the catalog's bucket, which has an existing table's current metadata file, and you may not create and drop a table in its namespace.
 The job commits files that are only in the copy. It then misses the catalog's new metadata file, and exits with 3. The table is unreadable until the files are copied back.
 So it is with any rights if the copy is on Amazon's own servers and has kept its times, and the catalog states no `s3.endpoint`.
 

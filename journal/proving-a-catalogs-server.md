@@ -15,7 +15,7 @@
 | Create it, look, drop it, and stage it again | A drop has no condition, so it could take a rival's commit with it. |
 | **Create another empty table, look for its file, and drop it** | Chosen. It needs the right that the job needs anyway, and nobody writes to that table. |
 
-The probe has one name, `lazyjoin_probe`. With random names, each killed job, and each job that may not drop, would leave one more. A probe that is found there serves as well, and is dropped.
+The probe has one name, `lazyjoin_probe`. With random names, each killed job, and each job that may not drop, would leave one more. A probe that is found there serves as well, if it can be dropped ([B862](bug-b862-a-copy-had-an-old-probe.md)).
 A table of that name that lacks our mark, or has a snapshot, is left alone.
 
 We first believed a drop's answer, and took any probe with no file for a proof of another server. The audit's catalog then ignored drops, so one probe lost its file and refused every later job.
@@ -34,6 +34,6 @@ Counted from the code, for a table in S3 or under `az://`:
 | Job | More requests |
 |---|---|
 | Any | one `HEAD` before the intent, besides those before the join and after the commit |
-| One that probes | a create, a `HEAD`, a drop, a load and a delete, once for each worker's process, catalog and bucket |
+| One that probes | a create, a `HEAD`, a drop, a load and a delete, once, or again if another worker or job comes between its start and its intent |
 
 The probe is visible for those requests. If the servers differ, its one metadata file stays on the catalog's. Credentials that can neither read nor list any file of the table's metadata are now refused.

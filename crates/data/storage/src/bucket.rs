@@ -5,12 +5,11 @@ use std::future::ready;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use lazyjoin_model::{ICEBERG_PREFIX, Object, StoreKind, Url, is_named_parquet};
+use lazyjoin_model::{ICEBERG_PREFIX, JobId, Object, StoreKind, Url, is_named_parquet};
 use lazyjoin_protocol::Fault;
 use object_store::path::{Path, PathPart};
 use object_store::{
@@ -56,9 +55,9 @@ pub struct Bucket {
     pub(crate) renames: Option<Renames>,
     /// The server of S3 that the settings name, unless it is Amazon's.
     pub(crate) endpoint: Option<Arc<str>>,
-    /// Whether its catalog has been seen to write to this very server.
-    pub(crate) is_proved: Arc<AtomicBool>,
-    root: Url,
+    /// The last job that has seen its catalog write to this very server. A catalog may move before the next.
+    pub(crate) proved_for: Arc<Mutex<Option<JobId>>>,
+    pub(crate) root: Url,
     pub(crate) environment: Arc<Environment>,
 }
 
@@ -129,7 +128,7 @@ impl Buckets {
             levels,
             renames,
             endpoint: endpoint.map(Arc::from),
-            is_proved: Arc::default(),
+            proved_for: Arc::default(),
             root,
             environment: self.environment.clone(),
         };

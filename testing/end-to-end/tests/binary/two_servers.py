@@ -144,10 +144,14 @@ def blind_credentials():
     assert_all_refused(right, wrong)
 
 
+def copy_bucket(source, target):
+    for key in source.objects():
+        target.put(key, source.s3.get_object(Bucket="services", Key=key)["Body"].read())
+
+
 def copied():
     right, wrong = misdirected()
-    for key in right.objects():
-        wrong.put(key, right.s3.get_object(Bucket="services", Key=key)["Body"].read())
+    copy_bucket(right, wrong)
     return right, wrong
 
 
@@ -162,6 +166,51 @@ def copy_with_no_probe():
     right, wrong = copied()
     right.hook = forbid_probes
     assert_all_refused(right, wrong, ["full"])
+
+
+def copy_of_a_probe():
+    right, wrong = Server(), Server()
+    right.hook = lambda it: it.method == "DELETE" and PROBE in it.path and forbidden()
+    right.write([1], "iceberg:lake.db.first")
+    copy_bucket(right, wrong)
+    right.env["AWS_ENDPOINT_URL"] = wrong.url
+    right.write([5], "iceberg:lake.db.new", "--stall-timeout=20s", code=2, says="another server")
+    assert right.catalog.history("new") == []
+
+
+def probe_on_the_catalogs_disk():
+    server = Server()
+    server.fill("t", [1])
+    save = server.catalog.save
+
+    def save_probe_apart(name, metadata):
+        save(name, metadata)
+        if name == PROBE:
+            server.catalog.tables[name] = os.path.abspath("absent/0.metadata.json"), metadata
+
+    server.catalog.save = save_probe_apart
+    server.write([2], "iceberg:lake.db.t", "--append")
+    assert server.ids("t") == [1, 2] and PROBE not in server.catalog.tables
+
+
+def probe_amid_a_drop():
+    def purge_first(request):
+        if PROBE in request.path and request.path.endswith(".json") and not purged:
+            purged.append(request.path)
+        return request.path in purged and store_error(404, "NoSuchKey")
+
+    server, purged = Server(), []
+    server.fill("t", [1])
+    server.hook = purge_first
+    server.write([2], "iceberg:lake.db.t", "--append")
+    assert purged and server.ids("t") == [1, 2] and PROBE not in server.catalog.tables
+
+
+def probe_that_fails():
+    server = Server()
+    server.fill("t", [1])
+    server.hook = lambda it: PROBE.encode() in it.data and Response("{}", 500)
+    server.write([2], "iceberg:lake.db.t", "--append", "--stall-timeout=5s")
 
 
 def right_server():
@@ -237,6 +286,19 @@ def metadata_files_that_prove_nothing():
     service.hook, deleted = commit_and_clean, []
     service.write([4], into, "--append")
     assert deleted and service.read(into) == [1, 2, 3, 4]
+
+
+def serve_moving_catalog():
+    old, new = Server(), Server()
+    old.fill("t", [1])
+
+    def move():
+        copy_bucket(old, new)
+        old.catalog.s3 = new.s3
+
+    sys.catalog, sys.move = old.catalog, move
+    with open("env.json", "w") as file:
+        json.dump(list(old.env.items()), file)
 
 
 def serve_cluster():

@@ -41,6 +41,43 @@ fn nor_through_a_copy_if_the_catalog_forbids_a_probe() {
 }
 
 #[test]
+fn nor_through_a_copy_that_has_the_file_of_an_old_probe() {
+    case_among(&cases(), "copy_of_a_probe");
+}
+
+#[test]
+fn nor_by_a_worker_that_was_right_until_the_catalog_moved() {
+    let lake = Lake::alone();
+    case_in(&lake, &cases(), "serve_moving_catalog");
+    let env = serde_json::from_slice(&fs::read(lake.shell.path("env.json")).unwrap()).unwrap();
+    let cluster = Cluster::start(ClusterSpec { env, ..spec(1) }).unwrap();
+    let (s3, shell) = (lake.s3, lake.shell.on(&cluster));
+    let python = |code| s3.run_python(&shell.path(""), &format!("import sys\n{code}")).unwrap();
+    let join = "join iceberg:lake.db.t iceberg:lake.db.t --on id --how semi --append --into";
+    shell.ok(&format!("{join} iceberg:lake.db.t"));
+    python("sys.move()");
+    for name in ["t", "new"] {
+        shell.spawn(&format!("{join} iceberg:lake.db.{name}")).exits(2);
+    }
+    python("assert len(sys.catalog.history('t')) == 2 and list(sys.catalog.tables) == ['t']");
+}
+
+#[test]
+fn a_probe_in_another_kind_of_store_stops_no_join() {
+    case_among(&cases(), "probe_on_the_catalogs_disk");
+}
+
+#[test]
+fn nor_does_one_whose_file_goes_before_its_table() {
+    case_among(&cases(), "probe_amid_a_drop");
+}
+
+#[test]
+fn nor_does_a_catalog_that_fails_to_create_any_table() {
+    known_issue("B863", "no progress", || case_among(&cases(), "probe_that_fails"));
+}
+
+#[test]
 fn the_right_server_is_accepted_by_any_address_and_no_other_is_contacted() {
     case_among(&cases(), "right_server");
 }

@@ -13,7 +13,8 @@ use iceberg::spec::{FormatVersion, PartitionSpec, Schema, TableMetadata, TablePr
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 
-use super::{Base, refused, server};
+use super::server::{self, Proof};
+use super::{Base, refused};
 use crate::iceberg::parse;
 use crate::iceberg::rest::{Response, RestCatalog};
 use crate::iceberg::table::parse_loaded;
@@ -61,7 +62,8 @@ pub(super) async fn create(
         let body = std::mem::take(&mut response.body);
         let staged = parse(move || parse_loaded(&body)).await?;
         let base = Base { stated_endpoint: staged.endpoint, ..base_of(&staged.table) };
-        if server::proves_staged(buckets, write, (catalog, namespace), &base).await? {
+        if server::prove_staged(buckets, write, (catalog, namespace), &base).await? == Proof::Sound
+        {
             return Ok(Some(base));
         }
     }

@@ -7,7 +7,7 @@
 //!
 //! See journal/proving-a-catalogs-server.md.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::PoisonError;
 
 use http::StatusCode;
 use lazyjoin_model::{StoreKind, Url};
@@ -27,6 +27,8 @@ use crate::{Bucket, Buckets, Result};
 
 /// All jobs use one name, so a namespace has one at most, however many are killed or may not drop it.
 const PROBE: &str = "lazyjoin_probe";
+/// While another job drops a probe, its catalog may still show it when its file is gone. So one miss proves nothing.
+const PROBES_MAX: usize = 3;
 /// On Amazon's own servers, a metadata file may be a copy if it was stored this much later than its commit.
 const COPY_DELAY_MILLIS_MIN: i64 = 60_000;
 const ADVICE: &str =
@@ -43,6 +45,15 @@ enum Sight {
     Missing,
     /// S3 denies a look for a missing file to those who may not list.
     Denied,
+}
+
+/// What shows that the worker's server is the catalog's.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Proof {
+    Sound,
+    /// The file of another job's probe that stays in the catalog. A copy of the bucket would have it too.
+    Stale,
+    None,
 }
 
 /// Refuses a job unless this worker reaches the server of its table. Call it only once the job is known not to have
@@ -82,7 +93,7 @@ pub(super) async fn check_table(
     }
 }
 
-/// The same for a table that does not exist yet.
+/// The same for a table that does not exist yet. It was staged on a sound proof, whose probe may have stayed.
 pub(super) async fn check_staged(
     buckets: &Buckets,
     write: &TableWrite,
@@ -91,7 +102,7 @@ pub(super) async fn check_staged(
 ) -> Result<()> {
     match table {
         Table::InCatalog { catalog, namespace, .. }
-            if !proves_staged(buckets, write, (catalog, namespace), base).await? =>
+            if prove_staged(buckets, write, (catalog, namespace), base).await? == Proof::None =>
         {
             Err(unproved(write, &format!("the table `{PROBE}` may not be created or read")))
         }
@@ -99,18 +110,19 @@ pub(super) async fn check_staged(
     }
 }
 
-/// Returns false if there is no proof either way. A dry run, which may create no probe, needs none.
-pub(super) async fn proves_staged(
+/// A dry run, which may create no probe, needs no proof.
+pub(super) async fn prove_staged(
     buckets: &Buckets,
     write: &TableWrite,
     namespace: Namespace<'_>,
     base: &Base,
-) -> Result<bool> {
-    let Some(bucket) = ambiguous_bucket(buckets, &base.location)? else { return Ok(true) };
+) -> Result<Proof> {
+    let Some(bucket) = ambiguous_bucket(buckets, &base.location)? else { return Ok(Proof::Sound) };
     let is_stated = is_stated(&bucket, namespace.0, base.stated_endpoint.as_deref());
-    Ok(is_stated == Some(true)
-        || write.is_dry_run
-        || probe(buckets, write, namespace, &bucket).await?)
+    match is_stated == Some(true) || write.is_dry_run {
+        true => Ok(Proof::Sound),
+        false => probe(buckets, write, namespace, &bucket).await,
+    }
 }
 
 /// Whoever reports a commit calls this first. The catalog's file and the job's must be on one server. If not, the
@@ -136,16 +148,40 @@ pub(super) async fn check_commit(
     Ok(())
 }
 
-/// Has the catalog write a file now. It fails if `bucket` lacks that, and returns false if it cannot be tried.
+/// Has the catalog write a file now. It fails if `bucket` lacks that.
 async fn probe(
+    buckets: &Buckets,
+    write: &TableWrite,
+    namespace: Namespace<'_>,
+    bucket: &Bucket,
+) -> Result<Proof> {
+    let proved_for = || bucket.proved_for.lock().unwrap_or_else(PoisonError::into_inner);
+    if *proved_for() == Some(write.job) {
+        return Ok(Proof::Sound);
+    }
+    let mut miss = None;
+    for _ in 0..PROBES_MAX {
+        match probe_once(buckets, write, namespace, bucket, &mut miss).await? {
+            Proof::None if miss.is_some() => {}
+            proof => {
+                if proof == Proof::Sound {
+                    *proved_for() = Some(write.job);
+                }
+                return Ok(proof);
+            }
+        }
+    }
+    miss.map_or(Ok(Proof::None), Err)
+}
+
+/// If `bucket` lacks the file of a probe that this call has created, `miss` gets the refusal.
+async fn probe_once(
     buckets: &Buckets,
     write: &TableWrite,
     (catalog, namespace): Namespace<'_>,
     bucket: &Bucket,
-) -> Result<bool> {
-    if bucket.is_proved.load(Relaxed) {
-        return Ok(true);
-    }
+    miss: &mut Option<Fault>,
+) -> Result<Proof> {
     let column = json!({ "id": 1, "name": "unused", "type": "long", "required": false });
     let body = json!({
         "name": PROBE,
@@ -158,45 +194,55 @@ async fn probe(
     let probe = match response.status {
         StatusCode::OK => parse(move || parse_loaded(&response.body)).await?,
         StatusCode::CONFLICT => match load((catalog, namespace), PROBE).await {
-            Err(Fault::StorageRefused(_)) => return Ok(false),
+            Err(Fault::StorageRefused(_)) => return Ok(Proof::None),
             loaded => loaded?.ok_or_else(changed)?,
         },
         _ => match catalog.refusal(&response) {
-            Fault::StorageRefused(_) => return Ok(false),
+            Fault::StorageRefused(_) => return Ok(Proof::None),
             outage => return Err(outage),
         },
     };
     if !is_placeholder(&probe.table) {
-        return Ok(false);
+        return Ok(Proof::None);
+    }
+    // A catalog may keep new tables in another kind of store, such as its own disk.
+    if !url(&probe.location).is_ok_and(|it| is_ambiguous(&it) && it.store() == bucket.root.store())
+    {
+        catalog.drop_table(namespace, PROBE).await?;
+        return Ok(Proof::None);
     }
     let sight = look(buckets, &probe.location).await?;
     let is_current =
         sight == Sight::Missing && is_current((catalog, namespace), PROBE, &probe).await?;
     let is_dropped = catalog.drop_table(namespace, PROBE).await?;
     match sight {
-        Sight::Denied => Ok(false),
-        Sight::Missing if is_current && is_own => Err(elsewhere(write, &probe)),
+        Sight::Denied => Ok(Proof::None),
+        Sight::Missing if is_current && is_own => {
+            *miss = Some(elsewhere(write, &probe));
+            Ok(Proof::None)
+        }
         // Someone may have cleaned away the file of a probe that was left behind, so only a new one can tell.
-        Sight::Missing if is_current && !is_dropped => Ok(false),
+        Sight::Missing if is_current && !is_dropped => Ok(Proof::None),
         Sight::Missing => Err(changed()),
+        Sight::Present { .. } if !is_own && !is_dropped => Ok(Proof::Stale),
         Sight::Present { .. } => {
             if is_dropped {
                 // A writer need not be allowed to delete.
                 let file = url(&probe.location)?;
                 buckets.of(&file)?.delete(vec![path(&file)?]).await.ok();
             }
-            bucket.is_proved.store(true, Relaxed);
-            Ok(true)
+            Ok(Proof::Sound)
         }
     }
 }
 
 /// The bucket of `location`, if only the worker's settings say on which server that is.
 fn ambiguous_bucket(buckets: &Buckets, location: &str) -> Result<Option<Bucket>> {
-    let is_ambiguous = |it: &Url| {
-        it.store() == StoreKind::S3 || it.store() == StoreKind::Azure && !it.bucket().contains('@')
-    };
     url(location).ok().filter(is_ambiguous).map(|it| buckets.of(&it)).transpose()
+}
+
+fn is_ambiguous(url: &Url) -> bool {
+    url.store() == StoreKind::S3 || url.store() == StoreKind::Azure && !url.bucket().contains('@')
 }
 
 /// Whether the catalog states the very address of `bucket`, if it states any. Another may be of the same server.
