@@ -213,6 +213,22 @@ def probe_that_fails():
     server.write([2], "iceberg:lake.db.t", "--append", "--stall-timeout=5s")
 
 
+def commit_with_files_elsewhere():
+    server, into = Server(), "iceberg:lake.db.new"
+    server.stated = {"s3.endpoint": server.url}
+    pq.write_table(pa.table({"id": [1]}), "ids.parquet")
+    words = ["sql", "FROM 'ids.parquet'", f"--into={into}", "--job-id=night"]
+    for lacked in [".metadata.json", ".avro"]:
+        server.hook = lambda it, end=lacked: it.path.endswith(end) and store_error(404, "NoSuchKey")
+        server.run(*words, "--stall-timeout=20s", code=3, says="another server")
+        assert server.catalog.history("new") == ["night"]
+
+    # The files have been copied.
+    server.hook = lambda request: None
+    server.run(*words)
+    assert server.ids("new") == [1]
+
+
 def right_server():
     server, other = Server(), Server()
     addresses = [

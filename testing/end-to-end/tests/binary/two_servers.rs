@@ -78,6 +78,11 @@ fn nor_does_a_catalog_that_fails_to_create_any_table() {
 }
 
 #[test]
+fn a_commit_whose_files_are_elsewhere_is_confirmed_only_once_they_are_copied() {
+    case_among(&cases(), "commit_with_files_elsewhere");
+}
+
+#[test]
 fn the_right_server_is_accepted_by_any_address_and_no_other_is_contacted() {
     case_among(&cases(), "right_server");
 }
