@@ -563,6 +563,33 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [B821: `to_polars()` failed on a tensor column](bug-b821-a-tensor-column-in-polars.md)
 - [B822: pandas rounds a statement's integers if one is null](bug-b822-computed-integers-in-pandas.md)
 - [B823: a legacy timestamp that Spark declares as the other type is days off](bug-b823-a-legacy-timestamp-of-another-type.md)
+- [B830: expired files of a shared input stayed for good](bug-b830-expired-files-of-a-shared-input-stayed.md)
+- [B831: a replicated attach forgot a missing disk](bug-b831-a-replicated-attach-forgot-a-disk.md)
+- [B832: a disk above `--input` was not missed](bug-b832-a-disk-above-the-input.md)
+- [B833: a mount point that went with its parent was not missed](bug-b833-a-mount-point-without-its-parent.md)
+- [B834: rot passes for a rewrite after a change of mode](bug-b834-rot-and-a-change-of-mode.md)
+- [B835: an old partition becomes a landmark](bug-b835-an-old-partition-becomes-a-landmark.md)
+- [B836: a staged partition passes for damage](bug-b836-a-staged-partition-passes-for-damage.md)
+- [B837: a search during an attach failed an ordinary expiry](bug-b837-a-search-during-an-attach.md)
+- [B840: after an upgrade, an append that had been compacted was called replaced](bug-b840-an-earlier-compaction-disowned-an-append.md)
+- [B841: a restart hides that the coordinators came back from an early backup](bug-b841-a-restart-hides-a-restored-catalog.md)
+- [B850: a wide `MERGE` was refused](bug-b850-a-wide-merge-was-refused.md)
+- [B851: a computed duration keeps its number in a table of another unit (open)](bug-b851-a-computed-duration-keeps-its-number.md)
+- [B852: `nullif(t.k, 1)` was not the group `nullif(k, 1)`](bug-b852-a-group-with-a-qualified-column.md)
+- [B853: a boolean among grouping sets kept `HAVING` whole](bug-b853-a-boolean-group-kept-having-whole.md)
+- [B854: an `OR` with a JSON field or `abs` lost its keys](bug-b854-an-or-lost-its-keys.md)
+- [B855: a full join on a column of untyped nulls was refused](bug-b855-a-full-join-on-untyped-nulls.md)
+- [B860: a worker's proof outlived its catalog's move](bug-b860-a-proof-outlived-a-move.md)
+- [B861: a probe in another kind of store refused a sound table](bug-b861-a-probe-in-another-store.md)
+- [B862: an old probe vouched for a copy of the bucket](bug-b862-a-copy-had-an-old-probe.md)
+- [B863: a catalog that fails to create any table stalls jobs into those that exist (open)](bug-b863-a-probe-that-always-fails.md)
+- [B864: jobs at once took each other's probes for another server](bug-b864-a-rivals-drop-of-the-probe.md)
+- [B870: after a retry that skipped a model, the next added its rows again](bug-b870-a-retry-that-skips-a-model.md)
+- [B871: a new night was taken for a repeat, and its rows were left out](bug-b871-a-night-taken-for-a-repeat.md)
+- [B872: the fix of B673 broke models that had worked](bug-b872-dbt-misread-names.md)
+- [B880: one stuck append makes the others of its table fail](bug-b880-a-stuck-append-fails-the-others.md)
+- [B881: a small append waits while a large one makes lost copies again](bug-b881-a-small-append-waits-for-copies.md)
+- [B890: a `cancel` of no job exits with 3 if the lead changes under it](bug-b890-a-cancel-of-no-job-is-in-doubt.md)
 - [U1: a blank disk passed for a used one](bug-u1-a-blank-disk-passed-for-a-used-one.md)
 - [U2: a restored disk deleted the last copies of newer rows](bug-u2-a-restored-disk.md)
 - [U3: a new disk stopped being blank before it knew of earlier drops](bug-u3-a-new-disk-forgot-a-drop.md)
