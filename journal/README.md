@@ -406,6 +406,7 @@ The letters stand for lost data, wrong answers, crashes, failures to finish, fau
 - [Proving that a worker reaches its catalog's server](proving-a-catalogs-server.md)
 - [Taking over a dbt run](taking-over-a-dbt-run.md)
 - [The tests that changed with the fixes of 8c22211a](tests-changed-with-the-fixes-of-8c22211a.md)
+- [The first full run of the fixes of 8c22211a](the-first-full-run-of-the-fixes-of-8c22211a.md)
 - [The table owns its columns](the-table-owns-its-columns.md)
 - [What an attach may conclude](what-an-attach-may-conclude.md)
 
