@@ -7,7 +7,7 @@
 **Cause.** A disk counted as blank if it had neither a position nor a manifest, and was marked so just before its first position. But the leader sends a manifest within half a second, and nothing orders the two.
 Before the mark, the worker makes and syncs 64 spare files. If the manifest landed meanwhile, the disk was never marked. A mark that could not be made was also only logged, and the position was stored anyway.
 
-That this is what failed in CI is confirmed as far as it can be without that run's disks: holding back the first spare file until the manifest has landed gives the very same two strings on the old code, every time.
+That this is what failed in CI is confirmed as far as it can be without that run's disks: holding back the first spare file until the manifest has landed gives the very same two strings on the old code.
 
 | Option | Verdict |
 |---|---|
