@@ -12,7 +12,7 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 2246254251),
+        ("Request", digest::<Request>(), 1728710322),
         ("Response", digest::<Response>(), 3289603256),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),

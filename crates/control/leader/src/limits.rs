@@ -49,6 +49,7 @@ pub(crate) fn check(request: &Request) -> Result<(), Failure> {
         | Request::Job { name, .. }
         | Request::Uploading { name, .. }
         | Request::NextJobName(name)
+        | Request::FindJob(name)
         | Request::Cancel(name)
         | Request::Abandon(name)
         | Request::Overview(Some(name)) => check_name(name),

@@ -145,6 +145,7 @@ impl Client {
 
     /// Returns the job, which is committed or still publishing if the cancel came too late.
     pub async fn cancel(&self, name: &str) -> Result<JobStatus, Error> {
+        self.find_job(name).await?;
         self.stop(name, Request::Cancel(name.to_owned())).await
     }
 
@@ -159,7 +160,14 @@ impl Client {
 
     /// As [`Client::cancel`], but a job that is publishing ends too, with its outcome unknown.
     pub async fn abandon(&self, name: &str) -> Result<JobStatus, Error> {
+        self.find_job(name).await?;
         self.stop(name, Request::Abandon(name.to_owned())).await
+    }
+
+    /// This changes nothing, so its refusal is final however many copies of it went unanswered.
+    async fn find_job(&self, name: &str) -> Result<(), Error> {
+        let response = self.ask(Request::FindJob(name.to_owned()), Timeouts::DEFAULT).await?;
+        expect_response!(response, Response::JobName(_) => ())
     }
 
     async fn stop(&self, name: &str, request: Request) -> Result<JobStatus, Error> {

@@ -95,6 +95,9 @@ pub enum Request {
     },
     /// Lists the running jobs, and then the latest of those that have ended, up to this many in all.
     Jobs(u32),
+    /// Answered with the same name if a job has it, and at once. It comes before a `Cancel`, whose late copy
+    /// could otherwise end a job that has taken the name since.
+    FindJob(String),
     /// Answered with the ended job, which is committed or still publishing if the cancel came
     /// too late.
     Cancel(String),
@@ -159,6 +162,7 @@ impl Request {
                 | Request::Table(_)
                 | Request::Lease(_)
                 | Request::Job { .. }
+                | Request::FindJob(_)
                 | Request::NextJobName(_)
                 | Request::Jobs(_)
         )

@@ -11,7 +11,7 @@ use lazyjoin_protocol::client::{
 use super::keys::{expiring_keys, key_warnings};
 use super::times;
 use crate::cluster::views::{Observer, Proposer};
-use crate::interface::Ticket;
+use crate::interface::{Action, Ticket};
 use crate::jobs::Jobs;
 use crate::objects::Check;
 use crate::tables::keepers::Keepers;
@@ -143,6 +143,15 @@ pub fn tell_of_checked_job(
         }
         _ => cluster.reply_to_read(ticket, reply),
     }
+}
+
+/// That a job has the name is no outcome, so it waits for no witness, and holds up no cancel.
+pub fn tell_of_name(ticket: Ticket, name: String, cluster: &mut Proposer) {
+    let jobs = cluster.catalog().jobs();
+    if jobs.named(&name).is_none() {
+        return cluster.reply_to_read(ticket, Err(jobs.why_unknown(&name).into()));
+    }
+    cluster.log.when_confirmed(Action::Reply(ticket, Ok(Response::JobName(name)).into()));
 }
 
 /// A cancel promises that the job will never commit, which only witnesses can make true.

@@ -617,6 +617,9 @@ impl Leader {
                     &mut cluster.decider(),
                 );
             }
+            Request::FindJob(name) => {
+                return status::tell_of_name(ticket, name, &mut cluster.proposer());
+            }
             Request::Cancel(name) => {
                 return polls.add(ticket, name, Wish::Cancel, jobs, &mut cluster.decider());
             }

@@ -1,8 +1,15 @@
 """Jobs whose leaders keep changing, or are cut off from workers that the other coordinators reach."""
 
+import itertools
 import os
 import random
+import select
+import socket
+import socketserver
+import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from cases_lake import bucket
@@ -12,6 +19,7 @@ from rig import (
     case,
     cluster,
     end,
+    outcome,
     preloading,
     unless,
     until,
@@ -84,3 +92,38 @@ def a_join_that_advances_gets_another_leader_after_each_of_four_cuts() -> str | 
             until(lambda old=cut: nodes.leader() != old, 25)
         ended = end(join)
         return unless(ended.code == 0, f"the join {ended}")
+
+
+@contextmanager
+def losing_a_reply(address: str, number: int) -> Iterator[str]:
+    """Leads to the address, and hangs up in place of the piece of this number that comes back."""
+    host, port = address.split(":")
+    replies = itertools.count()
+
+    class Passage(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(OSError), socket.create_connection((host, int(port))) as node:
+                while True:
+                    source = select.select([node, self.request], [], [])[0][0]
+                    piece = source.recv(1 << 16)
+                    if not piece or source is node and next(replies) == number:
+                        return
+                    (self.request if source is node else node).sendall(piece)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Passage) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+@case
+def a_cancel_of_no_job_is_refused_for_good_whichever_reply_is_lost() -> str | None:
+    with cluster(2) as nodes:
+        for number, flags in itertools.product(range(6), [(), ("--force",)]):
+            with losing_a_reply(nodes.address("c0"), number) as address:
+                words = ["cancel", "nobody", *flags, "--coordinators", address, "--keys=keys"]
+                if (cancel := outcome(*words)).code != 2:
+                    return f"without reply {number}, the cancel {cancel}"
+    return None

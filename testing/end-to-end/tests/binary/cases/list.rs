@@ -285,6 +285,8 @@ cases! {
     a_backup_from_before_the_first_worker_does_not_hide_blank_disks,
     // B841
     a_late_worker_stops_a_restored_cluster_that_has_restarted_since,
+    // B890
+    a_cancel_of_no_job_is_refused_for_good_whichever_reply_is_lost,
     // B752
     a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input,
     // B753
