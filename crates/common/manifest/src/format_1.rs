@@ -70,6 +70,8 @@ impl Contents {
             record: None,
             replicated_folder: None,
             landmarks: Default::default(),
+            write_marks: Vec::new(),
+            kept_until: None,
             lineage: None,
         }
     }

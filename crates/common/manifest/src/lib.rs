@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use lazyjoin_model::{
     Address, Checksum, ClusterId, CommitOrder, JobRequest, Landmark, Lineage, Location, Record,
-    Redundancy, SegmentId, Sides, Site, Table, TableFile, Timestamp, WorkerId,
+    Redundancy, SegmentId, Sides, Site, Table, TableFile, Timestamp, WorkerId, WriteMark,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,10 @@ pub struct Manifest {
     pub landmarks: BTreeMap<WorkerId, Vec<Landmark>>,
     /// Earlier releases did not write it.
     pub lineage: Option<Arc<Lineage>>,
+    /// Those of its owners' copies, each with the position of its file.
+    pub write_marks: Vec<(u32, WorkerId, WriteMark)>,
+    /// Present if it lists only the files that have left the version's table. It overrules that of the whole version.
+    pub kept_until: Option<Timestamp>,
 }
 
 #[derive(Debug, thiserror::Error)]

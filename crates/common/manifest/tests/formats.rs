@@ -41,6 +41,8 @@ fn sample() -> Manifest {
         record: None,
         replicated_folder: None,
         landmarks: Default::default(),
+        write_marks: Vec::new(),
+        kept_until: None,
         lineage: None,
     }
 }
@@ -184,6 +186,18 @@ fn every_field_of_a_landmark_has_golden_bytes() {
         bytes
     };
     check_golden("tests/golden/landmarks.txt", encode, read_whole);
+}
+
+#[test]
+fn the_marks_of_files_and_the_time_of_those_that_left_have_golden_bytes() {
+    let encode = |&(mark, until): &(WriteMark, Timestamp)| {
+        let (write_marks, kept_until) = (vec![(0, WorkerId(1), mark)], Some(until));
+        let manifest = Manifest { write_marks, kept_until, ..sample() };
+        let bytes = manifest.encode().into_bytes();
+        assert_eq!(decode(&bytes).unwrap(), manifest);
+        bytes
+    };
+    check_golden("tests/golden/left_files.txt", encode, read_whole);
 }
 
 #[test]

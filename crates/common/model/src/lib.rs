@@ -127,7 +127,7 @@ pub use refresh::{
     Refreshed, ResultFile,
 };
 pub use region::Region;
-pub use replicas::{Inode, Landmark, Replicated, managed_serial};
+pub use replicas::{Inode, KeptFiles, Landmark, Left, Replicated, WriteMark, managed_serial};
 pub use resource_use::{Bottleneck, ResourceUse, StoreRates, UplinkUse, WorkerUse};
 pub use rewrite::{Fate, Marked, Rewrite};
 pub use roster::{

@@ -21,7 +21,8 @@ pub enum Fact {
     /// As [`Fact::Dropped`], but an earlier release wrote the record, which it may have done for an entry
     /// that the log then lost. No leader sends this.
     MaybeDropped(JobId),
-    /// A recovery has taken this version's name, and given it its [`fallback_name`].
+    /// This version has lost its name, and is kept under its [`fallback_name`]. A recovery has decided so, or files
+    /// have left its table.
     Renamed(JobId),
     /// A recovery has kept this version in spite of a [`Fact::MaybeDropped`].
     Kept(JobId),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{FileStats, JobId, Location, SegmentId};
+use crate::{FileStats, JobId, Location, SegmentId, Timestamp};
 
 /// The serial under which any job stores a managed copy of this attached file. It follows from the
 /// file alone, so a worker finds its copy when it is asked for the path.
@@ -44,6 +44,11 @@ pub struct Inode {
     pub born_at: u64,
 }
 
+/// A hash of a file's inode, size and time of modification. A write or a replacement changes it, and rot, a
+/// `chmod` and a move do not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriteMark(pub u64);
+
 impl Landmark {
     /// Whether the file at this path may have been on its file system.
     pub fn covers(&self, path: &str) -> bool {
@@ -60,4 +65,23 @@ pub struct Replicated {
     /// The copies that were already there, and crossed no link.
     pub kept_files: u64,
     pub kept_bytes: u64,
+}
+
+/// The files of a replicated table that an attach has taken out, or replaced by others of their names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Left {
+    pub files: u64,
+    /// Absent if none had a managed copy, or the user has accepted their deletion.
+    pub kept: Option<KeptFiles>,
+}
+
+/// Those of them that stay readable, as a table of their own.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptFiles {
+    pub table: String,
+    pub files: u64,
+    pub bytes: u64,
+    pub until: Timestamp,
+    /// Whether that table appears only once the joins and the leases of the replaced version have ended.
+    pub awaits_readers: bool,
 }

@@ -6,8 +6,8 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Bottleneck, JobId, Redundancy, RefreshKind, Refreshed, Replicated, ResourceUse, Sides,
-    TableIdentity, Timestamp, Url,
+    Address, Bottleneck, JobId, Left, Redundancy, RefreshKind, Refreshed, Replicated, ResourceUse,
+    Sides, TableIdentity, Timestamp, Url,
 };
 
 pub const MISSED_DEADLINE: &str = "the join has missed its deadline";
@@ -52,6 +52,9 @@ pub struct Summary {
     /// Present for an attach that keeps managed copies.
     #[serde(default)]
     pub replicated: Option<Replicated>,
+    /// Present for an attach that has taken files out of a replicated table.
+    #[serde(default)]
+    pub left: Option<Box<Left>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ mod forgotten;
 mod intents;
 mod jobs;
 mod keys;
+mod left_files;
 mod lineage;
 mod recipe;
 mod recovery;
@@ -44,6 +45,7 @@ pub use earlier::{Earlier, Fallback, Sources};
 pub use intents::{Sealed, Writing};
 pub use jobs::{Ended, Job, Jobs, Join, Past};
 pub use keys::Keys;
+pub use left_files::Leaving;
 pub use recovery::{Recovery, is_recoverable};
 pub use replicas::{ManagedFile, Replica, Replicas};
 pub use stages::{FinishedStage, Refresh, StageOf, Stages};
@@ -142,8 +144,11 @@ impl Catalog {
     pub fn is_undropped(&self, name: &str, version: JobId) -> bool {
         let is_named = self.tables.named(name).is_some_and(|it| it.table.job == version);
         let ended_at = self.recovery.dropped_at(version);
+        let has_left = || self.tables.left_from(name).any(|it| it.table.job == version);
         self.drops.token_of(version).is_none()
-            && (is_named || ended_at.is_some_and(|at| self.drops.remembers_all_from(at)))
+            && (is_named
+                || has_left()
+                || ended_at.is_some_and(|at| self.drops.remembers_all_from(at)))
     }
 
     /// Call this just before a commit or a drop changes what the name refers to.

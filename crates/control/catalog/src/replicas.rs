@@ -5,8 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use lazyjoin_model::{Failure, JobId, Landmark, Redundancy, SegmentId, Table, TableFile, WorkerId};
+use lazyjoin_model::{
+    Failure, JobId, Landmark, Redundancy, SegmentId, Table, TableFile, Timestamp, WorkerId,
+    WriteMark,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::Leaving;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replicas {
@@ -21,6 +26,9 @@ pub struct Replicas {
     /// Whether a recovery has restored it, so that a worker may have managed copies that are not known here.
     #[serde(default)]
     pub is_restored: bool,
+    /// Present if these files have [left](crate::left_files) another table. No copy of the user's then counts.
+    #[serde(default)]
+    pub kept_until: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +40,9 @@ pub struct Replica {
     pub owners: Vec<WorkerId>,
     /// The workers that have a managed copy. Each is among the file's holders.
     pub stores: Vec<WorkerId>,
+    /// Those of the user's copies, where an attach has listed them.
+    #[serde(default)]
+    pub write_marks: Vec<(WorkerId, WriteMark)>,
 }
 
 /// A file whose copies the cluster looks after.
@@ -49,7 +60,8 @@ impl Replicas {
     pub fn new(folder: String, rule: Redundancy, table: &Table) -> Result<Replicas, Failure> {
         let mut files = BTreeMap::new();
         for (file, position) in table.files.iter().zip(0..) {
-            let replica = Replica { position, owners: file.holders.clone(), stores: Vec::new() };
+            let (owners, stores, write_marks) = (file.holders.clone(), Vec::new(), Vec::new());
+            let replica = Replica { position, owners, stores, write_marks };
             if let Some(other) = files.insert(serial(file), replica) {
                 return Err(Failure::BadRequest(format!(
                     "the copies of `{}` and `{}` would have the same name; rename one of them",
@@ -57,7 +69,8 @@ impl Replicas {
                 )));
             }
         }
-        Ok(Replicas { folder, rule, files, landmarks: BTreeMap::new(), is_restored: false })
+        let (landmarks, is_restored, kept_until) = Default::default();
+        Ok(Replicas { folder, rule, files, landmarks, is_restored, kept_until })
     }
 
     /// What is known of this file of its table.
@@ -138,7 +151,7 @@ impl Replicas {
     /// Its files may have lived on only there. So another owner that has none of its own by now loses its say,
     /// unless it sees the very same disk.
     pub(crate) fn note_owner_leaves(&mut self, worker: WorkerId, table: &Table) {
-        for Replica { position, owners, stores } in self.files.values_mut() {
+        for Replica { position, owners, stores, .. } in self.files.values_mut() {
             if owners.contains(&worker) {
                 let file = &table.files[*position as usize];
                 owners.retain(|&it| {
@@ -151,9 +164,23 @@ impl Replicas {
 
     pub(crate) fn remove_worker(&mut self, worker: WorkerId) {
         self.landmarks.remove(&worker);
-        for Replica { owners, stores, .. } in self.files.values_mut() {
+        for Replica { owners, stores, write_marks, .. } in self.files.values_mut() {
+            write_marks.retain(|it| it.0 != worker);
             [owners, stores].into_iter().for_each(|workers| workers.retain(|&it| it != worker));
         }
+    }
+
+    /// Keeps only these files of `table`, and only their managed copies.
+    pub(crate) fn cut(&mut self, table: &mut Table, Leaving { files, kept_until }: &Leaving) {
+        let (all, mut replicas) =
+            (std::mem::take(&mut table.files), std::mem::take(&mut self.files));
+        for (file, position) in files.iter().map(|&at| &all[at as usize]).zip(0..) {
+            let stores = replicas.remove(&serial(file)).expect("it is a file of the table").stores;
+            table.files.push(TableFile { holders: stores.clone(), ..file.clone() });
+            let (owners, write_marks) = Default::default();
+            self.files.insert(serial(file), Replica { position, owners, stores, write_marks });
+        }
+        (self.landmarks, self.kept_until) = (BTreeMap::new(), Some(*kept_until));
     }
 
     /// Keeps only the managed copies whose workers are still holders in `table`.

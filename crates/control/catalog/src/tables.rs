@@ -11,6 +11,7 @@ use lazyjoin_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::left_files::Uncut;
 use crate::recipe::Recipe;
 use crate::replicas::{ManagedFile, Replicas};
 
@@ -44,9 +45,12 @@ pub struct Tables {
     /// The versions that outlast their replacement, and how long each may then go unread.
     #[serde(default)]
     leases: BTreeMap<JobId, Duration>,
+    /// The replaced versions that are to be [cut down](crate::left_files) to the files that have left their tables.
+    #[serde(default)]
+    pub(crate) uncut: BTreeMap<JobId, Uncut>,
 }
 
-/// The immutable result of one job. Only the holders of its files change.
+/// The result of one job. Only the holders of its files change, unless it is [cut down](crate::left_files).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Version {
     /// The name that it has, or had until it was dropped or replaced.
@@ -256,6 +260,11 @@ impl Tables {
         self.without_manifest.retain(|&job| job != version);
     }
 
+    pub(crate) fn want_manifest(&mut self, version: JobId) {
+        self.note_manifest_stored(version);
+        self.without_manifest.push(version);
+    }
+
     /// Gives the version its name, and returns the version that had the name before.
     pub(crate) fn publish(&mut self, version: Version) -> Option<JobId> {
         let job = version.table.job;
@@ -279,8 +288,7 @@ impl Tables {
         while let Some(job) = displaced {
             displaced = self.give_fallback_name(job);
             // Or a later recovery would give it the name back, once its successor is dropped.
-            self.note_manifest_stored(job);
-            self.without_manifest.push(job);
+            self.want_manifest(job);
         }
     }
 
@@ -288,6 +296,14 @@ impl Tables {
     pub(crate) fn set_aside(&mut self, job: JobId) {
         let name = self.name_of(job).filter(|name| !is_fallback_name(name, job)).map(str::to_owned);
         let mut displaced = name.and_then(|name| self.names.remove(&name));
+        while let Some(job) = displaced {
+            displaced = self.give_fallback_name(job);
+        }
+    }
+
+    pub(crate) fn add_under_fallback_name(&mut self, version: Version) {
+        let mut displaced = Some(version.table.job);
+        self.add_unnamed(version);
         while let Some(job) = displaced {
             displaced = self.give_fallback_name(job);
         }
@@ -313,8 +329,7 @@ impl Tables {
             && let Some(version) = self.versions.get_mut(&job).filter(|it| it.lacks_files())
         {
             version.table = whole.table.clone();
-            self.note_manifest_stored(job);
-            self.without_manifest.push(job);
+            self.want_manifest(job);
         }
     }
 
@@ -324,6 +339,7 @@ impl Tables {
         self.names.retain(|_, job| *job != version);
         self.note_manifest_stored(version);
         self.leases.remove(&version);
+        self.uncut.remove(&version);
         if !is_read {
             self.versions.remove(&version);
         }
@@ -343,11 +359,12 @@ impl Tables {
 
     pub(crate) fn tombstone_unnamed(&mut self, is_read: impl Fn(JobId) -> bool) {
         self.views.retain(|&view, _| is_read(view));
+        self.cut_unread(&is_read);
         let mut unused: Vec<_> = self.versions.keys().copied().collect();
         let mut named: Vec<_> = self.names.values().copied().collect();
         named.sort_unstable();
         unused.retain(|&job| named.binary_search(&job).is_err() && !is_read(job));
-        unused.retain(|job| !self.leases.contains_key(job));
+        unused.retain(|job| !self.leases.contains_key(job) && !self.uncut.contains_key(job));
         for job in unused {
             self.versions.remove(&job);
             self.add_tombstone(job);

@@ -160,6 +160,8 @@ fn restore(
         replicated_folder,
         landmarks,
         lineage,
+        write_marks,
+        kept_until,
         ..
     } = manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
@@ -210,7 +212,12 @@ fn restore(
     if let Some(replicas) = &mut replicas {
         let present = |(owner, own)| Some((present_id(&owner)?, own));
         replicas.landmarks = landmarks.into_iter().filter_map(present).collect();
-        replicas.is_restored = true;
+        (replicas.is_restored, replicas.kept_until) = (true, kept_until);
+        for (at, owner, mark) in write_marks {
+            if let (Some(file), Some(owner)) = (table.files.get(at as usize), present_id(&owner)) {
+                replicas.of_mut(file).write_marks.push((owner, mark));
+            }
+        }
         maintenance.search_stores(cluster.outbox);
     }
     let redundancy = is_stored.then_some(redundancy);

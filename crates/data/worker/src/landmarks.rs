@@ -181,13 +181,18 @@ fn attached_part(attached: &str, folder: &str) -> PathBuf {
 }
 
 /// When this folder, or one between it and the attached one, may last have been renamed. That moves its time of
-/// change past that of its modification, which a new or deleted file does not.
+/// change past that of its modification, which a new or deleted file does not. So does a `chmod`, but only a rename
+/// modifies the folder above.
 fn moved_at(input: &Input, attached: &str, folder: &str) -> u64 {
     let limit = attached_part(attached, folder);
-    let above =
-        Path::new(folder).ancestors().take_while(|it| *it != limit).filter_map(Path::to_str);
-    let states = above.flat_map(|it| input.metadata(it)).map(|it| state_of(&it));
-    states.filter(|it| it.changed_at > it.modified_at).map(|it| it.changed_at).max().unwrap_or(0)
+    let state = |it: &Path| Some(state_of(&input.metadata(it.to_str()?).ok()?));
+    let moved_at = |folder: &Path| {
+        let own = state(folder).filter(|it| it.changed_at > it.modified_at)?;
+        let is_in_place = state(folder.parent()?).is_some_and(|it| it.modified_at < own.changed_at);
+        (!is_in_place).then_some(own.changed_at)
+    };
+    let above = Path::new(folder).ancestors().take_while(|it| *it != limit);
+    above.filter_map(moved_at).max().unwrap_or(0)
 }
 
 /// Whether anything on the way to the landmark has changed since it did, as a folder does when a file is deleted.

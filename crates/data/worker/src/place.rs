@@ -6,8 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use lazyjoin_model::Inode;
+use lazyjoin_model::{Inode, WriteMark};
 use lazyjoin_protocol::session::FileState;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A folder, on one mount. Its number alone would not do, since the top folder of every ext4 disk has the same.
 #[derive(Clone, Copy, PartialEq)]
@@ -48,7 +49,11 @@ impl MountId {
 pub fn state_of(file: &Metadata) -> FileState {
     let changed_at = nanoseconds(file.ctime(), file.ctime_nsec());
     let inode = Inode { number: file.ino(), born_at: born_at(file).unwrap_or(changed_at) };
-    FileState { inode, modified_at: nanoseconds(file.mtime(), file.mtime_nsec()), changed_at }
+    let modified_at = nanoseconds(file.mtime(), file.mtime_nsec());
+    // Marks are stored, so this must never change.
+    let marked = [file.ino(), born_at(file).unwrap_or(0), file.len(), modified_at];
+    let write_mark = WriteMark(xxh3_64(marked.map(u64::to_le_bytes).as_flattened()));
+    FileState { inode, modified_at, changed_at, write_mark }
 }
 
 fn born_at(metadata: &Metadata) -> Option<u64> {

@@ -14,7 +14,7 @@ use crate::console::table;
 use crate::jobs;
 use crate::outcome::{CliError, CliResult, Report};
 use crate::progress::ProgressDisplay;
-use crate::units::{count, rate, size};
+use crate::units::{count, date, rate, size};
 
 pub async fn init(client: &Client, stall_timeout: Duration) -> CliResult {
     let cluster = client.init(stall_timeout).await?.to_string();
@@ -282,6 +282,8 @@ fn tables_text(tables: &[TableStatus]) -> String {
             (0, short) => format!("{} short of a copy", count(short, "file")),
             (unavailable, _) => format!("{} unavailable", count(unavailable, "file")),
         };
+        let until = table.kept_until.map(|it| format!(", kept until {}", date(it)));
+        let health = health + &until.unwrap_or_default();
         let rows = indicatif::HumanCount(table.rows).to_string();
         [table.name.clone(), health, rows, size(table.bytes), table.files.to_string()]
     };
@@ -298,5 +300,6 @@ fn table_json(table: &TableStatus) -> Value {
         "redundancy": table.redundancy,
         "files_short": table.files_short,
         "files_unavailable": table.files_unavailable,
+        "kept_until": table.kept_until.map(date),
     })
 }

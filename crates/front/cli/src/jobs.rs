@@ -20,7 +20,7 @@ use crate::outcome::{CliError, CliResult, Exit, Report, state_after};
 use crate::progress::{self, ProgressDisplay};
 use crate::sql::Compilation;
 use crate::submission::{Submission, source};
-use crate::units::{count, size};
+use crate::units::{count, date, size};
 use crate::{console, process, summary};
 
 /// How long someone who pressed Ctrl-C is kept waiting while their load is cancelled.
@@ -234,10 +234,7 @@ pub async fn list(client: &Client, limit: u32) -> CliResult {
             ListedState::Unknown => ("unknown", String::new(), json!({})),
             ListedState::Cancelled => ("cancelled", String::new(), json!({})),
         };
-        let started = started_at.map(|it| {
-            let time = SystemTime::UNIX_EPOCH + Duration::from_millis(it.0);
-            humantime::format_rfc3339_seconds(time).to_string()
-        });
+        let started = started_at.map(date);
         let mut json = json!({ "job": name, "kind": kind, "table": into, "state": state, "started_at": started });
         summary::extend(&mut json, fields);
         objects.push(json);

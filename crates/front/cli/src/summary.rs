@@ -3,20 +3,32 @@
 use std::time::Duration;
 
 use lazyjoin_model::{
-    Bottleneck, Checks, JobRequest, Phases, Redundancy, RefreshKind, Refreshed, Side, StageSummary,
-    Summary, Traffic, Work, WorkerShare,
+    Bottleneck, Checks, JobRequest, KeptFiles, Left, Phases, Redundancy, RefreshKind, Refreshed,
+    Side, StageSummary, Summary, Traffic, Work, WorkerShare,
 };
 use serde_json::{Value, json};
 
 use crate::console::table;
 use crate::outcome::Report;
-use crate::units::{count, rate, size, time};
+use crate::units::{count, date, rate, size, time};
 
 /// Beyond this many workers, the text shows only the least and most loaded. JSON has them all.
 const WORKERS_SHOWN: usize = 24;
 
 pub fn report(request: &JobRequest, summary: &Summary) -> Report {
     Report { text: text(request, summary), json: json(request, summary) }
+}
+
+fn left_line(left: &Left) -> String {
+    let kept = left.kept.as_ref().map(|KeptFiles { table, files, bytes, until, awaits_readers }| {
+        let wait = if *awaits_readers { ", once nothing reads the replaced version" } else { "" };
+        format!(
+            "; {files} ({}) can be read as the table `{table}` until {}{wait}, and `lazyjoin drop` erases them",
+            size(*bytes),
+            date(*until)
+        )
+    });
+    format!("left:    {}{}\n", count(left.files, "file"), kept.unwrap_or_default())
 }
 
 /// The fields that describe a job in any state.
@@ -85,6 +97,12 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
     }
     if let Some(replicated) = summary.replicated {
         json["replicated"] = json!(replicated);
+    }
+    if let Some(Left { files, kept }) = summary.left.as_deref() {
+        let kept = kept.as_ref().map(|KeptFiles { table, files, bytes, until, awaits_readers }| {
+            json!({ "table": table, "files": files, "bytes": bytes, "until": date(*until), "awaits_readers": awaits_readers })
+        });
+        json["left"] = json!({ "files": files, "kept": kept });
     }
     if let Some(version) = written_version(request, summary) {
         match request.write.format {
@@ -163,6 +181,7 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
         let (copied_bytes, kept_bytes) = (size(it.copied_bytes), size(it.kept_bytes));
         text += &format!("managed: {copied} copied ({copied_bytes}), {kept} kept ({kept_bytes})\n");
     }
+    text.extend(summary.left.as_deref().map(left_line));
     if !matches!(request.work, Work::Join(_)) {
         return text;
     }

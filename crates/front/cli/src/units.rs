@@ -1,7 +1,8 @@
 //! Sizes, times and counts, as people write and read them.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use lazyjoin_model::Timestamp;
 use lazyjoin_worker::MEMORY_BYTES_MIN;
 
 /// Keeps all arithmetic on deadlines far from overflow.
@@ -9,6 +10,12 @@ const DURATION_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// 1 Mbit/s. Below this rate, healthy transfers would be mistaken for stalled ones.
 const RATE_BYTES_PER_SECOND_MIN: u64 = 125_000;
+
+/// In UTC, to the second.
+pub fn date(at: Timestamp) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_millis(at.0);
+    humantime::format_rfc3339_seconds(time).to_string()
+}
 
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
     parse_size::parse_size(text).map_err(|_| "write a size such as 64MiB, 8GiB or 500MB")

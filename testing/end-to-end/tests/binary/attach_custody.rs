@@ -7,12 +7,12 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use lazyjoin_testbed::{Cluster, ClusterSpec, Node, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec, Node};
 use serde_json::json;
 
 use crate::attach_inputs::place_scans;
 use crate::choices::assert_has_rows_of;
-use crate::harness::{Shell, cluster, cluster_from, contents, spec, wait_until};
+use crate::harness::{Shell, cluster, cluster_from, spec, wait_until};
 use crate::recovering::lose_coordinators;
 use crate::replicating::{
     ATTACH, copied_and_kept, delete, file, managed_copies, restart_owner, restore, start_after,
@@ -178,22 +178,6 @@ fn a_backup_in_which_every_file_differs_replaces_none_though_the_worker_has_run_
         File::open(file(&folder, number)).unwrap().set_modified(yesterday).unwrap();
     }
     shell.fails(ATTACH, 1, &["`scans/0.parquet` has changed", "restored"]);
-}
-
-/// Nothing tells this from a rewrite. So the attach may take the older rows, but the newer should stay readable.
-#[test]
-fn a_backup_that_is_copied_over_a_running_workers_file_destroys_no_rows() {
-    let (_cluster, shell, folder) = with_one_owner(3);
-    let newer = fs::read(file(&folder, 0)).unwrap();
-    fs::copy(file(&shell.path("scans"), 1), file(&folder, 0)).unwrap();
-    shell.spawn(ATTACH).wait();
-    let has_them = |table: &String| {
-        shell.ok(&format!("export {table} from-{table}"));
-        contents(&shell.path(&format!("from-{table}"))).contains(&newer)
-    };
-    known_issue("U2", "no table has", || {
-        assert!(shell.tables().iter().any(has_them), "no table has the newer rows");
-    });
 }
 
 #[test]

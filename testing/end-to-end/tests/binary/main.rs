@@ -67,6 +67,7 @@ mod key_types;
 mod keys;
 mod large_clusters;
 mod large_manifests;
+mod left_files;
 mod lineage;
 mod links;
 mod listing;

@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 use lazyjoin_model::{
     Address, Checksum, ClusterId, CommitOrder, DeleteFile, DeleteFiles, Deletes, DeletionVector,
     FileStats, Inode, JobId, Landmark, Location, Object, Origin, PartitionValues, Redundancy,
-    Schema, SegmentId, Sides, Site, Span, Table, TableFile, TableIdentity, Url, WorkerId,
+    Schema, SegmentId, Sides, Site, Span, Table, TableFile, TableIdentity, Timestamp, Url,
+    WorkerId, WriteMark,
 };
 use lazyjoin_stored::{StoredError, decode_whole};
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,12 @@ pub struct Contents {
     landmarks: Vec<OwnersLandmark>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     lineage: Option<Lineage>,
+    /// Each is the position of a file, an owner and a [`WriteMark`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    write_marks: Vec<(u32, u32, String)>,
+    /// In milliseconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_until: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,6 +176,8 @@ impl From<&Manifest> for Contents {
             replicated_folder,
             landmarks,
             lineage,
+            write_marks,
+            kept_until,
         } = manifest;
         let Table { job, schema, files, delete_files, origin, hidden } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
@@ -200,6 +209,10 @@ impl From<&Manifest> for Contents {
                 .flat_map(|(&owner, own)| own.iter().map(move |it| OwnersLandmark::new(owner, it)))
                 .collect(),
             lineage: lineage.as_deref().map(Lineage::from),
+            write_marks: (write_marks.iter())
+                .map(|&(file, owner, mark)| (file, owner.0, format!("{:x}", mark.0)))
+                .collect(),
+            kept_until: kept_until.map(|it| it.0),
         }
     }
 }
@@ -304,6 +317,10 @@ impl TryFrom<Contents> for Manifest {
             replicated_folder: contents.replicated_folder,
             landmarks,
             lineage: contents.lineage.map(Lineage::into_model).transpose()?.map(Into::into),
+            write_marks: (contents.write_marks.iter())
+                .map(|(file, owner, mark)| Ok((*file, WorkerId(*owner), WriteMark(number(mark)?))))
+                .collect::<Result<_, ManifestError>>()?,
+            kept_until: contents.kept_until.map(Timestamp),
         })
     }
 }

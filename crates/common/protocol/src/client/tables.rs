@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lazyjoin_model::{JobId, Redundancy};
+use lazyjoin_model::{JobId, Redundancy, Timestamp};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub struct TableStatus {
     /// Files with too few copies on workers that have shown them.
     pub files_short: u64,
     pub files_unavailable: u64,
+    /// Present if its files have left a replicated table.
+    pub kept_until: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

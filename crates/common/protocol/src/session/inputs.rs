@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use lazyjoin_model::{FileStats, Inode, InputState, Landmark, LeftOut, MountedDisk, Schema};
+use lazyjoin_model::{
+    FileStats, Inode, InputState, Landmark, LeftOut, MountedDisk, Schema, WriteMark,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +80,7 @@ pub struct FileState {
     pub inode: Inode,
     pub modified_at: u64,
     pub changed_at: u64,
+    pub write_mark: WriteMark,
 }
 
 /// What lies at one path under `--input`.

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{Subject, Witnessing};
 use crate::recipe::Recipe;
 use crate::{
-    Catalog, Denial, Earlier, Job, ManagedFile, Refresh, Replicas, Sources, Version, intents,
-    is_recoverable, with_totals,
+    Catalog, Denial, Earlier, Job, Leaving, ManagedFile, Refresh, Replicas, Sources, Version,
+    intents, is_recoverable, with_totals,
 };
 
 /// The incarnation in which each holder has confirmed its copies. It counts only if that is its present one.
@@ -66,10 +66,27 @@ pub enum JobCommand {
         replicas: Replicas,
         confirmations: Incarnations,
         summary: Box<Summary>,
+        #[serde(default)]
+        leaving: Option<Leaving>,
     },
     /// Publishes the files that an [edit](JobRequest::is_edit) has under its own names, if those that it
     /// keeps are of the table's present version, its `base`. The summary counts those that it adds.
     Edit { table: Table, base: Option<JobId>, confirmations: Incarnations, summary: Box<Summary> },
+    /// Publishes the files of an attach that keeps no managed copies, in the place of a version that has some.
+    Unreplicate {
+        table: Table,
+        confirmations: Incarnations,
+        summary: Box<Summary>,
+        leaving: Leaving,
+    },
+}
+
+/// What only some kinds of job commit beside their tables.
+#[derive(Default)]
+struct Extras {
+    record: Option<Arc<Record>>,
+    replicas: Option<Replicas>,
+    leaving: Option<Leaving>,
 }
 
 impl Subject for JobCommand {
@@ -79,6 +96,7 @@ impl Subject for JobCommand {
             | Self::Publish { .. }
             | Self::Adopt { .. }
             | Self::Edit { .. }
+            | Self::Unreplicate { .. }
             | Self::Replicate { .. } => Witnessing::Commit,
             Self::Refuse { .. } | Self::Fail(..) | Self::FallBack { .. } => Witnessing::Needed,
             Self::Submit { .. } | Self::Enter(..) | Self::JobHistory { .. } | Self::NoteTask(_) => {
@@ -96,6 +114,7 @@ impl Subject for JobCommand {
                 | Self::Adopt { .. }
                 | Self::Edit { .. }
                 | Self::Replicate { .. }
+                | Self::Unreplicate { .. }
                 | Self::Fail(..)
         )
     }
@@ -110,6 +129,7 @@ impl Subject for JobCommand {
             Self::Publish { table, .. }
             | Self::Adopt { table, .. }
             | Self::Edit { table, .. }
+            | Self::Unreplicate { table, .. }
             | Self::Replicate { table, .. } => Some(table.job),
             _ => None,
         }
@@ -133,19 +153,29 @@ impl Catalog {
             Enter(job, entry) => self.enter(job, entry)?,
             Commit { job, confirmations, summary } => self.commit(job, &confirmations, *summary)?,
             Publish { table, summary, confirmations: None } => {
-                self.publish(table, None, None, *summary)?
+                self.publish(table, Extras::default(), *summary)?
             }
-            Publish { table, summary, confirmations: Some(confirmations) } => {
-                self.publish(self.as_confirmed(table, &confirmations)?, None, None, *summary)?
-            }
-            Adopt { table, record, confirmations, summary } => self.publish(
+            Publish { table, summary, confirmations: Some(confirmations) } => self.publish(
                 self.as_confirmed(table, &confirmations)?,
-                Some(record),
-                None,
+                Extras::default(),
                 *summary,
             )?,
-            Replicate { table, replicas, confirmations, summary } => {
-                self.replicate(self.as_confirmed(table, &confirmations)?, replicas, *summary)?
+            Adopt { table, record, confirmations, summary } => self.publish(
+                self.as_confirmed(table, &confirmations)?,
+                Extras { record: Some(record), ..Extras::default() },
+                *summary,
+            )?,
+            Replicate { table, replicas, confirmations, summary, leaving } => {
+                let table = self.as_confirmed(table, &confirmations)?;
+                self.replicate(table, replicas, leaving, *summary)?
+            }
+            Unreplicate { table, confirmations, summary, leaving } => {
+                let table = self.as_confirmed(table, &confirmations)?;
+                self.publish(
+                    table,
+                    Extras { leaving: Some(leaving), ..Extras::default() },
+                    *summary,
+                )?
             }
             Edit { table, base, confirmations, summary } => {
                 let job = self.jobs.running(table.job).ok_or(Denial::NotRunning)?;
@@ -153,7 +183,11 @@ impl Catalog {
                 if !has_result || self.kept_by(&job.request).map(|it| it.table.job) != base {
                     return Err(Denial::WrongStage);
                 }
-                self.publish(self.as_confirmed(table, &confirmations)?, None, None, *summary)?
+                self.publish(
+                    self.as_confirmed(table, &confirmations)?,
+                    Extras::default(),
+                    *summary,
+                )?
             }
             Fail(job, failure) => self.fail(job, failure)?,
             FallBack { job, new_id } => self.fall_back(job, new_id)?,
@@ -230,13 +264,14 @@ impl Catalog {
         let origin = |it: &Accepted| join.plan.earlier_cuts.origin_of(it.segment.cover);
         let origins: Option<Vec<_>> = join.ledger.segments().map(origin).collect();
         let summary = Summary { origins: origins.unwrap_or_default(), ..summary };
-        self.publish(Table::new(job, join.plan.result.clone(), files), None, None, summary)
+        self.publish(Table::new(job, join.plan.result.clone(), files), Extras::default(), summary)
     }
 
     fn replicate(
         &mut self,
         table: Table,
         mut replicas: Replicas,
+        leaving: Option<Leaving>,
         summary: Summary,
     ) -> Result<(), Denial> {
         replicas.narrow_to(&table);
@@ -245,7 +280,7 @@ impl Catalog {
         if let Some(short) = replicas.all(&table).find(is_short) {
             return Err(Rejection::TooFewCopies(short.segment).into());
         }
-        self.publish(table, None, Some(replicas), summary)
+        self.publish(table, Extras { replicas: Some(replicas), leaving, record: None }, summary)
     }
 
     /// Takes away the holders that do not count. A name of another job counts on none, since that job's
@@ -270,8 +305,7 @@ impl Catalog {
     fn publish(
         &mut self,
         table: Table,
-        record: Option<Arc<Record>>,
-        replicas: Option<Replicas>,
+        Extras { record, replicas, leaving }: Extras,
         summary: Summary,
     ) -> Result<(), Denial> {
         let id = table.job;
@@ -304,7 +338,10 @@ impl Catalog {
         let is_recorded = is_recoverable(&version.name);
         self.note_change(&version.name, Some(id));
         if let Some(replaced) = self.tables.publish(version).filter(|_| is_recorded) {
-            self.note_drop(replaced, successor);
+            match leaving {
+                Some(leaving) => self.note_leaving(replaced, leaving),
+                None => self.note_drop(replaced, successor),
+            }
         }
         self.end(id, Outcome::Committed(summary));
         Ok(())

@@ -78,6 +78,7 @@ impl Catalog {
         self.recovery.require(epoch);
         self.jobs.forget_unless_publishing();
         self.tables.forget_tombstones();
+        self.tables.cut_all();
         self.orphans.clear();
         self.roster.forget_retirements();
     }

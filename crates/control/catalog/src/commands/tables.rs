@@ -54,11 +54,14 @@ pub enum TableCommand {
     LostInputs { version: JobId, worker: WorkerId, files: Vec<u32> },
     /// This worker is about to retire, and so can never show that its replicated files were deleted.
     OwnerLeaves(WorkerId),
+    /// The replacement of this version is confirmed, so it is on record only for the files that have left its table.
+    SetApart(JobId),
 }
 
 impl Subject for TableCommand {
     fn witnessing(&self) -> Witnessing {
         match self {
+            Self::SetApart(_) => Witnessing::Commit,
             Self::Drop { .. } => Witnessing::Decision,
             Self::Trim { .. } | Self::Discard(_) | Self::EndLease(_) => Witnessing::Needed,
             Self::ManifestStored(_)
@@ -71,6 +74,10 @@ impl Subject for TableCommand {
             | Self::Lease { .. }
             | Self::MayHaveCommitted(_) => Witnessing::NotNeeded,
         }
+    }
+
+    fn publishes(&self) -> Option<JobId> {
+        if let Self::SetApart(version) = self { Some(*version) } else { None }
     }
 
     fn can_wait(&self) -> bool {
@@ -104,6 +111,7 @@ impl Catalog {
                 self.tables.remove_inputs(version, &files, worker)
             }
             OwnerLeaves(worker) => self.tables.note_owner_leaves(worker),
+            SetApart(version) => self.set_apart(version),
             Lease { version, length } => self.tables.lease(version, length),
             EndLease(version) => {
                 self.tables.end_leases(|it| it.table.job == version);
@@ -128,6 +136,7 @@ impl Catalog {
                 self.recovery.note_ending(ending, self.sequence);
             }
         }
+        self.drop_left_files(name, last, token);
         self.tables
             .end_leases(|it| versions.contains(&it.table.job) || had_name && it.name == name);
         self.tombstone_unused();

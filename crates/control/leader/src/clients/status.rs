@@ -108,6 +108,7 @@ fn table_status(
         redundancy: version.rule(),
         files_short,
         files_unavailable,
+        kept_until: version.kept_until(),
     }
 }
 

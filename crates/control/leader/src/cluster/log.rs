@@ -551,6 +551,19 @@ impl Log {
                 held.logged_min = self.catalog.sequence();
             }
         }
+        self.set_apart_replaced(previous);
+    }
+
+    /// The reply to an attach names the table of the files that have left, so it waits for that one's manifest too.
+    fn set_apart_replaced(&mut self, witnessed_before: u64) {
+        let due = Vec::from_iter(self.catalog.tables().due_to_be_set_apart(self.witnessed));
+        if due.is_empty() {
+            return;
+        }
+        due.into_iter().for_each(|it| self.must_apply(TableCommand::SetApart(it)));
+        for held in self.held.iter_mut().filter(|it| it.witnessed_min > witnessed_before) {
+            held.witnessed_min = self.to_witness;
+        }
     }
 
     /// Tells the waiting clients why they must wait. They ask again until their stall timeout

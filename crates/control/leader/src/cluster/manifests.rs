@@ -45,7 +45,7 @@ pub(crate) fn ask_keepers(
     if is_too_large(version.table.files.len() * FILE_BYTES_MIN) {
         return None;
     }
-    let manifest = manifest_of(version, cluster, catalog).encode();
+    let manifest = manifest_of(&catalog.tables().as_recorded(version), cluster, catalog).encode();
     if is_too_large(manifest.len()) {
         return None;
     }
@@ -101,7 +101,14 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
         }
         file.holders.retain(|&holder| catalog.roster()[holder].site.keeps_tables());
     }
+    let replicas =
+        version.replicas.iter().flat_map(|it| table.files.iter().map(|file| it.of(file)));
+    let write_marks = replicas
+        .zip(0..)
+        .flat_map(|(it, at)| it.write_marks.iter().map(move |it| (at, it.0, it.1)));
     Manifest {
+        write_marks: write_marks.collect(),
+        kept_until: version.kept_until(),
         // A version may have been replaced by a command that is not logged yet, and may never be.
         name: Some(version.name.clone()),
         cluster: Some(cluster),

@@ -64,8 +64,11 @@ impl Log {
     /// command is denied because of the request, the job fails instead.
     pub fn conclude(&mut self, job: JobId, command: impl Into<Command>) {
         let command = command.into();
-        if let Command::Job(JobCommand::Publish { table, .. } | JobCommand::Replicate { table, .. }) =
-            &command
+        if let Command::Job(
+            JobCommand::Publish { table, .. }
+            | JobCommand::Replicate { table, .. }
+            | JobCommand::Unreplicate { table, .. },
+        ) = &command
             && let Err(failure) = check_totals(&table.files)
         {
             return self.fail(job, failure);

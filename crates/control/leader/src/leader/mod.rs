@@ -31,6 +31,7 @@ use crate::submit::{Analysis, Mode, Submissions};
 use crate::tables::authorization::Authorization;
 use crate::tables::keepers::Keepers;
 use crate::tables::leases::Leases;
+use crate::tables::left_files::LeftTables;
 use crate::tables::maintenance::Maintenance;
 use crate::tables::temporary::TemporaryTables;
 use crate::workers::departures::Departures;
@@ -63,6 +64,7 @@ pub struct Leader {
     keepers: Keepers,
     authorization: Authorization,
     leases: Leases,
+    left_tables: LeftTables,
     temporary_tables: TemporaryTables,
     cleanup: OrphanCleanup,
     handover: Handover,
@@ -85,6 +87,7 @@ impl Leader {
             keepers: Keepers::default(),
             authorization: Authorization::default(),
             leases: Leases::default(),
+            left_tables: LeftTables::default(),
             temporary_tables: TemporaryTables::default(),
             cleanup: OrphanCleanup::default(),
             handover: Handover::default(),
@@ -238,6 +241,7 @@ impl Leader {
             self.maintenance.review(&mut self.cluster.director());
             self.keepers.review(&mut self.cluster.decider());
             self.leases.review(&mut self.cluster.proposer());
+            self.left_tables.review(&mut self.maintenance, &mut self.cluster.decider());
             self.temporary_tables.review(&mut self.cluster.decider());
         }
         self.cleanup.review(&mut self.cluster.decider());

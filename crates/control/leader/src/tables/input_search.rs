@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lazyjoin_catalog::{TableCommand, Version};
+use lazyjoin_catalog::{Catalog, TableCommand, Version};
 use lazyjoin_model::{Checksum, InputState, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Order};
 
@@ -116,10 +116,7 @@ impl InputSearch {
         if due.is_empty() {
             return;
         }
-        let is_attached = |it: &&Version| {
-            it.table.files.first().is_some_and(|it| matches!(it.location, Location::Input(_)))
-        };
-        for version in catalog.tables().versions().filter(is_attached) {
+        for version in catalog.tables().versions().filter(|it| is_searched(it)) {
             let replicas = version
                 .replicas
                 .iter()
@@ -153,7 +150,7 @@ impl InputSearch {
     pub fn answered(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Decider) {
         let mut search = self.searches.remove(&worker).expect("a question ends with its session");
         let table = search.last_mut().expect("it was asked about a table");
-        if let Some(version) = cluster.catalog().tables().version(table.version) {
+        if let Some(version) = searched(table.version, cluster.catalog()) {
             let lost = table.answered(answer, version, cluster.fleet);
             self.uncredit(worker, table.version, lost, cluster.log);
         }
@@ -162,7 +159,7 @@ impl InputSearch {
 
     fn go_on(&mut self, worker: WorkerId, mut search: Search, cluster: &mut Decider) {
         while let Some(mut table) = search.pop() {
-            let Some(version) = cluster.catalog().tables().version(table.version) else { continue };
+            let Some(version) = searched(table.version, cluster.catalog()) else { continue };
             if let Some(question) = table.next_question(version) {
                 search.push(table);
                 self.searches.insert(worker, search);
@@ -173,4 +170,14 @@ impl InputSearch {
             found.into_iter().for_each(|it| cluster.log.must_apply(it));
         }
     }
+}
+
+/// The files that have left a table are kept only as managed copies, and at other positions than before.
+fn is_searched(version: &Version) -> bool {
+    version.table.files.first().is_some_and(|it| matches!(it.location, Location::Input(_)))
+        && version.kept_until().is_none()
+}
+
+fn searched(version: JobId, catalog: &Catalog) -> Option<&Version> {
+    catalog.tables().version(version).filter(|it| is_searched(it))
 }

@@ -5,6 +5,7 @@
 //! lose their disks. Who keeps what is not logged: each worker lists its manifests when its session
 //! begins. A job that has outlasted an epoch may have committed twice, and a list does not say of which
 //! commit a manifest is. So a worker counts as its keeper only once it has been sent the manifest again.
+//! The same holds for a version that is set apart for the files that have left its table.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(crate) struct Keepers {
     kept: BTreeMap<WorkerId, BTreeSet<JobId>>,
     /// Those of them that each worker has stored for this leader since it last listed them.
     stored: BTreeMap<WorkerId, BTreeSet<JobId>>,
+    /// The versions that are known to be set apart, so that `stored` has only their later manifests.
+    set_apart: BTreeSet<JobId>,
     /// The manifests that each worker last listed as damaged or unreadable. They keep no table, but
     /// show that their jobs may have committed.
     damaged: BTreeMap<WorkerId, BTreeSet<JobId>>,
@@ -118,7 +121,16 @@ impl Keepers {
         self.report_kept(cluster.log);
     }
 
+    fn follow_catalog(&mut self, catalog: &Catalog) {
+        let known =
+            std::mem::replace(&mut self.set_apart, catalog.tables().all_set_apart().collect());
+        for job in self.set_apart.difference(&known) {
+            self.stored.values_mut().for_each(|jobs| _ = jobs.remove(job));
+        }
+    }
+
     fn report_kept(&mut self, log: &mut Log) {
+        self.follow_catalog(log.catalog());
         if self.lacks_manifest {
             self.note_lack(log.catalog());
         }
@@ -162,6 +174,7 @@ impl Keepers {
     }
 
     pub fn answered(&mut self, worker: WorkerId, job: JobId, answer: &Answer, log: &mut Log) {
+        self.follow_catalog(log.catalog());
         if *answer == Answer::Synced {
             // A worker that is leaving may be asked for one that it has, which gains nothing.
             let is_new = self.kept.entry(worker).or_default().insert(job);
@@ -214,6 +227,7 @@ impl Keepers {
             return;
         }
         self.reviewed_at = now;
+        self.follow_catalog(cluster.catalog());
         // The orders are not held back for the log, since they must not reach a later session.
         if cluster.log.is_witnessed(cluster.log.to_witness()) {
             self.review_doubtful(cluster.log, cluster.outbox);
@@ -259,7 +273,8 @@ impl Keepers {
 fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
     let is_whole = |it: &Version| !it.lacks_files();
     let jobs = catalog.jobs().with_rival_manifests();
-    jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole)).collect()
+    let jobs = jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole));
+    jobs.chain(catalog.tables().all_set_apart()).collect()
 }
 
 fn is_awaiting(cluster: Observer, is_about: impl Fn(&Topic) -> bool) -> bool {

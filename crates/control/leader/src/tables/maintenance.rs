@@ -210,9 +210,13 @@ impl Maintenance {
     /// that lost a race will have left others. A job that failed has a tombstone instead.
     pub fn job_ended(&mut self, job: JobId, cluster: Observer) {
         if cluster.catalog().tables().version(job).and_then(Version::rule).is_some() {
-            for worker in cluster.outbox.sessions() {
-                self.sweep_soon(job, worker, cluster.fleet.now());
-            }
+            self.sweep_everywhere(job, cluster);
+        }
+    }
+
+    pub(super) fn sweep_everywhere(&mut self, job: JobId, cluster: Observer) {
+        for worker in cluster.outbox.sessions() {
+            self.sweep_soon(job, worker, cluster.fleet.now());
         }
     }
 

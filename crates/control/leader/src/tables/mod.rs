@@ -6,6 +6,7 @@ mod input_search;
 pub mod keepers;
 pub mod late_copies;
 pub mod leases;
+pub mod left_files;
 pub mod maintenance;
 mod moves;
 mod pace;

@@ -141,7 +141,7 @@ impl Inventory {
         if rank(&manifest) > rank(latest) {
             std::mem::swap(latest, &mut manifest);
         }
-        if !stored_files(latest).eq(stored_files(&manifest)) {
+        if latest.kept_until.is_none() && !stored_files(latest).eq(stored_files(&manifest)) {
             self.rivals.entry(job).or_default().push(manifest);
         }
     }
@@ -437,6 +437,8 @@ pub(super) mod tests {
             record: None,
             replicated_folder: None,
             landmarks: Default::default(),
+            write_marks: Vec::new(),
+            kept_until: None,
             lineage: None,
         }
     }

@@ -256,7 +256,6 @@ def files_move_to_new_workers_while_a_dead_one_is_not_retired() -> str | None:
 
 
 @case
-@known_issue("B834", "took the rotten bytes")
 def a_change_of_mode_does_not_let_rot_pass_for_a_rewrite() -> str | None:
     land(0, 0, rows=1000)
     with cluster(2, env=preloading("../decay.c", DECAY_MARKERS=os.getcwd())) as nodes:
@@ -271,6 +270,21 @@ def a_change_of_mode_does_not_let_rot_pass_for_a_rewrite() -> str | None:
         )
 
 
+@case
+def rot_passes_for_no_new_file_when_its_file_is_moved_after_a_recovery() -> str | None:
+    land(0, 0, rows=1000)
+    land(0, 1)
+    with cluster(2, env=preloading("../decay.c", DECAY_MARKERS=os.getcwd())) as nodes:
+        nodes.must(*ATTACH)
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        about = os.stat(FIRST)
+        os.mkdir(f"rotten-{about.st_ino}-{about.st_mtime_ns % 10**9}")
+        os.rename(FIRST, "w0/input/scans/moved.parquet")
+        attach = nodes.outcome(*ATTACH)
+        return unless(attach.code == 1 and "is damaged" in str(attach), f"the attach {attach}")
+
+
 def land_after(earlier: str, name: str) -> None:
     """Times advance only with the kernel's tick."""
     awaited(
@@ -282,7 +296,6 @@ def land_after(earlier: str, name: str) -> None:
 
 
 @case
-@known_issue("B835", "--accept-deletions")
 def the_oldest_partition_may_expire_after_a_change_of_its_mode() -> str | None:
     oldest, newest = "w0/input/scans/day=1", "w0/input/scans/day=2/0.parquet"
     land(0, "day=1/0")
@@ -300,7 +313,6 @@ def the_oldest_partition_may_expire_after_a_change_of_its_mode() -> str | None:
 
 
 @case
-@known_issue("B836", "is damaged")
 def a_partition_may_be_replaced_by_a_staged_one_of_the_same_size() -> str | None:
     staged, live = "w0/input/staged", "w0/input/scans/day=1"
     write(f"{staged}/0.parquet", k=[1])

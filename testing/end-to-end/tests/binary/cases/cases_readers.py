@@ -232,7 +232,25 @@ def a_leased_version_of_a_dropped_table_is_not_served_after_a_restore() -> str |
 
 
 @case
-@known_issue("B754", "retire exited 1")
+def the_files_that_left_a_table_wait_for_its_reader_and_outlast_a_recovery_meanwhile() -> str | None:
+    for day in range(3):
+        write(f"w1/input/t/{day}.parquet", k=range(day, 100))
+    with cluster(3) as nodes:
+        endpoint = Endpoint(nodes)
+        nodes.must("attach", "t", "t", "--replicate")
+        file = endpoint.file()
+        os.remove("w1/input/t/0.parquet")
+        kept = nodes.must("attach", "t", "t", "--replicate", "--replace")["left"]["kept"]
+        if not kept["awaits_readers"] or status(endpoint.client().get_object, **file) != 200:
+            return f"the reader has lost its version to {kept}"
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        awaited(lambda: not nodes.must("status")["short"])
+        rows = {name: len(nodes.read(name) or []) for name in nodes.tables()}
+        return unless(rows == {"t": 197, kept["table"]: 100}, f"the tables have {rows}")
+
+
+@case
 def a_lease_on_a_file_that_has_expired_does_not_hold_up_a_retirement() -> str | None:
     with attached_and_served() as (nodes, endpoint):
         endpoint.file()

@@ -305,6 +305,11 @@ cases! {
     the_least_timestamp_is_finite,
     // B834
     a_change_of_mode_does_not_let_rot_pass_for_a_rewrite,
+    rot_passes_for_no_new_file_when_its_file_is_moved_after_a_recovery,
+    // U2
+    the_files_that_left_a_table_go_after_seven_days_and_no_sooner,
+    an_attach_that_lacks_room_names_the_drop_that_makes_some,
+    the_files_that_left_a_table_wait_for_its_reader_and_outlast_a_recovery_meanwhile,
     // B835
     the_oldest_partition_may_expire_after_a_change_of_its_mode,
     // B836

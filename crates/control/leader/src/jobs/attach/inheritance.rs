@@ -82,6 +82,7 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         listed: &BTreeMap<String, TableFile>,
         schemas: &mut Schemas,
     ) -> Result<Draft, Failure> {
+        self.refuse_damage(listed)?;
         let mut unlisted = self.unlisted(folder, listed)?;
         let bare = |file: &TableFile| TableFile { holders: Vec::new(), ..file.clone() };
         let mut files = Vec::from_iter(listed.values().cloned());
@@ -96,9 +97,13 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         }
         let mut replicas = Replicas::new(folder.into(), rule, &table)?;
         for file in &mut table.files {
+            let mark = |&it| Some((it, self.state(file, it)?.write_mark));
+            replicas.of_mut(file).write_marks = file.holders.iter().filter_map(mark).collect();
             self.count_each_disk_once(file);
             if let Some((_, owners)) = unlisted.remove(&file.location) {
-                replicas.of_mut(file).owners = owners;
+                let earlier = self.earlier.iter().flat_map(|it| &it.replicas);
+                let marks = earlier.flat_map(|it| it.of(file).write_marks.clone()).collect();
+                (replicas.of_mut(file).owners, replicas.of_mut(file).write_marks) = (owners, marks);
             }
         }
         replicas.landmarks = self.landmarks();
@@ -127,6 +132,33 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
         landmarks.extend(self.sightings.iter().map(|(&worker, it)| (worker, it.landmarks.clone())));
         landmarks.retain(|_, own| !own.is_empty());
         landmarks
+    }
+
+    /// Fails if a copy has other bytes than it had, under whatever name, though nothing has written it.
+    fn refuse_damage(&self, listed: &BTreeMap<String, TableFile>) -> Result<(), Failure> {
+        let Some(Version { table, replicas: Some(replicas), .. }) = self.earlier else {
+            return Ok(());
+        };
+        let marks = table.files.iter().flat_map(|file| {
+            replicas.of(file).write_marks.iter().map(|&it| (it, file.stats.checksum))
+        });
+        let checksums: HashMap<_, _> = marks.collect();
+        for (path, file) in listed {
+            for &holder in
+                file.holders.iter().filter(|&&it| (self.absence_at)(it) != Absence::Deleted)
+            {
+                let then =
+                    self.state(file, holder).and_then(|it| checksums.get(&(holder, it.write_mark)));
+                if then.is_some_and(|&it| it != file.stats.checksum) {
+                    return Err(doubt_of_rewrite(
+                        &self.roster[holder].address,
+                        path,
+                        Change::Damaged,
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The files to keep. Fails if only a worker that may have another disk shows that one was deleted
@@ -202,7 +234,11 @@ impl<A: Fn(WorkerId) -> Absence> Inheritance<'_, A> {
     ) -> Result<(), Failure> {
         let (gone, is_resized) =
             (self.owners_with(Absence::Gone, replica), now.stats.bytes != file.stats.bytes);
-        let change = |&it| Some((it, owners.change(it, path, self.state(now, it)?, is_resized)));
+        let change = |&owner| {
+            // A copy that still has its mark has been refused as damaged.
+            let is_another = is_resized || replica.write_marks.iter().any(|it| it.0 == owner);
+            Some((owner, owners.change(owner, path, self.state(now, owner)?, is_another)))
+        };
         let changes =
             Vec::from_iter(gone.iter().filter(|it| now.holders.contains(it)).filter_map(change));
         // If no owner has it, it was moved and written, or put back from a backup.

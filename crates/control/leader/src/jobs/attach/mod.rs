@@ -8,6 +8,7 @@
 
 mod evidence;
 mod inheritance;
+mod leaving;
 mod owners;
 mod replicating;
 
@@ -28,6 +29,7 @@ use lazyjoin_scheduler::Fleet;
 
 use self::evidence::{Evidence, FileCount, Gap};
 use self::inheritance::{Absence, Draft, Inheritance, States};
+use self::leaving::{has_searched_stores, leaving, way_to_make_room};
 use self::replicating::Replicating;
 use super::recopying::EndedCopy;
 use crate::cluster::log::Log;
@@ -258,21 +260,23 @@ impl Attach {
         if !self.confirmers.are_all_heard_since(ready_at, cluster.observer()) {
             return;
         }
-        let (table, replicas, replicated) = match self.replicating.as_ref().zip(self.draft.take()) {
-            Some((replicating, draft)) => {
-                warnings.extend(draft.warning());
-                let (table, replicas, tally) =
-                    replicating.finish(draft, &self.counted(cluster.observer()));
-                (table, Some(replicas), Some(tally))
-            }
+        warnings.extend(self.draft.iter().flat_map(Draft::warning));
+        let (mut table, mut replicas) = match self.draft.take() {
+            Some(Draft { table, replicas, .. }) => (table, Some(replicas)),
             None => {
                 let files = std::mem::take(&mut self.files).into_values().collect();
                 match self.schemas.table(self.job, &self.folder, files) {
-                    Ok(table) => (table, None, None),
+                    Ok(table) => (table, None),
                     Err(failure) => return cluster.log.fail(self.job, failure),
                 }
             }
         };
+        let (left, leaving) = self.earlier(cluster.catalog()).map_or((None, None), |earlier| {
+            leaving(earlier, &table, &self.options.accepted_deletions, cluster.observer())
+        });
+        let replicated = self.replicating.as_ref().zip(replicas.as_mut()).map(|(it, replicas)| {
+            it.finish(&mut table, replicas, &self.counted(cluster.observer()))
+        });
         // This comes after the faults of the files themselves, which no flag would mend.
         if let Some(objection) = evidence.single_copies(&self.options) {
             if !self.options.allows_absent {
@@ -302,13 +306,21 @@ impl Attach {
             warnings,
             files_by_copies: counts.collect(),
             replicated,
+            left: left.map(Box::new),
             ..Summary::default()
         };
         let (summary, confirmations) =
             (summary.into(), self.confirmers.incarnations(cluster.observer()));
-        let command = match replicas {
-            Some(replicas) => JobCommand::Replicate { table, replicas, confirmations, summary },
-            None => JobCommand::Publish { table, summary, confirmations: Some(confirmations) },
+        let command = match (replicas, leaving) {
+            (Some(replicas), leaving) => {
+                JobCommand::Replicate { table, replicas, confirmations, summary, leaving }
+            }
+            (None, Some(leaving)) => {
+                JobCommand::Unreplicate { table, confirmations, summary, leaving }
+            }
+            (None, None) => {
+                JobCommand::Publish { table, summary, confirmations: Some(confirmations) }
+            }
         };
         cluster.log.conclude(self.job, command);
     }
@@ -338,7 +350,8 @@ impl Attach {
             self.timer.advance(now);
         }
         if !is_done && self.timer.has_expired(now) {
-            self.timer.give_up(vec![replicating.obstacle(draft)], &mut cluster.proposer());
+            let obstacle = replicating.obstacle(draft, way_to_make_room(cluster.observer()));
+            self.timer.give_up(vec![obstacle], &mut cluster.proposer());
         }
         Ok(is_done)
     }
@@ -371,14 +384,10 @@ impl Attach {
         catalog.tables().named(&job.request.into).filter(|it| it.replicas.is_some())
     }
 
-    /// After a recovery, the catalog knows of a managed copy only once its worker has listed and read it.
     fn knows_all_copies(&self, cluster: Observer) -> bool {
-        let (catalog, outbox) = (cluster.catalog(), cluster.outbox);
-        let replicas = self.earlier(catalog).and_then(|it| it.replicas.as_ref());
         let is_search = |it: &Topic| matches!(it, Topic::Inventory(_) | Topic::Found(_));
-        !self.answered.iter().any(|&it| outbox.is_asking(it, is_search))
-            && (replicas.is_none_or(|it| !it.is_restored)
-                || catalog.roster().stable().all(|it| outbox.searched_stores.contains(&it)))
+        !self.answered.iter().any(|&it| cluster.outbox.is_asking(it, is_search))
+            && self.earlier(cluster.catalog()).is_none_or(|it| has_searched_stores(it, cluster))
     }
 
     /// Whether it has segments under its job's own name.

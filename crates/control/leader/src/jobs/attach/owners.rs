@@ -2,12 +2,12 @@
 //!
 //! | The owner knows its [`Landmark`]s | It is believed about a missing file | About one with other bytes |
 //! |---|---|---|
-//! | in their folder | unless all files are new, and some have their old bytes | if its stamp shows a write |
+//! | in their folder | unless all files are new, and some have their old bytes | if it has been written |
 //! | only by their mount | never | the same |
 //! | not at all, or the path now lies on another file system | never | never |
 //!
-//! A write moves a file's time of change past that of every landmark, and rot does not. Where all files are new,
-//! they may have been restored, so the time of modification must have moved too.
+//! A write changes a copy's [mark](lazyjoin_model::WriteMark). If none is on record, the copy must have been made or
+//! modified after every landmark. Where all files are new, they may have been restored, so it must have been modified then.
 
 use std::collections::BTreeMap;
 
@@ -88,9 +88,10 @@ impl<'a> Owners<'a> {
         })
     }
 
-    /// What the owner's disk shows about a file that has other bytes now.
-    pub fn change(&self, owner: WorkerId, path: &str, now: FileState, is_resized: bool) -> Change {
-        let is_written = |it: &FileSystem| is_resized || now.changed_at > it.landmark.changed_at;
+    /// What the owner's disk shows about a file that has other bytes now. `is_another` if its mark or its size has changed.
+    pub fn change(&self, owner: WorkerId, path: &str, now: FileState, is_another: bool) -> Change {
+        let written_at = now.modified_at.max(now.inode.born_at);
+        let is_written = |it: &FileSystem| is_another || written_at > it.landmark.changed_at;
         let is_no_backup = |it: &FileSystem| {
             it.recognition == Some(Recognition::Folder) && it.has_survivor
                 || it.recognition.is_some() && now.modified_at > it.landmark.changed_at

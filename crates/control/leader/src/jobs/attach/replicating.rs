@@ -380,15 +380,16 @@ impl Replicating {
     }
 
     /// What it is waiting for, in words.
-    pub fn obstacle(&self, draft: &Draft) -> String {
+    pub fn obstacle(&self, draft: &Draft, way_to_make_room: Option<String>) -> String {
+        let advice = way_to_make_room.unwrap_or_default();
         match self.short.and_then(|it| draft.replicas.get(it.serial, &draft.table)) {
             Some(ManagedFile { file, .. }) if file.holders.is_empty() => format!(
                 "`{}` is in no worker's --input, and lacks two managed copies; start the workers that are \
-                 down, or `retire --force` those that are lost and pass --allow-absent-workers to leave it out",
+                 down, or `retire --force` those that are lost and pass --allow-absent-workers to leave it out{advice}",
                 file.location
             ),
             Some(ManagedFile { file, .. }) => format!(
-                "`{}` has no second copy, which takes {} and room under --data",
+                "`{}` has no second copy, which takes {} and room under --data{advice}",
                 file.location,
                 draft.replicas.rule.needs()
             ),
@@ -396,16 +397,17 @@ impl Replicating {
         }
     }
 
-    /// The draft with the managed copies of `workers`.
+    /// Gives a draft the managed copies of `workers`.
     pub fn finish(
         &self,
-        draft: Draft,
+        table: &mut Table,
+        replicas: &mut Replicas,
         workers: &BTreeSet<WorkerId>,
-    ) -> (Table, Replicas, Replicated) {
-        let (Draft { mut table, mut replicas, .. }, mut tally) = (draft, Replicated::default());
+    ) -> Replicated {
+        let mut tally = Replicated::default();
         for (serial, stores) in self.by_file(workers, |it| &it.shown) {
             for worker in stores {
-                let Some(file) = replicas.set_store(serial, worker, true, &mut table) else {
+                let Some(file) = replicas.set_store(serial, worker, true, table) else {
                     continue;
                 };
                 let (files, bytes) = match self.fetched.contains(&(worker, serial)) {
@@ -415,7 +417,7 @@ impl Replicating {
                 (*files, *bytes) = (*files + 1, *bytes + file.stats.bytes);
             }
         }
-        (table, replicas, tally)
+        tally
     }
 }
 
