@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, Version, WorkerCommand};
 use lazyjoin_model::{
-    Address, DataLoss, Failure, JobId, RecoveryState, SegmentId, TableFile, WorkerId, WorkerState,
+    Address, DataLoss, Failure, JobId, Location, RecoveryState, SegmentId, TableFile, Work,
+    WorkerId, WorkerState,
 };
 use lazyjoin_protocol::client::{Reply, Response, Retirement};
 use lazyjoin_protocol::session::{Answer, Heartbeat};
+use lazyjoin_rows::Glob;
 use lazyjoin_scheduler::Fleet;
 
 use super::draining::is_needed_by;
@@ -375,14 +377,45 @@ fn witnesses_in_the_way(worker: WorkerId, cluster: Observer) -> Option<String> {
 
 fn files_of(worker: WorkerId, catalog: &Catalog) -> impl Iterator<Item = (&Version, &TableFile)> {
     let versions = catalog.tables().versions();
-    let files = versions.flat_map(|it| it.table.all_files().map(move |file| (it, file)));
-    files.filter(move |(_, file)| file.holders.contains(&worker))
+    versions.flat_map(move |version| {
+        let is_gone = deleted_since(version, catalog);
+        let files = version.table.all_files().filter(move |it| it.holders.contains(&worker));
+        files
+            .filter(move |it| !is_gone.as_ref().is_some_and(|test| test(it)))
+            .map(move |it| (version, it))
+    })
+}
+
+/// Tells the files of a replaced version that the next attach of its table has looked for in vain. With no managed
+/// copy, a reader cannot have those whoever stays.
+fn deleted_since<'a>(
+    version: &Version,
+    catalog: &'a Catalog,
+) -> Option<impl Fn(&TableFile) -> bool + use<'a>> {
+    let present = catalog.tables().named(&version.name);
+    let present =
+        present.filter(|it| it.table.job != version.table.job && version.rule().is_none())?;
+    let Work::Attach { folder, options } =
+        &catalog.jobs().ended(present.table.job)?.job.request.work
+    else {
+        return None;
+    };
+    let is_selected = (!options.allows_absent).then(|| Glob::selection(folder))?;
+    Some(move |file: &TableFile| {
+        matches!(&file.location, Location::Input(path) if is_selected(path))
+            && present
+                .file_at(&file.location)
+                .is_none_or(|it| it.stats.checksum != file.stats.checksum)
+    })
 }
 
 fn explain_stranding(version: &Version, file: &TableFile, lack: Lack, cluster: Observer) -> String {
     let table = match cluster.catalog().tables().name_of(version.table.job) {
         Some(name) => format!("table `{name}`"),
-        None => "a table that a join is reading".into(),
+        None if cluster.catalog().jobs().is_reading(version.table.job) => {
+            "a table that a join is reading".into()
+        }
+        None => format!("a replaced version of `{}` that a reader has leased", version.name),
     };
     let location = &file.location;
     match version.rule() {
