@@ -85,6 +85,8 @@ pub enum Inspection {
     Copies(Vec<(SegmentId, FileStats)>),
     /// The operator has stated that the disk before this blank one is gone. It is answered like `Store`.
     AcceptBlank,
+    /// Has the files at these paths of `--input` read against their checksums.
+    Inputs(Vec<(String, FileStats)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,6 +98,8 @@ pub enum Inspected {
     },
     /// Those of the copies that are missing or damaged.
     MissingCopies(Vec<SegmentId>),
+    /// Whether each is there and sound.
+    Inputs(Vec<bool>),
     Failed(Fault),
 }
 

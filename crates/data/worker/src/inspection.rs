@@ -11,7 +11,7 @@ use lazyjoin_protocol::recovery::{Inspected, Inspection, StoreListing};
 use crate::blank::Blankness;
 use crate::disk::read_fault;
 use crate::node::Node;
-use crate::store;
+use crate::{input_checks, store};
 
 pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
@@ -26,6 +26,10 @@ pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
         Inspection::Manifest(job, offset) => {
             let read = file_ops.run(move || shared.store.manifests.read_piece(job, offset)).await;
             read.map(|(bytes, written_at)| Inspected::Manifest { bytes, written_at })
+        }
+        Inspection::Inputs(files) => {
+            let verdicts = input_checks::verify(node, files, &Default::default()).await;
+            return Inspected::Inputs(verdicts.iter().map(Result::is_ok).collect());
         }
         Inspection::Copies(copies) => {
             return store::confirm(node, copies, &Default::default())

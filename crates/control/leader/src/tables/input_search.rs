@@ -1,7 +1,8 @@
 //! Finds copies of attached files that their attach did not see, as on a worker that was down then.
 //!
 //! A worker is [searched](super::table_search) for each table in turn. It is credited with all of a table's files at
-//! once. So a worker that has any has been searched, and only a scrub has it look again.
+//! once. So a worker that has any has been searched, and only a scrub has it look again. That is not so
+//! for a table that a recovery has restored, whose manifest lacks the copies that were found after its commit.
 //!
 //! A replicated table counts on the user's own copies, so their workers look them up regularly, and read them
 //! at a scrub. A copy that is gone or differs no longer counts, and a managed one takes its place.
@@ -128,8 +129,10 @@ impl InputSearch {
             for (worker, scope, search) in &mut due {
                 let enough = match scope {
                     Scope::Replicated => 0,
-                    Scope::WithNoFileHere => 1,
-                    Scope::WithAnyFileElsewhere => version.table.files.len(),
+                    Scope::WithNoFileHere if version.order.epoch == catalog.recovery().epoch() => 1,
+                    Scope::WithNoFileHere | Scope::WithAnyFileElsewhere => {
+                        version.table.files.len()
+                    }
                 };
                 if owners.contains(worker) || *held.get(worker).unwrap_or(&0) < enough {
                     search.push(TableSearch::new(version.table.job, *worker, *scope));

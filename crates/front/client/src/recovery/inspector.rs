@@ -91,14 +91,24 @@ impl<'a> Inspector<'a> {
     ) -> Result<Vec<SegmentId>, String> {
         let mut lacking = Vec::new();
         for batch in copies.chunks(COPIES_PER_CHECK) {
-            let bytes: u64 = batch.iter().map(|(_, stats)| stats.bytes).sum();
-            let limit = ANSWER_TIME + Duration::from_secs(bytes / READ_BYTES_PER_SECOND_MIN);
-            match self.ask(Inspection::Copies(batch.to_vec()), limit).await? {
+            match self.ask(Inspection::Copies(batch.to_vec()), time_to_read(batch)).await? {
                 Inspected::MissingCopies(more) => lacking.extend(more),
                 other => return Err(self.describe_bad_answer(other)),
             }
         }
         Ok(lacking)
+    }
+
+    /// Whether each of these files is under its `--input`. The list ends early if the worker fails.
+    pub async fn has_inputs(mut self, files: &[(String, FileStats)]) -> Vec<bool> {
+        let mut verdicts = Vec::new();
+        for batch in files.chunks(COPIES_PER_CHECK) {
+            match self.ask(Inspection::Inputs(batch.to_vec()), time_to_read(batch)).await {
+                Ok(Inspected::Inputs(more)) if more.len() == batch.len() => verdicts.extend(more),
+                _ => break,
+            }
+        }
+        verdicts
     }
 
     async fn ask(&mut self, inspection: Inspection, limit: Duration) -> Result<Inspected, String> {
@@ -125,4 +135,9 @@ impl<'a> Inspector<'a> {
             _ => error_at(self.worker, &"it answered another question"),
         }
     }
+}
+
+fn time_to_read<T>(files: &[(T, FileStats)]) -> Duration {
+    let bytes: u64 = files.iter().map(|(_, stats)| stats.bytes).sum();
+    ANSWER_TIME + Duration::from_secs(bytes / READ_BYTES_PER_SECOND_MIN)
 }

@@ -18,6 +18,7 @@ mod inspector;
 #[cfg(test)]
 mod interruptions;
 mod inventory;
+mod moved_inputs;
 mod naming;
 mod plan;
 #[cfg(test)]
@@ -112,6 +113,9 @@ impl Client {
                 let files = expect_response!(response, Response::StoredFiles(files) => files)?;
                 inventory.catalogued_files.insert(job, files);
             }
+        }
+        if !is_healthy {
+            moved_inputs::find(&status, &mut inventory, &self.security).await;
         }
         if options.verifies && !is_healthy && inventory.lacks_only(lost_disks, &status) {
             on_progress("the workers are reading their files against the checksums".into());

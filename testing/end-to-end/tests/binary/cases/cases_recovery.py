@@ -236,7 +236,6 @@ def a_repeat_after_a_recovery_reports_what_its_job_did() -> str | None:
 
 
 @case
-@known_issue("B612", "recover exited 1", is_a_race=True)
 def a_recovery_finds_an_attached_file_that_has_moved() -> str | None:
     """Chance decides which of a table's manifests is believed, so there are several tables."""
     tables = [f"scans{number}" for number in range(6)]
@@ -254,7 +253,24 @@ def a_recovery_finds_an_attached_file_that_has_moved() -> str | None:
         nodes.must("load", "later", "w1/input/scans")
         nodes.lose_coordinators()
         recovery = nodes.outcome("recover")
-        return unless(recovery.code == 0, f"recover {recovery}")
+        if recovery.code:
+            return f"recover {recovery}"
+        return unless(all(len(nodes.read(it) or []) == 400 for it in tables), "a table cannot be read")
+
+
+@case
+def a_recovery_finds_the_copies_of_an_attached_file_that_were_made_after_its_attach() -> str | None:
+    for number in range(2):
+        write(f"w{number}/input/scans/{number}.parquet", k=range(100))
+    with cluster(3) as nodes:
+        nodes.must("attach", "scans", "scans", "--min-copies=1")
+        shutil.move("w0/input/scans/0.parquet", "w1/input/scans")
+        nodes.must("scrub")
+        awaited(lambda: "w1" in nodes.holders("scans")[0])
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        awaited(lambda: "w1" in nodes.holders("scans")[0])
+        return unless(len(nodes.read("scans") or []) == 200, "the table cannot be read")
 
 
 @case

@@ -131,6 +131,7 @@ cases! {
     a_repeat_after_a_recovery_reports_what_its_job_did,
     // B612
     a_recovery_finds_an_attached_file_that_has_moved,
+    a_recovery_finds_the_copies_of_an_attached_file_that_were_made_after_its_attach,
     // B613
     a_delete_that_is_called_committed_after_two_recoveries_has_taken_effect,
     // B614
