@@ -4,7 +4,7 @@
 //! miss its files. Only the folder's history tells the two apart. That history is kept in the
 //! catalog, because the worker's own `--data` may be wiped, and there too, because the catalog may be lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +37,8 @@ pub enum InputContents {
     /// Empty, but the running process has seen this very folder occupied. So its files were
     /// removed, whereas an unmount would have uncovered another folder.
     Emptied,
+    /// As `Empty`, but for folders that hold nothing either.
+    BareFolders,
 }
 
 /// What has been true of one worker's `--input`, through all of its restarts.
@@ -61,7 +63,7 @@ impl InputHistory {
             self.was_mount_point |= is_mount_point;
             (self.was_occupied, self.path) = match contents {
                 InputContents::Occupied => (true, Some(path.clone())),
-                InputContents::Empty => (self.was_occupied, self.path),
+                InputContents::Empty | InputContents::BareFolders => (self.was_occupied, self.path),
                 InputContents::Emptied => (false, Some(path.clone())),
             };
         }
@@ -81,6 +83,11 @@ impl InputHistory {
     pub fn including_files(self) -> InputHistory {
         let path = self.path.filter(|_| self.was_occupied);
         InputHistory { was_given: true, was_occupied: true, path, ..self }
+    }
+
+    /// The history of an input that has had nothing but folders after all.
+    pub fn without_files(self) -> InputHistory {
+        InputHistory { was_occupied: false, path: None, ..self }
     }
 
     /// All that either of two histories of one input has seen.
@@ -103,7 +110,7 @@ impl InputHistory {
     /// Whether the input may be the mount point of a disk that has never been seen mounted. That it
     /// is a mount point shows nothing, since a container's volume is one whatever its host has mounted.
     pub fn is_unproven(&self, state: &InputState) -> bool {
-        matches!(state, InputState::Folder { path, contents: InputContents::Empty, .. }
+        matches!(state, InputState::Folder { path, contents: InputContents::Empty | InputContents::BareFolders, .. }
             if self.path.as_ref() != Some(path))
     }
 
@@ -121,7 +128,10 @@ impl InputHistory {
             InputState::Folder { is_mount_point: false, .. } if self.was_mount_point => {
                 Some("has an --input that was a mount point, and no longer is".into())
             }
-            InputState::Folder { contents: InputContents::Empty, .. } if self.was_occupied => {
+            InputState::Folder {
+                contents: InputContents::Empty | InputContents::BareFolders,
+                ..
+            } if self.was_occupied => {
                 Some("has an --input that held files, and is now empty".into())
             }
             _ => None,
@@ -149,6 +159,9 @@ pub struct Inputs {
     /// Those that attaches have met.
     #[serde(default)]
     disks: BTreeMap<WorkerId, Vec<MountedDisk>>,
+    /// The workers whose inputs only a release has seen that took an empty folder for a file.
+    #[serde(default)]
+    seen_by_names: BTreeSet<WorkerId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +176,8 @@ pub enum InputChange {
         path: String,
     },
     Disks(WorkerId, Vec<MountedDisk>),
+    /// This release has looked into the folders of the worker's input.
+    LookedInto(WorkerId),
 }
 
 impl Inputs {
@@ -175,6 +190,7 @@ impl Inputs {
             InputChange::Refused { .. } => {}
             InputChange::Resolved { path } => drop(self.refused.remove(&path)),
             InputChange::Disks(worker, disks) => drop(self.disks.insert(worker, disks)),
+            InputChange::LookedInto(worker) => _ = self.seen_by_names.remove(&worker),
         }
     }
 
@@ -182,6 +198,16 @@ impl Inputs {
     pub fn forget(&mut self, worker: WorkerId) {
         self.histories.remove(&worker);
         self.disks.remove(&worker);
+        self.seen_by_names.remove(&worker);
+    }
+
+    /// Call this on an upgrade from a release for which any name made an input occupied.
+    pub fn note_seen_by_names(&mut self) {
+        self.seen_by_names = self.histories.keys().copied().collect();
+    }
+
+    pub fn is_seen_by_names(&self, worker: WorkerId) -> bool {
+        self.seen_by_names.contains(&worker)
     }
 
     pub fn disks(&self, worker: WorkerId) -> &[MountedDisk] {

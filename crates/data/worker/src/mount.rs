@@ -112,7 +112,9 @@ impl Mount {
     /// Blocks.
     pub fn explain(&self, fault: Fault) -> Fault {
         let is_there = || match self.refresh() {
-            InputState::Folder { contents, .. } => contents != InputContents::Empty,
+            InputState::Folder { contents, .. } => {
+                !matches!(contents, InputContents::Empty | InputContents::BareFolders)
+            }
             InputState::NotGiven | InputState::Unreadable(_) => false,
         };
         match fault {
@@ -174,20 +176,20 @@ async fn report_changes(node: &Arc<Node>) -> ! {
 }
 
 fn inspect(root: &Path, occupied: &mut Option<Place>) -> io::Result<InputState> {
-    let (is_empty, id) = loop {
-        let (id, is_empty) = (Place::of(root)?, is_empty(root)?);
+    let (contents, id) = loop {
+        let (id, contents) = (Place::of(root)?, contents_of(root)?);
         // Otherwise an unmount between the two calls would pass for the removal of the files.
         if Place::of(root)? == id {
-            break (is_empty, id);
+            break (contents, id);
         }
     };
-    let contents = match is_empty {
-        true if *occupied == Some(id) => InputContents::Emptied,
-        true => InputContents::Empty,
-        false => {
+    let contents = match contents {
+        InputContents::Occupied => {
             *occupied = Some(id);
-            InputContents::Occupied
+            contents
         }
+        _ if *occupied == Some(id) => InputContents::Emptied,
+        _ => contents,
     };
     Ok(InputState::Folder {
         path: absolute(root),
@@ -202,20 +204,24 @@ fn absolute(path: &Path) -> String {
     PathBuf::from_iter(path.components()).display().to_string()
 }
 
-/// Whether it has nothing but empty folders, such as are made beneath a mount point before its disk is mounted.
-fn is_empty(root: &Path) -> io::Result<bool> {
+/// Empty folders are often made beneath a mount point before its disk is mounted, so they do not occupy it.
+fn contents_of(root: &Path) -> io::Result<InputContents> {
     let mut folders = Vec::new();
     for entry in fs::read_dir(root)? {
         let entry = entry?;
         if counts_as_content(&entry.file_name()) {
             if folders.len() == EMPTY_FOLDERS_MAX || !entry.file_type().is_ok_and(|it| it.is_dir())
             {
-                return Ok(false);
+                return Ok(InputContents::Occupied);
             }
             folders.push(PathBuf::from(entry.file_name()));
         }
     }
-    Ok(folders.is_empty() || are_bare(root, folders).unwrap_or(false))
+    Ok(match folders.is_empty() {
+        true => InputContents::Empty,
+        false if are_bare(root, folders).unwrap_or(false) => InputContents::BareFolders,
+        false => InputContents::Occupied,
+    })
 }
 
 /// It fails at anything but a folder, and at a mount point, whose disk may hang.

@@ -9,6 +9,8 @@ use crate::unconfirmed::Unconfirmed;
 
 /// More than a cluster has workers.
 const STRAYS_MAX: usize = 4096;
+/// The version of the protocol from which an `--input` with nothing but empty folders counts as empty.
+const LOOKS_INTO_FOLDERS_SINCE: u16 = 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QuorumCommand {
@@ -75,6 +77,9 @@ impl Catalog {
                 self.jobs.carry_over();
             }
             BeginProtocol(version) => {
+                if (self.protocol_version + 1..=version).contains(&LOOKS_INTO_FOLDERS_SINCE) {
+                    self.inputs.note_seen_by_names();
+                }
                 self.protocol_version = version;
                 self.jobs.note_other_release();
             }

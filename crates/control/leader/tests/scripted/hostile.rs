@@ -346,6 +346,27 @@ fn a_repeat_of_an_attach_believes_only_what_a_mounted_input_has_shown() {
     assert_eq!(is_unproven(folder(false, InputContents::Empty), Ok(())), Some(true));
 }
 
+/// Protocol 19 took any name under `--input` for a file.
+#[test]
+fn an_input_of_empty_folders_is_in_doubt_after_an_upgrade_only_if_it_is_known_to_have_had_files() {
+    let folder =
+        |contents| InputState::Folder { path: "/in".into(), is_mount_point: false, contents };
+    let is_in_doubt = |protocol: u16, worker: u32, now: InputContents| {
+        let mut script = Script::with_two_workers();
+        script.leader.begin_in_protocol(protocol);
+        attach(&mut script, "t", one_file(schema()));
+        script
+            .feed([Input::Event(WorkerId(worker), Event::Input(folder(InputContents::Occupied)))]);
+        script.leader.begin_in_protocol(20);
+        script.feed([Input::Event(WorkerId(worker), Event::Input(folder(now)))]);
+        script.leader.catalog().inputs().history(WorkerId(worker)).fault(&folder(now)).is_some()
+    };
+    assert!(!is_in_doubt(19, 1, InputContents::BareFolders));
+    assert!(is_in_doubt(19, 0, InputContents::BareFolders));
+    assert!(is_in_doubt(19, 1, InputContents::Empty));
+    assert!(is_in_doubt(20, 1, InputContents::BareFolders));
+}
+
 /// Each column that some file lacks was once looked for in the folders of every file, which took hours.
 #[test]
 fn the_folders_of_many_files_are_compared_with_many_columns_in_linear_time() {

@@ -7,6 +7,7 @@
 //! With `--replicate` the files then get their second copies, and the same must still hold at the commit.
 
 mod evidence;
+mod histories;
 mod inheritance;
 mod leaving;
 mod owners;
@@ -17,9 +18,8 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, JobCommand, Version, WorkerCommand};
 use lazyjoin_model::{
-    Address, AttachOptions, Failure, InputChange, InputHistory, InputState, JobId, Landmark,
-    LeftOut, Location, MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState,
-    managed_serial,
+    Address, AttachOptions, Failure, InputChange, InputHistory, JobId, Landmark, LeftOut, Location,
+    MOUNTED_DISKS_MAX, MountedDisk, Summary, TableFile, WorkerId, WorkerState, managed_serial,
 };
 use lazyjoin_protocol::session::{
     Answer, Described, DescribedFile, DiskReport, Heartbeat, Question, Sighting,
@@ -28,11 +28,11 @@ use lazyjoin_protocol::{Fault, is_io_error, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
 
 use self::evidence::{Evidence, FileCount, Gap};
+pub(crate) use self::histories::{note_input_state, set_history};
 use self::inheritance::{Absence, Draft, Inheritance, States};
 use self::leaving::{has_searched_stores, leaving, way_to_make_room};
 use self::replicating::Replicating;
 use super::recopying::EndedCopy;
-use crate::cluster::log::Log;
 use crate::cluster::outbox::{Subject, Topic};
 use crate::cluster::views::{Director, Observer, Proposer};
 use crate::progress::recent::RecentProgress;
@@ -560,15 +560,5 @@ impl Attach {
         }
         self.confirmers.confirm(worker, schemas, cluster.observer());
         Ok(())
-    }
-}
-
-pub(crate) fn note_input_state(worker: WorkerId, state: &InputState, log: &mut Log) {
-    set_history(worker, log.catalog().inputs().history(worker).including(state), log);
-}
-
-pub(crate) fn set_history(worker: WorkerId, history: InputHistory, log: &mut Log) {
-    if log.catalog().inputs().history(worker) != history {
-        log.must_apply(WorkerCommand::Input(InputChange::History(worker, history)));
     }
 }
