@@ -19,6 +19,7 @@ use crate::data::{self, Content};
 use crate::disk::File;
 use crate::env::{Milestone, Trigger, trace};
 use crate::host::{address, host_at};
+use crate::nights::{self, Day};
 use crate::oracle::{replies, retirements, shortages};
 use crate::world::World;
 
@@ -62,6 +63,9 @@ pub enum Operation {
     /// Asks for the worker on this host to retire, and polls until it has. If that takes too long,
     /// the client cancels the retirement.
     Retire(usize, DataLoss),
+    /// Lets this day pass, and then runs its attach. The client goes on whatever comes of that.
+    Night(Day),
+    PassTime(Duration),
 }
 
 impl Client {
@@ -97,11 +101,13 @@ impl Operation {
             }
             Operation::Status => Request::Status,
             &Operation::Retire(host, losses) => Request::Retire(address(host), Some(losses)),
+            Operation::Night(_) | Operation::PassTime(_) => unreachable!("it sends nothing itself"),
         }
     }
 }
 
 pub fn step(world: &mut World) {
+    (0..world.clients.len()).for_each(|at| act_on_world(world, at));
     let env = &mut world.env;
     for (at, client) in world.clients.iter_mut().enumerate() {
         let is_waiting = client.sent.is_some_and(|sent| env.now < sent.at + REPLY_TIMEOUT);
@@ -123,6 +129,23 @@ pub fn step(world: &mut World) {
         }
         client.sent = Some(Sent { ticket, at: env.now });
         term.post(Input::Request(ticket, Role::Client, request), env);
+    }
+}
+
+fn act_on_world(world: &mut World, at: usize) {
+    let client = &mut world.clients[at];
+    match client.operations.front().filter(|_| world.env.is_due(client.trigger)) {
+        Some(&Operation::Night(day)) => {
+            world.clients[at].operations[0] = Operation::Run(nights::begin(world, day), Vec::new())
+        }
+        Some(&Operation::PassTime(time)) => {
+            client.operations.pop_front();
+            // The next request goes to the leader that has the new time.
+            client.trigger =
+                Trigger { after: Milestone::Start, delay: world.env.now + REPLY_TIMEOUT };
+            nights::pass_time(world, time);
+        }
+        _ => {}
     }
 }
 
@@ -187,6 +210,12 @@ pub fn deliver_reply(world: &mut World, ticket: Ticket, reply: Reply) {
 fn follow(world: &mut World, at: usize, job: &JobStatus, files: &[Rc<Content>]) -> Option<Request> {
     let name = job.request.name.clone();
     match (&job.state, &job.request.work) {
+        (JobState::Ended(outcome), _) if world.nights.day.is_some() => {
+            if world.nights.end(matches!(outcome, Outcome::Committed(_))) {
+                world.clients[at].operations.insert(1, Operation::Night(Day::Quiet));
+            }
+            None
+        }
         (JobState::Ended(outcome), _) => {
             if !matches!(outcome, Outcome::Committed(_)) {
                 world.clients[at].operations.clear();

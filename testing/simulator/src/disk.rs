@@ -7,11 +7,15 @@ use std::time::Duration;
 use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WitnessedPosition, managed_serial};
 
 use crate::data::Content;
+use crate::inputs::Times;
 
 #[derive(Default)]
 pub struct Disk {
     /// The user's files under `--input`, by path.
     pub inputs: BTreeMap<String, File>,
+    /// Those of their folder, and the latest that the disk has given out.
+    pub folder: Times,
+    pub clock: u64,
     /// Whether a fault has taken files from under `--input`.
     pub has_lost_inputs: bool,
     /// The files of loaded tables and of join results.
@@ -34,6 +38,8 @@ pub struct File {
     pub is_damaged: bool,
     /// It has been damaged ever since its sync, so no reading can have found it sound.
     pub was_never_sound: bool,
+    /// Only the user's files have any.
+    pub times: Times,
 }
 
 impl File {
@@ -42,7 +48,13 @@ impl File {
     }
 
     pub fn unsynced(content: Rc<Content>) -> File {
-        File { content, is_synced: false, is_damaged: false, was_never_sound: false }
+        File {
+            content,
+            is_synced: false,
+            is_damaged: false,
+            was_never_sound: false,
+            times: Times::default(),
+        }
     }
 }
 

@@ -192,6 +192,11 @@ fn inject(world: &mut World, fault: InjectedFault) -> bool {
                 .entry(number)
                 .or_default()
                 .extend(disk.inputs.keys().cloned());
+            let seen = disk
+                .inputs
+                .iter()
+                .map(|(path, it)| (number, path.clone(), it.content.stats.checksum));
+            env.history.inputs_seen_at.extend(seen.map(|it| (it, env.now)));
             env.history.lost_inputs.extend(std::mem::take(&mut disk.inputs).into_keys());
             host.hardware.is_lost |= kind == LostForGood;
         }
@@ -254,6 +259,7 @@ pub fn update_conditions(world: &mut World) {
         }
         if let Some(process) = host.process.take_if(|_| condition.is_down) {
             process.die(condition.is_powered_off, &mut world.env);
+            world.nights.note_restart();
         }
         host.hardware.condition = condition;
     }

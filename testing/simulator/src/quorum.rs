@@ -150,7 +150,8 @@ fn elect(world: &mut World) {
     trace!(world.env, "term {} begins", quorum.newest);
     world.env.history.record_disturbance(now);
     let (address, seed) = (Address("coordinator:7000".into()), world.env.random.random());
-    let (began_at, one_copy) = (Timestamp(0) + now, quorum.keeps_one_copy);
+    let (began_at, one_copy) =
+        (Timestamp(0) + now + world.nights.days_passed, quorum.keeps_one_copy);
     let settings = Settings {
         address,
         cluster: CLUSTER,

@@ -15,7 +15,7 @@ use crate::fault::{FaultKind, InjectedFault};
 use crate::scenario::Scenario;
 use crate::{DEPARTURE_SEEDS, RACK_SEEDS};
 
-pub const REPLICA_SEEDS: Range<u64> = 70_000_000..80_000_000;
+pub const REPLICA_SEEDS: Range<u64> = 70_000_000..75_000_000;
 
 impl Scenario {
     pub fn draw_with_replicas(seed: u64) -> Scenario {

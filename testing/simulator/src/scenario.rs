@@ -4,7 +4,7 @@
 //! so that a join without faults takes a few seconds, which is comparable to the leader's timeouts.
 //!
 //! The range in which a seed lies selects its family: ordinary, [`DEPARTURE_SEEDS`], [`GROUP_SEEDS`], [`QUERY_SEEDS`],
-//! [`REFRESH_SEEDS`], [`EDIT_SEEDS`], [`HISTORY_SEEDS`], [`READ_BACK_SEEDS`], [`REPLICA_SEEDS`], [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`], [`TURNOVER_SEEDS`] or, from
+//! [`REFRESH_SEEDS`], [`EDIT_SEEDS`], [`HISTORY_SEEDS`], [`READ_BACK_SEEDS`], [`REPLICA_SEEDS`], [`NIGHT_SEEDS`], [`ONE_COPY_SEEDS`], [`RACK_SEEDS`], [`LIMIT_SEEDS`], [`FULL_DISK_SEEDS`], [`TABLE_SEEDS`], [`TURNOVER_SEEDS`] or, from
 //! [`SLOW_CPU_SEEDS_FROM`], slow processors. Any change to the order of the draws changes what every
 //! seed does, so regressions are kept as scripts.
 
@@ -28,8 +28,8 @@ use crate::fault::{FaultKind, InjectedFault};
 use crate::host::HostSpec;
 use crate::{
     DEPARTURE_SEEDS, EDIT_SEEDS, FULL_DISK_SEEDS, GROUP_SEEDS, HISTORY_SEEDS, LIMIT_SEEDS,
-    PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS,
-    TABLE_SEEDS, TURNOVER_SEEDS,
+    NIGHT_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS, READ_BACK_SEEDS, REFRESH_SEEDS,
+    REPLICA_SEEDS, TABLE_SEEDS, TURNOVER_SEEDS,
 };
 
 /// The product's default stall timeout, which is longer than any fault that heals.
@@ -102,6 +102,9 @@ impl Scenario {
         }
         if HISTORY_SEEDS.contains(&seed) {
             return Scenario::draw_with_histories(seed);
+        }
+        if NIGHT_SEEDS.contains(&seed) {
+            return Scenario::draw_with_nights(seed);
         }
         if REPLICA_SEEDS.contains(&seed) {
             return Scenario::draw_with_replicas(seed);

@@ -1,10 +1,10 @@
 //! One simulated cluster, and the loop that moves it through time.
 
 use crate::client::Client;
-use crate::disk::File;
 use crate::env::{Environment, STEP, trace};
 use crate::fault::{ActiveFault, InjectedFault};
 use crate::host::Host;
+use crate::nights::Nights;
 use crate::oracle::liveness;
 use crate::quorum::Quorum;
 use crate::scenario::{InputFile, Scenario};
@@ -25,6 +25,7 @@ pub struct World {
     /// The faults whose triggers have not fired yet.
     pub pending_faults: Vec<InjectedFault>,
     pub active_faults: Vec<ActiveFault>,
+    pub nights: Nights,
 }
 
 impl World {
@@ -38,16 +39,14 @@ impl World {
         let mut hosts = Vec::from_iter(scenario.hosts.into_iter().enumerate().map(host));
         for InputFile { path, content, holders } in scenario.inputs {
             for holder in holders {
-                hosts[holder]
-                    .hardware
-                    .disk
-                    .inputs
-                    .insert(path.clone(), File::synced(content.clone()));
+                hosts[holder].hardware.disk.create(&path, content.clone(), env.now);
             }
         }
         let (clients, pending_faults) = (scenario.clients, scenario.faults);
         let quorum = Quorum::new(scenario.keeps_one_copy, scenario.changed_keys_max);
-        World { env, hosts, quorum, clients, pending_faults, active_faults: Vec::new() }
+        // The last worker has none of the user's files.
+        let nights = Nights::of(scenario.initial_workers.saturating_sub(1));
+        World { env, hosts, quorum, clients, pending_faults, active_faults: Vec::new(), nights }
     }
 
     /// Returns once all jobs have ended and the cluster is repaired and idle, or a promise is

@@ -2,7 +2,7 @@
 
 use lazyjoin_simulator::{
     DEPARTURE_SEEDS, EDIT_SEEDS, FAULT_KINDS, FULL_DISK_SEEDS, GROUP_SEEDS, HISTORY_SEEDS,
-    LIMIT_SEEDS, MAP_SEEDS, ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS,
+    LIMIT_SEEDS, MAP_SEEDS, NIGHT_SEEDS, ONE_COPY_SEEDS, PRIORITY_SEEDS, QUERY_SEEDS, RACK_SEEDS,
     READ_BACK_SEEDS, REFRESH_SEEDS, REPLICA_SEEDS, REWRITE_SEEDS, SLOW_CPU_SEEDS_FROM,
     STATEMENT_SEEDS_FROM, Sweep, TABLE_SEEDS, TURNOVER_SEEDS, in_parallel, run, run_interrupted,
     sweep,
@@ -184,6 +184,13 @@ fn no_copy_is_lost_while_attached_files_are_replicated_and_files_move_to_new_wor
         ["made: true, and kept: false", "made: false, and kept: true", "outlived its owners"];
     let moves = ["of an attached file: true", "of an attached file: false", "was trimmed"];
     keeps_every_promise(REPLICA_SEEDS.start, 400, &[attaches, moves].concat());
+}
+
+#[test]
+fn a_replicated_table_follows_its_user_and_what_leaves_it_lasts_for_seven_days() {
+    let faults = ["suffered Rot", "suffered Rollback", "suffered Swap"];
+    let left = ["was Ordinary", "was BackupCopiedOver", "was RollbackAndWrite", "was given up"];
+    keeps_every_promise(NIGHT_SEEDS.start, 400, &[&faults[..], &left].concat());
 }
 
 /// Most of the table has one key, and lies with two of four workers whose links are slow.

@@ -9,6 +9,7 @@ use lazyjoin_model::{
 };
 
 use super::Promise;
+use super::replicas::UNNOTICED_MAX;
 use crate::env::Environment;
 use crate::host::{address, host_at};
 use crate::world::World;
@@ -91,9 +92,10 @@ pub fn check_unchanged_holders(
 }
 
 /// Called just before a trim is applied. Enough other copies must have been read in full. They
-/// need not still exist, since a fault can destroy one just after it was read.
+/// need not still exist, since a fault can destroy one just after it was read. The user's own may change at any
+/// time, so its reading must be of these very bytes, and recent.
 pub(super) fn check_trim(world: &mut World, segment: SegmentId, surplus: WorkerId) {
-    let (catalog, history) = (&world.quorum.catalog, &mut world.env.history);
+    let (catalog, history, now) = (&world.quorum.catalog, &mut world.env.history, world.env.now);
     let roster = catalog.roster();
     let is_safe = catalog.tables().version(segment.job).is_some_and(|version| {
         let holders = version.stored(segment).into_iter().flat_map(|file| &file.holders);
@@ -102,7 +104,8 @@ pub(super) fn check_trim(world: &mut World, segment: SegmentId, surplus: WorkerI
             let (host, file) = (host_at(&it.address), version.stored(segment));
             history.verified.contains(&(segment, host))
                 || file.is_some_and(|it| {
-                    history.verified_inputs.contains(&(it.location.to_string(), host))
+                    let copy = (host, it.location.to_string(), it.stats.checksum);
+                    history.verified_inputs.get(&copy).is_some_and(|&at| now <= at + UNNOTICED_MAX)
                 })
         });
         version.rule().is_some_and(|rule| survives(rule, read.map(|it| &it.site)))

@@ -6,7 +6,7 @@ use lazyjoin_protocol::client::Request;
 
 use super::edits::is_attach;
 use super::liveness::UNLOGGED_PROGRESS_MAX;
-use super::{Promise, shortages};
+use super::{Promise, custody, shortages};
 use crate::host::{Host, address, host_at};
 use crate::scenario::AMPLE_STALL_TIMEOUT;
 use crate::world::World;
@@ -22,6 +22,7 @@ pub(super) fn check_failure(world: &mut World, job: &Job, failure: &Failure) {
         // The stage's own failure has been checked.
         _ if job.stages.failure.as_ref().is_some_and(|(_, its)| **its == *failure) => true,
         _ if is_unasked && (has_layout || job.request.destination().is_none()) => false,
+        _ if custody::is_justified(world, job, failure) => true,
         (Failure::Cancelled, _) => {
             history.requests.iter().any(|sent| sent.value == Request::Cancel(name.clone()))
         }

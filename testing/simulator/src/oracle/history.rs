@@ -11,8 +11,8 @@ use lazyjoin_catalog::Catalog;
 use lazyjoin_leader::Ticket;
 use lazyjoin_ledger::Entry;
 use lazyjoin_model::{
-    Address, Checksum, Cover, FileStats, JobId, Location, SegmentId, Sides, Span, SplitId,
-    WitnessSets,
+    Address, Checksum, Cover, FileStats, Incarnation, JobId, Location, SegmentId, Sides, Span,
+    SplitId, WitnessSets,
 };
 use lazyjoin_protocol::client::Request;
 
@@ -85,8 +85,13 @@ pub struct History {
     /// The copies that a leader has asked to have read after it committed their job. Only those
     /// become `verified`, since what was read for the commit justifies no later trim.
     pub to_verify: BTreeSet<(SegmentId, usize)>,
-    /// The attached files that each host has read in full, when it was asked to verify them.
-    pub verified_inputs: BTreeSet<(String, usize)>,
+    /// When each host last read each of the user's files in full, since it was asked to verify it.
+    pub verified_inputs: BTreeMap<(usize, String, Checksum), Duration>,
+    /// When each of them was last known to be there, before a fault or the user changed that disk.
+    pub inputs_seen_at: BTreeMap<(usize, String, Checksum), Duration>,
+    /// The copies that each incarnation has listed or read back for an attach, by their names under its job.
+    pub shown: BTreeSet<(SegmentId, usize, Incarnation)>,
+    pub(super) custody: super::custody::Custody,
     /// When each copy was last read in full and found sound, for whatever reason.
     pub read_at: BTreeMap<(SegmentId, usize), Duration>,
     /// By the job that made the file: when a disk whose reading takes time last read one for the first time

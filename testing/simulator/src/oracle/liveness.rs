@@ -8,7 +8,7 @@ use lazyjoin_catalog::{Job, Version};
 use lazyjoin_model::{SegmentId, Side, TableFile};
 
 use super::copies::survives;
-use super::{Promise, Violation, deadline, endings, retirements, shortages};
+use super::{Promise, Violation, custody, deadline, endings, retirements, shortages};
 use crate::fault;
 use crate::host::{Hardware, Host, address};
 use crate::world::World;
@@ -229,6 +229,7 @@ fn pending_cleanup(world: &World, moving: &BTreeSet<SegmentId>) -> Option<Violat
     let is_leader_busy =
         has_no_lingering_fault(world) && moving.is_empty() && world.env.now < acted_at + REST_MIN;
     (files.find_map(|(version, file)| wrong_copies(world, version, file, moving)))
+        .or_else(|| custody::pending(world))
         .or_else(|| {
             world.hosts.iter().filter(|it| it.is_healthy()).find_map(|it| garbage(world, it))
         })

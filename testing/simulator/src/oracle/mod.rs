@@ -7,6 +7,7 @@
 
 mod batches;
 mod copies;
+mod custody;
 mod deadline;
 mod edits;
 mod endings;
@@ -89,8 +90,9 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     if let Command::Job(JobCommand::Edit { table, .. }) = &command {
         edits::check_edit(world, table);
     }
-    if let Command::Job(JobCommand::Replicate { table, replicas, .. }) = &command {
-        replicas::check_replicated(world, table, replicas);
+    if let Command::Job(JobCommand::Replicate { table, replicas, confirmations, .. }) = &command {
+        replicas::check_replicated(world, table, replicas, confirmations);
+        custody::check_night(world, table);
     }
     if let Command::Job(JobCommand::Submit { request, redundancy, .. }) = &command {
         copies::check_rule(world, request, *redundancy);
@@ -100,6 +102,12 @@ pub fn apply_and_check(world: &mut World, command: Command) {
     }
     world.env.history.roster_size = world.quorum.catalog.roster().iter().len();
     record_witnesses(world, &command);
+    match &command {
+        Command::Table(TableCommand::Drop { table, .. }) => {
+            custody::check_left_files(world, Some(table))
+        }
+        _ => custody::check_left_files(world, None),
+    }
     crate::table::note_logged(&command, world.quorum.index, &mut world.env);
     if let Command::Job(JobCommand::Submit { job, .. })
     | Command::Job(JobCommand::Enter(job, Entry::Redo { .. })) = command

@@ -21,7 +21,7 @@ pub(super) fn check_table(world: &mut World, job: &Job, summary: &Summary) {
         None if job.request.destination().is_some() => check_written(world, job),
         None => Err((Promise::Final, "a committed table is not there".into())),
         Some(table) => match &job.request.work {
-            // Its copies were checked as it committed.
+            // Each of its holders was checked as it committed.
             Work::Attach { folder, options } if options.replicates => {
                 check_attached(world, table, folder, options.min_copies, summary)
             }

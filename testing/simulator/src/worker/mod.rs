@@ -343,7 +343,10 @@ impl Process {
             Order::DrainComplete => self.is_drain_complete = true,
             Order::Coordinators(_) | Order::EarlierRecords(_) | Order::Revoked(_) => {}
             Order::RollCall(_) => unreachable!("the quorum calls the roll, and not the leader"),
-            Order::InputHistory(_) | Order::Landmarks(_) => {}
+            Order::InputHistory(_) => {}
+            Order::Landmarks(landmarks) => landmarks.iter().for_each(|it| {
+                self.store.landmarks.recognize(it, &hardware.disk, hardware.spec.number);
+            }),
             // Simulated clients never read rows from a worker.
             Order::AllowReads { .. } | Order::RevokeReads(_) | Order::Authorization { .. } => {}
             Order::Peers(peers) | Order::Members(peers) | Order::EphemeralPeers(peers) => {
@@ -523,8 +526,10 @@ impl Process {
             }
             ActivityKind::SyncCopy(id) => Event::Copied(id, self.store.sync(id, hardware, env)),
             ActivityKind::Answer(number, question) => {
-                let answer =
-                    |store: &mut _, env: &mut _| questions::answer(question, store, hardware, env);
+                let incarnation = self.incarnation;
+                let answer = |store: &mut _, env: &mut _| {
+                    questions::answer(question, incarnation, store, hardware, env)
+                };
                 Event::Answer(number, self.with_store(env, answer))
             }
         };

@@ -1,6 +1,6 @@
 //! A simulated worker's answers to the leader's questions.
 
-use lazyjoin_model::{Inode, InputContents, InputState, Location};
+use lazyjoin_model::{Incarnation, InputContents, InputState, Location};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{
     Answer, Described, DescribedFile, Presence, Question, StoredCopy,
@@ -13,14 +13,27 @@ use crate::host::{Condition, Hardware, host_at};
 
 pub fn answer(
     question: Question,
+    incarnation: Incarnation,
     store: &mut Store,
     hardware: &mut Hardware,
     env: &mut Environment,
 ) -> Answer {
+    let host = hardware.spec.number;
     let answer = match question {
-        Question::Describe { folder, .. } => {
-            hardware.try_read(env).and_then(|()| describe(&folder, hardware))
-        }
+        Question::Describe { job, folder, landmarks, .. } => hardware
+            .try_read(env)
+            .and_then(|()| describe(&folder, hardware))
+            .map(|mut described| {
+                let names = described.files.iter().filter_map(|it| {
+                    Location::Input(it.path.clone()).name_in_store(job, &it.stats)
+                });
+                env.history.shown.extend(names.map(|it| (it, host, incarnation)));
+                if let Some(earlier) = landmarks {
+                    described.sighting =
+                        store.landmarks.survey(&folder, earlier, &hardware.disk, host);
+                }
+                Answer::Described(described)
+            }),
         Question::List { folder, .. } => hardware.try_read(env).map(|()| {
             let files = hardware.disk.inputs.iter().filter(|(path, _)| path.starts_with(&folder));
             let sizes = files.map(|(path, file)| (path.clone(), file.content.stats.bytes));
@@ -28,15 +41,20 @@ pub fn answer(
         }),
         Question::Locate(paths) => {
             let is_readable = hardware.try_read(env).is_ok();
-            let inode = Inode { number: hardware.spec.number as u64, born_at: 0 };
             let presence = |path| match hardware.disk.inputs.get(path) {
                 _ if !is_readable => Presence::Unknown,
-                Some(file) => Presence::Present { bytes: file.content.stats.bytes, inode },
+                Some(file) => Presence::Present {
+                    bytes: file.content.stats.bytes,
+                    inode: file.state(host).inode,
+                },
                 None => Presence::Absent,
             };
             Ok(Answer::Located(paths.iter().map(presence).collect()))
         }
-        Question::Landmarks { .. } => Ok(Answer::Landmarks(Vec::new())),
+        Question::Landmarks { folder, paths } => {
+            let paths = Vec::from_iter(&paths);
+            Ok(Answer::Landmarks(store.landmarks.choose(&folder, &paths, &hardware.disk, host)))
+        }
         Question::Ping => Ok(Answer::Pong),
         Question::Probe(mut peers) => {
             let Condition { cut_from, closed_ports, .. } = &hardware.condition;
@@ -64,7 +82,14 @@ pub fn answer(
             let stats = stored.map(|(&id, file)| (id, file.content.stats));
             Answer::Inventory(stats.map(|(id, it)| StoredCopy::new(id, &it)).collect())
         }),
-        Question::Confirm(mut segments) | Question::VerifyOlder(mut segments, _) => {
+        Question::VerifyOlder(mut segments, _) => {
+            let read =
+                segments.extract_if(.., |(id, stats)| store.confirm(*id, *stats, hardware, env));
+            let read = Vec::from_iter(read.map(|it| (it.0, host, incarnation)));
+            env.history.shown.extend(read);
+            Ok(Answer::MissingCopies(segments.into_iter().map(|(id, _)| id).collect()))
+        }
+        Question::Confirm(mut segments) => {
             segments.retain(|&(id, stats)| !store.confirm(id, stats, hardware, env));
             Ok(Answer::MissingCopies(segments.into_iter().map(|(id, _)| id).collect()))
         }
@@ -97,9 +122,8 @@ pub fn answer(
         Question::VerifyInputs(files) => {
             let verify = |(path, stats): (String, _)| {
                 let read = store.read_at(&Location::Input(path.clone()), stats, hardware, env);
-                env.history
-                    .verified_inputs
-                    .extend(read.is_ok().then_some((path, hardware.spec.number)));
+                let copy = read.is_ok().then_some(((host, path, stats.checksum), env.now));
+                env.history.verified_inputs.extend(copy);
                 read.map(drop)
             };
             Ok(Answer::InputsVerified(files.into_iter().map(verify).collect()))
@@ -141,7 +165,7 @@ fn input_state(hardware: &Hardware) -> InputState {
     InputState::Folder { path: "/input".into(), is_mount_point: true, contents }
 }
 
-fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
+fn describe(folder: &str, hardware: &Hardware) -> Result<Described, Fault> {
     let (input, is_empty_folder) = (input_state(hardware), hardware.disk.inputs.is_empty());
     let (schemas, files) = (vec![data::schema()], Vec::new());
     let mut described =
@@ -154,8 +178,8 @@ fn describe(folder: &str, hardware: &Hardware) -> Result<Answer, Fault> {
             path: path.clone(),
             stats: file.content.stats,
             schema_index: 0,
-            state: None,
+            state: Some(file.state(hardware.spec.number)),
         });
     }
-    Ok(Answer::Described(described))
+    Ok(described)
 }

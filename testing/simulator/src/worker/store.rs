@@ -14,12 +14,14 @@ use crate::disk::File;
 use crate::edits::marks_in;
 use crate::env::Environment;
 use crate::host::Hardware;
+use crate::inputs::SeenLandmarks;
 
 #[derive(Default)]
 pub struct Store {
     /// The segments that this incarnation has written or read in full, and confirms without reading
     /// again.
     pub confirmed: BTreeSet<SegmentId>,
+    pub landmarks: SeenLandmarks,
     pub deleted_jobs: BTreeSet<JobId>,
     /// The temporary replicas that it has been ordered to fetch.
     pub replicas: BTreeSet<SegmentId>,
