@@ -6,4 +6,8 @@
 
 **Cause.** A file keeps its times when its folder is renamed, and the catalog lacks the earlier file's inode. [B834](bug-b834-rot-and-a-change-of-mode.md) is the other side of that.
 
-**It is open.** `a_partition_may_be_replaced_by_a_staged_one_of_the_same_size` is expected to fail.
+**Fix.** B834's write marks. The staged file is another inode, so it counts as written. The refusal remains for one attach where the copy has no mark yet, as after an upgrade.
+
+**Test.** `a_partition_may_be_replaced_by_a_staged_one_of_the_same_size`.
+
+**Cost.** That of B834.

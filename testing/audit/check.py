@@ -401,7 +401,7 @@ def recoveries(history, judged):
             if (name := table["renamed_from"]) and not any(version.request.job == table["job"] for version in history.current(name, lost_at, request.end)):
                 yield Violation("P100", f"A version of `{name}` that had been replaced or dropped came back as `{table['name']}`.", [request])
     # A `recover` that was struck reports nothing, so what it restored shows only in a listing.
-    aliases = {table["name"]: (table["rows"], request) for request in reversed(history.requests) if request.command == "tables" for table in request.reply.get("tables", []) if re.fullmatch(r"\w+\.[^/]+", table["name"])}
+    aliases = {table["name"]: (table["rows"], request) for request in reversed(history.requests) if request.command == "tables" for table in request.reply.get("tables", []) if re.fullmatch(r"\w+\.[^/]+", table["name"]) and not table.get("kept_until")}
     for alias, (rows, request) in aliases.items():
         lost_at = max((fault.begin for fault in history.faults_during(0, request.end) if fault.lost), default=None)
         if not lost_at or not any(version.rows in (rows, None) for version in history.current(alias.partition(".")[0], lost_at, request.end)):

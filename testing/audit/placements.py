@@ -94,10 +94,11 @@ def nights_with_single_copies(nemesis: Any, it: Errand) -> None:
     add(1)
     gone = next(iter(files))
     gone.unlink()
-    del files[gone]
-    it.claim(
-        SECOND_COPY, "the files that a night copies", attach(None)["replicated"]["copied_files"], 1
-    )
+    _, expired = files.pop(gone)
+    night = attach(None)
+    it.claim(SECOND_COPY, "the files that a night copies", night["replicated"]["copied_files"], 1)
+    kept = night["left"]["kept"]["table"]
+    it.claim(SECOND_COPY, "a file that has left its table", it.cat(SECOND_COPY, kept), expired)
 
     victim = it.rng.choice(it.cluster.workers)
     with nemesis.wiped([victim]):

@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::client::{Client, Operation};
 use crate::data::{self, Content};
-use crate::disk::Disk;
+use crate::disk::{Disk, File};
 use crate::env::{Milestone, Trigger, trace};
 use crate::fault::{FaultKind, InjectedFault};
 use crate::host::address;
@@ -158,6 +158,15 @@ pub fn begin(world: &mut World, day: Day) -> JobRequest {
             world.nights.images =
                 world.hosts[..owners].iter().map(|it| it.hardware.disk.image()).collect();
             (0..world.env.random.random_range(1..6)).for_each(|_| act(world));
+            // The guide lets a disk be doubted on which every file is new.
+            world.nights.may_doubt |=
+                world.nights.images.iter().zip(&world.hosts).any(|(image, host)| {
+                    let mut files = host.hardware.disk.inputs.values();
+                    let is_old = |it: &File| {
+                        image.files.values().any(|old| old.times.born_at == it.times.born_at)
+                    };
+                    !image.files.is_empty() && files.len() > 0 && !files.any(is_old)
+                });
         }
         _ => strike(world, day),
     }

@@ -18,13 +18,13 @@ fn messages_change_only_with_the_protocol_version() {
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 161706555),
         ("Order", digest::<Order>(), 1676047068),
-        ("Event", digest::<Event>(), 527787553),
-        ("DataRequest", digest::<DataRequest>(), 2457852198),
+        ("Event", digest::<Event>(), 1148607915),
+        ("DataRequest", digest::<DataRequest>(), 3782447750),
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 1330043468),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 2118538521),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 414214117),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3702812741),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

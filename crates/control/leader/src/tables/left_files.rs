@@ -22,7 +22,7 @@ impl LeftTables {
             let (job, Some(until)) = (version.table.job, version.kept_until()) else { continue };
             self.0.insert(job);
             if !swept.contains(&job) {
-                maintenance.sweep_everywhere(job, cluster.observer());
+                maintenance.note_cut(job, cluster.observer());
             }
             expired.extend((until < now).then(|| (name.to_owned(), job)));
         }

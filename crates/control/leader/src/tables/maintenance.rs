@@ -214,7 +214,13 @@ impl Maintenance {
         }
     }
 
-    pub(super) fn sweep_everywhere(&mut self, job: JobId, cluster: Observer) {
+    /// The version has been cut down to the files that left its table, and no longer counts on the user's copies.
+    pub(super) fn note_cut(&mut self, job: JobId, cluster: Observer) {
+        self.sweep_everywhere(job, cluster);
+        self.repairs.invalidate();
+    }
+
+    fn sweep_everywhere(&mut self, job: JobId, cluster: Observer) {
         for worker in cluster.outbox.sessions() {
             self.sweep_soon(job, worker, cluster.fleet.now());
         }
