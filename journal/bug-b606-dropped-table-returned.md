@@ -9,7 +9,7 @@ An ending carries its time. So once there are 10,000, a recovery knows which man
 
 Two first designs would have lost tables. Orders of commits go back when a whole cluster is restored, so an old ending would have covered a new table. Endings therefore count by the quorum's epoch, which the lineage stores. And a user may reuse the name of a table that a partial recovery has missed, and drop that. The missed table then only loses its name.
 
-An ending takes none of a full disk's spare records, so a drop on full disks may leave none. It is then remembered for 20,000 versions, as before. So are the drops of earlier releases.
+An ending takes none of a full disk's spare records, so a drop on full disks may leave none. It is then remembered for 20,000 versions, as before. The catalog hands the ending on once there is room. [An earlier release's drops](bug-b910-an-old-drop-is-forgotten.md) have a rule of their own.
 
 **Cost.** A stored fact, and one more file and sync on each witness of a drop.
 

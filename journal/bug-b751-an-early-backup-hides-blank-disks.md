@@ -9,8 +9,8 @@
 **Fix.** When a disk stops being blank, its mark is renamed for the quorum's epoch. `recover` counts a disk as blank if it was filled in or after the epoch whose catalog has proved to be old.
 To have the worker mark itself again when it hears of that would miss one that is down just then.
 
-**What is left.** If those coordinators are lost too before `recover` has run, the old epoch is no longer known, and such a disk is trusted. So it is if they
-[restart before the worker arrives](bug-b841-a-restart-hides-a-restored-catalog.md). Both have been shown on the release binary.
+That fix held only while the epoch was known. If those coordinators were lost too, or restarted before the worker arrived, the disk was trusted again.
+[B841's rule](bug-b841-a-restart-hides-a-restored-catalog.md) has replaced it: the mark now names a gap, which the disks record themselves.
 
 **Cost.** One more empty file in a worker's `--data`, which an earlier release ignores, and two fields in messages.
 

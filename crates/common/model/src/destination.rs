@@ -149,6 +149,12 @@ pub struct Commit {
     /// Those of its job's summary, if the table has kept them.
     #[serde(default)]
     pub matches: Sides<Option<MatchCounts>>,
+    /// The same for [`Summary::changed_rows`](crate::Summary::changed_rows).
+    #[serde(default)]
+    pub changed_rows: Option<u64>,
+    /// Whether it is of an earlier run of the job, whose inputs had other files.
+    #[serde(default)]
+    pub has_other_inputs: bool,
 }
 
 /// What an ended job may have left in a store: all of its objects except the files that it published.

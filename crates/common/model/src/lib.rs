@@ -119,7 +119,7 @@ pub use query::{
 };
 pub use racks::{RackId, Racks};
 pub use recovery::{
-    CommitOrder, Ending, Fact, NameHash, RecoveryState, fallback_name, is_fallback_name,
+    CommitOrder, Ending, Fact, Gap, NameHash, RecoveryState, fallback_name, is_fallback_name,
 };
 pub use redundancy::{FailureDomain, Redundancy, Site, Tenure};
 pub use refresh::{

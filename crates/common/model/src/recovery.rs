@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobId, KeyId, Role, Timestamp};
+use crate::{JobId, KeyId, Role, Timestamp, WitnessedPosition};
 
 /// What the workers that witness a decision keep a record of, so that no recovery undoes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,6 +35,34 @@ pub enum Fact {
         is_for_store: bool,
     },
     Ended(Ending),
+    Gap(Gap),
+    /// A worker has witnessed a position in the [`Gap`] before this epoch, so the catalog was a backup's.
+    Disproved(u64),
+    /// This version, which an earlier release has made, was still a table at the upgrade. So if it has been dropped,
+    /// that has left an [`Ending`].
+    Inherited(JobId),
+}
+
+/// An epoch of the quorum began from a log for which too few workers could vouch. All that its catalog has
+/// shown since, even in later epochs, holds only as long as no worker has witnessed a position in between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Gap {
+    pub epoch: u64,
+    /// The term and the index at which that log ended.
+    pub after: (u64, u64),
+}
+
+impl Gap {
+    pub fn spans(self, position: WitnessedPosition) -> bool {
+        self.after < (position.term, position.index) && position.epoch() < self.epoch
+    }
+
+    /// Those among the facts that none of them has disproved.
+    pub fn open_among(facts: impl Iterator<Item = Fact> + Clone) -> impl Iterator<Item = Gap> {
+        let gaps =
+            facts.clone().filter_map(|it| if let Fact::Gap(it) = it { Some(it) } else { None });
+        gaps.filter(move |gap| facts.clone().all(|it| it != Fact::Disproved(gap.epoch)))
+    }
 }
 
 /// A table was dropped, and with it every earlier version of its name. Each replacement uses up a

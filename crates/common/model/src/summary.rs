@@ -80,6 +80,20 @@ impl Summary {
         Some(self.stages.iter().rfind(|it| it.name == crate::Rewrite::CHANGES)?.rows)
     }
 
+    /// For a job whose stages are no longer known.
+    pub fn recall_changed_rows(&mut self, rows: Option<u64>) {
+        if let (None, Some(rows)) = (self.changed_rows(), rows) {
+            let name = crate::Rewrite::CHANGES.to_owned();
+            self.stages.push(StageSummary {
+                name,
+                rows,
+                bytes: 0,
+                end_millis: 0,
+                bottleneck: None,
+            });
+        }
+    }
+
     /// Adds the times, the traffic, the use of resources and the warnings of one of the job's stages.
     pub fn add_stage(&mut self, stage: &Summary) {
         let (ours, its) = (&mut self.phases, stage.phases);

@@ -7,9 +7,10 @@
 use std::sync::Arc;
 
 use lazyjoin_model::{
-    Binding, Checksum, Commit, Compaction, DeletionVector, Encodings, FileLists, FileStats, Intent,
-    JobId, LeftOut, Marks, MatchCounts, Object, Origin, OrphanObjects, Output, OutputFormat, Part,
-    PartitionField, Reason, Record, Schema, Sides, Table, TableFile, TableIdentity, Url, WriteMode,
+    Binding, Checksum, ClusterId, Commit, Compaction, DeletionVector, Encodings, FileLists,
+    FileStats, Intent, JobId, LeftOut, Marks, MatchCounts, Object, Origin, OrphanObjects, Output,
+    OutputFormat, Part, PartitionField, Reason, Record, Schema, Sides, Table, TableFile,
+    TableIdentity, Url, WriteMode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -186,6 +187,8 @@ pub struct TableWrite {
     pub task: Option<String>,
     /// A hash of the job's arguments. With `inputs`, it tells a retry from another job of its name.
     pub arguments: u64,
+    /// A job's inputs are names of this cluster's tables, so there its retry may find other files in them.
+    pub cluster: Option<ClusterId>,
     /// The digest of each table that the job reads, and where that table came from.
     pub inputs: Sides<(Checksum, Option<Origin>)>,
     /// The same for those that only a query's lookups and earlier stages read.
@@ -273,6 +276,7 @@ pub struct Publication {
     pub lists: FileLists,
     /// The commit records them, for a repeat of the job to report.
     pub matches: Sides<Option<MatchCounts>>,
+    pub changed_rows: Option<u64>,
     /// Present when a refresh is inspected, which stores all that its commit will need.
     pub successor: Option<Successor>,
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use lazyjoin_model::{
     Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site, Timestamp,
+    WitnessedPosition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +58,8 @@ pub struct RecoveryStatus {
     pub cluster: ClusterId,
     pub has_leader: bool,
     pub state: RecoveryState,
-    /// The epoch from which the quorum's catalog has lacked what a recovery brings back, once there is a leader.
-    pub epoch: Option<u64>,
+    /// The epochs that have [proved](Fact::Disproved) to begin from a backup.
+    pub disproved: Vec<u64>,
     /// Every worker that is known of, and whether it has a session with the leader.
     pub workers: Vec<(Address, bool)>,
     pub tables: Vec<(String, JobId)>,
@@ -105,17 +106,31 @@ pub enum Inspected {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoreListing {
-    /// The cluster of the worker's witnessed log position.
-    pub cluster: Option<ClusterId>,
+    pub position: Option<WitnessedPosition>,
     pub segments: Vec<StoredCopy>,
     pub manifests: Vec<JobId>,
     /// What the worker has witnessed.
     pub facts: Vec<Fact>,
-    /// The roster as the worker last heard it, and the cluster whose roster that is.
-    pub workers: Option<(ClusterId, Vec<Address>)>,
+    pub workers: Option<KnownWorkers>,
     /// Whether the disk was empty, and has not been in a cluster with a whole catalog since.
     pub is_blank: bool,
-    /// The epoch of the quorum in which it stopped being blank, unless an operator has accepted it.
-    pub filled_in: Option<u64>,
+    /// The epoch of the latest open [`Gap`](lazyjoin_model::Gap) when it stopped being blank, unless an operator has
+    /// accepted it.
+    pub filled_after: Option<u64>,
     pub is_ephemeral: bool,
+}
+
+/// The roster as a worker last heard it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownWorkers {
+    pub cluster: ClusterId,
+    pub present: Vec<Address>,
+    /// The [hash](KnownWorkers::hash_of) of each address that it has seen leave, latest first.
+    pub departed: Vec<u64>,
+}
+
+impl KnownWorkers {
+    pub fn hash_of(worker: &Address) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(worker.0.as_bytes())
+    }
 }

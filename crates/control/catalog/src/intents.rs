@@ -155,6 +155,14 @@ fn committed(job: &Job, mut summary: Summary, commit: Commit) -> Result<Outcome,
         _ => summary.table_version = Some(commit.version),
     }
     summary.matches = Sides::from_fn(|side| summary.matches[side].or(commit.matches[side]));
+    summary.recall_changed_rows(commit.changed_rows);
+    summary.warnings.extend(commit.has_other_inputs.then(|| {
+        format!(
+            "job `{}` committed earlier and was not run again, so its result does not reflect the \
+             files that its inputs were given since; a join of those needs another --job-id",
+            job.request.name
+        )
+    }));
     let (Commit { files, rows, bytes, .. }, redundancy) = (commit, Some(Redundancy::ObjectStore));
     Ok(Outcome::Committed(Summary { files, rows, bytes, redundancy, ..summary }))
 }

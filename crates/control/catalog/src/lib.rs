@@ -29,8 +29,8 @@ use std::collections::HashSet;
 
 use lazyjoin_history::HistoryStore;
 use lazyjoin_model::{
-    Address, Fact, Failure, Inputs, JobId, JobRequest, Membership, Moves, OrphanObjects, Outcome,
-    Place, RecoveryState, Redundancy, Roster, SegmentId, Summary, TableFile, WitnessSets,
+    Address, ClusterId, Fact, Failure, Inputs, JobId, JobRequest, Membership, Moves, OrphanObjects,
+    Outcome, Place, RecoveryState, Redundancy, Roster, SegmentId, Summary, TableFile, WitnessSets,
     WitnessedPosition, WorkerId,
 };
 use serde::{Deserialize, Serialize};
@@ -98,6 +98,9 @@ pub struct Catalog {
     unwitnessed_failures: UnwitnessedFailures,
     #[serde(default)]
     strays: Vec<(Address, WitnessedPosition)>,
+    /// Absent until a leader has recorded it.
+    #[serde(default)]
+    cluster: Option<ClusterId>,
 }
 
 impl Catalog {
@@ -284,11 +287,11 @@ impl Catalog {
         let revoked = self.keys.facts().filter(|_| after < Some(self.recovery.revoked_at()));
         // An earlier release renamed versions without a ruling.
         let renamed = after.is_none().then(|| self.tables.renamed().map(Fact::Renamed));
-        // Each kind has a bound of its own, so that none pushes out another.
+        // Each kind has a bound of its own, so that none pushes out another. Chosen names are kept for good.
         let facts = revoked
             .chain(renamed.into_iter().flatten())
             .chain(drops)
-            .chain(names.into_iter().flatten().take(EARLIER_RECORDS_MAX));
+            .chain(names.into_iter().flatten());
         // An earlier release recorded no failure, so a disk that has nothing gets all that the jobs show.
         let failures: Box<dyn Iterator<Item = Fact>> = match after {
             Some(after) => Box::new(self.recovery.failures_between(after, until)),
@@ -347,6 +350,16 @@ impl Catalog {
 
     pub fn epoch(&self) -> u64 {
         self.epoch
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    /// Whether the catalog has missed no confirmed drop or replacement of this table. One that a recovery has
+    /// restored is only as certain as the disks that it saw.
+    pub fn vouches_for(&self, version: &Version) -> bool {
+        !self.needs_recovery() && version.order.epoch == self.recovery.epoch()
     }
 
     pub fn protocol_version(&self) -> u16 {

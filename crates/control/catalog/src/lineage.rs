@@ -6,8 +6,8 @@ use std::cell::LazyCell;
 use std::collections::HashSet;
 
 use lazyjoin_model::{
-    Applied, Expectation, Failure, ForgottenState, JobId, JobRequest, Lineage, Outcome, Rewrite,
-    StageSummary, Summary, Table, Work, WriteMode,
+    Applied, Expectation, Failure, ForgottenState, JobId, JobRequest, Lineage, Outcome, Summary,
+    Table, Work, WriteMode,
 };
 
 use crate::abridged::{abridged, digest};
@@ -202,13 +202,7 @@ pub(crate) fn recovered_summary(job: JobId, version: &Version) -> Summary {
     else {
         return summary;
     };
-    let name = Rewrite::CHANGES.to_owned();
-    let changes = changed_rows.map(|rows| StageSummary {
-        name,
-        rows,
-        bytes: 0,
-        end_millis: 0,
-        bottleneck: None,
-    });
-    Summary { rows, bytes, files, stages: Vec::from_iter(changes), ..summary }
+    let mut summary = Summary { rows, bytes, files, ..summary };
+    summary.recall_changed_rows(changed_rows);
+    summary
 }

@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use lazyjoin_model::{Ending, Fact, JobId, NameHash, RecoveryState, Url};
+use lazyjoin_model::{Ending, Fact, Gap, JobId, NameHash, RecoveryState, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::jobs::ENDED_MAX;
@@ -32,8 +32,8 @@ pub struct Recovery {
     drops_recorded: u64,
     /// The sequence of the latest revocation.
     revoked_at: u64,
-    /// Each [`Fact::Renamed`] and [`Fact::Kept`] with its sequence, oldest first. Workers record them
-    /// as they do drops.
+    /// Each [`Fact::Renamed`], [`Fact::Kept`], [`Fact::Inherited`], [`Fact::Gap`] and [`Fact::Disproved`] with its
+    /// sequence, oldest first. Workers record them as they do drops.
     #[serde(default)]
     rulings: VecDeque<(u64, Fact)>,
     /// Each [`Fact::Failed`] with its sequence, oldest first.
@@ -106,6 +106,17 @@ impl Recovery {
         self.rulings
             .iter()
             .filter_map(|it| if let Fact::Renamed(job) = it.1 { Some(job) } else { None })
+    }
+
+    /// Those that no worker has disproved, oldest first.
+    pub fn open_gaps(&self) -> impl Iterator<Item = Gap> {
+        Gap::open_among(self.rulings.iter().map(|it| it.1))
+    }
+
+    /// The epochs that have proved to begin from a backup.
+    pub fn disproved(&self) -> impl Iterator<Item = u64> {
+        let epoch = |it| if let Fact::Disproved(epoch) = it { Some(epoch) } else { None };
+        self.rulings.iter().filter_map(move |it| epoch(it.1))
     }
 
     /// Whether workers may lack the record of a drop after one sequence and up to another.
@@ -184,7 +195,8 @@ impl Recovery {
             self.dropped.pop_front();
         }
         self.dropped.push_back(Dropped { sequence, version, name, successor });
-        self.rulings.retain(|it| ![Fact::Renamed(version), Fact::Kept(version)].contains(&it.1));
+        let void = [Fact::Renamed(version), Fact::Kept(version), Fact::Inherited(version)];
+        self.rulings.retain(|it| !void.contains(&it.1));
     }
 
     pub(crate) fn note_ruling(&mut self, ruling: Fact, sequence: u64) {

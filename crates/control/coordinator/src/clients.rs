@@ -137,7 +137,7 @@ async fn recover(node: &Node, step: RecoveryStep, caller: Option<KeyInfo>) -> Re
             cluster: loss.history.cluster,
             has_leader: false,
             state: RecoveryState::Required,
- epoch: None,
+            disproved: Vec::new(),
             workers: loss.workers.into_iter().map(|worker| (worker, false)).collect(),
             tables: Vec::new(),
             settled: Vec::new(),

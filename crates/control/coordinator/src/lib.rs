@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Batch, Catalog, Command, QuorumCommand, RecoveryCommand};
 use lazyjoin_model::{
-    Address, Build, JobId, KeyId, Membership, Place, WitnessSets, WitnessedPosition,
+    Address, Build, Fact, Gap, JobId, KeyId, Membership, Place, WitnessSets, WitnessedPosition,
 };
 pub use lazyjoin_quorum::MemberState;
 use lazyjoin_quorum::{Migration, Quorum, StateMachine};
@@ -288,6 +288,10 @@ impl StateMachine for Replica {
 
     fn open_work(&self) -> BTreeSet<u64> {
         self.0.jobs().all_running().iter().map(|job| job.owner().0).collect()
+    }
+
+    fn note_gap(&mut self, gap: Gap) {
+        self.0.apply(RecoveryCommand::Recall(vec![Fact::Gap(gap)])).expect("it is never denied");
     }
 
     fn doubt(&mut self, work: &BTreeSet<u64>) {

@@ -100,20 +100,19 @@ async fn admit(
             false => HelloReply::WrongCluster { cluster: term.cluster },
         });
     }
-    let disproved = witnessed.and_then(|position| node.quorum.bootstrap_disproved_by(position));
-    if let Some(epoch) = disproved {
+    // A welcome overwrites the position, so the worker keeps it until what it proves has been logged.
+    if let Some(epoch) = witnessed.and_then(|position| gap_disproved_by(position, node)) {
         let _closed_if_deposed = term.calls.send(Call::StaleFounding { epoch }).await;
+        return Outcome::Refused(HelloReply::NotLeader { leader: None });
     }
     // This coordinator led after the worker had read its position. So a later term there is of an
-    // epoch that has ended, and that was numbered by a clock which has since jumped back. The worker
-    // keeps that position until what it proves has been logged. A quorum that an operator's recovery
-    // has left behind looks the same from here, but it has lost its witnesses to the new one.
+    // epoch that has ended, and that was numbered by a clock which has since jumped back. A quorum
+    // that an operator's recovery has left behind looks the same from here, but it has lost its
+    // witnesses to the new one.
     if let Some(stale) = witnessed.filter(|position| position.term > term.number) {
-        let noted = node.quorum.read(|replica| replica.0.recovery().epoch());
         first_heard.take_if(|(position, _)| *position != stale);
         let age = first_heard.get_or_insert((stale, Instant::now())).1.elapsed();
-        let is_over = node.quorum.is_followed_within(age) && disproved.is_none_or(|it| it <= noted);
-        return Outcome::Refused(match is_over {
+        return Outcome::Refused(match node.quorum.is_followed_within(age) {
             true => HelloReply::Superseded { stale, current },
             false => HelloReply::NotLeader { leader: None },
         });
@@ -126,6 +125,16 @@ async fn admit(
         Ok(Err(reply)) => Outcome::Refused(reply),
         Err(_) => Outcome::Deposed,
     }
+}
+
+/// The epoch of the oldest open gap in which this position lies. After a jump of the clocks, only the history of the
+/// present epoch can tell that.
+fn gap_disproved_by(position: WitnessedPosition, node: &Node) -> Option<u64> {
+    let present = node.quorum.bootstrap_disproved_by(position);
+    node.quorum.read(|replica| {
+        let mut gaps = replica.0.recovery().open_gaps();
+        gaps.find(|gap| gap.spans(position) || Some(gap.epoch) == present).map(|gap| gap.epoch)
+    })
 }
 
 /// Runs a session until either side ends it. `overhear` sees each event before the leader does.

@@ -158,6 +158,7 @@ async fn lead(node: &Node, cluster: ClusterId, term: u64) {
         logged: watch::Sender::new(0),
     };
     driver.leader.begin_in_epoch(Epoch::of_term(term).0);
+    driver.leader.name_cluster(cluster);
     driver.leader.begin_in_protocol(lazyjoin_wire::PROTOCOL_VERSION);
     if node.quorum.read(|replica| replica.0.needs_recovery()) {
         tracing::warn!("the cluster serves nothing until `lazyjoin recover` has run to its end");

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use lazyjoin_catalog::{Catalog, Job, Past, RecoveryCommand, Replicas, TableCommand, Version};
+use lazyjoin_catalog::{
+    Catalog, Job, Past, RecoveryCommand, Replicas, TableCommand, Version, is_recoverable,
+};
 use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{
     Fact, Failure, InputHistory, JobId, Outcome, Table, Timestamp, WorkerId, fallback_name,
@@ -25,15 +27,47 @@ use crate::tables::keepers::Keepers;
 use crate::tables::maintenance::Maintenance;
 use crate::workers::sessions::Sessions;
 
+/// This leaves half of the records of their kind to the choices of recoveries, which ask about any other old table.
+const INHERITED_MAX: usize = 10_000;
+
 /// A worker has witnessed a later state than the quorum's `epoch` was founded on, so the
 /// coordinators' disks were old. Returns whether that is news.
 pub fn note_stale_founding(epoch: u64, log: &mut Log) -> bool {
-    let is_news = log.catalog().recovery().epoch() < epoch;
+    let is_news = log.catalog().recovery().disproved().all(|it| it != epoch);
     if is_news {
         tracing::error!("the coordinators began on old disks; run `lazyjoin recover`");
-        log.must_apply(RecoveryCommand::RequireRecovery { epoch });
+        // The present epoch may have had a recovery already, and each needs a number of its own.
+        let recovery = log.catalog().epoch().max(log.catalog().recovery().epoch() + 1);
+        log.must_apply(RecoveryCommand::RequireRecovery { epoch: recovery });
+        log.must_apply(RecoveryCommand::Recall(vec![Fact::Disproved(epoch)]));
     }
     is_news
+}
+
+/// The drops of earlier releases have left no lasting record, so the workers record which of their tables are left.
+pub fn note_inherited(log: &mut Log) {
+    let catalog = log.catalog();
+    let old = catalog.tables().all_named().filter(|(name, version)| {
+        is_recoverable(name) && version.lineage.is_none() && catalog.vouches_for(version)
+    });
+    let facts = Vec::from_iter(old.take(INHERITED_MAX).map(|it| Fact::Inherited(it.1.table.job)));
+    if !facts.is_empty() {
+        log.must_apply(RecoveryCommand::Recall(facts));
+    }
+}
+
+/// A lease on a replaced version ends with a drop of its table. A backup cannot tell whether there was one, and a
+/// later recovery may have just learnt of it.
+fn end_doubtful_leases(is_from_backup: bool, log: &mut Log) {
+    let tables = log.catalog().tables();
+    let is_doubtful = |version: &&Version| match tables.named(&version.name) {
+        Some(present) => is_from_backup && present.table.job != version.table.job,
+        None => true,
+    };
+    let leased = tables.leases().keys().filter_map(|&it| tables.version(it));
+    for version in Vec::from_iter(leased.filter(is_doubtful).map(|it| it.table.job)) {
+        log.must_apply(TableCommand::EndLease(version));
+    }
 }
 
 pub fn take_step(
@@ -71,6 +105,7 @@ pub fn take_step(
         }
         RecoveryStep::Finish { is_complete } => {
             tracing::info!(is_complete, "the catalog has been recovered");
+            end_doubtful_leases(cluster.catalog().needs_recovery(), cluster.log);
             cluster.log.must_apply(RecoveryCommand::Recovered { is_complete });
             maintenance.search_stores(cluster.outbox);
             sessions.note_recovery(cluster.catalog());
@@ -91,16 +126,12 @@ fn status(keepers: &Keepers, cluster: Observer) -> Reply {
     let workers = roster.iter().filter(|(id, it)| !it.site.is_ephemeral() || is_of_use(*id));
     let workers = workers.map(|(id, it)| (it.address.clone(), outbox.is_in_session(id)));
     let tables = catalog.tables().all_named();
-    // A version that a recovery has restored is only as certain as the disks that it saw.
-    let stands = |version: &&Version| {
-        !catalog.needs_recovery() && version.order.epoch == catalog.recovery().epoch()
-    };
-    let standing = catalog.tables().all_named().map(|(_, version)| version).filter(stands);
+    let standing = catalog.tables().all_named().map(|it| it.1).filter(|it| catalog.vouches_for(it));
     Ok(Response::RecoveryStatus(RecoveryStatus {
         cluster: cluster.settings.cluster,
         has_leader: true,
         state: catalog.recovery().state(),
-        epoch: Some(catalog.recovery().epoch()),
+        disproved: catalog.recovery().disproved().collect(),
         workers: workers.collect(),
         tables: tables.map(|(name, version)| (name.into(), version.table.job)).collect(),
         settled: catalog.known_versions().collect(),

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, ClusterId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
+    Address, ClusterId, Gap, Membership, Place, Promise, WitnessSets, WitnessedPosition,
 };
 use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
@@ -215,6 +215,10 @@ impl<M: StateMachine> LoadedStore<M> {
                 } else {
                     history.unwrap_or_else(|| LogHistory::new(ClusterId(rand::random())))
                 };
+                if is_unverified {
+                    let after = base.end().map_or((0, 0), |end| (end.term, end.index));
+                    self.machine.note_gap(Gap { epoch: epoch.0, after });
+                }
                 let index = self.stored.as_ref().and_then(Stored::last).next_index();
                 let last_log_id = Some(LogId::new_term_index(epoch.bootstrap_term(), index));
                 let voters = openraft::Membership::new_with_defaults(vec![voters], []);

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lazyjoin_model::{
-    Address, Build, ClusterId, KeyId, Membership, Place, Promise, WitnessSets, WitnessedPosition,
+    Address, Build, ClusterId, Gap, KeyId, Membership, Place, Promise, WitnessSets,
+    WitnessedPosition,
 };
 use lazyjoin_wire::{Connection, Purpose, Security};
 use openraft::errors::{ClientWriteError, RaftError};
@@ -76,6 +77,9 @@ pub trait StateMachine:
     /// Tells the state that it lacks commands that were confirmed before this epoch began. See
     /// [`Quorum::recover`].
     fn mark_incomplete(&mut self, _epoch: u64) {}
+
+    /// Tells the state that too few workers have vouched for the log from which this epoch begins.
+    fn note_gap(&mut self, _gap: Gap) {}
 
     /// The ids of whatever is under way, and may be reported as ended before any worker has witnessed
     /// that. No id is used twice.

@@ -354,6 +354,7 @@ mod tests {
                 is_name_generated: false,
                 task: None,
                 arguments: 0,
+                cluster: None,
                 inputs: Default::default(),
                 result: Default::default(),
                 table: table.clone(),
@@ -375,8 +376,14 @@ mod tests {
             };
             let output = Output::new(table.clone(), layout, base, warnings).into();
             let lists = FileLists { run: 0, count: 0 };
-            let it =
-                Publication { write, output, lists, matches: Default::default(), successor: None };
+            let it = Publication {
+                write,
+                output,
+                lists,
+                matches: Default::default(),
+                changed_rows: None,
+                successor: None,
+            };
             let steps = join3(
                 buckets.prepare(&it.write),
                 buckets.inspect(&it),

@@ -5,8 +5,9 @@
 //! manifest of every table. Until then an empty file marks it, and no position is stored without that file.
 //! Nothing else on the disk is evidence, since a leader sends its files in any order.
 //!
-//! A catalog that passed for whole can prove to be a backup's. So the mark is then renamed for the epoch of the quorum
-//! that filled the disk, by which a recovery knows whether to trust that. Calls block.
+//! A catalog that passed for whole can prove to be a backup's. If it has an open
+//! [`Gap`](lazyjoin_model::Gap), the mark is therefore renamed for that, and a recovery takes the disk for blank again once any
+//! worker has disproved it. Calls block.
 
 use std::fs::{self, File};
 use std::io;
@@ -59,11 +60,19 @@ impl Blankness {
         self.is_filled_early = false;
     }
 
-    pub fn fill(&mut self, has_position: bool, epoch: u64) -> io::Result<()> {
+    /// `latest_gap` gives the epoch of the latest open gap of the catalog that fills the disk.
+    pub fn fill(
+        &mut self,
+        has_position: bool,
+        latest_gap: impl FnOnce() -> io::Result<Option<u64>>,
+    ) -> io::Result<()> {
         if self.is_blank(has_position)? {
             self.before_position(has_position)?;
-            let filled = self.disk.data.join(format!("{FILLED}{epoch}"));
-            self.disk.watch(|| fs::rename(self.path(), filled))?;
+            let filled = latest_gap()?.map(|it| self.disk.data.join(format!("{FILLED}{it}")));
+            self.disk.watch(|| match filled {
+                Some(filled) => fs::rename(self.path(), filled),
+                None => fs::remove_file(self.path()),
+            })?;
             self.is_filled_early = !has_position;
             self.disk.sync(&self.disk.data)?;
         }
@@ -73,15 +82,15 @@ impl Blankness {
     /// The operator has given up the disk before this one.
     pub fn accept(&mut self, has_position: bool) -> io::Result<()> {
         self.is_filled_early = !has_position;
-        let filled = self.filled_in()?.map(|it| self.disk.data.join(format!("{FILLED}{it}")));
+        let filled = self.filled_after()?.map(|it| self.disk.data.join(format!("{FILLED}{it}")));
         for path in filled.into_iter().chain([self.path()]) {
             self.disk.watch(|| unless_absent(fs::remove_file(path)))?;
         }
         self.disk.sync(&self.disk.data)
     }
 
-    /// The epoch in which the disk was last filled, unless it has been accepted since.
-    pub fn filled_in(&self) -> io::Result<Option<u64>> {
+    /// The epoch of the gap after which the disk was last filled, unless it has been accepted since.
+    pub fn filled_after(&self) -> io::Result<Option<u64>> {
         let mut latest = None;
         for entry in
             self.disk.watch(|| unless_absent(fs::read_dir(&self.disk.data)))?.into_iter().flatten()

@@ -42,17 +42,17 @@ pub async fn inspect(node: &Arc<Node>, inspection: Inspection) -> Inspected {
 
 fn list(node: &Node) -> io::Result<StoreListing> {
     let blankness = |it: &mut Blankness, has_position| {
-        Ok((it.is_blank(has_position)?, it.filled_in()?, it.tenure()))
+        Ok((it.is_blank(has_position)?, it.filled_after()?, it.tenure()))
     };
-    let (is_blank, filled_in, tenure) = node.witness.with_blankness(blankness)?;
+    let (is_blank, filled_after, tenure) = node.witness.with_blankness(blankness)?;
     Ok(StoreListing {
-        cluster: node.witness.newest().map(|position| position.cluster),
+        position: node.witness.newest(),
         segments: node.store.list(None)?,
         manifests: node.store.manifests.list()?,
         facts: node.store.drop_records.list()?,
         workers: node.members.saved()?,
         is_blank,
-        filled_in,
+        filled_after,
         is_ephemeral: tenure != Tenure::Stable,
     })
 }

@@ -1,13 +1,15 @@
 //! The addresses of the cluster's workers, kept in `--data` so that `lazyjoin recover` knows whom to wait for.
 //! A manifest names only the workers that there were when it was stored.
 //!
-//! The file has the cluster's id, one address on each line, and a checksum.
+//! The file has the cluster's id, one address on each line, and a checksum. A line such as `/0123abcd` is the hash of
+//! a worker that has left, which a manifest may still name.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use lazyjoin_model::{Address, ClusterId};
+use lazyjoin_protocol::recovery::KnownWorkers;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Disk, is_transient_process_error};
@@ -15,6 +17,8 @@ use crate::pool::lock;
 
 /// The suffix keeps it apart from whatever else an operator has in `--data`.
 pub const FILE_NAME: &str = "workers.lazyjoin";
+/// More than a cluster has workers. A recovery asks about one that left before these.
+const DEPARTED_MAX: usize = 4096;
 
 pub struct Members {
     disk: Arc<Disk>,
@@ -55,14 +59,19 @@ impl Members {
     }
 
     fn write(&self, cluster: ClusterId, mut heard: Heard) -> io::Result<()> {
-        let saved = self.saved()?.filter(|it| it.0 == cluster).map(|it| it.1).unwrap_or_default();
+        let known = self.saved()?.filter(|it| it.cluster == cluster);
+        let (saved, earlier) = known.map(|it| (it.present, it.departed)).unwrap_or_default();
         if !heard.is_whole {
             heard.addresses.extend(saved.iter().cloned());
         }
         if heard.addresses.iter().eq(&saved) {
             return Ok(());
         }
-        let lines: String = heard.addresses.iter().map(|it| format!("{it}\n")).collect();
+        let present = BTreeSet::from_iter(heard.addresses.iter().map(KnownWorkers::hash_of));
+        let departed = saved.iter().map(KnownWorkers::hash_of).chain(earlier);
+        let departed = departed.filter(|it| !present.contains(it)).take(DEPARTED_MAX);
+        let addresses = heard.addresses.iter().map(|it| format!("{it}\n"));
+        let lines: String = addresses.chain(departed.map(|it| format!("/{it:x}\n"))).collect();
         let text = format!("{cluster}\n{lines}");
         let text = format!("{text}{:016x}", xxh3_64(text.as_bytes()));
         self.disk.replace(&self.disk.data.join(FILE_NAME), text.as_bytes())
@@ -70,7 +79,7 @@ impl Members {
 
     /// A damaged or unreadable list counts as none, just as a wiped one does. Otherwise one bad sector
     /// would hide the whole store from a recovery. Blocks.
-    pub fn saved(&self) -> io::Result<Option<(ClusterId, Vec<Address>)>> {
+    pub fn saved(&self) -> io::Result<Option<KnownWorkers>> {
         match self.disk.watch(|| fs::read(self.disk.data.join(FILE_NAME))) {
             Err(error) if is_transient_process_error(&error) => Err(error),
             bytes => Ok(bytes.ok().and_then(|bytes| decode(&bytes))),
@@ -78,12 +87,19 @@ impl Members {
     }
 }
 
-fn decode(bytes: &[u8]) -> Option<(ClusterId, Vec<Address>)> {
+fn decode(bytes: &[u8]) -> Option<KnownWorkers> {
     let (text, checksum) = bytes.split_at(bytes.len().checked_sub(16)?);
     (format!("{:016x}", xxh3_64(text)).as_bytes() == checksum).then_some(())?;
     let mut lines = str::from_utf8(text).ok()?.lines();
     let cluster = ClusterId(u64::from_str_radix(lines.next()?, 16).ok()?);
-    Some((cluster, lines.map(|line| Address(line.into())).collect()))
+    let mut known = KnownWorkers { cluster, present: Vec::new(), departed: Vec::new() };
+    for line in lines {
+        match line.strip_prefix('/') {
+            Some(hash) => known.departed.push(u64::from_str_radix(hash, 16).ok()?),
+            None => known.present.push(Address(line.into())),
+        }
+    }
+    Some(known)
 }
 
 #[cfg(test)]
@@ -101,7 +117,7 @@ mod tests {
             let members = Members::new(Arc::new(Disk::new(data.path().into())));
             hear(&members);
             members.save(ClusterId(cluster));
-            members.saved().unwrap().map(|it| it.1)
+            members.saved().unwrap().map(|it| it.present)
         };
         assert_eq!(after_start(1, &|it| it.replace(hosts("ab"))), Some(hosts("ab")));
         assert_eq!(after_start(1, &|it| it.add(hosts("c"))), Some(hosts("abc")));
@@ -117,6 +133,18 @@ mod tests {
         std::os::unix::fs::symlink(&path, &path).unwrap();
         assert_eq!(after_start(2, &|_| ()), None);
         assert_eq!(after_start(2, &|it| it.add(hosts("f"))), Some(hosts("f")));
+    }
+
+    #[test]
+    fn a_worker_counts_as_departed_until_it_returns() {
+        let data = tempfile::tempdir().unwrap();
+        let members = Members::new(Arc::new(Disk::new(data.path().into())));
+        for (roster, departed) in [("abc", ""), ("ab", "c"), ("a", "bc"), ("ac", "b")] {
+            members.replace(hosts(roster));
+            members.save(ClusterId(1));
+            let departed = Vec::from_iter(hosts(departed).iter().map(KnownWorkers::hash_of));
+            assert_eq!(members.saved().unwrap().unwrap().departed, departed);
+        }
     }
 
     #[test]

@@ -227,7 +227,7 @@ mod tests {
         }
 
         fn end_blankness(&self) -> io::Result<()> {
-            self.with_blankness(|it, has_position| it.fill(has_position, 1))
+            self.with_blankness(|it, has_position| it.fill(has_position, || Ok(Some(1))))
         }
     }
 

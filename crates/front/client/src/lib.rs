@@ -45,5 +45,8 @@ pub use parts::Part;
 pub use read::{
     Excerpt, FileBytes, LeasedFiles, Preference, TableReader, exact_version, in_numbered_order,
 };
-pub use recovery::{Choices, Claimant, RecoveredTable, RecoveryOptions, RecoveryReport, StoredIn};
+pub use recovery::{
+    Choices, Claimant, Inventory, RecoveredTable, RecoveryOptions, RecoveryReport, Store, StoredIn,
+    Unseen, plan as plan_recovery,
+};
 pub use staging::{JOBS_RECORD, Staging};

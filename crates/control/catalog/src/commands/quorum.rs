@@ -1,6 +1,8 @@
 //! Terms, epochs and coordinators, and the workers that witness the log.
 
-use lazyjoin_model::{Address, JobId, Membership, WitnessSets, WitnessedPosition, WorkerId};
+use lazyjoin_model::{
+    Address, ClusterId, JobId, Membership, WitnessSets, WitnessedPosition, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
@@ -43,6 +45,8 @@ pub enum QuorumCommand {
     WitnessedWithoutFailures(u64),
     /// This worker was refused, since its disk has this position in another cluster. See [`Catalog::strays`].
     NoteStray(Address, WitnessedPosition),
+    /// Records the cluster's id, which outlasts a recovery.
+    NameCluster(ClusterId),
 }
 
 impl Subject for QuorumCommand {
@@ -53,7 +57,9 @@ impl Subject for QuorumCommand {
             // The leader has the beginning of a change witnessed, but no reply depends on that.
             Self::SetWitnesses(_) | Self::DoubtWitness(_) => Witnessing::NotNeeded,
             // If it is lost, the next leader logs it again.
-            Self::BeginProtocol(_) | Self::NoteStray(..) => Witnessing::NotNeeded,
+            Self::BeginProtocol(_) | Self::NoteStray(..) | Self::NameCluster(_) => {
+                Witnessing::NotNeeded
+            }
             Self::HandOver
             | Self::StandStill { .. }
             | Self::Repeat { .. }
@@ -83,6 +89,7 @@ impl Catalog {
                 self.protocol_version = version;
                 self.jobs.note_other_release();
             }
+            NameCluster(cluster) => self.cluster = Some(cluster),
             AwaitClient(job) => self.jobs.await_client(job, true),
             Claim(job) => self.jobs.await_client(job, false),
             DoubtWitness(worker) => self.moves.note(worker),

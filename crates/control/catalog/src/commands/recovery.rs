@@ -92,7 +92,9 @@ impl Catalog {
                 self.tables.set_aside(version);
                 self.recovery.note_ruling(fact, self.sequence);
             }
-            Fact::Kept(_) => self.recovery.note_ruling(fact, self.sequence),
+            Fact::Kept(_) | Fact::Inherited(_) | Fact::Gap(_) | Fact::Disproved(_) => {
+                self.recovery.note_ruling(fact, self.sequence)
+            }
             Fact::Ended(ending) => self.recovery.note_ending(ending, self.sequence),
             Fact::Spent(name) | Fact::SpentGenerated(name) => {
                 self.jobs.forgotten.add_committed(name)

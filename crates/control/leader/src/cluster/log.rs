@@ -591,6 +591,10 @@ fn facts(
 ) -> Vec<Fact> {
     let mut facts = catalog.unrecorded_drops(drops_until);
     facts.extend(catalog.unrecorded_failures(failures_until));
+    // The worker that has shown this is about to overwrite its proof.
+    if catalog.needs_recovery() {
+        facts.extend(catalog.recovery().disproved().map(Fact::Disproved));
+    }
     if with_revocations {
         facts.extend(catalog.keys().facts());
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lazyjoin_catalog::{Catalog, JobCommand, QuorumCommand, TableCommand, WorkerCommand};
 use lazyjoin_model::{
-    Address, Failure, KeyInfo, Role, SegmentId, WitnessedPosition, WorkerId, WorkerState,
+    Address, ClusterId, Failure, KeyInfo, Role, SegmentId, WitnessedPosition, WorkerId, WorkerState,
 };
 use lazyjoin_protocol::client::{Refusal, Request, Response};
 use lazyjoin_protocol::session::{Answer, Event, Hello, HelloReply, RetainedWork};
@@ -190,9 +190,16 @@ impl Leader {
         }
     }
 
+    pub fn name_cluster(&mut self, cluster: ClusterId) {
+        if self.cluster.catalog().cluster() != Some(cluster) {
+            self.cluster.log.must_apply(QuorumCommand::NameCluster(cluster));
+        }
+    }
+
     /// Call this next, with the version of the protocol that all nodes speak.
     pub fn begin_in_protocol(&mut self, version: u16) {
         if self.cluster.catalog().protocol_version() != version {
+            recovery::note_inherited(&mut self.cluster.log);
             self.cluster.log.must_apply(QuorumCommand::BeginProtocol(version));
         }
     }
@@ -205,7 +212,7 @@ impl Leader {
         }
     }
 
-    /// Call this before welcoming a worker that proves that the quorum's `epoch` began on old disks.
+    /// Call this on refusing a worker that proves that the quorum's `epoch` began on old disks.
     pub fn note_stale_founding(&mut self, epoch: u64) {
         if recovery::note_stale_founding(epoch, &mut self.cluster.log) {
             self.follow_catalog();

@@ -423,9 +423,17 @@ pub(super) fn publication(
     successor: Option<Successor>,
     catalog: &Catalog,
 ) -> Arc<Publication> {
-    let Sealed { lists, summary: Summary { matches, .. }, .. } = *sealed(job, catalog);
+    let Sealed { lists, ref summary, .. } = *sealed(job, catalog);
+    let (matches, changed_rows) = (summary.matches, summary.changed_rows());
     let output = writing(job, catalog).output.clone();
-    Arc::new(Publication { write: running_write(job, catalog), output, lists, matches, successor })
+    Arc::new(Publication {
+        write: running_write(job, catalog),
+        output,
+        lists,
+        matches,
+        changed_rows,
+        successor,
+    })
 }
 
 /// The tasks of the job's compaction. Each writes the list of files that has its number.

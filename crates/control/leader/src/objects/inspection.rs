@@ -122,6 +122,7 @@ pub(super) fn table_write(
         is_name_generated: request.is_name_generated,
         task: catalog.jobs().task_of(&request.name),
         arguments: hash_of_arguments(request),
+        cluster: catalog.cluster(),
         inputs,
         other_inputs: other_inputs.iter().map(|table| (table.digest(), table.origin)).collect(),
         input_files,

@@ -115,7 +115,7 @@ impl Publishing {
             Ok(Some(StorageResponse::Published(version))) => {
                 let Summary { files, rows, bytes, matches, .. } =
                     sealed(job, cluster.catalog()).summary;
-                let commit = Commit { version, files, rows, bytes, matches };
+                let commit = Commit { version, files, rows, bytes, matches, ..Commit::default() };
                 note_end(job, cluster);
                 cluster.log.must_apply(ObjectCommand::Settle { job, commit });
             }

@@ -2,6 +2,7 @@
 //! witnessed them.
 
 use lazyjoin_catalog::Catalog;
+use lazyjoin_model::Fact;
 use lazyjoin_protocol::session::{RecordsCursor, RecordsMark, RecordsPage};
 
 /// About 10 kB. Other orders wait behind one page at most, which is 0.4 s at 200 kbit/s.
@@ -20,10 +21,31 @@ pub(crate) fn next_page(cursor: RecordsCursor, catalog: &Catalog) -> RecordsPage
     let (until, taken) = taking.unwrap_or((present, 0));
     let end = taken.saturating_add(PAGE_FACTS);
     let after = has.map(|mark| mark.sequence);
-    let facts = catalog.earlier_records(after, until.sequence, taken as usize..end as usize);
+    let mut facts = catalog.earlier_records(after, until.sequence, taken as usize..end as usize);
     let next = match facts.len() < PAGE_FACTS as usize {
         true => RecordsCursor { has: has.max(Some(until)), taking: None },
         false => RecordsCursor { has, taking: Some((until, end)) },
     };
+    // A blank disk is filled after the last page, and must then know of the gaps, which may be later than any mark.
+    if next.taking.is_none() {
+        facts.extend(catalog.recovery().open_gaps().map(Fact::Gap));
+        facts.extend(catalog.recovery().disproved().map(Fact::Disproved));
+    }
     RecordsPage { facts, next }
+}
+
+#[cfg(test)]
+mod tests {
+    use lazyjoin_catalog::RecoveryCommand;
+    use lazyjoin_model::Gap;
+
+    use super::*;
+
+    #[test]
+    fn no_round_ends_without_a_gap_that_no_worker_has_recorded_yet() {
+        let (mut catalog, gap) = (Catalog::default(), Fact::Gap(Gap { epoch: 2, after: (1, 4) }));
+        catalog.apply(RecoveryCommand::Recall(vec![gap])).unwrap();
+        let page = next_page(RecordsCursor::default(), &catalog);
+        assert_eq!((page.facts, page.next.taking), (vec![gap], None));
+    }
 }

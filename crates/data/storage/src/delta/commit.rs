@@ -21,12 +21,12 @@ use super::statistics::{
 };
 use super::vectors::descriptor;
 use crate::Result;
-use crate::output::{DataFiles, Edit, Matches, Receipt, Run, removed_by, unfit};
+use crate::output::{DataFiles, Details, Edit, Receipt, Run, removed_by, unfit};
 
 pub(super) const ENGINE: &str = "lazyjoin";
 /// What precedes the name of an [`OldJob`] in the `appId` of a `txn` action.
 pub(super) const OLD_JOB_PREFIX: &str = "lazyjoin-0.1:";
-/// What follows the [`receipt_prefix`] and precedes the job's [`Matches`] in another such `appId`. A release
+/// What follows the [`receipt_prefix`] and precedes the job's [`Details`] in another such `appId`. A release
 /// that knows no such counts would not find a receipt that had them, and would commit the job again.
 pub(super) const MATCHES_LABEL: &str = "matches/";
 /// The `appId` of the `txn` action whose version is the id of the last refresh, or 0 once another job has
@@ -73,7 +73,7 @@ pub(super) fn build(
     earlier: Option<&Log>,
     edit: &Edit,
     OldJobs { jobs: old_jobs, surveyed }: &OldJobs,
-    matches: Matches,
+    details: Details,
     mut write_line: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
     let existing = earlier.map(Log::definition).transpose()?;
@@ -106,9 +106,9 @@ pub(super) fn build(
     }
     let identities = earlier.map(|it| it.identities(&write.table)).unwrap_or_default();
     let fingerprint = Run::of(write, &identities).fingerprint();
-    let receipt = Receipt { job: write.job, fingerprint, commit };
+    let receipt = Receipt::new(write.job, fingerprint, commit);
     let prefix = receipt_prefix(&write.job_name);
-    let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{matches}")];
+    let own_ids = [format!("{prefix}{receipt}"), format!("{prefix}{MATCHES_LABEL}{details}")];
     let old_ids = old_jobs.iter().map(|it| (format!("{OLD_JOB_PREFIX}{}", it.name), it.version));
     let incarnation = earlier.map(|it| it.incarnation(&write.table));
     let surveyed = surveyed.filter(|(table, _)| Some(*table) == incarnation);

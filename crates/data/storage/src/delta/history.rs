@@ -22,7 +22,7 @@ use super::definition::Definition;
 use super::log::{Log, guarded, unreadable};
 use super::replaced::Replaced;
 use crate::Result;
-use crate::output::{Matches, Receipt};
+use crate::output::{Details, Receipt};
 
 impl Log {
     pub fn definition(&self) -> Result<Definition> {
@@ -38,18 +38,15 @@ impl Log {
 
     /// The receipt of the job of this name, if one has committed.
     pub fn receipt(&self, job_name: &str) -> Result<Option<Receipt>> {
-        let (mut receipt, mut matches) = (None, None);
+        let (mut receipt, mut details) = (None, None);
         self.find_transaction(&receipt_prefix(job_name), |text| {
             match text.strip_prefix(MATCHES_LABEL) {
-                Some(text) => matches = matches.or(Matches::parse(text)),
+                Some(text) => details = details.or(Some(Details::parse(text))),
                 None => receipt = receipt.take().or(Receipt::parse(text)),
             }
-            receipt.as_ref().and(matches)
+            receipt.as_ref().and(details)
         })?;
-        if let Some(Receipt { commit, .. }) = &mut receipt {
-            commit.matches = matches.unwrap_or_default().0;
-        }
-        Ok(receipt)
+        Ok(receipt.map(|it| it.with(details.unwrap_or_default())))
     }
 
     /// The same, or else that of another try at the job's `task`.

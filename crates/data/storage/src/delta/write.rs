@@ -35,7 +35,7 @@ use super::rivals::{
 };
 use super::{blocking, checkpoint, columns, symlinks, version_url};
 use crate::output::{
-    CHANGED_SINCE_READ, Edit, Found, Matches, Named, Notes, Present, Receipt, Standing,
+    CHANGED_SINCE_READ, Details, Edit, Found, Named, Notes, Present, Receipt, Standing,
     check_binding, check_refreshable, intent_for, is_bound, refuse_rival, relies_on_all_rows,
 };
 use crate::{Bucket, Result};
@@ -151,7 +151,7 @@ fn present(write: &TableWrite, log: &Log) -> Result<Present> {
 /// It builds the whole commit once, because a job cannot fail while it is bound to publish.
 pub(crate) async fn intend(
     bucket: &Bucket,
-    Publication { write, output, matches, .. }: &Publication,
+    publication @ Publication { write, output, .. }: &Publication,
     edit: &Arc<Edit>,
     Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
@@ -183,7 +183,7 @@ pub(crate) async fn intend(
     }
     let intent = intent_for(next(latest));
     let (own_output, own_edit, own_intent) = (output.clone(), edit.clone(), intent.clone());
-    let matches = Matches(*matches);
+    let details = Details::of(publication);
     let checked = opened.read(move |write, log| {
         let target = check_same_table(
             write,
@@ -194,7 +194,7 @@ pub(crate) async fn intend(
         if !own_edit.kept.is_empty() && !target.definition.takes_vectors() {
             return Err(conflict(write, first, "it turned deletion vectors off"));
         }
-        commit::build(write, &own_intent, log, &own_edit, &old_jobs, matches, |_| Ok(()))?;
+        commit::build(write, &own_intent, log, &own_edit, &old_jobs, details, |_| Ok(()))?;
         let replaced = Replaced::by(write.mode, &target.definition, &target.layout, &own_edit)?;
         if let Some(log) =
             log.filter(|it| is_input && relies_on_all_rows(write, &it.identities(&write.table)))
@@ -287,7 +287,7 @@ fn check_same_table(
 /// Writes the intended version unless the table has got that far, and reads whose it is.
 pub(crate) async fn publish(
     bucket: &Bucket,
-    Publication { write, output, matches, .. }: &Publication,
+    publication @ Publication { write, output, .. }: &Publication,
     intent: &Intent,
     edit: impl Future<Output = Result<Edit>>,
 ) -> Result<StorageResponse> {
@@ -298,13 +298,13 @@ pub(crate) async fn publish(
     } else if free == version {
         let check_table = look_at_foundation(bucket, write, intent).map_ok(drop);
         let (edit, intent, output) = (edit.await?, intent.clone(), output.clone());
-        let (matches, mut text) = (Matches(*matches), bucket.spool());
+        let (details, mut text) = (Details::of(publication), bucket.spool());
         let build = move |write: &_, log: Option<&Log>| {
             // The table may have been made again since the intent, and have as many versions.
             check_intended_table(&intent, log)?;
             let (base, old_jobs) = decode(write, &output)?;
             check_same_table(write, log, &output, base.table)?;
-            commit::build(write, &intent, log, &edit, &old_jobs, matches, |line| text.push(line))?;
+            commit::build(write, &intent, log, &edit, &old_jobs, details, |line| text.push(line))?;
             let commit = PutPayload::from_iter(text.into_body()?);
             Ok((log.is_some_and(|it| it.is_next_due(commit.content_length() as u64)), commit))
         };

@@ -50,7 +50,7 @@ pub use self::job_folder::{IndexEntry, JobFolder, Place};
 pub(crate) use self::own_input::{
     CHANGED_SINCE_READ, origins_in, place, read_version, relies_on_all_rows, seen_origins,
 };
-pub(crate) use self::receipt::{Matches, Receipt};
+pub(crate) use self::receipt::{Details, Receipt};
 pub(crate) use self::refresh::Standing;
 pub(crate) use self::rivals::{CommitRecords, refuse_rival};
 pub use self::slice::{PlannedFile, SourcePiece};

@@ -6,9 +6,10 @@
 use std::fmt;
 
 use lazyjoin_model::{
-    Checksum, Commit, Failure, JobId, MatchCounts, OutputFormat, Sides, TableIdentity,
+    Checksum, ClusterId, Commit, Failure, JobId, MatchCounts, OutputFormat, Sides, TableIdentity,
 };
-use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, TableWrite};
+use lazyjoin_protocol::objects::{ForgottenWrite, Publication, StandIn, TableWrite};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{JobFolder, Run, files};
 use crate::{Buckets, Result, delta, iceberg};
@@ -51,21 +52,28 @@ pub(crate) struct Receipt {
     pub job: JobId,
     pub fingerprint: u64,
     pub commit: Commit,
+    /// That of its [`Details`].
+    request: Option<u64>,
 }
 
 impl Receipt {
-    /// The text may end with a slash and [`Matches`].
+    pub fn new(job: JobId, fingerprint: u64, commit: Commit) -> Receipt {
+        Receipt { job, fingerprint, commit, request: None }
+    }
+
+    pub fn with(self, Details { matches, changed_rows, request }: Details) -> Receipt {
+        Receipt { commit: Commit { matches, changed_rows, ..self.commit }, request, ..self }
+    }
+
+    /// The text may end with a slash and [`Details`].
     pub fn parse(text: &str) -> Option<Receipt> {
         let mut parts = text.splitn(7, '/');
         let numbers = parts.by_ref().take(6).map(|it| u64::from_str_radix(it, 16).ok());
         let [job, fingerprint, version, files, rows, bytes] =
             numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-        let matches = parts.next().and_then(Matches::parse).unwrap_or_default().0;
-        Some(Receipt {
-            job: JobId(job),
-            fingerprint,
-            commit: Commit { version, files, rows, bytes, matches },
-        })
+        let commit = Commit { version, files, rows, bytes, ..Commit::default() };
+        let details = Details::parse(parts.next().unwrap_or(""));
+        Some(Receipt::new(JobId(job), fingerprint, commit).with(details))
     }
 
     /// It fails if another run may stand in for the job, and this one had other arguments or inputs.
@@ -91,10 +99,13 @@ impl Receipt {
         }
     }
 
-    /// The commit of an earlier job of the same name. It fails if that job had other arguments or inputs.
+    /// The commit of an earlier job of the same name. It fails if that job had other arguments, or ran elsewhere and
+    /// had other inputs. So a cluster that has lost its catalog answers a repeat as it did before.
     pub fn repeated_by(self, write: &TableWrite, table: &[TableIdentity]) -> Result<Commit> {
+        let is_own = self.request.is_some() && self.request == Details::of_request(write).request;
         match Run::of(write, table).repeats(self.fingerprint) {
             true => Ok(self.commit),
+            false if is_own => Ok(Commit { has_other_inputs: true, ..self.commit }),
             false => Err(Failure::JobNameTaken(write.job_name.clone()).into()),
         }
     }
@@ -102,30 +113,73 @@ impl Receipt {
 
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Receipt { job, fingerprint, commit: Commit { version, files, rows, bytes, .. } } = self;
+        let Receipt {
+            job, fingerprint, commit: Commit { version, files, rows, bytes, .. }, ..
+        } = self;
         write!(f, "{job}/{fingerprint:x}/{version:x}/{files:x}/{rows:x}/{bytes:x}")
     }
 }
 
-/// A job's counts of matches as a table keeps them, such as `98,2/100,0`. A side with no counts is empty.
+/// What a table keeps of a job beside its [`Receipt`], such as `98,2/100,0/7/5eed`: the counts of matches of each side,
+/// the changed rows and the request. Any part may be empty, and earlier releases wrote only the first two.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Matches(pub Sides<Option<MatchCounts>>);
+pub(crate) struct Details {
+    matches: Sides<Option<MatchCounts>>,
+    changed_rows: Option<u64>,
+    /// A hash of the job's arguments and its cluster.
+    request: Option<u64>,
+}
 
-impl Matches {
-    pub fn parse(text: &str) -> Option<Matches> {
+impl Details {
+    pub fn of(&Publication { ref write, matches, changed_rows, .. }: &Publication) -> Details {
+        Details { matches, changed_rows, ..Details::of_request(write) }
+    }
+
+    pub fn of_request(write: &TableWrite) -> Details {
+        let hash = |it: ClusterId| xxh3_64_with_seed(&write.arguments.to_le_bytes(), it.0);
+        Details { request: write.cluster.map(hash), ..Details::default() }
+    }
+
+    pub fn parse(text: &str) -> Details {
+        let mut parts = text.split('/');
+        let [left, right, changed_rows, request] = [(); 4].map(|()| parts.next().unwrap_or(""));
         let side = |text: &str| {
             let (matched, unmatched) = text.split_once(',')?;
             Some(MatchCounts { matched: matched.parse().ok()?, unmatched: unmatched.parse().ok()? })
         };
-        let (left, right) = text.split_once('/')?;
-        Some(Matches(Sides { left: side(left), right: side(right) }))
+        Details {
+            matches: Sides { left: side(left), right: side(right) },
+            changed_rows: changed_rows.parse().ok(),
+            request: u64::from_str_radix(request, 16).ok(),
+        }
     }
 }
 
-impl fmt::Display for Matches {
+impl fmt::Display for Details {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let side = |it: MatchCounts| format!("{},{}", it.matched, it.unmatched);
-        let Sides { left, right } = self.0.map(|it| it.map(side).unwrap_or_default());
-        write!(f, "{left}/{right}")
+        let Sides { left, right } = self.matches.map(|it| it.map(side).unwrap_or_default());
+        let changed_rows = self.changed_rows.map(|it| it.to_string()).unwrap_or_default();
+        let request = self.request.map(|it| format!("{it:x}")).unwrap_or_default();
+        write!(f, "{left}/{right}/{changed_rows}/{request}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_receipt_is_read_with_as_many_details_as_its_release_wrote() {
+        let read = |details| Receipt::parse(&format!("1/2/3/4/5/6{details}")).unwrap();
+        let (bare, old, new) = (read(""), read("/98,2/100,0"), read("/98,2/100,0/7/5eed"));
+        assert_eq!(
+            (bare.commit.rows, bare.commit.matches, bare.request),
+            (5, Sides::default(), None)
+        );
+        assert_eq!(old.commit.matches.right, Some(MatchCounts { matched: 100, unmatched: 0 }));
+        assert_eq!(new.commit, Commit { changed_rows: Some(7), ..old.commit });
+        assert_eq!((old.request, new.request), (None, Some(0x5eed)));
+        assert_eq!(Details::parse("98,2//7/5eed").to_string(), "98,2//7/5eed");
     }
 }

@@ -7,7 +7,7 @@ use lazyjoin_model::{Commit, OutputFormat, TableIdentity, Url};
 use lazyjoin_protocol::objects::{ForgottenWrite, StandIn, TableWrite, UnchangedRefresh};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Receipt, Run};
+use super::{Details, Receipt, Run};
 use crate::{Buckets, Result};
 
 pub(super) const FOLDER: &str = "unchanged";
@@ -17,8 +17,8 @@ impl Buckets {
     pub async fn record_unchanged(&self, refresh: &UnchangedRefresh) -> Result<()> {
         let UnchangedRefresh { write, folder, table, author, commit } = refresh;
         let fingerprint = Run::of(write, &[*table]).fingerprint();
-        let receipt = Receipt { job: *author, fingerprint, commit: *commit };
-        let text = format!("{:x}/{receipt}", table.0).into_bytes();
+        let receipt = Receipt::new(*author, fingerprint, *commit);
+        let text = format!("{:x}/{receipt}/{}", table.0, Details::of_request(write)).into_bytes();
         let (bucket, url) = (self.of(folder)?, url_of(write, folder));
         // A writer need not be allowed to overwrite.
         if !bucket.create(&url, text.clone()).await?

@@ -122,13 +122,8 @@ impl Sessions {
         // The sender is weak, because the dispatcher ends a session by dropping its own.
         let answers = events.downgrade();
         let (is_whole, whole) = watch::channel(false);
-        let records = follow_earlier_records(
-            &self.search.node,
-            answers.clone(),
-            received_pages,
-            whole,
-            term >> lazyjoin_model::WitnessedPosition::ELECTION_BITS,
-        );
+        let records =
+            follow_earlier_records(&self.search.node, answers.clone(), received_pages, whole);
         self.signals.send(Signal::Began { me, retained_work, events }).await.ok()?;
         let heartbeat_interval = watch::Sender::new(Duration::ZERO);
         let ended = tokio::select! {

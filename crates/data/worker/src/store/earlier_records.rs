@@ -30,11 +30,10 @@ pub async fn follow_earlier_records(
     events: mpsc::WeakSender<Event>,
     mut pages: mpsc::Receiver<RecordsPage>,
     mut is_whole: watch::Receiver<bool>,
-    epoch: u64,
 ) -> ! {
     let mut has_failed = false;
     loop {
-        let outcome = round(node, &events, &mut pages, &mut is_whole, epoch).await;
+        let outcome = round(node, &events, &mut pages, &mut is_whole).await;
         if let (Err(error), false) = (&outcome, has_failed) {
             tracing::warn!(%error, "cannot record the earlier drops yet");
         }
@@ -51,7 +50,6 @@ async fn round(
     events: &mpsc::WeakSender<Event>,
     pages: &mut mpsc::Receiver<RecordsPage>,
     is_whole: &mut watch::Receiver<bool>,
-    epoch: u64,
 ) -> io::Result<()> {
     let was_whole = *is_whole.borrow_and_update();
     let (file_ops, shared) = (&node.disk.file_ops, node.clone());
@@ -83,7 +81,9 @@ async fn round(
     let shared = node.clone();
     let filling =
         file_ops.run(move || match Receipt::open(&shared.disk.data)?.folders == receipt.folders {
-            true => shared.witness.with_blankness(|it, has_position| it.fill(has_position, epoch)),
+            true => shared.witness.with_blankness(|it, has_position| {
+                it.fill(has_position, || shared.store.drop_records.latest_open_gap())
+            }),
             // The disk was wiped during the round.
             false => Ok(()),
         });

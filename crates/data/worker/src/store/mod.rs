@@ -8,6 +8,9 @@
 //! dropped/JOB-settled                        a record that this version was dropped
 //! dropped/JOB                                the same by an earlier release, which may be false
 //! recovered/JOB-renamed, JOB-kept            what a recovery has decided of this version
+//! recovered/JOB-inherited                    an earlier release's version that was a table at the upgrade
+//! recovered/EPOCH-TERM-INDEX-gap             an epoch that began unvouched, and `EPOCH-disproved`
+//! spent/NAME, spent.lazyjoin                 the latest chosen job names that are used up, and all others
 //! spare-records/NUMBER                       a spare file, to be renamed into such a record
 //! records-receipt.lazyjoin                   how far other workers' records have been taken over
 //! ```
@@ -26,6 +29,7 @@ mod inventory;
 mod manifest_drafts;
 mod manifests;
 mod names;
+mod old_names;
 mod records;
 mod scrub;
 mod unlistable;

@@ -5,7 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use lazyjoin_model::{Checksum, Ending, Fact, FileStats, JobId, KeyId, Role, SegmentId, Timestamp};
+use lazyjoin_model::{
+    Checksum, Ending, Fact, FileStats, Gap, JobId, KeyId, Role, SegmentId, Timestamp,
+};
 
 use super::StoredCopy;
 
@@ -55,14 +57,16 @@ pub fn jobs(data: &Path) -> io::Result<Vec<JobId>> {
 /// The folders of `--data` with the records of each kind of [`Fact`].
 pub const FACT_FOLDERS: [&str; 8] = [
     "dropped",
-    "spent",
+    SPENT_FOLDER,
     REVOKED_FOLDER,
     "spent-generated",
-    "recovered",
+    RECOVERED_FOLDER,
     "failed",
     "failed-generated",
     ENDED_FOLDER,
 ];
+pub const SPENT_FOLDER: &str = "spent";
+pub const RECOVERED_FOLDER: &str = "recovered";
 pub const ENDED_FOLDER: &str = "ended";
 pub const REVOKED_FOLDER: &str = "revoked";
 
@@ -76,6 +80,11 @@ pub fn of_fact(fact: Fact) -> (&'static str, String) {
         Fact::MaybeDropped(job) => (dropped, job.to_string()),
         Fact::Renamed(job) => (recovered, format!("{job}-renamed")),
         Fact::Kept(job) => (recovered, format!("{job}-kept")),
+        Fact::Inherited(job) => (recovered, format!("{job}-inherited")),
+        Fact::Gap(Gap { epoch, after: (term, index) }) => {
+            (recovered, format!("{epoch:x}-{term:x}-{index:x}-gap"))
+        }
+        Fact::Disproved(epoch) => (recovered, format!("{epoch:x}-disproved")),
         Fact::Spent(name) => (spent, of_name(name)),
         Fact::SpentGenerated(name) => (generated, of_name(name)),
         Fact::Failed { name, is_generated, is_for_store } => (
@@ -111,12 +120,17 @@ pub fn stand_ins(folder: &Path) -> io::Result<Vec<(Fact, PathBuf)>> {
     })
 }
 
-fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
+pub fn parse_fact(folder: &str, name: &str) -> Option<Fact> {
     let fact = match Vec::from_iter(name.split('-'))[..] {
         [job] => Fact::MaybeDropped(JobId(hex(job)?)),
         [job, "settled"] => Fact::Dropped(JobId(hex(job)?)),
         [job, "renamed"] => Fact::Renamed(JobId(hex(job)?)),
         [job, "kept"] => Fact::Kept(JobId(hex(job)?)),
+        [job, "inherited"] => Fact::Inherited(JobId(hex(job)?)),
+        [epoch, term, index, "gap"] => {
+            Fact::Gap(Gap { epoch: hex(epoch)?, after: (hex(term)?, hex(index)?) })
+        }
+        [epoch, "disproved"] => Fact::Disproved(hex(epoch)?),
         ref words @ ([task, number] | [task, number, "store"]) => {
             let task = u128::from_str_radix(task, 16).ok()?;
             let name = (task.to_le_bytes(), number.parse().ok()?);

@@ -14,14 +14,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
-use lazyjoin_model::{Fact, KeyId, WORKER_STAMP};
+use lazyjoin_model::{Fact, Gap, KeyId, WORKER_STAMP};
 use lazyjoin_protocol::session::Answer;
 
-use super::names;
+use super::{names, old_names};
 use crate::disk::Disk;
 use crate::pool::lock;
 
-/// As many as the catalog remembers. Each kind of fact has this limit.
+/// As many as the catalog remembers. Each kind of fact has this limit, beyond which chosen names
+/// [move on](old_names).
 const DROPPED_MAX: usize = 20_000;
 /// A drop takes two. All their names fit in a folder's first block of 4 KiB, so no rename needs room.
 const SPARES: usize = 64;
@@ -52,12 +53,10 @@ impl DropRecords {
     /// Records what the leader asks for. A disk that has no room for failures is still a witness of the rest.
     pub fn witness(&self, facts: &[Fact]) -> io::Result<Answer> {
         let (failures, others): (Vec<_>, Vec<_>) = facts.iter().copied().partition(is_failure);
-        let (endings, others): (Vec<_>, Vec<_>) =
-            others.into_iter().partition(|it| matches!(it, Fact::Ended(_)));
+        let (lasting, others): (Vec<_>, Vec<_>) = others.into_iter().partition(can_wait);
         self.record(&others)?;
-        // The record of the version says as much for now, so an ending takes no spare from the drops that make room.
-        if let (_, Err(error)) = self.write(&endings) {
-            tracing::warn!(%error, "cannot record the names of dropped tables");
+        if let (_, Err(error)) = self.write(&lasting) {
+            tracing::warn!(%error, "cannot record what has become of some tables");
         }
         let has_failures = failures.is_empty() || self.record(&failures).is_ok();
         Ok(if has_failures { Answer::Synced } else { Answer::SyncedWithoutFailures })
@@ -100,13 +99,21 @@ impl DropRecords {
 
     fn fill_up(&self, kind: &str, facts: &[Fact]) -> io::Result<()> {
         let folder = self.disk.data.join(kind);
-        let names = facts.iter().map(|&fact| names::of_fact(fact)).filter(|it| it.0 == kind);
-        let missing = Vec::from_iter(names.map(|it| folder.join(it.1)).filter(|it| !it.exists()));
+        let names = facts.iter().map(|&fact| (fact, names::of_fact(fact)));
+        let paths =
+            names.filter(|(_, it)| it.0 == kind).map(|(fact, it)| (fact, folder.join(it.1)));
+        let missing = Vec::from_iter(paths.filter(|it| !it.1.exists()));
         if missing.is_empty() {
             return Ok(());
         }
         let room = DROPPED_MAX.saturating_sub(names::facts(&self.disk.data, kind)?.len());
-        for (age, path) in missing.iter().take(room).enumerate() {
+        if kind == names::SPENT_FOLDER && room < missing.len() {
+            let _moving = lock(&self.moving);
+            let known = HashSet::<_>::from_iter(old_names::list(&self.disk)?);
+            let surplus = missing[room..].iter().map(|it| it.0);
+            old_names::add(&self.disk, surplus.filter(|it| !known.contains(it)))?;
+        }
+        for (age, (_, path)) in missing.iter().take(room).enumerate() {
             // These dates have them forgotten before all others, and the earliest first.
             let date = UNIX_EPOCH + Duration::from_secs((room - age) as u64);
             self.disk.watch(|| {
@@ -118,7 +125,13 @@ impl DropRecords {
     }
 
     pub fn list(&self) -> io::Result<Vec<Fact>> {
-        self.list_in(&names::FACT_FOLDERS)
+        // In this order no name is missed while it moves.
+        Ok([self.list_in(&names::FACT_FOLDERS)?, old_names::list(&self.disk)?].concat())
+    }
+
+    pub fn latest_open_gap(&self) -> io::Result<Option<u64>> {
+        let facts = self.list_in(&[names::RECOVERED_FOLDER])?;
+        Ok(Gap::open_among(facts.iter().copied()).map(|gap| gap.epoch).max())
     }
 
     pub fn revoked(&self) -> io::Result<Vec<KeyId>> {
@@ -237,21 +250,31 @@ impl DropRecords {
             });
         }
         if let Some(excess) = recorded.len().checked_sub(DROPPED_MAX + 1) {
-            let dated = |path: PathBuf| (path.metadata().and_then(|it| it.modified()).ok(), path);
-            let mut all = Vec::from_iter(recorded.iter().map(path_of).map(dated));
+            let date = |fact| path_of(fact).metadata().and_then(|it| it.modified()).ok();
+            let mut all = Vec::from_iter(recorded.iter().map(|fact| (date(fact), *fact)));
             // The new records must count as the newest, even if the clock has gone back.
             let newest =
                 all.iter().filter_map(|it| it.0).max().map(|it| it + Duration::from_secs(1));
-            let new = HashSet::<_>::from_iter(new.iter().map(path_of));
-            for (written_at, path) in all.iter_mut().filter(|it| new.contains(&it.1)) {
+            let new = HashSet::<_>::from_iter(new);
+            for (written_at, fact) in all.iter_mut().filter(|it| new.contains(&it.1)) {
                 *written_at = newest;
-                newest.map_or(Ok(()), |at| File::open(&path)?.set_modified(at))?;
+                newest.map_or(Ok(()), |at| File::open(path_of(fact))?.set_modified(at))?;
             }
             all.sort();
-            all.drain(..=excess).for_each(|(_, path)| self.disk.deleter.remove(path));
+            let oldest = all[..=excess].iter().map(|it| it.1);
+            if kind == names::SPENT_FOLDER {
+                old_names::add(&self.disk, oldest.clone())?;
+            }
+            oldest.for_each(|fact| self.disk.deleter.remove(path_of(&fact)));
         }
         Ok(())
     }
+}
+
+/// These matter only once other records are forgotten, or once the disk is filled, and are taken over until they are
+/// written. So they take no spare from the drops that make room.
+fn can_wait(fact: &Fact) -> bool {
+    matches!(fact, Fact::Ended(_) | Fact::Inherited(_) | Fact::Gap(_))
 }
 
 fn is_failure(fact: &Fact) -> bool {
@@ -359,6 +382,30 @@ mod tests {
         assert!(listed(data.path()).into_iter().eq((2..=latest).map(dropped)));
         records.record(&[dropped(latest + 1)]).unwrap();
         assert!(listed(data.path()).into_iter().eq((3..=latest + 1).map(dropped)));
+    }
+
+    #[test]
+    fn no_chosen_name_is_forgotten_whether_it_was_witnessed_or_taken_over() {
+        let data = tempfile::tempdir().unwrap();
+        let records = start(data.path());
+        let names =
+            Vec::from_iter((0..DROPPED_MAX as u32 + 200).map(|it| Fact::Spent(([7; 16], it))));
+        let (earlier, later) = names.split_at(DROPPED_MAX + 100);
+        (0..2).for_each(|_| records.take_over(earlier).unwrap());
+        records.witness(later).unwrap();
+        assert!(listed(data.path()) == names);
+        assert_eq!(fs::read_dir(data.path().join("spent")).unwrap().count(), DROPPED_MAX);
+    }
+
+    #[test]
+    fn a_gap_is_open_until_it_is_disproved() {
+        let data = tempfile::tempdir().unwrap();
+        let records = start(data.path());
+        let gap = |epoch| Fact::Gap(Gap { epoch, after: (u64::MAX, 3) });
+        let facts = [gap(10), gap(20), Fact::Disproved(20), Fact::Inherited(JobId(1))];
+        records.witness(&facts).unwrap();
+        assert_eq!(listed(data.path()), facts);
+        assert_eq!(records.latest_open_gap().unwrap(), Some(10));
     }
 
     #[test]

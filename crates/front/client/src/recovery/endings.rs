@@ -7,7 +7,7 @@ use lazyjoin_manifest::Manifest;
 use lazyjoin_model::{Ending, Fact};
 
 /// Nodes keep twice as many, so none of the latest this many has been forgotten.
-const COMPLETE_MAX: usize = 10_000;
+pub(super) const COMPLETE_MAX: usize = 10_000;
 
 /// The drops of tables that the workers have on record.
 #[derive(Default)]

@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::inventory::tests::lost_catalog;
+use super::inventory::tests::{lost_catalog, manifest};
 use super::inventory::{Inventory, Store};
 use super::naming::Choices;
 use super::plan::plan;
@@ -191,6 +191,22 @@ fn a_manifest_that_is_older_than_the_records_of_drops_is_a_question_for_the_oper
                 Store { facts: (0..drops).map(ending).collect(), manifests, ..Store::default() };
             inventory.add(Address(format!("w{worker}:1")), Ok(store));
         }
+        let report = plan(&lost_catalog(), &inventory, &Choices::default()).unwrap().1;
+        assert_eq!(report.disputes.contains_key(TABLE), is_asked);
+    }
+}
+
+#[test]
+fn an_earlier_releases_table_is_a_question_only_if_that_release_may_have_dropped_it() {
+    for (versions, is_inherited, is_asked) in
+        [(9_999, false, false), (20_000, true, false), (20_000, false, true)]
+    {
+        let mut facts = Vec::from_iter((2..versions + 2).map(|it| Fact::Dropped(JobId(it))));
+        facts.extend(is_inherited.then_some(Fact::Inherited(JobId(1))));
+        let mut inventory = Inventory::default();
+        let manifests = vec![(JobId(1), Ok(manifest(1, &[])))];
+        inventory.add(Address("away:1".into()), Ok(Store { manifests, ..Store::default() }));
+        inventory.add(Address("w:1".into()), Ok(Store { facts, ..Store::default() }));
         let report = plan(&lost_catalog(), &inventory, &Choices::default()).unwrap().1;
         assert_eq!(report.disputes.contains_key(TABLE), is_asked);
     }

@@ -39,22 +39,26 @@ impl<'a> Inspector<'a> {
             Inspected::Store(listing) => listing,
             other => return Err(self.describe_bad_answer(other).into()),
         };
-        if let Some(other) = listing.cluster.filter(|&theirs| theirs != cluster) {
+        if let Some(other) =
+            listing.position.map(|it| it.cluster).filter(|&theirs| theirs != cluster)
+        {
             return Err(Unseen::OtherCluster(other));
         }
         let mut manifests = Vec::new();
         for &job in &listing.manifests {
             manifests.push((job, self.manifest(job).await?));
         }
-        let workers =
-            listing.workers.filter(|it| it.0 == cluster).map(|it| it.1).unwrap_or_default();
+        let known = listing.workers.filter(|it| it.cluster == cluster);
+        let (workers, departed) = known.map(|it| (it.present, it.departed)).unwrap_or_default();
         Ok(Store {
             segments: listing.segments,
             facts: listing.facts,
             manifests,
             workers,
+            departed,
+            position: listing.position,
             is_blank: listing.is_blank,
-            filled_in: listing.filled_in,
+            filled_after: listing.filled_after,
             is_ephemeral: listing.is_ephemeral,
         })
     }

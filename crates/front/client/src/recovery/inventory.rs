@@ -5,30 +5,33 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_manifest::{KEEPERS, Manifest, default_site};
 use lazyjoin_model::{
-    Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site, fallback_name,
-    is_fallback_name,
+    Address, ClusterId, Fact, FileStats, JobId, RecoveryState, SegmentId, Site, WitnessedPosition,
+    fallback_name, is_fallback_name,
 };
-use lazyjoin_protocol::recovery::RecoveryStatus;
+use lazyjoin_protocol::recovery::{KnownWorkers, RecoveryStatus};
 use lazyjoin_protocol::session::StoredCopy;
 
-use super::endings::{Endings, Verdict, committed_at, has_replaced};
+use super::endings::{COMPLETE_MAX, Endings, Verdict, committed_at, has_replaced};
 
 /// The listing of one worker's store.
 #[derive(Default)]
-pub(super) struct Store {
+pub struct Store {
     /// The roster as this worker last heard it.
     pub workers: Vec<Address>,
+    /// See [`KnownWorkers::departed`].
+    pub departed: Vec<u64>,
+    pub position: Option<WitnessedPosition>,
     pub segments: Vec<StoredCopy>,
     pub facts: Vec<Fact>,
     /// Each manifest, or why it cannot be read.
     pub manifests: Vec<(JobId, Result<Manifest, String>)>,
     pub is_blank: bool,
-    pub filled_in: Option<u64>,
+    pub filled_after: Option<u64>,
     pub is_ephemeral: bool,
 }
 
 /// Why a worker's store was not listed.
-pub(super) enum Unseen {
+pub enum Unseen {
     OtherCluster(ClusterId),
     Failed(String),
 }
@@ -47,16 +50,20 @@ pub(super) struct StoredFile {
 }
 
 #[derive(Default)]
-pub(super) struct Inventory {
+pub struct Inventory {
     /// The workers that have been inspected.
     present: BTreeSet<Address>,
     /// The workers that any of those has on its list.
     on_record: BTreeSet<Address>,
+    /// The hashes of those that any has seen leave.
+    departed: BTreeSet<u64>,
+    /// What they have witnessed. A quorum that this recovery forms overwrites it.
+    positions: Vec<WitnessedPosition>,
     /// The workers that could not be looked at, and why.
     pub absent: BTreeMap<Address, String>,
     /// The holders of each stored file. Copies of different length or checksum count as different
     /// files.
-    pub holders: BTreeMap<StoredFile, Vec<Address>>,
+    pub(super) holders: BTreeMap<StoredFile, Vec<Address>>,
     /// Of each job's manifests, the one with the latest order.
     pub manifests: BTreeMap<JobId, Manifest>,
     /// The manifests that name other files than that one. A job can commit twice if its cluster has
@@ -68,8 +75,8 @@ pub(super) struct Inventory {
     pub catalogued_files: BTreeMap<JobId, Vec<(SegmentId, FileStats)>>,
     /// The workers that run on a blank disk, or on one of this other cluster.
     changed_disks: BTreeMap<Address, Option<ClusterId>>,
-    /// The epoch in which each disk stopped being blank.
-    filled_in: BTreeMap<Address, u64>,
+    /// For each disk that stopped being blank after an open [gap](Fact::Gap), the epoch of that.
+    filled_after: BTreeMap<Address, u64>,
     ephemeral: BTreeSet<Address>,
     /// The versions with a record of a drop that is known to be true.
     dropped: BTreeSet<JobId>,
@@ -79,7 +86,7 @@ pub(super) struct Inventory {
     pub dropped_by_manifest: BTreeSet<JobId>,
     /// The spent job names, the revoked keys, and what earlier recoveries have decided.
     pub other_facts: BTreeSet<Fact>,
-    pub endings: Endings,
+    pub(super) endings: Endings,
     /// How many workers have a manifest of each version.
     keepers: BTreeMap<JobId, usize>,
 }
@@ -87,18 +94,26 @@ pub(super) struct Inventory {
 impl Inventory {
     pub fn add(&mut self, worker: Address, store: Result<Store, Unseen>) {
         self.changed_disks.remove(&worker);
-        let Store { workers, segments, facts, manifests, is_blank, filled_in, is_ephemeral } =
-            match store {
-                Ok(store) => store,
-                Err(Unseen::Failed(reason)) => return drop(self.absent.insert(worker, reason)),
-                Err(Unseen::OtherCluster(other)) => {
-                    self.absent
-                        .insert(worker.clone(), format!("{worker} belongs to cluster {other}"));
-                    self.changed_disks.insert(worker, Some(other));
-                    return;
-                }
-            };
-        self.filled_in.extend(filled_in.map(|it| (worker.clone(), it)));
+        let Store {
+            workers,
+            departed,
+            position,
+            segments,
+            facts,
+            manifests,
+            is_blank,
+            filled_after,
+            is_ephemeral,
+        } = match store {
+            Ok(store) => store,
+            Err(Unseen::Failed(reason)) => return drop(self.absent.insert(worker, reason)),
+            Err(Unseen::OtherCluster(other)) => {
+                self.absent.insert(worker.clone(), format!("{worker} belongs to cluster {other}"));
+                self.changed_disks.insert(worker, Some(other));
+                return;
+            }
+        };
+        self.filled_after.extend(filled_after.map(|it| (worker.clone(), it)));
         self.ephemeral.extend(is_ephemeral.then(|| worker.clone()));
         self.changed_disks.extend(is_blank.then(|| (worker.clone(), None)));
         let mut maybe_dropped = BTreeSet::new();
@@ -129,6 +144,8 @@ impl Inventory {
         }
         maybe_dropped.into_iter().for_each(|job| *self.maybe_dropped.entry(job).or_default() += 1);
         self.on_record.extend(workers);
+        self.departed.extend(departed);
+        self.positions.extend(position);
         self.absent.remove(&worker);
         self.present.insert(worker);
     }
@@ -173,8 +190,9 @@ impl Inventory {
     pub fn changed_disks(&self, status: &RecoveryStatus) -> BTreeMap<Address, Option<ClusterId>> {
         let mut changed = self.changed_disks.clone();
         // A catalog that has proved to be old has given a disk no more than it had.
+        let since = self.disproved().chain(status.disproved.iter().copied()).min();
         let filled =
-            self.filled_in.iter().filter(|it| status.epoch.is_some_and(|since| since <= *it.1));
+            self.filled_after.iter().filter(|it| since.is_some_and(|since| since <= *it.1));
         let stable = self.workers_on_disks(status).filter(|it| !it.1.is_ephemeral());
         let taken = stable.map(|it| it.0).filter(|it| self.ephemeral.contains(it));
         for worker in filled.map(|it| it.0.clone()).chain(taken) {
@@ -182,6 +200,15 @@ impl Inventory {
         }
         changed.retain(|_, _| status.state != RecoveryState::NotNeeded);
         changed
+    }
+
+    /// The epochs that began from a backup, by a worker's record or by its position.
+    pub fn disproved(&self) -> impl Iterator<Item = u64> {
+        self.other_facts.iter().filter_map(|fact| match *fact {
+            Fact::Disproved(epoch) => Some(epoch),
+            Fact::Gap(gap) if self.positions.iter().any(|&it| gap.spans(it)) => Some(gap.epoch),
+            _ => None,
+        })
     }
 
     /// The workers that do not answer at all. Any one may be the only witness of a drop or a replacement,
@@ -215,7 +242,7 @@ impl Inventory {
         known.chain(named).filter(|worker| !self.present.contains(worker)).collect()
     }
 
-    /// The workers that the newest manifest or any worker lists. Empty unless the catalog's own list
+    /// The workers that any worker lists, or the newest manifest if they have not left since. Empty unless the catalog's own list
     /// may be stale.
     pub fn workers_on_disks(
         &self,
@@ -223,6 +250,10 @@ impl Inventory {
     ) -> impl Iterator<Item = (Address, Site)> {
         let newest = self.manifests.values().max_by_key(|it| it.rank_in(status.cluster));
         let named = newest.into_iter().flat_map(|it| it.workers.iter().flatten().cloned());
+        let named = named.filter(|(worker, _)| {
+            self.on_record.contains(worker)
+                || !self.departed.contains(&KnownWorkers::hash_of(worker))
+        });
         let recorded = self.on_record.iter().map(|it| (it.clone(), default_site(it)));
         (status.state == RecoveryState::Required)
             .then(|| named.chain(recorded))
@@ -273,7 +304,7 @@ impl Inventory {
     }
 
     /// What later drops and commits under their names say of this cluster's versions that do not stand.
-    pub fn judged(&self, status: &RecoveryStatus) -> impl Iterator<Item = (JobId, Verdict)> {
+    pub(super) fn judged(&self, status: &RecoveryStatus) -> impl Iterator<Item = (JobId, Verdict)> {
         let (renamed, standing) = (self.renamed(status), BTreeSet::from_iter(&status.standing));
         let catalogued = BTreeMap::from_iter(status.tables.iter().map(|(name, job)| (job, name)));
         let present = status.tables.iter().filter(|it| standing.contains(&it.1));
@@ -300,8 +331,9 @@ impl Inventory {
         })
     }
 
-    /// The versions that are older than every ending which is sure to be on record, and that the cluster
-    /// shows no sign of having looked after.
+    /// The versions whose drop may have been forgotten, and that the cluster shows no sign of having looked after.
+    /// They are older than every ending which is sure to be on record, or may have been dropped by an earlier
+    /// release, which left only a record of the version.
     fn older_than_records(&self, status: &RecoveryStatus) -> impl Iterator<Item = JobId> {
         let (since, renamed) = (self.endings.complete_since(), self.renamed(status));
         let known = BTreeSet::from_iter(status.settled.iter().copied());
@@ -309,7 +341,12 @@ impl Inventory {
             RecoveryState::Required => self.keepers[job] < self.present.len().min(KEEPERS),
             _ => !known.contains(job),
         };
-        let old = self.manifests.iter().filter(move |(_, it)| committed_at(it) < since);
+        let has_all_versions = self.dropped.len() + self.maybe_dropped.len() < COMPLETE_MAX;
+        let old = self.manifests.iter().filter(move |&(&job, it)| {
+            let leaves_ending =
+                it.lineage.is_some() || self.other_facts.contains(&Fact::Inherited(job));
+            committed_at(it) < since || !(leaves_ending || has_all_versions)
+        });
         old.map(|(&job, _)| job).filter(is_forsaken).filter(move |job| {
             !(self.dropped.contains(job)
                 || renamed.contains(job)
@@ -463,7 +500,7 @@ pub(super) mod tests {
 
     pub fn lost_catalog() -> RecoveryStatus {
         RecoveryStatus {
-            epoch: None,
+            disproved: Vec::new(),
             cluster: ClusterId(1),
             has_leader: true,
             state: RecoveryState::Required,

@@ -36,9 +36,9 @@ use lazyjoin_protocol::sizes::{MESSAGE_BYTES_MAX, encoded_bytes};
 use tokio::time::{Instant, sleep};
 
 use self::inspector::Inspector;
-use self::inventory::Inventory;
+pub use self::inventory::{Inventory, Store, Unseen};
 pub use self::naming::{Choices, Claimant};
-pub use self::plan::{RecoveredTable, RecoveryReport, StoredIn};
+pub use self::plan::{RecoveredTable, RecoveryReport, StoredIn, plan};
 use crate::leader::{SEARCH_TIME, Timeouts, expect_response};
 use crate::{Client, Error};
 
@@ -124,7 +124,7 @@ impl Client {
             status = self.recovery_status(RecoveryStep::Status, timeouts).await?;
         }
 
-        let (mut steps, mut report) = plan::plan(&status, &inventory, &options.choices)?;
+        let (mut steps, mut report) = plan(&status, &inventory, &options.choices)?;
         if is_healthy {
             steps.clear();
         }

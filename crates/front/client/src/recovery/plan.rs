@@ -122,7 +122,7 @@ impl RecoveryReport {
 }
 
 /// Returns the steps for the leader to log, in order, and the report for the user.
-pub(super) fn plan(
+pub fn plan(
     status: &RecoveryStatus,
     inventory: &Inventory,
     choices: &Choices,
@@ -239,10 +239,11 @@ pub(super) fn plan(
     }
     let holds = |it: &Fact| match it {
         Fact::Renamed(_) => false,
-        Fact::Kept(job) => stays(job),
+        Fact::Kept(job) | Fact::Inherited(job) => stays(job),
         _ => true,
     };
     changes.facts.extend(inventory.other_facts.iter().copied().filter(holds));
+    changes.facts.extend(inventory.disproved().map(Fact::Disproved));
     // The catalog hands these on to new disks. A worker that is away may still have their manifests.
     let was_lost = |job: &JobId| status.state != RecoveryState::NotNeeded && is_unaccounted(job);
     changes.lost_drops = recorded_drops.iter().copied().filter(was_lost).collect();

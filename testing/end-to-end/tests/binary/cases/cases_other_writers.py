@@ -110,7 +110,6 @@ def a_job_into_an_iceberg_table_with_days_and_hours_commits() -> str | None:
 
 
 @case
-@known_issue("B733", "reports None")
 def a_repeat_that_finds_its_commit_in_the_table_reports_its_changed_rows() -> str | None:
     write_deltalake("t", pa.table({"id": range(100)}))
     delete = ["sql", "DELETE FROM t WHERE id < 7", "--job-id=erase", *ALONE]

@@ -213,7 +213,6 @@ def attached_and_served() -> Iterator[tuple[Nodes, Endpoint]]:
 
 
 @case
-@known_issue("B753", "is served again", is_a_race=True)
 def a_leased_version_of_a_dropped_table_is_not_served_after_a_restore() -> str | None:
     with attached_and_served() as (nodes, endpoint):
         nodes.must("load", "other", "w0/input/t")

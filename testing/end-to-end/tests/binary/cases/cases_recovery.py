@@ -295,7 +295,6 @@ def of_two_opposite_choices_at_once_only_one_succeeds() -> str | None:
 
 
 @case
-@known_issue("B615", "recover exited 3")
 def a_recovery_does_not_wait_for_a_worker_that_has_retired() -> str | None:
     write("rows/0.parquet", k=range(100))
     with cluster(4) as nodes:
@@ -353,7 +352,6 @@ def a_backup_from_before_the_first_worker_does_not_hide_blank_disks() -> str | N
 
 
 @case
-@known_issue("B841", "the cluster serves on")
 def a_late_worker_stops_a_restored_cluster_that_has_restarted_since() -> str | None:
     with blank_disks_on_a_backup_from_before_the_first_worker() as nodes:
         # Its commit shows that the new disks are witnesses.
@@ -369,11 +367,55 @@ def a_late_worker_stops_a_restored_cluster_that_has_restarted_since() -> str | N
 
         late = nodes.address("w0")
         awaited(lambda: has_stopped() or late in str(nodes.outcome("status").get("workers")))
-        return unless(has_stopped(), "the cluster serves on, without the tables of its last worker")
+        return undoes_the_delete(nodes) if has_stopped() else "the cluster serves on"
+
+
+def wait_until_filled(*workers: str) -> None:
+    awaited(lambda: not any(Path(it, "data/blank.lazyjoin").exists() for it in workers))
 
 
 @case
-@known_issue("B752", "choose another --job-id")
+def blank_disks_on_an_early_backup_are_asked_about_though_its_coordinators_are_lost() -> str | None:
+    with blank_disks_on_a_backup_from_before_the_first_worker() as nodes:
+        wait_until_filled("w1", "w2")
+        nodes.kill(*nodes.coordinators)
+        nodes.start("w0")
+        nodes.lose_coordinators()
+        return undoes_the_delete(nodes)
+
+
+@case
+def an_early_backup_stays_disproved_when_its_coordinators_are_lost() -> str | None:
+    with blank_disks_on_a_backup_from_before_the_first_worker() as nodes:
+        wait_until_filled("w1", "w2")
+        nodes.start("w0")
+        awaited(lambda: list(Path().glob("w0/data/recovered/*-disproved")))
+        nodes.lose_coordinators()
+        if problem := undoes_the_delete(nodes):
+            return problem
+        # Disks that are filled once the operator has decided are as good as any.
+        nodes.must("recover", f"--accept-lost-disk={nodes.address('w1')},{nodes.address('w2')}")
+        nodes.add("w3")
+        wait_until_filled("w3")
+        nodes.lose_coordinators()
+        recovery = nodes.outcome("recover")
+        return unless(recovery.code == 0, f"the next recover {recovery}")
+
+
+@case
+def a_late_worker_stops_a_restored_cluster_that_has_been_recovered_without_it() -> str | None:
+    with blank_disks_on_a_backup_from_before_the_first_worker() as nodes:
+        awaited(lambda: nodes.outcome("load", "later", "arrivals", "--replace").code == 0)
+        wait_until_filled("w1", "w2")
+        nodes.lose_coordinators()
+        nodes.must("recover")
+        nodes.start("w0")
+        late = nodes.address("w0")
+        awaited(lambda: nodes.outcome("tables").code or late in str(nodes.outcome("status").get("workers")))
+        return undoes_the_delete(nodes)
+
+
+@case
 def a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input() -> str | None:
     append = ["sql", "FROM arrivals", "--into", TABLE, "--append", "--job-id=night"]
     write("rows/0.parquet", k=range(100))
@@ -384,4 +426,7 @@ def a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_inpu
         nodes.lose_coordinators()
         nodes.must("recover")
         repeat = nodes.outcome(*append)
-        return unless(repeat.code == 0, f"the repeat {repeat}")
+        if repeat.code or "does not reflect" not in str(repeat["warnings"]):
+            return f"the repeat {repeat}"
+        other = nodes.outcome("sql", "FROM arrivals WHERE k > 5", *append[2:])
+        return unless(other.code == 2, f"another statement under its id {other}")

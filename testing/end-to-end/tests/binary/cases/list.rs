@@ -286,6 +286,9 @@ cases! {
     a_backup_from_before_the_first_worker_does_not_hide_blank_disks,
     // B841
     a_late_worker_stops_a_restored_cluster_that_has_restarted_since,
+    a_late_worker_stops_a_restored_cluster_that_has_been_recovered_without_it,
+    blank_disks_on_an_early_backup_are_asked_about_though_its_coordinators_are_lost,
+    an_early_backup_stays_disproved_when_its_coordinators_are_lost,
     // B890
     a_cancel_of_no_job_is_refused_for_good_whichever_reply_is_lost,
     // B752

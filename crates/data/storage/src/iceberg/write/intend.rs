@@ -32,7 +32,7 @@ use crate::iceberg::metadata::Metadata;
 use crate::iceberg::table::Table;
 use crate::iceberg::unreadable;
 use crate::output::{
-    CHANGED_SINCE_READ, Edit, Found, Matches, Notes, Receipt, Run, check_refreshable,
+    CHANGED_SINCE_READ, Details, Edit, Found, Notes, Receipt, Run, check_refreshable,
     relies_on_all_rows, removed_by,
 };
 use crate::{Buckets, Result};
@@ -52,7 +52,7 @@ const TOTALS: [[&str; 3]; 6] = [
 
 pub(crate) async fn intend(
     buckets: &Buckets,
-    Publication { write, output, matches, .. }: &Publication,
+    publication @ Publication { write, output, .. }: &Publication,
     edit: &Edit,
     Notes { warnings, replaced_refresh }: &mut Notes,
 ) -> Result<Found<Intent>> {
@@ -79,16 +79,10 @@ pub(crate) async fn intend(
         (None, Some(it)) => check_created_meanwhile(buckets, write, &table, it).await?,
         (Some(_), _) => {}
     }
-    let receipt = Receipt {
-        job: write.job,
-        fingerprint: Run::of(
-            write,
-            metadata.as_ref().map(|it| it.identity(MAIN_BRANCH)).as_slice(),
-        )
-        .fingerprint(),
-        commit: edit.totals(snapshot_id(write.job) as u64),
-    };
-    let matches = Matches(*matches);
+    let identity = metadata.as_ref().map(|it| it.identity(MAIN_BRANCH));
+    let fingerprint = Run::of(write, identity.as_slice()).fingerprint();
+    let receipt = Receipt::new(write.job, fingerprint, edit.totals(snapshot_id(write.job) as u64));
+    let details = Details::of(publication);
     let per_manifest = files_per_manifest(&base);
     // A partition that does not fit its type is refused before anything is written.
     let (mut added, mut partitions) =
@@ -188,7 +182,7 @@ pub(crate) async fn intend(
         "sequence-number": sequence_number,
         "timestamp-ms": time_millis,
         "manifest-list": manifest_list,
-        "summary": summarise(write, receipt.fingerprint, matches, &writer.counts, inherited),
+        "summary": summarise(write, receipt.fingerprint, details, &writer.counts, inherited),
         "schema-id": base.schema.schema_id(),
         "first-row-id": next_row_id.map(|_| first_row_id),
         "added-rows": next_row_id.map(|it| it - first_row_id),
@@ -205,7 +199,7 @@ pub(crate) async fn intend(
     // Properties are read with every load of the table, so only an id that a user chose gets one.
     if !write.is_name_generated {
         let properties =
-            json!({ receipt_property(&write.job_name): format!("{receipt}/{matches}") });
+            json!({ receipt_property(&write.job_name): format!("{receipt}/{details}") });
         updates.push(json!({ "action": "set-properties", "updates": properties }));
     }
     *replaced_refresh = current.filter(|_| write.mode.replaces_all()).and_then(marked_refresh);
@@ -375,7 +369,7 @@ fn is_damage(fault: &Fault) -> bool {
 fn summarise(
     write: &TableWrite,
     fingerprint: u64,
-    matches: Matches,
+    details: Details,
     counts: &BTreeMap<&str, u64>,
     current: Option<&TableMetadata>,
 ) -> BTreeMap<String, String> {
@@ -404,7 +398,7 @@ fn summarise(
         ("operation", operation.into()),
         ("engine-name", "lazyjoin".into()),
         (JOB_NAME, write.job_name.clone()),
-        (MATCHES, matches.to_string()),
+        (MATCHES, details.to_string()),
         (FINGERPRINT, format!("{fingerprint:016x}")),
     ]);
     entries.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()

@@ -52,7 +52,7 @@ use self::rivals::Slot;
 use super::metadata::Metadata;
 use super::table::Table;
 use super::unreadable;
-use crate::output::{Matches, Receipt, Run};
+use crate::output::{Details, Receipt};
 use crate::{Buckets, Result};
 
 /// The keys that lazyjoin adds to a snapshot's summary.
@@ -136,12 +136,7 @@ fn committed_earlier(write: &TableWrite, metadata: &Metadata) -> Result<Option<C
     else {
         return Ok(None);
     };
-    let fingerprint =
-        summary(snapshot, FINGERPRINT).and_then(|it| u64::from_str_radix(it, 16).ok());
-    if !fingerprint.is_some_and(|it| Run::of(write, &[identity]).repeats(it)) {
-        return Err(Failure::JobNameTaken(write.job_name.clone()).into());
-    }
-    Ok(Some(commit_in(snapshot)))
+    receipt_in(snapshot).repeated_by(write, &[identity]).map(Some)
 }
 
 /// Shows a commit to readers of the version hint, and records it. Whoever reports one calls this first.
@@ -164,12 +159,17 @@ async fn secure_current(buckets: &Buckets, table: &Table, metadata: &Metadata) -
     }
 }
 
-fn commit_in(snapshot: &Snapshot) -> Commit {
+/// A snapshot does not tell its job's id.
+fn receipt_in(snapshot: &Snapshot) -> Receipt {
     let count = |name| summary(snapshot, name).and_then(|it| it.parse().ok()).unwrap_or(0);
     let (files, rows, bytes) =
         (count("added-data-files"), count("added-records"), count("added-files-size"));
-    let matches = summary(snapshot, MATCHES).and_then(Matches::parse).unwrap_or_default().0;
-    Commit { version: snapshot.snapshot_id() as u64, files, rows, bytes, matches }
+    let version = snapshot.snapshot_id() as u64;
+    let commit = Commit { version, files, rows, bytes, ..Commit::default() };
+    let fingerprint =
+        summary(snapshot, FINGERPRINT).and_then(|it| u64::from_str_radix(it, 16).ok());
+    let details = Details::parse(summary(snapshot, MATCHES).unwrap_or(""));
+    Receipt::new(JobId(0), fingerprint.unwrap_or(0), commit).with(details)
 }
 
 /// The table's property that holds a job's receipt, which outlives its snapshot.

@@ -16,7 +16,7 @@ use super::lineage::marked_refresh;
 use super::prepare::has_every_snapshot;
 use super::rivals::load_final;
 use super::{
-    Numbered, commit_in, receipt_of_any_try, receipt_property, secure, server, snapshot_id,
+    Numbered, receipt_in, receipt_of_any_try, receipt_property, secure, server, snapshot_id,
 };
 use crate::iceberg::manifest::{self, ColumnTypes};
 use crate::iceberg::metadata::Metadata;
@@ -93,7 +93,7 @@ pub(crate) async fn find_commit(
     let receipt = receipt_of_any_try(&write.job_name, write.task(), table);
     let commit = receipt.map_or(Ok(None), |it| it.commit_of(write))?;
     let id = write.reported_version.map_or(snapshot_id(write.job), |it| it as i64);
-    let commit = commit.or_else(|| table.snapshot_by_id(id).map(|it| commit_in(it)));
+    let commit = commit.or_else(|| table.snapshot_by_id(id).map(|it| receipt_in(it).commit));
     if let Some(commit) = commit {
         let table = table_of(write).await?;
         server::check_commit(buckets, &table, &metadata, commit.version).await?;
