@@ -22,6 +22,10 @@ const TURN_POLL: Duration = Duration::from_millis(100);
 const SCANS: &str = "read_parquet('scans/*/*/*.parquet') AS scans";
 const PARCELS: &str = "read_parquet('parcels/*.parquet') AS parcels";
 const NOTES: &str = "read_parquet('notes/*.parquet') AS notes";
+/// What the statements of `edited` leave of `days`.
+const DAYS: &str =
+    "(SELECT range AS id, range // 200000 AS day, (day < 2 AND id % 1000 = 2)::INT AS n
+    FROM range(400100) WHERE if(day = 2, id % 2 = 0, id % 1000 <> 1) UNION ALL VALUES (-1, 0, 2))";
 
 /// What a released binary has left of a cluster, in a shell's folder.
 struct Stopped {
@@ -305,6 +309,11 @@ fn a_cluster_that_c19fc0fc_stopped_starts_whole_and_refreshes_its_results() {
     refresh_the_results_of("c19fc0fc-stopped");
 }
 
+#[test]
+fn a_cluster_that_8c22211a_stopped_starts_whole_and_refreshes_its_results() {
+    refresh_the_results_of("8c22211a-stopped");
+}
+
 fn refresh_the_results_of(fixture: &str) {
     let mut cluster = Stopped::unpack(fixture);
     cluster.start();
@@ -343,10 +352,10 @@ fn statements_change_the_tables_that_c19fc0fc_stored() {
     cluster.check_rows("refreshed", "id, scan, city", &rest);
 }
 
-/// That build stored no lineages, and its formats are those of release 8c22211a.
+/// That release stored no lineages.
 #[test]
-fn the_edits_of_bad6e1b7_are_repeated_exactly_while_their_tables_have_them() {
-    let mut cluster = Stopped::unpack("bad6e1b7-edited");
+fn the_edits_of_8c22211a_are_repeated_exactly_while_their_tables_have_them() {
+    let mut cluster = Stopped::unpack("8c22211a-edited");
     cluster.start();
     let check = |cluster: &Stopped, jobs: &[(&str, i32)]| {
         for &(name, code) in jobs {
@@ -360,16 +369,24 @@ fn the_edits_of_bad6e1b7_are_repeated_exactly_while_their_tables_have_them() {
         let rest =
             "FROM (FROM notes UNION ALL FROM notes) WHERE id > 2 UNION ALL FROM notes WHERE id = 9";
         cluster.check_rows("kept", "id, note", &format!("(WITH notes AS (FROM {NOTES}) {rest})"));
+        let sums = "SELECT day, n, count(*) AS ids, sum(id)::BIGINT AS total";
+        cluster.shell.ok(&format!("sql `{sums} FROM days GROUP BY day, n` --into sums --replace"));
+        cluster.check_rows(
+            "sums",
+            "day, n, ids, total",
+            &format!("({sums} FROM {DAYS} GROUP BY ALL)"),
+        );
     };
     let contained =
         ["kept-append", "kept-delete", "kept-last", "anew-last", "again-last"].map(|it| (it, 0));
     let gone = ["anew-append", "anew-delete", "again-append", "again-delete"].map(|it| (it, 2));
-    let jobs = [&contained[..], &gone].concat();
+    let days = ["days-delete", "days-update", "days-insert", "days-partition"].map(|it| (it, 0));
+    let jobs = [&contained[..], &days, &gone].concat();
     check(&cluster, &jobs);
 
     // The first edit by this build hands what the catalog knows on to the manifests.
-    for table in ["kept", "anew", "again"] {
-        cluster.shell.ok(&format!("sql `DELETE FROM {table} WHERE id = 77`"));
+    for table in ["kept", "anew", "again", "days"] {
+        cluster.shell.ok(&format!("sql `DELETE FROM {table} WHERE id = -77`"));
     }
     check(&cluster, &jobs);
     cluster.running.remove("coordinator-0");
@@ -405,6 +422,16 @@ fn a_cluster_of_48ea14f5_that_was_killed_during_jobs_finishes_them() {
 #[test]
 fn a_cluster_of_c19fc0fc_that_was_killed_during_jobs_finishes_them() {
     finish_the_jobs_of("c19fc0fc-killed", &["interrupted", "refreshed", "spanned"]);
+}
+
+#[test]
+fn a_cluster_of_8c22211a_that_was_killed_during_jobs_finishes_them() {
+    finish_the_jobs_of("8c22211a-killed", &["interrupted", "refreshed", "spanned"]);
+}
+
+#[test]
+fn a_refresh_into_delta_that_8c22211a_left_midway_starts_over() {
+    start_the_refresh_over("8c22211a-refreshing");
 }
 
 #[test]
@@ -525,6 +552,31 @@ fn a_drop_by_48ea14f5_outlasts_a_recovery_whether_or_not_this_build_has_run() {
         assert!(dropped.contains("dropped-later"), "{dropped}");
         assert!(!cluster.shell.tables().contains(&"dropped-later".into()));
     }
+}
+
+/// Only worker-2, which is away until the recovery, has the manifests of `dropped-later` and of `notes`.
+#[test]
+fn a_table_that_8c22211a_dropped_is_asked_about_once_later_versions_have_displaced_that_record() {
+    let mut cluster = Stopped::unpack("8c22211a-stopped");
+    cluster.launch(|node| node != "worker-2");
+    let others = ["worker-0", "worker-1"].map(|it| cluster.shell.path(it));
+    cluster.await_status(|status| status["leader"].is_string());
+    let notes = version(&cluster.shell, "notes");
+    wait_until(|| others.iter().any(|it| it.join(format!("recovered/{notes}-inherited")).exists()));
+    cluster.running.clear();
+    for data in &others {
+        fs::remove_file(data.join(format!("store/{notes}/manifest.json"))).ok();
+        entries(&data.join("dropped")).into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    }
+    for job in 0..20_000 {
+        fs::write(others[0].join(format!("dropped/{job:016x}-settled")), "").unwrap();
+    }
+    fs::remove_dir_all(cluster.shell.path("coordinator-0")).unwrap();
+    cluster.launch(|_| true);
+    let [dropped] = &disputed(&cluster.shell, "dropped-later")[..] else { panic!("one claimant") };
+    cluster.shell.ok(&format!("recover --set-aside {dropped}"));
+    assert_eq!(version(&cluster.shell, "notes"), notes);
+    assert!(!cluster.shell.tables().contains(&"dropped-later".into()));
 }
 
 /// One worker also has the records that it got from a catalog which never knew the table.
