@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
+from batches import Step, has_serial_order
 from data import digest
 from errands import CutShort, Errand
 from nemesis import Nemesis, a_round
@@ -169,6 +170,48 @@ def rival_inserters(it: Errand) -> None:
     it.claim(NO_LOST_UPDATE, f"the table after {outcomes}", place.read(NO_LOST_UPDATE), truth)
 
 
+def rival_droppers(it: Errand) -> None:
+    """Clients append to one table, insert into it, replace it and drop it, and repeat their appends."""
+    name, steps = it.table("contested"), list[Step]()
+    source = f"--table=s={an_input(it, 's', it.scans[:2000])}"
+
+    def words_of(kind: str, batch: int) -> list[str]:
+        rows = f"SELECT scan, {batch} AS batch FROM s"
+        job = [source, "--job-id", f"{it.name}-batch{batch}", *it.client.patience]
+        return {
+            "insert": ["sql", f"INSERT INTO t {rows}", f"--table=t={name}", *job],
+            "replace": ["sql", rows, "--into", name, "--replace", *job],
+            "drop": ["drop", name],
+        }.get(kind, ["sql", rows, "--into", name, "--append", *job])
+
+    def take(kind: str, batch: int) -> int:
+        began, expected = it.load.record.now(), (APPEND, [0, 1, 2, 3])
+        code: int = it.client.ask(words_of(kind, batch), errand=it.name, expected=expected)[0]
+        steps.append(Step(kind, batch, code, began, it.load.record.now()))
+        return code
+
+    def client(number: int, kinds: list[str]) -> None:
+        appended = []
+        for batch, kind in enumerate(kinds, 10 * number):
+            if take(kind, batch) == 0 and kind == "append":
+                appended.append(batch)
+            if appended:
+                take("repeat", it.rng.choice(appended))
+
+    plans = [["append"] * 4, ["insert"] * 4, it.rng.choices(["append", "insert"], k=4)]
+    plans.append(it.rng.choices(["drop", "drop", "replace", "append"], k=8))
+    take("append", -1)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(client, range(len(plans)), plans))
+    if take("append", -2) != 0 or any(step.code not in (0, 1, 2) for step in steps):
+        raise CutShort
+    found = it.cat(APPEND, name)
+    batches = frozenset(found["batch"].to_pylist())
+    it.claim(APPEND, "the number of rows of those batches", len(found), 2000 * len(batches))
+    is_serial = has_serial_order(steps, batches)
+    it.claim(APPEND, f"whether {steps} can leave {sorted(batches)}", is_serial, True)
+
+
 @a_round(2)
 def edits(it: Nemesis) -> None:
-    it.under_any_faults([one_editor, one_editor, rival_editors, rival_inserters])
+    it.under_any_faults([one_editor, one_editor, rival_editors, rival_inserters, rival_droppers])

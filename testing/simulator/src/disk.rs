@@ -8,6 +8,7 @@ use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WitnessedPosition, m
 
 use crate::data::Content;
 use crate::inputs::Times;
+use crate::records::Records;
 
 #[derive(Default)]
 pub struct Disk {
@@ -23,6 +24,7 @@ pub struct Disk {
     pub witnessed_position: Option<WitnessedPosition>,
     /// The jobs whose manifests it keeps.
     pub manifests: BTreeSet<JobId>,
+    pub records: Records,
     /// When a fault last destroyed each synced segment. The oracle uses this to tell a copy that
     /// was lost after it was confirmed from one that never existed.
     pub destroyed: BTreeMap<SegmentId, Duration>,
@@ -107,5 +109,6 @@ impl Disk {
         }
         self.witnessed_position = None;
         self.manifests.clear();
+        self.records.were_lost = true;
     }
 }

@@ -1,5 +1,6 @@
 //! The family of seeds in which several clients race to append to one table, insert into it, change it by its own
-//! rows, replace it and drop it, and then repeat their jobs. [The oracle](crate::oracle) wants one serial order of all that.
+//! rows, replace it and drop it, and then repeat their jobs. [The oracle](crate::oracle) wants one serial order of all that,
+//! which a recovery at any moment must continue.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -58,7 +59,7 @@ impl Scenario {
             }
         }
         scenario.clients[0].operations.push_back(run(append("night-1".into())));
-        scenario
+        Scenario { tries_recoveries: true, ..scenario }
     }
 }
 

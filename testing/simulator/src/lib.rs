@@ -39,6 +39,7 @@ mod queries;
 mod quorum;
 mod racks;
 mod reading_back;
+mod records;
 mod refreshes;
 mod replicas;
 pub mod scale;

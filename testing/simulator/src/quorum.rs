@@ -23,7 +23,7 @@ use crate::session::{Report, Session};
 use crate::world::World;
 use crate::{client, oracle};
 
-const CLUSTER: ClusterId = ClusterId(1);
+pub const CLUSTER: ClusterId = ClusterId(1);
 const ELECTION_SECONDS: std::ops::Range<f64> = 0.2..1.5;
 
 #[derive(Default)]

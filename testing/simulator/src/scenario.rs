@@ -53,6 +53,8 @@ pub struct Scenario {
     /// progress.
     pub has_slow_cpu: bool,
     pub keeps_one_copy: bool,
+    /// Whether [the oracle](crate::oracle::recoveries) recovers the disks again and again.
+    pub tries_recoveries: bool,
     /// The coordinators' `--changed-keys-max`.
     pub changed_keys_max: Option<u64>,
     pub message_delay_max: Duration,
@@ -152,6 +154,7 @@ impl Scenario {
             random,
         };
         Scenario {
+            tries_recoveries: false,
             seed: generator.random.random(),
             has_slow_cpu,
             keeps_one_copy: ONE_COPY_SEEDS.contains(&seed),

@@ -5,7 +5,7 @@ use crate::env::{Environment, STEP, trace};
 use crate::fault::{ActiveFault, InjectedFault};
 use crate::host::Host;
 use crate::nights::Nights;
-use crate::oracle::liveness;
+use crate::oracle::{liveness, recoveries};
 use crate::quorum::Quorum;
 use crate::scenario::{InputFile, Scenario};
 use crate::worker::{Process, traffic};
@@ -26,6 +26,8 @@ pub struct World {
     pub pending_faults: Vec<InjectedFault>,
     pub active_faults: Vec<ActiveFault>,
     pub nights: Nights,
+    /// Present if a recovery is tried whenever its outcome, or what is due, may have changed.
+    pub recoveries: Option<recoveries::Trials>,
 }
 
 impl World {
@@ -46,7 +48,17 @@ impl World {
         let quorum = Quorum::new(scenario.keeps_one_copy, scenario.changed_keys_max);
         // The last worker has none of the user's files.
         let nights = Nights::of(scenario.initial_workers.saturating_sub(1));
-        World { env, hosts, quorum, clients, pending_faults, active_faults: Vec::new(), nights }
+        let recoveries = scenario.tries_recoveries.then(Default::default);
+        World {
+            env,
+            hosts,
+            quorum,
+            clients,
+            pending_faults,
+            active_faults: Vec::new(),
+            nights,
+            recoveries,
+        }
     }
 
     /// Returns once all jobs have ended and the cluster is repaired and idle, or a promise is
@@ -75,6 +87,7 @@ impl World {
         }
         traffic::step(self);
         table::step(&mut self.env);
+        recoveries::step(self);
         self.env.now += STEP;
     }
 }

@@ -164,7 +164,8 @@ fn a_rewrite_removes_exactly_its_marked_rows_or_fails_while_workers_die_and_riva
 fn edits_drops_replacements_and_repeats_of_a_table_have_one_serial_order() {
     let paths =
         ["a commit that it had not seen", "the repeat of an edit was refused", "InputReplaced"];
-    keeps_every_promise(HISTORY_SEEDS.start, 300, &paths);
+    let recoveries = ["had to ask", "not yet confirmed", "confirmed a repeat", "refused a repeat"];
+    keeps_every_promise(HISTORY_SEEDS.start, 300, &[&paths[..], &recoveries].concat());
 }
 
 #[test]

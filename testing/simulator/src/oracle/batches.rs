@@ -119,6 +119,14 @@ impl Batches {
         one == other
     }
 
+    pub(super) fn contains(&self, version: JobId, job: &str) -> bool {
+        self.versions[&version].jobs.contains(job)
+    }
+
+    pub(super) fn files(&self, version: JobId) -> &[FileStats] {
+        &self.versions[&version].files
+    }
+
     pub(super) fn gone_at(&self, job: &str) -> Option<Duration> {
         self.gone_at.get(job).copied()
     }

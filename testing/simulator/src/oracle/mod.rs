@@ -14,6 +14,7 @@ mod endings;
 mod history;
 pub mod liveness;
 mod readings;
+pub mod recoveries;
 mod replicas;
 pub mod replies;
 mod results;

@@ -129,7 +129,8 @@ pub fn answer(
             Ok(Answer::InputsVerified(files.into_iter().map(verify).collect()))
         }
         // A real worker keeps this position in a file's name, so it can do that on a full disk.
-        Question::Witness(witnessed_position, _) => hardware.try_read(env).map(|()| {
+        Question::Witness(witnessed_position, facts) => hardware.try_read(env).map(|()| {
+            hardware.disk.records.witness(facts);
             env.history.record_witnessed(hardware.spec.number, witnessed_position.index);
             hardware.disk.witnessed_position =
                 hardware.disk.witnessed_position.max(Some(witnessed_position));
@@ -139,12 +140,11 @@ pub fn answer(
             .try_read(env)
             .and_then(|()| crate::table::answer(request, env))
             .map(Answer::Storage),
-        Question::StoreManifest { piece, .. } if !piece.is_last => {
-            hardware.try_write(env).map(|()| Answer::Appended)
-        }
-        Question::StoreManifest { job, .. } => hardware.try_write(env).map(|()| {
-            hardware.disk.manifests.insert(job);
-            Answer::Synced
+        Question::StoreManifest { job, piece } => hardware.try_write(env).map(|()| {
+            let is_last = piece.is_last;
+            hardware.disk.records.store(job, piece);
+            hardware.disk.manifests.extend(is_last.then_some(job));
+            if is_last { Answer::Synced } else { Answer::Appended }
         }),
         Question::Manifests => Ok(Answer::Manifests(
             hardware.disk.manifests.iter().copied().collect(),
