@@ -15,6 +15,7 @@ use lazyjoin_model::{
     ClusterId, JobRequest, Outcome, RefreshKind, Role, Timestamp, WitnessedPosition, WorkerId,
 };
 use lazyjoin_protocol::client::{JobState, Request, Response};
+use lazyjoin_protocol::sizes::encoded_bytes;
 use lazyjoin_refresh::Purpose;
 
 use self::worker::{Common, Used, Worker};
@@ -64,6 +65,8 @@ pub struct Night {
     stages: Vec<(Purpose, Duration, Duration)>,
     /// Of the result: those with rows, and hidden ones.
     pub files: [usize; 2],
+    /// Of the largest command, as a message, which is what the leader holds against its limit.
+    command_bytes_max: usize,
     /// Each is that of the worker with the highest.
     used: Used,
     /// Real CPU time inside the leader, in all and in its longest call.
@@ -161,6 +164,8 @@ impl Nights {
             Action::Log(batch) => {
                 let position =
                     WitnessedPosition { cluster: ClusterId(1), term: 1, index: batch.end() };
+                let sizes = batch.commands.iter().map(encoded_bytes);
+                self.night.command_bytes_max = sizes.fold(self.night.command_bytes_max, usize::max);
                 assert!(self.catalog.apply_batch(batch));
                 self.inbox.push(Input::Logged(position));
             }
@@ -235,9 +240,9 @@ impl Iterator for Nights {
 impl Night {
     /// That of a table with a row for each night.
     pub const HEADER: &str = "\
-        | Night | Refresh | Seconds | Attach | Stages, from and to | Files, hidden \
+        | Night | Refresh | Seconds | Attach | Stages, from and to | Files, hidden | Largest command, MB \
         | CPU s | Disk s | Received GB, of kept files | Leader CPU s, longest call |\n\
-        |--:|---|--:|--:|---|--:|--:|--:|--:|--:|";
+        |--:|---|--:|--:|---|--:|--:|--:|--:|--:|--:|";
 
     /// `None` unless it has committed.
     pub fn kind(&self) -> Option<RefreshKind> {
@@ -260,13 +265,14 @@ impl fmt::Display for Night {
         };
         write!(
             f,
-            "| {} | {refresh} | {} | {} | {} | {}, {} | {:.0} | {:.0} | {:.1}, {:.1} | {:.0}, {:.2} |",
+            "| {} | {refresh} | {} | {} | {} | {}, {} | {:.2} | {:.0} | {:.0} | {:.1}, {:.1} | {:.0}, {:.2} |",
             self.number,
             self.time.as_secs(),
             self.attach_time.as_secs(),
             Vec::from_iter(self.stages.iter().map(stage)).join(", "),
             self.files[0],
             self.files[1],
+            self.command_bytes_max as f64 / 1e6,
             self.used.cpu_seconds,
             self.used.disk_seconds,
             self.used.received_bytes / 1e9,
