@@ -12,19 +12,19 @@ use lazyjoin_wire::PROTOCOL_VERSION;
 #[test]
 fn messages_change_only_with_the_protocol_version() {
     let digests = [
-        ("Request", digest::<Request>(), 1728710322),
-        ("Response", digest::<Response>(), 3310638129),
+        ("Request", digest::<Request>(), 3199858046),
+        ("Response", digest::<Response>(), 4062768040),
         ("Hello", digest::<Hello>(), 3199110781),
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 161706555),
-        ("Order", digest::<Order>(), 1676047068),
-        ("Event", digest::<Event>(), 1148607915),
+        ("Order", digest::<Order>(), 702257440),
+        ("Event", digest::<Event>(), 3237004935),
         ("DataRequest", digest::<DataRequest>(), 3782447750),
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 414214117),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 3702812741),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 1309161976),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 961044557),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));

@@ -74,7 +74,9 @@ fn a_worker_is_sent_what_a_recovery_has_recalled() {
     script.leader.note_stale_founding(9);
     assert_eq!(round(&mut script, &mut has), [[]]);
     recover(&mut script, &names(2));
-    assert_eq!(round(&mut script.with_next_leader(), &mut has).concat(), names(2));
+    // Every round ends with what is known of gaps.
+    let all = [&[Fact::Disproved(9)], &names(2)[..], &[Fact::Disproved(9)]].concat();
+    assert_eq!(round(&mut script.with_next_leader(), &mut has).concat(), all);
 }
 
 #[track_caller]
