@@ -173,7 +173,7 @@ def the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed() -> s
         nodes.must("attach", "new", "new", "--min-copies=1")
         words = ["sql", "FROM new", "--into=t", "--append", "--job-id=night", "--json"]
         append = nodes.begin(*words, stall_timeout(15))
-        awaited(lambda: "state" in nodes.outcome("job", "night"))
+        awaited(lambda: nodes.outcome("job", "night").get("state") in ("running", "committed"))
         for name in nodes.workers:
             nodes.processes[name].terminate()
         ended = end(append)
