@@ -184,6 +184,18 @@ def test_keys_in_one_string_and_times_as_text(project: Project) -> None:
     assert (project.rows("keyed"), project.rows("batched")) == ([(1, 2)], [("2027-01-01",)])
 
 
+def test_a_batch_reads_and_replaces_the_same_times_of_text(project: Project) -> None:
+    times = ["2027-01-01", "2027-01-02 00:00:00", "2027-01-02 01:00:00+02", "2027-01-02T12:00:00"]
+    rows = ", ".join(f"('{it}')" for it in times)
+    project.write("models/scans.sql", f"{{{{ config(event_time='t') }}}} from (values {rows}) v(t)")
+    config = (
+        "incremental_strategy='microbatch', event_time='t', batch_size='day', begin='2027-01-01'"
+    )
+    incremental(project, "m", config, "select * from {{ ref('scans') }}")
+    project.run("run", "--event-time-start=2027-01-01", "--event-time-end=2027-01-04")
+    assert project.rows("m") == [(it,) for it in times]
+
+
 def test_a_view_that_becomes_batches_keeps_every_batch_and_no_old_row(project: Project) -> None:
     project.write("models/m.sql", "select date '2026-01-01' as day")
     project.run("run")

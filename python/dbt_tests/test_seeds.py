@@ -1,5 +1,7 @@
 """Seeds as people and spreadsheets save them."""
 
+from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 
 import pytest
@@ -22,6 +24,23 @@ from dbt.adapters.lazyjoin import seeds
             {"phone": ["+4712"], "share": ["12%"], "zip": ["0150"], "price": ["$5"]},
         ),
         ('note;n\n"two\r\nlines";.5\n', {"note": ["two\r\nlines"], "n": [0.5]}),
+        ("box;bay\n22T10;2E10\n42T11;15\n", {"box": ["22T10", "42T11"], "bay": ["2E10", "15"]}),
+        (
+            "sum;id\n12345678901234567.89;340434161094022115\n1;NaN\n",
+            {"sum": [Decimal("12345678901234567.89"), 1], "id": ["340434161094022115", "NaN"]},
+        ),
+        ("x\n1.000000000000000056e-01\n1e5\n0.50000000000000000000\n", {"x": [0.1, 1e5, 0.5]}),
+        (
+            f"a;b;c\n{10**30 + 1};{10**40};1e+999\n",
+            {"a": [10**30 + 1], "b": [str(10**40)], "c": ["1e+999"]},
+        ),
+        (
+            "a;b\n2027-01-02T03:04:05.123456;2027-01-02T03:04:05.123456789\n;\n",
+            {
+                "a": [datetime.fromisoformat("2027-01-02T03:04:05.123456"), None],
+                "b": ["2027-01-02T03:04:05.123456789", None],
+            },
+        ),
         ("zone;rate\n1;3\n2;12,50\n", "line 3 .* `12,50` for `rate`"),
         ("zone,rate\n1,3\n", "set `delimiter`"),
         ("zone;rate\n1\n", "line 2 .* 1 values"),

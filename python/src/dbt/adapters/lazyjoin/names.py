@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from dbt.adapters.base import BaseRelation, Column
+from dbt.adapters.base.relation import EventTimeFilter
 from dbt.adapters.contracts.relation import ComponentName, RelationConfig
 from dbt_common.exceptions import DbtRuntimeError
 
@@ -90,6 +91,12 @@ class LazyjoinRelation(BaseRelation):
         if self.location is not None:
             return literal(self.location)
         return super().render() if self.is_cte else ".".join(map(quote, self._parts()))
+
+    def _render_event_time_filtered(self, event_time_filter: EventTimeFilter) -> str:
+        """dbt compares with bare text, which a column of text would meet as text."""
+        time = f"cast({event_time_filter.field_name} as timestamptz)"
+        bounds = ((">=", event_time_filter.start), ("<", event_time_filter.end))
+        return " and ".join(f"{time} {sign} timestamptz '{at}'" for sign, at in bounds if at)
 
     def _parts(self) -> list[str]:
         """A name that dbt does not quote is in lower case, as its cache of relations expects."""

@@ -19,8 +19,12 @@ from dbt.adapters.lazyjoin.session import logger
 
 # As a number it would lose nothing, as a postcode's zero, a phone's plus or a unit would be lost.
 _PLAIN_NUMBER = re.compile(
-    r"(?i)null|-?(nan|inf|infinity|(0|[1-9]\d*|(?=\.\d))(\.\d*)?(e[+-]?\d+)?)|\+\d+\.\d+|"
+    r"(?i)-?(nan|inf|infinity|(0|[1-9]\d*|(?=\.\d))(\.\d*)?(e[+-]?\d+)?)|\+\d+\.\d+"
 )
+_CODE = re.compile(r"(?i)\d+(e\d+)?")
+# A whole date, and no digit below the microsecond. dbt also takes `22T10` for a time.
+_PLAIN_TIME = re.compile(r"(\d{4}-\d\d?-\d\d?|\d{8})[ T]+[\d:]+([.,]\d{1,6}0*)?(Z|[+-][\d:]+)?")
+_NULLS = ("null", "")
 
 
 def read(file: Path, delimiter: str, typed: Collection[str]) -> pa.Table:
@@ -28,25 +32,41 @@ def read(file: Path, delimiter: str, typed: Collection[str]) -> pa.Table:
     names, rows = _cells(file, delimiter)
     if unknown := {it.lower() for it in typed} - {it.lower() for it in names}:
         logger.warning(f"`{file.name}` has no column `{min(unknown)}`, which `column_types` names")
-    texts = [it for it in names if it.lower() in {name.lower() for name in typed}]
-    guessed = build_type_tester(texts).run(list(rows.values()), names)
-    for at, (name, kind) in enumerate(zip(names, guessed, strict=True)):
-        if not isinstance(kind, agate.Number):
-            continue
-        odd = {
-            n: row[at] for n, row in rows.items() if not _PLAIN_NUMBER.fullmatch(row[at].strip())
-        }
-        for line, value in odd.items():
-            if "," in value:
-                raise DbtRuntimeError(
-                    f"line {line} of `{file.name}` has `{value}` for `{name}`, whose comma may "
-                    "mark decimals or thousands; write it like 1234.5, or make the column text "
-                    "in `column_types`"
-                )
-        texts += [name] if odd else []
-    seed = agate.Table(list(rows.values()), names, build_type_tester(texts))
-    columns = [_array(column.data_type, list(column.values())) for column in seed.columns]
-    return pa.Table.from_arrays(columns, names=list(seed.column_names))
+    columns = []
+    for at, name in enumerate(names):
+        cells = {line: row[at] for line, row in rows.items()}
+        is_typed = name.lower() in (it.lower() for it in typed)
+        guessed = None if is_typed else _guessed(cells, f"`{file.name}`", name)
+        as_text = [agate.Text(null_values=_NULLS).cast(it) for it in cells.values()]
+        columns.append(pa.array(as_text, pa.string()) if guessed is None else guessed)
+    return pa.Table.from_arrays(columns, names=names)
+
+
+def _guessed(cells: dict[int, str], file: str, name: str) -> "pa.Array[Any] | None":
+    """The cells in the type that dbt guesses, unless that would lose something of one."""
+    [kind] = build_type_tester([]).run([[it] for it in cells.values()], [name])
+    values = [kind.cast(it) for it in cells.values()]
+    written = {line: it.strip() for line, it in cells.items() if it.strip().lower() not in _NULLS}
+    match kind:
+        case Integer() | agate.Number():
+            for line, text in written.items():
+                if "," in text:
+                    raise DbtRuntimeError(
+                        f"line {line} of {file} has `{text}` for `{name}`, whose comma may mark "
+                        "decimals or thousands; write it like 1234.5, or make the column text "
+                        "in `column_types`"
+                    )
+            if _are_numbers(written.values()):
+                # dbt's own values are rounded to 28 digits.
+                return _numbers([Decimal(written[it]) if it in written else None for it in cells])
+        case agate.Boolean():
+            return pa.array(values, pa.bool_())
+        case agate.Date():
+            return pa.array(values, pa.date32())
+        case agate.DateTime() if all(map(_PLAIN_TIME.fullmatch, written.values())):
+            has_zone = any(it and it.tzinfo for it in values)
+            return pa.array(values, pa.timestamp("us", "UTC" if has_zone else None))
+    return None
 
 
 def _cells(file: Path, delimiter: str) -> tuple[list[str], dict[int, list[str]]]:
@@ -84,28 +104,32 @@ def _cells(file: Path, delimiter: str) -> tuple[list[str], dict[int, list[str]]]
     return [names[at] for at in kept], {n: [row[at] for at in kept] for n, row in rows.items()}
 
 
-def _array(kind: agate.DataType, values: list[Any]) -> "pa.Array[Any]":
+def _are_numbers(texts: Collection[str]) -> bool:
+    """`2E10` is a code, unless a point or a sign shows that its column has measures."""
+    are_codes = all(map(_CODE.fullmatch, texts)) and not all(map(str.isdigit, texts))
+    return not are_codes and all(map(_PLAIN_NUMBER.fullmatch, texts))
+
+
+def _numbers(values: list[Decimal | None]) -> "pa.Array[Any] | None":
+    """In the first of integer, double and decimal that keeps every digit."""
     present = [it for it in values if it is not None]
-    match kind:
-        case Integer() | agate.Number() if all(_is_whole(it) for it in present):
-            bits = max((int(it).bit_length() for it in present), default=0)
-            wide = pa.int64() if bits < 64 else pa.decimal128(38, 0)
-            return pa.array(
-                [it if it is None else int(it) for it in values], pa.int32() if bits < 32 else wide
-            )
-        case agate.Number():
-            return pa.array([it if it is None else float(it) for it in values], pa.float64())
-        case agate.Boolean():
-            return pa.array(values, pa.bool_())
-        case agate.Date():
-            return pa.array(values, pa.date32())
-        case agate.DateTime():
-            has_zone = any(it.tzinfo for it in present)
-            return pa.array(values, pa.timestamp("us", "UTC" if has_zone else None))
-        case _:
-            return pa.array(values, pa.string())
+    # By how it is written, so `1.0` is not.
+    are_whole = all(it.as_tuple().exponent == 0 for it in present)
+    if are_whole and (bits := max((int(it).bit_length() for it in present), default=0)) < 64:
+        whole = [it if it is None else int(it) for it in values]
+        return pa.array(whole, pa.int32() if bits < 32 else pa.int64())
+    if not are_whole and all(map(_is_a_double, present)):
+        return pa.array([it if it is None else float(it) for it in values], pa.float64())
+    if not all(it.is_finite() for it in present):
+        return None
+    scale = max(0, *(-int(it.as_tuple().exponent) for it in present))
+    digits = max(0, *(it.adjusted() + 1 for it in present)) + scale
+    return pa.array(values, pa.decimal128(38, scale)) if digits <= 38 else None
 
 
-def _is_whole(number: int | Decimal) -> bool:
-    """By how it is written, so `1.0` is not."""
-    return isinstance(number, int) or (number.is_finite() and number.as_tuple().exponent == 0)
+def _is_a_double(number: Decimal) -> bool:
+    """Whether the nearest double gives it back, in its shortest form or with as many digits."""
+    if not number.is_finite():
+        return True
+    double, places = float(number), len(number.as_tuple().digits) - 1
+    return number in (Decimal(repr(double)), Decimal(f"{double:.{places}e}"))
