@@ -18,6 +18,8 @@ use crate::schema::Physical;
 /// A dictionary of this size, whose strings are all this short, may be copied into a batch as a whole.
 const SHARED_BYTES_MAX: usize = 48 << 10;
 const SHORT_BYTES_MAX: usize = 32;
+/// An entry then has two codes, two places, a hash, and up to eight slots of a hash table.
+const SHARED_ENTRY_BYTES: usize = 2 * 2 + 3 * 8 + 8 * 8;
 /// A dictionary whose values are this long on average holds blobs.
 const BLOB_BYTES_MIN: usize = 32 << 10;
 /// A valid dictionary of booleans has two values. The limit matters because it is always held in
@@ -81,11 +83,17 @@ impl Dictionary {
             Physical::Boolean => 0,
             _ => 8 * len,
         };
-        let reservation = stored
-            .page_spill
-            .try_reserve(held_bytes.saturating_sub(share_bytes.max(SPILLED_BYTES)));
-        let location = match reservation {
-            Some(reservation) => hold(&stored, len, physical, reservation, decompressor)?,
+        let beyond_share = |bytes: usize| bytes.saturating_sub(share_bytes.max(SPILLED_BYTES));
+        let location = match stored.page_spill.try_reserve(beyond_share(held_bytes)) {
+            Some(mut reservation) => {
+                let mut values = decode(&stored, len, physical, decompressor)?;
+                if let Some(bytes) = shared_bytes(&values)
+                    && stored.page_spill.try_spare(&mut reservation, beyond_share(bytes))
+                {
+                    values = shared(&values);
+                }
+                Location::InMemory { values, _reservation: reservation }
+            }
             None if stored.uncompressed_bytes >= streamed_bytes_min.min(len * BLOB_BYTES_MIN) => {
                 Location::Streamed {
                     rest: PageSource::default(),
@@ -248,13 +256,12 @@ impl Dictionary {
 }
 
 /// Decodes the whole dictionary into memory.
-fn hold(
+fn decode(
     stored: &StoredPage,
     len: usize,
     physical: Physical,
-    _reservation: Reservation,
     decompressor: &mut Decompressor,
-) -> Result<Location> {
+) -> Result<Values> {
     /// A larger page is streamed, so that it is not in memory twice.
     const WHOLE_BYTES_MAX: usize = 2 << 20;
     let mut values = Values::new(physical.kind());
@@ -273,16 +280,24 @@ fn hold(
     if !values.data.is_empty() {
         values.data.extend_from_slice(&PADDING);
     }
-    if (1..=SHARED_BYTES_MAX).contains(&values.data.len())
-        && len < dictionary::Dictionary::ENTRIES_MAX
-        && values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX)
-    {
-        let (shared, places) = dictionary::Dictionary::of(&values.data, &values.words);
-        values = Values::new(values.kind);
-        values.begin_with(&shared);
-        values.words = places;
-    }
-    Ok(Location::InMemory { values, _reservation })
+    Ok(values)
+}
+
+/// The memory of [`shared`], if the values suit it.
+fn shared_bytes(values: &Values) -> Option<usize> {
+    let is_suited = (1..=SHARED_BYTES_MAX).contains(&values.data.len())
+        && values.len() < dictionary::Dictionary::ENTRIES_MAX
+        && values.words.iter().all(|&word| length_of(word) <= SHORT_BYTES_MAX);
+    is_suited.then(|| 2 * values.data.len() + SHARED_ENTRY_BYTES * values.len())
+}
+
+/// The same values, with a dictionary that batches can begin with.
+fn shared(values: &Values) -> Values {
+    let (dictionary, places) = dictionary::Dictionary::of(&values.data, &values.words);
+    let mut shared = Values::new(values.kind);
+    shared.begin_with(&dictionary);
+    shared.words = places;
+    shared
 }
 
 /// Starts to spill the dictionary. Nothing is written until a value is looked up.

@@ -56,6 +56,8 @@ const SLAB_BYTES: usize = SLAB_PIECES * PIECE_BYTES;
 pub struct PageSpill {
     page_spiller: PageSpiller,
     reserve_bytes: Rc<Cell<usize>>,
+    /// So much of the reserve is only for pages that would otherwise be spilled.
+    essential_bytes: usize,
     /// Keeps small data pages out of the reserve. Once spilled they are read in order, and a dictionary is not.
     pub favours_dictionaries: bool,
 }
@@ -89,6 +91,7 @@ impl PageSpill {
         PageSpill {
             page_spiller,
             reserve_bytes: Rc::new(Cell::new(reserve_bytes)),
+            essential_bytes: reserve_bytes / 2,
             favours_dictionaries: false,
         }
     }
@@ -97,6 +100,17 @@ impl PageSpill {
     pub fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
         self.reserve_bytes.set(self.reserve_bytes.get().checked_sub(bytes)?);
         Some(Reservation { reserve_bytes: self.reserve_bytes.clone(), bytes })
+    }
+
+    /// Raises a reservation to `bytes`, for something that only saves time. Returns whether there was room to spare.
+    pub fn try_spare(&self, reservation: &mut Reservation, bytes: usize) -> bool {
+        let (added, left) = (bytes.saturating_sub(reservation.bytes), self.reserve_bytes.get());
+        let has_room = added <= left.saturating_sub(self.essential_bytes);
+        if has_room {
+            self.reserve_bytes.set(left - added);
+            reservation.bytes += added;
+        }
+        has_room
     }
 
     pub fn may_park(&self, bytes: usize) -> bool {

@@ -5,6 +5,7 @@
 
 mod coded;
 mod combiner;
+mod decoded;
 mod delete_files;
 mod long_texts;
 mod marks;

@@ -14,6 +14,7 @@ use lazyjoin_model::{PartitionValues, Rewrite};
 use roaring::RoaringTreemap;
 
 use super::coded::Coded;
+use super::decoded::Decoded;
 use super::long_texts::{self, Needs};
 use crate::column::{Batch, Column, Kind, SLOT_BYTES, length_of};
 use crate::input::{
@@ -154,7 +155,8 @@ impl<'a> SplitReader<'a> {
         }
         let count = RowCounts { stored, candidates: rows(&groups), ..RowCounts::default() };
 
-        let (mut read, mut outputs, values) = (Vec::new(), Vec::new(), split.partition_values);
+        let (mut read, mut outputs) = (Decoded::default(), Vec::new());
+        let values = split.partition_values;
         for column in columns {
             if let Some(key) = &column.computed {
                 let operands = operand_sources(&key.operands, &input, values, &mut read)?;
@@ -177,11 +179,17 @@ impl<'a> SplitReader<'a> {
             LeafSource::Ids(first) => Some(first),
             _ => None,
         });
-        let reader =
-            Reader::of_rows(input, &read, groups, split.page_spiller, page_bytes, batch_bytes)?
-                .without(deleted)
-                .numbering(first_id)
-                .leaving_room(rows_max, copies.div_ceil(KEY_COPIES));
+        let reader = Reader::of_rows(
+            input,
+            &read.columns,
+            groups,
+            split.page_spiller,
+            page_bytes,
+            batch_bytes,
+        )?
+        .without(deleted)
+        .numbering(first_id)
+        .leaving_room(rows_max, copies.div_ceil(KEY_COPIES));
         let output = Batch::new(&kinds);
         Ok(SplitReader {
             reader,
@@ -397,13 +405,12 @@ fn growth(outputs: &[OutputSource], operands: &[LeafSource]) -> (usize, usize) {
     (bytes, copies)
 }
 
-/// Finds the source of each leaf of `column`. The column is added to `read`, the list of columns to
-/// decode, unless the file does not store it or it is there already.
+/// Finds the source of each leaf of `column`, which is added to `read` if the file stores it.
 fn leaf_sources(
     column: &Shipped,
     input: &Input,
     partition_values: &PartitionValues,
-    read: &mut Vec<Shipped>,
+    read: &mut Decoded,
 ) -> Result<Vec<LeafSource>> {
     let in_folder = column.source.partition_value(partition_values);
     let column =
@@ -457,14 +464,7 @@ fn leaf_sources(
         return defaults.zip(&column.leaves).map(constant).collect::<Option<_>>().ok_or_else(unfit);
     }
     input.check_meaning(&column.source)?;
-    let mut first = 0;
-    let is_known = read.iter().any(|other| {
-        let position = other.position_of(column);
-        first += position.unwrap_or(other.leaves.len());
-        position.is_some()
-    });
-    read.extend((!is_known).then(|| column.clone()));
-    Ok((first..first + column.leaves.len()).map(LeafSource::Leaf).collect())
+    Ok(read.add(column).map(LeafSource::Leaf).collect())
 }
 
 /// As [`leaf_sources`], for the one leaf of each operand.
@@ -472,7 +472,7 @@ fn operand_sources(
     operands: &[Operand],
     input: &Input,
     partition_values: &PartitionValues,
-    read: &mut Vec<Shipped>,
+    read: &mut Decoded,
 ) -> Result<Vec<LeafSource>> {
     let mut sources = Vec::new();
     for operand in operands {

@@ -80,7 +80,6 @@ def short_scratch_costs_a_hot_key_in_one_row_group_only_passes() -> str | None:
 
 
 @case
-@known_issue("B704", "it peaked at", is_a_race=True)
 def many_dictionaries_of_short_codes_are_read_within_memory() -> str | None:
     put_codes(letters=3, codes=7000, columns=120, rows=14_000)
     for number in range(1, 8):
@@ -91,7 +90,6 @@ def many_dictionaries_of_short_codes_are_read_within_memory() -> str | None:
 
 
 @case
-@known_issue("B704", "one page of each column")
 def a_file_of_many_small_dictionaries_is_not_refused() -> str | None:
     put_codes(letters=2, codes=26 * 26, columns=1700, rows=1500)
     join = outcome(*JOIN, *SMALLEST)
@@ -99,7 +97,6 @@ def a_file_of_many_small_dictionaries_is_not_refused() -> str | None:
 
 
 @case
-@known_issue("B705", "no progress", is_a_race=True)
 def a_join_of_49_000_columns_is_not_failed_as_stuck() -> str | None:
     values = pa.array(range(20))
     columns = {"k": values} | {f"c{number}": values for number in range(49_000)}
