@@ -121,9 +121,9 @@ pub use scan::{
 };
 pub use schema::{
     ColumnIdentity, DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError,
-    SchemaError, StoredAs, column_identities, columns, declare, evolved_column, logical_type,
-    merge_schema_into, partition_columns, plain_variant, scalar_text, self_describing_nodes,
-    split_untyped, unify,
+    SchemaError, StoredAs, column_identities, columns, declare, evolved_column, folder_types_file,
+    logical_type, merge_schema_into, partition_columns, plain_variant, scalar_text,
+    self_describing_nodes, split_untyped, unify,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use steps::{

@@ -1,5 +1,5 @@
 //! Turns Hive-style partition folders, such as `day=2027-01-01/`, into typed columns. Types are
-//! inferred by DuckDB's rules.
+//! inferred by DuckDB's rules, unless an export has stated them.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -45,6 +45,7 @@ pub fn add_partition_columns(
         return Ok((schema, partition_values));
     }
     let mut fields = schema::decode(&schema).map_err(|error| ([0, 0], error))?;
+    let mut stated = schema::take_folder_types(&mut fields);
     let mut first_with = HashMap::new();
     for (file, own) in partition_values.iter().enumerate() {
         for (name, _) in own.iter() {
@@ -85,6 +86,11 @@ pub fn add_partition_columns(
         }
         let values: BTreeSet<_> =
             partition_values.iter().filter_map(|own| of_folder(own, name)).collect();
+        let holds_all = |field: &Field| values.iter().all(|text| value(field, text).is_some());
+        if let Some(field) = stated.remove(name).filter(holds_all) {
+            fields.push(field.with(name, true));
+            continue;
+        }
         let is_instant = values.iter().any(|it| has_offset(it));
         let are_numbers = values.iter().all(|it| is_number(it));
         let mut types = values.into_iter().filter(|value| !is_null(value)).map(ValueType::of);

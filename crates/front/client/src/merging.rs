@@ -19,9 +19,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::{StreamExt, TryStreamExt, stream};
 use lazyjoin_model::{Deletes, DeletionVector, Encodings, FileStats, Layout, MIB, Table};
 use lazyjoin_rows::{
-    ExecContext, InPlace, JoinError, Mark, MergeSource, PieceFormat, ResolvedLayout,
-    SMALL_FILE_BYTES, encodings_of, evolved_column, is_mergeable, merge_files, parse_footer,
-    rewrite_file, scratch_in_memory,
+    Checksummer, ExecContext, InPlace, JoinError, Mark, MergeSource, PieceFormat, ResolvedLayout,
+    SMALL_FILE_BYTES, encodings_of, evolved_column, folder_types_file, is_mergeable, merge_files,
+    parse_footer, rewrite_file, scratch_in_memory,
 };
 use lazyjoin_storage::decode_deletion_vector;
 
@@ -87,7 +87,9 @@ impl Staging {
             Ok(Part::new(self.partitioned_part(&file.partition_values, index)?, file.stats))
         });
         let parts = self.rewrite_parts(table, parts.collect::<Result<_, Error>>()?).await?;
-        let (parts, obstacle) = self.merge_small_parts(table, parts, asked_bytes, threads).await?;
+        let (mut parts, obstacle) =
+            self.merge_small_parts(table, parts, asked_bytes, threads).await?;
+        parts.extend(self.write_folder_types(table, &parts)?);
         let warnings =
             Vec::from_iter(obstacle.map(|why| format!("some small files were not merged: {why}")));
         Ok(Exported { warnings, ..self.check(parts, table.rows(), threads).await? })
@@ -222,6 +224,30 @@ impl Staging {
         };
         let parts = parts.into_values().enumerate().map(renumber).collect::<Result<_, _>>();
         Ok((parts.map_err(self.writing())?, first_obstacle))
+    }
+
+    /// Writes one more part, with no rows, if the folders' names do not show the types of their columns.
+    fn write_folder_types(&self, table: &Table, parts: &[Part]) -> Result<Option<Part>, Error> {
+        let values = &table.files[0].partition_values;
+        if values.is_empty() {
+            return Ok(None);
+        }
+        let (root, path) = (self.contents(), self.partitioned_part(values, parts.len())?);
+        let below = |part: &'_ Part| Some(part.path.strip_prefix(&root).ok()?.to_str()?.to_owned());
+        let paths = Vec::from_iter(parts.iter().filter_map(below));
+        let write = || {
+            let footer = parse_footer(&File::open(&parts[0].path)?).map_err(io::Error::other)?;
+            let paths = Vec::from_iter(paths.iter().map(String::as_str));
+            let file = folder_types_file(&table.schema, &paths, (values, footer.file_metadata()));
+            let Some(bytes) = file.map_err(io::Error::other)? else { return Ok(None) };
+            let mut file = File::create(&path)?;
+            file.write_all(&bytes).and_then(|()| file.sync_all())?;
+            let mut sums = Checksummer::new();
+            sums.update(&bytes);
+            let checksum = sums.finish().checksum();
+            Ok(Some(Part { path, rows: 0, bytes: bytes.len() as u64, checksum }))
+        };
+        write().map_err(self.writing())
     }
 
     /// Writes a part with the columns of a schema and no rows.

@@ -59,9 +59,11 @@ pub fn unify(ours: &Schema, theirs: &Schema) -> Result<Schema, SchemaError> {
     if let Some(field) = fields.iter().find(|it| ranges.contains(it.name())) {
         return Err(SchemaError::RangeIndex { column: field.name().to_owned() });
     }
-    fields.iter_mut().for_each(|it| it.metadata.range_indexes.clear());
+    fields.iter_mut().for_each(Field::forget_statements_of_files);
     if let Some(first) = fields.first_mut() {
         first.metadata.range_indexes = ranges;
+        let stated = ours.iter().chain(&theirs).flat_map(|it| it.metadata.folder_types.clone());
+        first.metadata.folder_types = stated.collect();
     }
     let schema = encode(&fields).map_err(|_| SchemaError::Malformed)?;
     // Each is within the limits on a schema, but their union may not be.
@@ -82,9 +84,13 @@ impl Field {
     /// The column as a result has it, whose files all store it alike and under its own name.
     pub fn rewritten(mut self) -> Field {
         (self.metadata.evolution, self.metadata.stored_as) = Default::default();
-        self.metadata.range_indexes.clear();
+        self.forget_statements_of_files();
         self.metadata.partition_place = None;
         self.with_numbered_folders(false)
+    }
+
+    fn forget_statements_of_files(&mut self) {
+        (self.metadata.range_indexes, self.metadata.folder_types) = Default::default();
     }
 
     /// Whether its Parquet node says all that its values mean, so that a type derived from that

@@ -8,11 +8,19 @@ use parquet::basic::{LogicalType, TimeUnit};
 use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::Type;
 
-use super::{Evolution, Field, ScalarType, SchemaError, decode, node};
+use super::{Evolution, Field, ScalarType, SchemaError, decode, hint, node};
 use crate::partition_values;
 
 /// The columns of a table whose files are handed to other programs.
 pub struct InPlace(Vec<Field>);
+
+/// What decides the type that other programs give a column of one file.
+#[derive(PartialEq)]
+pub struct Description {
+    data_type: DataType,
+    is_masked: bool,
+    has_needed_hint: bool,
+}
 
 impl InPlace {
     pub fn of(schema: &Schema) -> Result<InPlace, SchemaError> {
@@ -32,14 +40,19 @@ impl InPlace {
         self.0.iter().all(|it| it.evolution() == Evolution::None && it.metadata.stored_as.is_none())
     }
 
-    /// What a file's footer makes of the table's columns for Arrow's readers and for pandas, who read a folder as its
+    /// What a file's footer makes of the table's columns for Arrow's readers, pandas and Polars, who read a folder as its
     /// first file says. It is `None` if the footer cannot be used.
-    pub fn as_described_by(&self, footer: &FileMetaData) -> Option<Vec<Option<(DataType, bool)>>> {
+    pub fn as_described_by(&self, footer: &FileMetaData) -> Option<Vec<Option<Description>>> {
         let stored = super::fields_of(footer).ok()?;
         let stored = HashMap::<_, _>::from_iter(stored.iter().map(|it| (it.name(), it)));
+        let has_hints = footer.key_value_metadata().is_some_and(|it| hint::stored(it).is_some());
         let described = |column: &Field| {
             let own = stored.get(column.name())?;
-            Some((own.hint.data_type().clone(), column.is_masked() && own.is_masked()))
+            Some(Description {
+                data_type: own.hint.data_type().clone(),
+                is_masked: column.is_masked() && own.is_masked(),
+                has_needed_hint: has_hints && own.needs_hint(),
+            })
         };
         Some(self.0.iter().map(described).collect())
     }

@@ -20,6 +20,7 @@ mod delta_columns;
 mod entries;
 mod evolution;
 mod fitting;
+mod folder_types;
 pub(crate) mod hint;
 mod identity;
 mod in_place;
@@ -45,7 +46,7 @@ use std::sync::Arc;
 use arrow_schema::{DataType, Field as Hint};
 use lazyjoin_model::{PartitionValues, Schema};
 use parquet::arrow::parquet_to_arrow_schema;
-use parquet::basic::{ConvertedType, Repetition};
+use parquet::basic::{ConvertedType, LogicalType, Repetition};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{FileMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
@@ -64,6 +65,8 @@ pub(crate) use entries::{Entries, EntryFormat};
 pub(crate) use evolution::Evolution;
 pub use evolution::{evolved_column, unify};
 pub use fitting::{Fitting, partition_columns};
+pub use folder_types::folder_types_file;
+pub(crate) use folder_types::take_folder_types;
 pub use identity::{ColumnIdentity, column_identities};
 pub use in_place::InPlace;
 pub(crate) use key::{
@@ -203,6 +206,15 @@ impl Field {
 
     pub fn name(&self) -> &str {
         self.node.name()
+    }
+
+    /// Polars reads JSON as bytes and a column of no type as integers, unless the file has an Arrow schema.
+    fn needs_hint(&self) -> bool {
+        fn is_in(node: &Type) -> bool {
+            matches!(logical_type(node), Some(LogicalType::Json | LogicalType::Unknown))
+                || node.is_group() && node.get_fields().iter().any(|it| is_in(it))
+        }
+        is_in(&self.node)
     }
 
     /// The column's type for people to read, as error messages show it.
@@ -414,6 +426,9 @@ pub(crate) fn fields_of(footer: &FileMetaData) -> Result<Vec<Field>, ParquetErro
     if let Some(first) = fields.first_mut().filter(|_| footer.num_rows() > 0) {
         first.metadata.range_indexes.extend(unstored.map(str::to_owned));
     }
+    if let Some(first) = fields.first_mut() {
+        first.metadata.folder_types.extend(find_value(pairs, folder_types::KEY).map(str::to_owned));
+    }
     Ok(fields)
 }
 
@@ -433,7 +448,11 @@ pub(crate) fn footer_parts(
     fields: &[Field],
 ) -> Result<(TypePtr, Option<Vec<KeyValue>>), ParquetError> {
     let documents = [metadata::spark_footer_entries(fields), arrow_footer_entries(fields)].concat();
-    let (root, hints) = root_and_hints(fields, &documents)?;
+    let (root, mut hints) = root_and_hints(fields, &documents)?;
+    if hints.is_none() && fields.iter().any(Field::needs_hint) {
+        let all = Vec::from_iter(fields.iter().map(|field| field.hint.clone()));
+        hints = Some(hint::encode(&all, &documents));
+    }
     let pairs = documents.into_iter().map(|(key, value)| KeyValue::new(key, value));
     Ok((root, Some(Vec::from_iter(pairs.chain(hints))).filter(|pairs| !pairs.is_empty())))
 }

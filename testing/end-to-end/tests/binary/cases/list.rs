@@ -301,6 +301,10 @@ cases! {
     an_insert_leaves_a_table_its_rule_for_copies,
     // B756
     the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed,
+    // B968
+    polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input,
+    // B972
+    partition_columns_keep_their_types_through_an_export,
     // B757
     credentials_for_s3_can_be_revoked_by_name_after_a_recovery,
     // B780

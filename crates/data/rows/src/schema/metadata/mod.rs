@@ -27,7 +27,7 @@ pub struct Metadata {
     pub pandas: Option<pandas::Column>,
     pub geo: Option<geo::Column>,
     pub categories: Categories,
-    /// These five describe a table's files, and are not passed on to a result.
+    /// These six describe a table's files, and are not passed on to a result.
     #[serde(default)]
     pub evolution: Evolution,
     #[serde(default)]
@@ -36,6 +36,9 @@ pub struct Metadata {
     /// pandas' document. pandas stores the same index as a column unless its values are evenly spaced.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub range_indexes: BTreeSet<String>,
+    /// There too: what files [state](super::folder_types) about the columns of their folders.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub folder_types: BTreeSet<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_numbered_folders: bool,
     /// Its place in `--partition-by`, which a table on the cluster must know even while it has no files.

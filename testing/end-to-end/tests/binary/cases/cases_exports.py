@@ -1,0 +1,46 @@
+"""What `export` writes is read back as the table was."""
+
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+from rig import ALONE, case, cluster, outcome, unless, write
+
+
+@case
+def partition_columns_keep_their_types_through_an_export() -> str | None:
+    columns = {
+        "code": "CASE WHEN id = 0 THEN 'NULL' ELSE id::VARCHAR END",
+        "seen": "TIMESTAMPTZ '2027-01-01 10:00:00+02'",
+        "local": "TIMESTAMP '2027-01-01 10:00:00'",
+        "fee": "(id + 8.5)::DECIMAL(9, 2)",
+        "late": "id = 0",
+        "small": "nullif(id, 1)::SMALLINT",
+    }
+    query = f"SELECT id, {', '.join(f'{it} AS {name}' for name, it in columns.items())} FROM range(3) x(id)"
+    reading = f"SELECT id, {', '.join(columns)} FROM {{}} ORDER BY id"
+    with cluster(2) as nodes:
+        nodes.must("sql", query, "--into=t", "--partition-by", ",".join(columns))
+        nodes.must("export", "t", "out")
+        nodes.must("load", "back", "out")
+        nodes.must("export", "back", "again")
+        types = [sorted(map(str, nodes.must("describe", it)["columns"])) for it in ("t", "back")]
+        wanted, loaded = (nodes.must("sql", reading.format(it))["values"] for it in ("t", "back"))
+    in_place = outcome("sql", reading.format("'again'"), *ALONE).must()["values"]
+    return (
+        unless(wanted == loaded == in_place, f"{wanted} became {loaded}, and then {in_place}")
+        or unless(types[0] == types[1], f"the types differ: {types}")
+        or unless(pq.read_table("out").num_rows == 3, "pyarrow has other rows")
+    )
+
+
+@case
+def polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input() -> str | None:
+    write("a.parquet", id=[1], none=pa.nulls(1), body=pa.array(["{}"]).cast(pa.json_()))
+    with cluster(2) as nodes:
+        nodes.must("load", "t", "a.parquet")
+        nodes.must("sql", "FROM t", "--into=result")
+        nodes.must("sql", "FROM t", "--into=t", "--append")
+        for name in "result", "t":
+            nodes.must("export", name, name)
+    wanted, *found = (pl.read_parquet(it).schema for it in ("a.parquet", "result/*.parquet", "t/*.parquet"))
+    return unless(found == [wanted] * 2, f"Polars reads {found} for {wanted}")
