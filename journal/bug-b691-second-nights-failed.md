@@ -8,7 +8,7 @@
 Under `validate` and `max_unmatched`, a scalar subquery of `this` is run first, and its value takes its place.
 
 Only an append converts to a list or a struct, so a merge whose struct has lost a field first appends its rows to an empty table.
-B801 remains.
+A filter by `NOT IN` is [B801](bug-b801-validate-with-not-in.md).
 
 **Cost.** Two copies of the table on the night that a column widens. A validated append does not notice a rival that commits after its subquery has run.
 

@@ -32,6 +32,8 @@ impl Checks {
     /// The names of their stages. No table's name has a space.
     pub const UNIQUE: &str = "check --validate";
     pub const UNMATCHED: &str = "check --max-unmatched";
+    pub const NO_JOIN: &str =
+        "--validate and --max-unmatched need a query with exactly one join, on keys";
 
     pub fn is_stage(name: &str) -> bool {
         [Checks::UNIQUE, Checks::UNMATCHED].contains(&name)
@@ -73,14 +75,14 @@ impl JoinRequest {
             return Ok(stages);
         }
         let last = self.last_stage();
-        let all = || self.query.earlier.iter().chain([&last]);
-        let joins = Vec::from_iter(all().filter(|it| !it.spec.steps.has_one_table));
-        let ([join], true) = (&joins[..], all().all(|it| it.lookups.is_empty())) else {
-            return Err(Failure::BadJoin(
-                "--validate and --max-unmatched need a query with exactly one join, on keys".into(),
-            ));
+        let all = Vec::from_iter(self.query.earlier.iter().chain([&last]));
+        let join = checked_join(&all).ok_or_else(|| Failure::BadJoin(Checks::NO_JOIN.into()))?;
+        let stage = |name: &str, spec| QueryStage {
+            name: name.into(),
+            tables: join.tables.clone(),
+            lookups: Vec::new(),
+            spec,
         };
-        let stage = |name: &str, spec| QueryStage { name: name.into(), spec, ..(*join).clone() };
         if checks.unique != Sides::default() {
             stages.push(stage(Checks::UNIQUE, finding_repeats(&join.spec, checks.unique)?));
         }
@@ -89,6 +91,21 @@ impl JoinRequest {
         }
         Ok(stages)
     }
+}
+
+/// A query's only join, or else the only one that pairs rows by keys. Subqueries that filter become others.
+fn checked_join<'a>(stages: &[&'a QueryStage]) -> Option<&'a QueryStage> {
+    let mut joins = Vec::from_iter(stages.iter().filter(|it| !it.spec.steps.has_one_table));
+    let steps = stages.iter().flat_map(|it| &it.spec.steps.after);
+    let lookups = Vec::from_iter(steps.filter_map(|step| match step {
+        Step::Lookup(it) => Some(it),
+        _ => None,
+    }));
+    if joins.len() + lookups.len() > 1 {
+        joins.retain(|it| it.spec.how.emits_pairs());
+    }
+    let is_rivalled = lookups.iter().any(|it| it.how.emits_pairs() && !it.on.is_empty());
+    if let ([join], false) = (&joins[..], is_rivalled) { Some(join) } else { None }
 }
 
 /// It is a full join, so that no row is skipped for lack of a partner.

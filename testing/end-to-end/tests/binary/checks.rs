@@ -65,4 +65,17 @@ fn a_statement_is_checked_by_its_one_join_and_refused_if_it_has_more() {
     }
     let twice = format!("{plain} JOIN parcels q ON scan = q.parcel");
     shell.fails(&sql(&twice, "--validate m:1"), 2, &["exactly one join"]);
+    let known = "(SELECT id FROM parcels k WHERE k.id < 5)";
+    let same = "(FROM parcels k WHERE k.id = scan)";
+    for filter in [format!("scan NOT IN {known}"), format!("NOT EXISTS {same}")] {
+        let filtered = format!("{plain} WHERE {filter}");
+        shell.fails(&sql(&filtered, "--validate m:1"), 1, &["right table has the key (9000)"]);
+        shell.fails(&sql(&filtered, "--max-unmatched 0.1"), 1, &["1040 of the left table's 4000"]);
+        shell.ok(&sql(&filtered, "--max-unmatched 0.26"));
+    }
+    let scalar = "(SELECT max(parcel) FROM parcels k WHERE k.id = s.id)";
+    for join in ["ANTI ", ""] {
+        let rival = format!("{join}{plain} WHERE scan > {scalar}");
+        shell.fails(&sql(&rival, "--validate m:1"), 2, &["exactly one join"]);
+    }
 }

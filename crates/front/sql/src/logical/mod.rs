@@ -12,15 +12,15 @@ mod subqueries;
 use std::sync::Arc;
 
 use datafusion_common::DataFusionError;
-use datafusion_common::tree_node::{Transformed, TreeNode};
-use datafusion_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion_common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion_expr::{JoinType, LogicalPlan, LogicalPlanBuilder};
 use datafusion_optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion_optimizer::push_down_filter::PushDownFilter;
 use datafusion_optimizer::{Optimizer, OptimizerContext};
 use datafusion_sql::planner::SqlToRel;
 use datafusion_sql::sqlparser::dialect::GenericDialect;
 use datafusion_sql::sqlparser::parser::{Parser, ParserError};
-use lazyjoin_model::Sides;
+use lazyjoin_model::{Checks, Sides};
 
 use crate::resolve::Resolved;
 use crate::template::Kind;
@@ -41,10 +41,25 @@ pub fn plan(resolved: &Resolved, checked: Sides<bool>) -> Result<(LogicalPlan, S
         parsed => parsed.expect("the resolver writes valid SQL"),
     };
     let provider = opaque::Provider(resolved, Default::default());
-    let plan = SqlToRel::new(&provider)
-        .sql_statement_to_plan(statement)
-        .and_then(|it| optimize(it, resolved, checked));
-    plan.map_err(|error| explain(&error, resolved))
+    let plan = SqlToRel::new(&provider).sql_statement_to_plan(statement);
+    let plan = plan.map_err(|error| explain(&error, resolved))?;
+    if (checked.left || checked.right) && has_join_that_passes_for_a_filter(&plan) {
+        return Err(SqlError::Invalid(Checks::NO_JOIN.into()));
+    }
+    optimize(plan, resolved, checked).map_err(|error| explain(&error, resolved))
+}
+
+/// Checks pass over the semi and anti joins of subqueries, and would pass over such a `JOIN` in favour of another.
+fn has_join_that_passes_for_a_filter(plan: &LogicalPlan) -> bool {
+    let (mut has_filter, mut joins) = (false, 0);
+    let visit = plan.apply_with_subqueries(|node| {
+        joins += usize::from(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Subquery(_)));
+        if let LogicalPlan::Join(join) = node {
+            has_filter |= !join.join_type.is_outer() && join.join_type != JoinType::Inner;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    visit.is_ok() && has_filter && joins > 1
 }
 
 fn optimize(
