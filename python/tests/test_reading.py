@@ -16,7 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
-from harness import PARCELS, Cluster, ShownError, children, frozen, known_issue, wait_until, write
+from harness import PARCELS, Cluster, children, frozen, wait_until, write
 
 from lazyjoin import BadInputError, Client, FailedError, Table
 from lazyjoin._command import Run
@@ -253,12 +253,13 @@ def test_a_polars_frame_may_have_tensors(cluster: Cluster, tmp_path: Path) -> No
     assert sorted(frame["tensor"].to_list()) == [[0, 1, 2, 3], [4, 5, 6, 7]]
 
 
-@known_issue("B822")
 def test_pandas_does_not_round_computed_integers_beside_a_null(cluster: Cluster) -> None:
-    cluster.client.sql(f"SELECT nullif(i, 0) + {2**53} AS n FROM range(2) t(i)", into="computed")
-    (found,) = cluster.client.read("computed").to_pandas()["n"].dropna()
-    if int(found) != 2**53 + 1:
-        raise ShownError(found)
+    columns = f"nullif(i, 0) + {2**53} AS n, nullif(i, 0) AS small"
+    cluster.client.sql(f"SELECT {columns} FROM range(2) t(i)", into="computed")
+    united = cluster.client.query("FROM computed UNION ALL SELECT NULL, NULL")
+    for frame in cluster.client.read("computed").to_pandas(), united.to_pandas():
+        assert [int(it) for it in frame["n"].dropna()] == [2**53 + 1]
+        assert frame["small"].dtype == "float64"
 
 
 def test_a_filter_gives_only_its_rows_at_every_use(cluster: Cluster, big: pa.Table) -> None:

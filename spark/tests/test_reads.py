@@ -74,6 +74,14 @@ def test_a_function_may_meet_a_null_in_a_nested_value(spark, client, folder):
     assert_same(rows(spark.sql(f"{query} read_sizes")), rows(spark.sql(f"{query} ({sizes})")))
 
 
+def test_a_map_may_have_sorted_keys(spark, client, tmp_path):
+    kind = pa.map_(pa.string(), pa.int32(), keys_sorted=True)
+    maps = {"m": pa.array([[("a", 1)]], kind), "ms": pa.array([[[("b", 2)]]], pa.list_(kind))}
+    pq.write_table(pa.table(maps), tmp_path / "0.parquet")
+    client.load("sorted_maps", tmp_path)
+    assert tuple(read(spark, "sorted_maps").first()) == ({"a": 1}, [{"b": 2}])
+
+
 def test_every_type_and_filter_gives_sparks_own_rows(spark, client, folder):
     values = awkward.frame(spark, 0).selectExpr("*", 'array(record) AS `a "é.`')
     values.write.saveAsTable("awkward")

@@ -7,13 +7,9 @@ from pyspark.sql import DataFrame
 import awkward
 from harness import (
     Joins,
-    ShownError,
     compare,
     counting,
     explain,
-    known_issue,
-    plugin_off,
-    rows,
     session,
     setting,
     wait_for,
@@ -171,14 +167,15 @@ def test_a_function_may_meet_a_null_in_a_nested_value(spark, generates_code):
         assert compare(spark, query) == Joins(completed=1)
 
 
-@known_issue("B823")
-def test_a_legacy_timestamp_is_rebased_by_the_type_that_is_declared(spark, tmp_path):
-    legacy = {"datetimeRebaseModeInWrite": "LEGACY", "outputTimestampType": "TIMESTAMP_MICROS"}
+@pytest.mark.parametrize("form", ["TIMESTAMP_MICROS", "TIMESTAMP_MILLIS", "INT96"])
+def test_a_legacy_timestamp_is_rebased_by_the_type_that_is_declared(spark, tmp_path, form):
+    legacy = dict.fromkeys(["datetimeRebaseModeInWrite", "int96RebaseModeInWrite"], "LEGACY")
+    legacy["outputTimestampType"] = form
+    old = "SELECT 1L AS id, timestamp'1000-01-01' AS t, timestamp_ntz'1000-01-01' AS wall"
     with setting(spark, **{f"spark.sql.parquet.{key}": it for key, it in legacy.items()}):
-        spark.sql("SELECT 1L AS id, timestamp'1000-01-01' AS t").write.parquet(f"{tmp_path}/old")
-    spark.read.schema("id long, t timestamp_ntz").parquet(f"{tmp_path}/old").createTempView("old")
-    query = "SELECT t FROM old JOIN labels USING (id)"
-    with plugin_off(spark):
-        expected = rows(spark.sql(query))
-    if (found := rows(spark.sql(query))) != expected:
-        raise ShownError(found, expected)
+        spark.sql(old).write.parquet(f"{tmp_path}/old")
+    for kind in ["timestamp", "timestamp_ntz"]:
+        declared = spark.read.schema(f"id long, t {kind}, wall {kind}")
+        declared.parquet(f"{tmp_path}/old").createOrReplaceTempView("old")
+        query = "SELECT t::STRING, wall::STRING FROM old JOIN labels USING (id)"
+        assert compare(spark, query) == Joins(completed=1)

@@ -16,6 +16,7 @@ import pyarrow as pa
 
 from lazyjoin._command import Json, Run
 from lazyjoin._errors import BadInputError
+from lazyjoin._pandas import exact_in_pandas
 from lazyjoin._progress import Display, Progress
 from lazyjoin._records import Job, Summary, TableDescription, TableStatus
 from lazyjoin._table import Table
@@ -384,7 +385,7 @@ def _query(command: list[str], statement: str, options: Mapping[str, object]) ->
         with Run([*command, "--arrow", *_flags(options), "--", statement], output=stream) as run:
             run.finish()
         stream.seek(0)
-        return pa.ipc.open_stream(stream).read_all()
+        return exact_in_pandas(pa.ipc.open_stream(stream).read_all())
 
 
 def _flags(options: Mapping[str, object]) -> list[str]:

@@ -7,6 +7,7 @@ import pyarrow as pa
 
 from lazyjoin._command import Run
 from lazyjoin._errors import FailedError
+from lazyjoin._pandas import exact_in_pandas
 
 if TYPE_CHECKING:
     import pandas
@@ -59,7 +60,7 @@ class Table:
 
     def to_arrow(self) -> pa.Table:
         """All the rows, in memory."""
-        return pa.Table.from_batches(list(self), self.schema)
+        return exact_in_pandas(pa.Table.from_batches(list(self), self.schema))
 
     def to_pandas(self) -> "pandas.DataFrame":
         """All the rows, in memory."""

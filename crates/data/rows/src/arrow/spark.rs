@@ -26,7 +26,8 @@ impl SparkTypes {
         };
         let mut hints = Vec::new();
         for (position, field) in table.fields.iter().enumerate() {
-            hints.push(member(&json["fields"][position]).ok_or_else(|| lacking(field.name()))?);
+            let wanted = member(&json["fields"][position]).ok_or_else(|| lacking(field.name()))?;
+            hints.push(sorted_like(&wanted, table.schema.field(position)));
         }
         Ok(SparkTypes { json, arrow: Schema::new(hints).into() })
     }
@@ -56,6 +57,19 @@ fn has_nanoseconds(field: &Hint) -> bool {
     hint::leaves(field).iter().any(|leaf| {
         matches!(hint::value_type(leaf.data_type()), DataType::Timestamp(TimeUnit::Nanosecond, _))
     })
+}
+
+/// Arrow casts no map with sorted keys to one without, and Spark reads both alike.
+fn sorted_like(wanted: &Hint, stored: &Hint) -> Hint {
+    let mut children = hint::children(stored.data_type()).iter();
+    let mut child = |it: &Hint| children.next().map_or(it.clone(), |own| sorted_like(it, own));
+    let data_type = match (hint::map_children(wanted.data_type(), &mut child), stored.data_type()) {
+        (DataType::Map(entries, _), &DataType::Map(_, is_sorted)) => {
+            DataType::Map(entries, is_sorted)
+        }
+        (other, _) => other,
+    };
+    wanted.clone().with_data_type(data_type)
 }
 
 fn member(json: &Value) -> Option<Hint> {

@@ -7,7 +7,7 @@
 
 use parquet::file::metadata::KeyValue;
 
-use crate::schema::{DAY_NANOS, Leaf, Number, SPARK_VERSION_KEY, find_value};
+use crate::schema::{DAY_NANOS, Leaf, Number, SPARK_VERSION_KEY, Widening, find_value};
 
 const DAY_SECONDS: i64 = 86_400;
 const SECOND_NANOS: i64 = 1_000_000_000;
@@ -76,6 +76,16 @@ impl Calendar {
         let is_legacy = if is_int96 { self.is_int96_legacy } else { self.is_legacy };
         let unit_nanos = stored.epoch_unit_nanos.filter(|_| is_legacy)?;
         Some(Rebase { unit_nanos, zone: self.zone.clone() })
+    }
+
+    /// For a file that Spark would read by a declared schema. It then goes by the `declared` type, but for a date.
+    pub fn rebase_as(&self, stored: &Leaf, declared: &Leaf, widening: Widening) -> Option<Rebase> {
+        let factor = if let Widening::Multiply(it) = widening { it.as_i128() as i64 } else { 1 };
+        let epoch_unit_nanos = match stored.epoch_unit_nanos {
+            Some(DAY_NANOS) => Some(DAY_NANOS),
+            own => declared.epoch_unit_nanos.map(|unit| own.unwrap_or(unit.saturating_mul(factor))),
+        };
+        self.rebase(&Leaf { epoch_unit_nanos, ..stored.clone() })
     }
 }
 

@@ -354,7 +354,10 @@ impl Input {
             let (chunk, path) = (first_chunk + leaf, normalised[leaf].path.clone());
             let stored = Leaf { path, ..Leaf::of(descriptor.column(chunk).self_type()) };
             let conversion = Option::and_then(widening, |widening| {
-                let rebase = self.calendar.rebase(&stored);
+                let rebase = match column.source.is_read_as_by_spark() {
+                    true => self.calendar.rebase_as(&stored, table, widening),
+                    false => self.calendar.rebase(&stored),
+                };
                 Conversion::between(&stored, table, shipped, rebase, widening, column.cast)
             });
             let (name, shipped) = (name.to_owned(), shipped.clone());

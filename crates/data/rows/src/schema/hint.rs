@@ -173,7 +173,7 @@ pub fn map_children(data_type: &DataType, change: &mut dyn FnMut(&Hint) -> Hint)
     }
 }
 
-fn children(data_type: &DataType) -> &[FieldRef] {
+pub fn children(data_type: &DataType) -> &[FieldRef] {
     match data_type {
         DataType::Struct(members) => members,
         DataType::Map(child, _) | DataType::RunEndEncoded(_, child) => std::slice::from_ref(child),

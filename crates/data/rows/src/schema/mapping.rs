@@ -165,6 +165,10 @@ pub fn declare(columns: Vec<DeclaredColumn>, spark_schema: &str) -> Result<Schem
 }
 
 impl Field {
+    pub fn is_read_as_by_spark(&self) -> bool {
+        self.metadata.stored_as.as_ref().is_some_and(|it| it.is_strict)
+    }
+
     /// The column as files store it beside a table's own. If those have field ids, readers want one for it too.
     pub fn hidden_among(mut self, table: &[Field]) -> Field {
         /// Just below the ids that Iceberg reserves.
