@@ -17,11 +17,18 @@ So it is `connection_named`, which dbt calls for each node before it compiles.
 | Undo the write when a hook fails | There is no time travel, and a copy of the table each night costs too much. |
 | A note on the cluster, from before the write until after the hooks | Chosen. The ids of the write and the hooks follow from its token, so the cluster's own record says what has committed. |
 
-**When a run takes a note up.** `dbt retry` does if the note is of the invocation that it retries, with the same variables. Each retry adds its own invocation to the note before anything can fail.
-Any run does if the query's text and the versions of the tables that it names are the same, since it would then write the same rows. A pre-hook, the clock or a location may give other rows, so they rule that out.
-To skip a night wrongly is worse than to repeat one on the user's order, so each doubt counts as a new night. If another job has changed the table since, the run stops and says so.
+**When a run takes an attempt up.** The first rule guessed, from the query's text and its inputs' versions, whether a new run would write the same rows, and dropped the note as the model ended.
+Each guess had a hole: quoted inputs (B871), rebuilt inputs (B800), a column called `current_depot` (B966), a text that `is_incremental()` changes (B962), and runs that die before they write results (B960, B961).
+The rule is now that **an attempt's records last until dbt has reported it, and nothing is guessed**.
 
-**What remains.** A new `dbt run` repeats a blind append whose model had finished, or whose inputs were rebuilt or attached again. The first is so in every warehouse, and the second is B800. Pre-hooks run again if the write had not committed.
+- `dbt retry` continues an attempt if the note lists the invocation of the results that it retries, with the same variables and `--full-refresh`. A note lists its own run, the run whose results that found, and every retry since.
+  A note from before those results is of an older night, and does not count.
+- Any other run compares rows. A model that does not read its own table stores its rows before it writes them, under the attempt's token. If they are exactly those of the unreported attempt before it, it takes that up.
+  A model with a filter on `this` needs no such record, and pays nothing.
+
+To skip a night wrongly is worse than to repeat one on the user's order, so rows that differ at all are a new night. If another job has changed the table since, the run stops and says so.
+
+**What remains.** A new `dbt run` repeats a blind append that dbt has reported as done, as in every warehouse, and one that has a column of `now()`. Pre-hooks run again unless a retry finds the write committed.
 
 **A wrong turn.** At first each hook's id followed from its model and its text. A table's hook then attached to the last night's job. Steps now have names only under a note's token.
 

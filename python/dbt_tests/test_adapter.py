@@ -148,3 +148,15 @@ def test_a_stale_source_fails_its_freshness(project: Project) -> None:
 )
 def test_only_the_first_words_say_what_a_statement_is(sql: str, expected: object) -> None:
     assert expected in (statements.classify(sql), type(statements.classify(sql)))
+
+
+def test_a_unit_test_can_stand_in_for_a_location(project: Project, cluster: Cluster) -> None:
+    write(cluster.shared / "depots" / "0.parquet", pa.table({"n": [1]}))
+    table = {"name": "depots", "external": {"location": f"file://{cluster.shared}/depots/"}}
+    given = [{"input": "source('lake', 'depots')", "rows": [{"n": 2}]}]
+    test = {"name": "copies", "model": "m", "given": given, "expect": {"rows": [{"n": 2}]}}
+    settings = {"sources": [{"name": "lake", "tables": [table]}], "unit_tests": [test]}
+    project.write("models/m.yml", json.dumps(settings))
+    project.write("models/m.sql", "from {{ source('lake', 'depots') }}")
+    assert "copies" in project.run("build")
+    assert project.rows("m") == [(1,)]

@@ -9,12 +9,13 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+import pyarrow as pa
 import pytest
-from harness import Cluster, wait_until
+from dbt.artifacts.schemas.run import RunExecutionResult
+from harness import Cluster, wait_until, write
 from project import Project
 
 import lazyjoin
-from dbt.adapters.lazyjoin.attempts import Note
 from dbt.adapters.lazyjoin.session import LazyjoinCredentials, Session
 from lazyjoin._command import Run
 
@@ -136,9 +137,11 @@ def test_a_retry_after_an_outage_adds_no_row_twice(project: Project) -> None:
     project.run("run")
     sql = lazyjoin.Client.sql
 
-    def unanswered(*words: Any, **options: Any) -> None:
-        sql(*words, **options)
-        raise lazyjoin.OutcomeUnknownError("lost", "outcome_unknown")
+    def unanswered(*words: Any, **options: Any) -> lazyjoin.Summary:
+        summary = sql(*words, **options)
+        if options["into"] == f"{project.schema}.log":
+            raise lazyjoin.OutcomeUnknownError("lost", "outcome_unknown")
+        return summary
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(lazyjoin.Client, "sql", unanswered)
@@ -182,14 +185,83 @@ def test_a_retry_that_skips_a_model_keeps_its_rows_known(project: Project) -> No
     assert len(project.rows("log")) == 1
 
 
-def test_an_input_in_quotes_may_have_changed(project: Project, cluster: Cluster) -> None:
-    session, news = session_on(cluster), f"{project.schema}.news"
-    queries = [f"from {news}", f"from '{news}'", "from 'iceberg:a.b'", "from 's3://a/b'"]
-    inputs = set()
-    for night in [1, 2]:
-        project.client.sql(f"SELECT {night} AS night", into=news, replace=True)
-        inputs |= {(it, Note.new(session, it, "run", {}).inputs) for it in queries}
-    assert len(inputs) == 2 * len(queries)
+@pytest.mark.parametrize("source", ["{schema}.news", "'{schema}.news'", "'file://{folder}/'"])
+def test_an_input_in_quotes_may_have_changed(
+    project: Project, cluster: Cluster, source: str
+) -> None:
+    folder = cluster.shared / project.schema
+    source = source.format(schema=project.schema, folder=folder)
+    with_hooks(project, f"select current_night from {source} -- https://example.com")
+    for night in [1, 2, 2]:
+        write(folder / "0.parquet", pa.table({"current_night": [night]}))
+        project.client.load(f"{project.schema}.news", folder, replace=True)
+        project.run("run", succeeds=False)
+    assert project.rows("log") == [(1,), (2,)]
+
+
+@contextmanager
+def with_no_results() -> Iterator[None]:
+    """As if the run were killed after its last model."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(RunExecutionResult, "write", lambda *_: None)
+        yield
+
+
+@pytest.mark.parametrize("killed", ["run", "retry"])
+@pytest.mark.parametrize("hooks_end", [False, True])
+def test_a_retry_knows_what_killed_runs_have_done_since_the_results(
+    project: Project, killed: str, hooks_end: bool
+) -> None:
+    client, news, late = project.client, f"{project.schema}.news", f"{project.schema}.late"
+    with_hooks(project, f"select *, now() as seen from {news}")
+    project.run("run", succeeds=False)
+    client.sql("SELECT 1 AS night", into=news)
+    if hooks_end:
+        client.sql("SELECT 0 AS n WHERE false", into=late)
+    with with_no_results():
+        project.run(killed, succeeds=hooks_end)
+    client.sql("SELECT 0 AS n WHERE false", into=late, append=True)
+    project.run("retry")
+    assert [len(project.rows(it)) for it in ["log", "audit", "late"]] == [1, 1, 1]
+    assert not [it for it in client.tables() if it.name.startswith(f"{project.schema}.log_")]
+
+
+def test_the_retry_of_a_night_that_never_began_adds_its_rows(project: Project) -> None:
+    with_hooks(project, "from {{ ref('staged') }}")
+    for select, command in [("1", "run"), ("typo", "run"), ("2", "retry")]:
+        project.write("models/staged.sql", f"select {select} as night")
+        project.run(command, succeeds=False)
+    assert project.rows("log") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(("command", "is_filtered"), [("retry", True), ("run", False)])
+def test_a_merge_is_not_repeated(project: Project, command: str, is_filtered: bool) -> None:
+    select = "{{ config(unique_key='k') }} from (values (1, 5), (null, 5)) t(k, day)"
+    new = "{% if is_incremental() %} where day >= (select max(day) from {{ this }}) {% endif %}"
+    with_hooks(project, select + new * is_filtered)
+    project.run("run", succeeds=False)
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
+    project.run(command)
+    assert [len(project.rows(it)) for it in ["log", "audit", "late"]] == [2, 1, 1]
+
+
+def test_a_new_column_does_not_erase_a_row_that_comes_at_the_last_moment(project: Project) -> None:
+    model = "{{ config(materialized='incremental', on_schema_change='append_new_columns') }} select"
+    project.write("models/log.sql", f"{model} 1 as id")
+    project.run("run")
+    project.write("models/log.sql", f"{model} 2 as id, 'new' as note")
+    sql, table = lazyjoin.Client.sql, f"{project.schema}.log"
+
+    def after_a_rival(*words: Any, **options: Any) -> lazyjoin.Summary:
+        if options.get("into") == table:
+            sql(project.client, f"INSERT INTO {table} VALUES (99)")
+        return sql(*words, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(lazyjoin.Client, "sql", after_a_rival)
+        assert "another job" in project.run("run", succeeds=False)["log"]
+    project.run("retry")
+    assert project.rows("log") == [(1, None), (2, "new"), (99, None)]
 
 
 def test_the_night_after_a_failed_hook_is_not_taken_for_its_retry(project: Project) -> None:
@@ -201,6 +273,40 @@ def test_the_night_after_a_failed_hook_is_not_taken_for_its_retry(project: Proje
 
     project.client.sql(f"DELETE FROM {project.schema}.log WHERE night = 2")
     assert "has changed the table since" in project.run("retry", succeeds=False)["log"]
+
+
+@pytest.mark.parametrize("has_table", [False, True])
+def test_a_new_run_knows_the_rows_of_an_unfinished_one(project: Project, has_table: bool) -> None:
+    def run(*values: int, succeeds: bool) -> list[int]:
+        rows = ", ".join(f"({it})" for it in values)
+        project.write("models/staged.sql", f"select n, null as e from (values {rows}) t(n)")
+        project.run("run", succeeds=succeeds)
+        return [it[0] for it in project.rows("log")]
+
+    with_hooks(project, "from {{ ref('staged') }}")
+    old = [1, 2, 2] * has_table
+    assert not has_table or run(*old, succeeds=False) == old
+    # The same values and the same count are not yet the same rows.
+    assert run(1, 1, 2, succeeds=False) == run(2, 1, 1, succeeds=False) == sorted([*old, 1, 1, 2])
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
+    assert run(1, 2, 1, succeeds=True) == sorted([*old, 1, 1, 2])
+    assert [len(project.rows(it)) for it in ["audit", "late"]] == [1 + has_table, 1]
+    assert not [
+        it for it in project.client.tables() if it.name.startswith(f"{project.schema}.log_")
+    ]
+    assert len(run(1, 1, 2, succeeds=True)) == len(old) + 6
+
+
+def test_a_first_night_that_dies_after_its_commit_is_known_by_its_rows(project: Project) -> None:
+    news = f"{project.schema}.news"
+    config = "config(materialized='incremental', partition_by='day')"
+    project.write("models/log.sql", f"{{{{ {config} }}}} from {news}")
+    project.client.sql("SELECT DATE '2027-01-01' AS day, 1 AS n", into=news)
+    with dying_after(3):
+        project.run("run", succeeds=False)
+    project.client.sql(f"FROM {news}", into=news, replace=True)
+    assert "earlier run" in project.run("run")["log"]
+    assert len(project.rows("log")) == 1
 
 
 def test_hooks_that_update_one_table_all_take_effect(project: Project) -> None:

@@ -206,3 +206,19 @@ def test_a_view_that_becomes_batches_keeps_every_batch_and_no_old_row(project: P
     incremental(project, "m", config, f"select date '{day}' as day")
     project.run("run", "--event-time-start=2027-01-01", "--event-time-end=2027-01-04")
     assert [it.day for (it,) in project.rows("m")] == [1, 2, 3]
+
+
+def test_a_validated_append_can_leave_out_known_keys(project: Project) -> None:
+    project.client.sql("SELECT 1 AS id", into=(ids := f"{project.schema}.ids"))
+    project.write(
+        "models/log.sql",
+        "{{ config(materialized='incremental', job_options={'validate': 'm:1'}) }}"
+        f"select id from {ids} a left join {ids} b using (id)"
+        "{% if is_incremental() %} where id not in (select id from {{ this }}) {% endif %}",
+    )
+    project.run("run")
+    project.client.sql(f"INSERT INTO {ids} VALUES (2)")
+    project.run("run")
+    project.client.sql(f"INSERT INTO {ids} VALUES (3), (3)")
+    assert "has the key (3)" in project.run("run", succeeds=False)["log"]
+    assert project.rows("log") == [(1,), (2,)]

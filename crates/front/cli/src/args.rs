@@ -526,6 +526,9 @@ pub struct RunArgs {
     /// For `sql` with no --into: write the rows as an Arrow stream, and not as text
     #[arg(long, conflicts_with_all = ["into", "dry_run"])]
     pub arrow: bool,
+    /// For `sql` that reads the table of --into: fail unless it reads this version
+    #[arg(long, value_name = "VERSION", hide = true, requires = "replace")]
+    pub replaces_version: Option<String>,
     /// `all` adds BYTE_STREAM_SPLIT, which makes floats smaller, but which Spark cannot read by default
     #[arg(long, default_value = "portable", value_parser = PossibleValuesParser::new(Encodings::ALL.map(Encodings::name)).try_map(|name| name.parse::<Encodings>()))]
     pub encodings: Encodings,

@@ -62,7 +62,8 @@ pub fn join(
     let request = &JobRequest { deadline: args.deadline, priority: args.priority, ..request };
     let timeouts = if args.dry_run { Timeouts::DEFAULT } else { first_request_timeouts(request) };
     let query = is_query.then(|| Compilation::new(&client, request, timeouts, marks, lookup_bytes));
-    let mut submission = Submission { client: &client, request, lists, query };
+    let replaced_version = args.replaces_version.as_deref();
+    let mut submission = Submission { client: &client, request, lists, query, replaced_version };
     process::run(1, async |signal| {
         let outcome = if args.dry_run {
             let report = signal.run_until_cancelled(submission.forecast()).await;

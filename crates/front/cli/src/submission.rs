@@ -18,12 +18,14 @@ pub struct Submission<'a> {
     pub request: &'a JobRequest,
     pub lists: FileLists,
     pub query: Option<Compilation<'a>>,
+    /// The version of its own table from which the caller has made the statement's other inputs.
+    pub replaced_version: Option<&'a str>,
 }
 
 impl Submission<'_> {
     /// `explain` words the cluster's errors.
     pub async fn submit(&mut self, explain: impl Fn(Error) -> CliError) -> CliResult<JobStatus> {
-        let Submission { client, request, ref lists, ref mut query } = *self;
+        let Submission { client, request, ref lists, ref mut query, replaced_version } = *self;
         let attempt = async || {
             let mut planned = request.clone();
             if let Some(query) = query.as_mut() {
@@ -33,6 +35,11 @@ impl Submission<'_> {
                 }
                 planned.work = Work::Join(query.plan(|it, _| source(it), &explain).await?);
                 query.bind(&mut planned);
+            }
+            // The job expects the version that it is bound to, and so sees to any later change.
+            let bound = planned.input_versions.get(&request.into).map(ToString::to_string);
+            if replaced_version.is_some_and(|it| bound.as_deref() != Some(it)) {
+                return Err(Error::from(Failure::InputReplaced(request.into.clone())).into());
             }
             let job = lists.attached(client, planned, async |it| client.submit(it).await);
             job.await.map_err(&explain)
@@ -53,7 +60,7 @@ impl Submission<'_> {
     }
 
     pub async fn forecast(&mut self) -> CliResult {
-        let Submission { client, request, ref lists, ref mut query } = *self;
+        let Submission { client, request, ref lists, ref mut query, .. } = *self;
         let attempt = async || {
             let (mut planned, mut shown) = (request.clone(), request.clone());
             if let Some(query) = query.as_mut() {

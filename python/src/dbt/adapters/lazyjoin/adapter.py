@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, cast
 
 import agate
+import click
 import pyarrow as pa
 from dbt.adapters.base import BaseAdapter, BaseRelation, available
 from dbt.adapters.base.impl import AdapterConfig, ConstraintSupport
@@ -23,9 +24,10 @@ from dbt.adapters.lazyjoin import copies, fitting, seeds, views
 from dbt.adapters.lazyjoin.attempts import (
     WRITE,
     Attempt,
-    Note,
+    Invocation,
+    Results,
+    new_token,
     note_retry_of_all,
-    retried_invocation,
 )
 from dbt.adapters.lazyjoin.connections import LazyjoinConnections, respond
 from dbt.adapters.lazyjoin.names import (
@@ -35,9 +37,10 @@ from dbt.adapters.lazyjoin.names import (
     literal,
     quote,
     schema_and_identifier,
+    table_name,
 )
-from dbt.adapters.lazyjoin.session import Session
-from dbt.adapters.lazyjoin.statements import scalar_subqueries
+from dbt.adapters.lazyjoin.session import Session, digest, logger
+from dbt.adapters.lazyjoin.statements import names_in, scalar_subqueries
 
 WRITING_COMMANDS = ("build", "clone", "run", "seed", "snapshot", "test")
 CATALOG_COLUMNS = (
@@ -68,8 +71,32 @@ class LazyjoinAdapter(BaseAdapter):
 
     def __init__(self, config: Any, mp_context: Any) -> None:
         super().__init__(config, mp_context)
-        self._retried = retried_invocation(config)
         self._has_connected = False
+        self._finished: dict[str, tuple[str, str]] = {}
+        """By node, the table and the token of each attempt that dbt has yet to report."""
+        self._invocation = Invocation(get_invocation_id(), None, is_retry=False)
+        # Only dbt's main thread has the command, and only now are the results the earlier run's.
+        command = click.get_current_context(silent=True)
+        if command and command.info_name in (*WRITING_COMMANDS, "retry"):
+            is_retry = command.info_name == "retry"
+            earlier = Results.of(config, command.obj["flags"].state if is_retry else None).author
+            self._invocation = Invocation(get_invocation_id(), earlier, is_retry)
+            command.call_on_close(self._forget_reported)
+
+    def _forget_reported(self) -> None:
+        """Until dbt has written a model's success, a retry would run even a finished one."""
+        results = Results.of(self.config)
+        reported = results.successes if results.author == self._invocation.id else set()
+        try:
+            for node, (table, token) in self._finished.items():
+                if node in reported or not get_flags().WRITE_JSON:
+                    Attempt(Session(self.config.credentials), table, self._invocation).forget(token)
+        except Exception as error:
+            # To fail now would have a scheduler run the finished models again.
+            logger.warning(f"the notes of finished models were not dropped: {error}")
+
+    def _attempt(self, session: Session, relation: BaseRelation) -> Attempt:
+        return Attempt(session, _table(relation), self._invocation)
 
     @contextmanager
     def connection_named(
@@ -78,10 +105,10 @@ class LazyjoinAdapter(BaseAdapter):
         """dbt calls this before it compiles a node, which may already read the node's table."""
         with super().connection_named(name, query_header_context, should_release_connection):
             is_first, self._has_connected = not self._has_connected, True
-            if is_first and self._retried:
+            if is_first and self._invocation.is_retry:
                 # A failure here ends the retry before it writes its results.
                 with self.connections.session("note the retry") as session:
-                    note_retry_of_all(session, self._retried, get_invocation_id())
+                    note_retry_of_all(session, self._invocation)
             if not self._is_about_to_write(node := query_header_context):
                 yield
                 return
@@ -92,7 +119,7 @@ class LazyjoinAdapter(BaseAdapter):
             except Exception:
                 with self.connections.session("clear up") as session:
                     if not session.is_in_doubt:
-                        Attempt(session, _table(relation)).abandon()
+                        self._attempt(session, relation).abandon()
                 raise
 
     def _is_about_to_write(self, node: Any) -> bool:
@@ -105,8 +132,7 @@ class LazyjoinAdapter(BaseAdapter):
             session.take_over(_table(relation))
             if config.materialized not in ("incremental", "snapshot"):
                 return
-            if self._retried:
-                Attempt(session, _table(relation)).note_retry(self._retried, get_invocation_id())
+            self._attempt(session, relation).note_retry()
             # dbt has listed the tables before those jobs ended.
             found = session.describe(_table(relation))
             is_view = found and views.is_view(session, found.version)
@@ -117,35 +143,58 @@ class LazyjoinAdapter(BaseAdapter):
             self.cache_added(relation.incorporate(type="view" if is_view else "table"))
 
     @available.parse_none
+    def original_source(self, fixture: Mapping[str, Any]) -> BaseRelation | None:
+        """dbt's copy of a source for a unit test lacks its `external`."""
+        wanted = [fixture.get(it) for it in ("package_name", "source_name", "name")]
+        for source in cast(Any, self.get_macro_resolver()).sources.values():
+            if [source.package_name, source.source_name, source.name] == wanted:
+                return self.Relation.create_from(self.config, source)
+        return None
+
+    @available.parse_none
     def remember_view(self, relation: BaseRelation) -> None:
         with self.connections.session(f"note that {relation} is a view") as session:
             views.remember(session, _table(relation))
 
     @available.parse_none
-    def resume_attempt(
-        self, relation: BaseRelation, sql: str, is_append: bool, has_pre_hooks: bool
-    ) -> bool:
+    def resume_retry(self, relation: BaseRelation) -> bool:
         with self.connections.session(f"look for an unfinished run of {relation}") as session:
+            return self._attempt(session, relation).resume_retry(self._settings())
 
-            def is_repeat(earlier: Note) -> bool:
-                own = self._note(session, sql)
-                return earlier.is_repeated_by(own, is_append, has_pre_hooks)
-
-            return Attempt(session, _table(relation)).resume(is_repeat, get_invocation_id())
-
-    @available.parse_none
-    def begin_attempt(self, relation: BaseRelation, sql: str) -> None:
-        with self.connections.session(f"note the run of {relation}") as session:
-            Attempt(session, _table(relation)).begin(self._note(session, sql))
-
-    def _note(self, session: Session, sql: str) -> Note:
-        return Note.new(session, sql, get_invocation_id(), self.config.cli_vars)
+    def _settings(self) -> str:
+        is_full = bool(getattr(get_flags(), "FULL_REFRESH", False))
+        return digest(sorted(self.config.cli_vars.items()), is_full)
 
     @available.parse_none
-    def finish_attempt(self, relation: BaseRelation) -> None:
+    def reads(self, sql: str, relation: BaseRelation) -> bool:
+        names = (table_name(it).lower() for it in names_in(sql) if len(it) > 1)
+        return _table(relation).lower() in names
+
+    @available.parse_none
+    def begin_attempt(
+        self,
+        relation: BaseRelation,
+        sql: str,
+        keeps_rows: bool,
+        may_resume: bool,
+        options: Mapping[str, Any],
+    ) -> str | None:
+        """Returns the query of the rows to write, or nothing if an earlier run has written them."""
+        with self.connections.session(sql) as session:
+            attempt = self._attempt(session, relation)
+            token = attempt.keep_rows(sql, dict(options)) if keeps_rows else new_token()
+            if attempt.begin(token, self._settings(), keeps_rows and may_resume):
+                return None
+        return f"from {quote(attempt.rows_of(token))}" if keeps_rows else sql
+
+    @available.parse_none
+    def finish_attempt(self, relation: BaseRelation, node: str) -> None:
         with self.connections.session(f"finish the run of {relation}") as session:
             copies.drop_outdated(session, _table(relation))
-            Attempt(session, _table(relation)).finish()
+            if session.token:
+                self._finished[node] = _table(relation), session.token
+            else:
+                self._attempt(session, relation).forget_any()
 
     @available.parse_none
     def name_next_job(self, step: str | None = WRITE) -> None:
@@ -154,7 +203,7 @@ class LazyjoinAdapter(BaseAdapter):
     @available.parse_none
     def has_committed(self, step: str) -> bool:
         with self.connections.session("ask how far the earlier run came") as session:
-            return session.has_committed(step)
+            return session.has_committed(step, session.token)
 
     @available.parse_none
     def with_values_for(self, relation: BaseRelation, sql: str) -> str:

@@ -1,137 +1,186 @@
 """Lets a run finish a model whose rows an earlier run has committed, and not add them again.
 
-A note is stored before the model's write, and dropped after its last hook. The ids of the write
-and of the hooks follow from it, so the cluster can say how far a run came that left its note.
+An attempt has a token, from which the ids of its write and its hooks follow, so the cluster can say
+how far it came. Two records lead to that token, and both stay until dbt has reported the model
+as done. A retry goes by the *note*, and any other run by the *kept rows*.
 """
 
 import json
 import secrets
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from typing import Any, Self
 
-import click
 import pyarrow as pa
 from dbt_common.exceptions import DbtRuntimeError
 
 import lazyjoin
-from dbt.adapters.lazyjoin.names import table_name
-from dbt.adapters.lazyjoin.session import Session, digest, ignoring, logger
-from dbt.adapters.lazyjoin.statements import names_in, texts_in
+from dbt.adapters.lazyjoin.names import quote
+from dbt.adapters.lazyjoin.session import Session, ignoring
 
 WRITE = "write"
 _NOTES = "__dbt_unfinished"
+_ROWS = "__dbt_rows_"
 _INVOCATIONS_MAX = 100
 _JOBS_LISTED_MAX = 1000
-_CLOCKS = ("now", "today", "current_", "get_current_", "localtime", "transaction_timestamp")
+
+
+@dataclass(frozen=True)
+class Results:
+    """What `dbt retry` goes by."""
+
+    author: str | None
+    successes: set[str]
+
+    @classmethod
+    def of(cls, config: Any, folder: Path | None = None) -> Self:
+        file = Path(config.project_root, folder or config.target_path, "run_results.json")
+        # A run that was killed may have left half a file.
+        with suppress(FileNotFoundError, ValueError):
+            found = json.loads(file.read_bytes())
+            successes = {it["unique_id"] for it in found["results"] if it["status"] == "success"}
+            return cls(found["metadata"]["invocation_id"], successes)
+        return cls(None, set())
+
+
+@dataclass(frozen=True)
+class Invocation:
+    id: str
+    earlier: str | None
+    """The one whose results this has found. They are still there if this one dies."""
+    is_retry: bool
 
 
 @dataclass(frozen=True)
 class Note:
     token: str
     invocations: list[str]
-    """The run and its retries. One that dies leaves the results of the one before it."""
-    variables: str
-    query: str
-    inputs: str
-    """Equal for two runs only if they must give the same rows."""
-
-    @classmethod
-    def new(cls, session: Session, sql: str, invocation: str, variables: Any) -> Self:
-        names, texts = names_in(sql), texts_in(sql)
-        read = {it.lower() for it in [*map(table_name, names), *texts]}
-        versions = sorted(it.version for it in session.client.tables() if it.name.lower() in read)
-        has_clock = any(it[-1].lower().startswith(_CLOCKS) for it in names)
-        has_location = "://" in sql or any(it.startswith("iceberg:") for it in texts)
-        token = secrets.token_hex(8)
-        inputs = token if has_clock or has_location else digest(versions)
-        return cls(token, [invocation], digest(sorted(variables.items())), digest(sql), inputs)
-
-    def is_repeated_by(self, later: Self, is_append: bool, has_pre_hooks: bool) -> bool:
-        if later.invocations[0] in self.invocations and later.variables == self.variables:
-            # A merge of another query corrects the rows, whereas an append would double them.
-            return is_append or later.query == self.query
-        # A hook may bring other input.
-        return (later.query, later.inputs) == (self.query, self.inputs) and not has_pre_hooks
+    """A retry of the results of any of these continues the attempt."""
+    settings: str
+    """What the command line has set."""
 
 
 class Attempt:
     """One run of an incremental model that adds rows."""
 
-    def __init__(self, session: Session, table: str) -> None:
-        self._session, self._table = session, table
+    def __init__(self, session: Session, table: str, invocation: Invocation) -> None:
+        self._session, self._table, self._invocation = session, table, invocation
         self._notes = table + _NOTES
 
-    def note_retry(self, retried: str, invocation: str) -> None:
+    def note_retry(self) -> None:
         """It comes before all that can fail, since the next retry knows only this invocation."""
-        note = self._left_behind()
-        if note and retried in note.invocations and invocation not in note.invocations:
-            latest = [*note.invocations, invocation][-_INVOCATIONS_MAX:]
-            self._store(replace(note, invocations=latest))
+        note, own = self._note_of_retry(), self._invocation.id
+        if note and own not in note.invocations:
+            self._store(replace(note, invocations=[*note.invocations, own][-_INVOCATIONS_MAX:]))
 
-    def resume(self, is_repeat: Callable[[Note], bool], invocation: str) -> bool:
-        """Takes the place of an unfinished run, if that has written the same rows."""
-        session = self._session
-        if not (earlier := self._left_behind()):
+    def resume_retry(self, settings: str) -> bool:
+        note = self._note_of_retry()
+        if not (note and note.settings == settings and self._has_written(note.token)):
             return False
-        session.token = earlier.token
-        if not (is_repeat(earlier) and session.has_committed(WRITE)):
-            session.token = None
-            return False
-        if invocation not in earlier.invocations:
-            self._store(replace(earlier, invocations=[invocation]))
-        jobs = session.client.jobs(_JOBS_LISTED_MAX)
-        last = next((it for it in jobs if (it.table, it.state) == (self._table, "committed")), None)
-        if last and not last.id.startswith(session.prefix):
-            raise DbtRuntimeError(
-                f"an unfinished run has written these rows, but job `{last.id}` has changed the "
-                f"table since; to write them again, run `lazyjoin drop {self._notes}` first"
-            )
+        self._take_up(note.token)
         return True
 
-    def begin(self, note: Note) -> None:
-        self._session.token = note.token
-        self._store(note)
+    def keep_rows(self, select: str, options: dict[str, object]) -> str:
+        """Returns the token of a new attempt, whose rows are then in `rows_of` that."""
+        token = new_token()
+        self._session.write(select, into=self.rows_of(token), **options)
+        return token
 
-    def finish(self) -> None:
-        """The model must not fail once its note may be gone, since a retry would run it again."""
+    def rows_of(self, token: str) -> str:
+        return self._table + _ROWS + token
+
+    def begin(self, token: str, settings: str, may_resume: bool) -> bool:
+        """Returns true if it has taken up an earlier attempt instead, which wrote the same rows."""
+        session, kept = self._session, self._tokens_with_rows()
         try:
+            earlier = self._writer_of_same_rows(token, kept - {token}) if may_resume else None
+            if earlier:
+                self._take_up(earlier)
+        except Exception:
+            session.drop(self.rows_of(token))
+            raise
+        session.token = earlier or token
+        invocations = [self._invocation.earlier, self._invocation.id]
+        self._store(Note(session.token, list(filter(None, invocations)), settings))
+        for other in kept - {session.token}:
+            session.drop(self.rows_of(other))
+        return earlier is not None
+
+    def forget(self, token: str) -> None:
+        """Call it once dbt has reported the model, or if the attempt can never write."""
+        note = self._note()
+        if note and note.token == token:
             self._session.drop(self._notes)
-        except lazyjoin.LazyjoinError as error:
-            logger.warning(f"`{self._notes}` was not dropped: {error}")
+        self._session.drop(self.rows_of(token))
+
+    def forget_any(self) -> None:
+        """For a model that no longer adds rows."""
+        note = self._note()
+        for token in self._tokens_with_rows() | ({note.token} if note else set()):
+            self.forget(token)
 
     def abandon(self) -> None:
-        """After a failure whose outcome is known, only a note of committed rows is of use."""
+        """After a failure whose outcome is known, only a record of committed rows is of use."""
         with suppress(lazyjoin.LazyjoinError):
-            if self._session.token and not self._session.has_committed(WRITE):
-                self.finish()
+            if (token := self._session.token) and not self._has_written(token):
+                self.forget(token)
 
-    def _left_behind(self) -> Note | None:
-        if self._session.describe(self._notes) is None:
-            return None
-        return Note(**self._session.client.read(self._notes).to_arrow().to_pylist()[0])
+    def _writer_of_same_rows(self, token: str, others: set[str]) -> str | None:
+        for other in filter(self._has_written, others):
+            if _have_same_rows(self._session, self.rows_of(token), self.rows_of(other)):
+                return other
+        return None
+
+    def _has_written(self, token: str) -> bool:
+        return self._session.has_committed(WRITE, token)
+
+    def _take_up(self, token: str) -> None:
+        jobs = self._session.client.jobs(_JOBS_LISTED_MAX)
+        last = next((it for it in jobs if (it.table, it.state) == (self._table, "committed")), None)
+        if last and not last.id.startswith(self._session.prefix_for(token)):
+            raise DbtRuntimeError(
+                f"an unfinished run has written these rows, but job `{last.id}` has changed the "
+                f"table since; to write them again, drop the tables `{self._table}__dbt_*` first"
+            )
+        self._session.token = token
+
+    def _tokens_with_rows(self) -> set[str]:
+        start, names = self.rows_of(""), (it.name for it in self._session.client.tables())
+        return {it.removeprefix(start) for it in names if it.startswith(start)}
+
+    def _note_of_retry(self) -> Note | None:
+        note = self._note() if self._invocation.is_retry else None
+        return note if note and self._invocation.earlier in note.invocations else None
+
+    def _note(self) -> Note | None:
+        with ignoring("no_such_table"):
+            return Note(**self._session.client.read(self._notes).to_arrow().to_pylist()[0])
+        return None
 
     def _store(self, note: Note) -> None:
         self._session.load(self._notes, pa.Table.from_pylist([asdict(note)]))
 
 
-def note_retry_of_all(session: Session, retried: str, invocation: str) -> None:
+def new_token() -> str:
+    return secrets.token_hex(8)
+
+
+def note_retry_of_all(session: Session, invocation: Invocation) -> None:
     """A retry may skip a model, which the next one then runs."""
     for table in session.client.tables():
         if table.name.endswith(_NOTES):
-            with ignoring("no_such_table"):
-                Attempt(session, table.name.removesuffix(_NOTES)).note_retry(retried, invocation)
+            Attempt(session, table.name.removesuffix(_NOTES), invocation).note_retry()
 
 
-def retried_invocation(config: Any) -> str | None:
-    """Only dbt's main thread can tell, and only before the run has written its own results."""
-    context = click.get_current_context(silent=True)
-    if context is None or context.info_name != "retry":
-        return None
-    state = context.obj["flags"].state or config.target_path
-    results = Path(config.project_root, state, "run_results.json")
-    return (
-        json.loads(results.read_text())["metadata"]["invocation_id"] if results.exists() else None
-    )
+def _have_same_rows(session: Session, one: str, other: str) -> bool:
+    """Whether two tables have the same columns, and each row equally often."""
+    one, other = quote(one), quote(other)
+    columns, others = (session.columns(f"from {it}") for it in (one, other))
+    if columns != others:
+        return False
+    items = ", ".join(f"{quote(it['name'])} as c{at}" for at, it in enumerate(columns))
+    both = f"select {items}, 1 as n from {one} union all select {items}, -1 from {other}"
+    keys = ", ".join(f"c{at}" for at in range(len(columns)))
+    uneven = f"select 1 as one from ({both}) group by {keys} having sum(n) <> 0 limit 1"
+    return session.query(uneven).num_rows == 0

@@ -4,8 +4,6 @@ import secrets
 from collections.abc import Callable
 from dataclasses import replace
 
-from dbt_common.exceptions import DbtRuntimeError
-
 from dbt.adapters.lazyjoin.attempts import WRITE
 from dbt.adapters.lazyjoin.fitting import Fit
 from dbt.adapters.lazyjoin.names import LazyjoinRelation
@@ -32,14 +30,11 @@ def change_copy(
         session.write(fit.old_rows(table.render()), append=True, **to_copy)
         change(copy)
         partition_by = list(session.client.describe(copy.table_name).partition_columns) or None
-        if session.client.describe(before.name).version != before.version:
-            raise DbtRuntimeError(f"another job has changed {table}; run the model again")
         # It reads the table, so that it fails if a rival commits first.
         whole = f"from {copy.render()} where not exists (from {table.render()} where false)"
+        to_table = {"into": before.name, "partition_by": partition_by, "replace": True}
         session.next_step = WRITE
-        session.write(
-            whole, into=before.name, partition_by=partition_by, replace=True, losses_max=0
-        )
+        session.write(whole, **to_table, replaces_version=before.version, losses_max=0)
     finally:
         session.drop(copy.table_name)
 

@@ -82,10 +82,9 @@ class Session:
         self._running: tuple[str, int] | None = None
         self._cancelled = threading.Event()
 
-    @property
-    def prefix(self) -> str:
+    def prefix_for(self, token: str | None) -> str:
         """Of each job's id. The jobs of a model's hooks count as the model's."""
-        return f"{self._model}-{self.token}" if self.token else self._model
+        return f"{self._model}-{token}" if token else self._model
 
     def query(self, sql: str) -> pa.Table:
         sql, tables = for_cluster(sql)
@@ -112,8 +111,8 @@ class Session:
         step, self.next_step = self.next_step, None
         losses = 0
         while True:
-            own = f"{self.prefix}-{secrets.token_hex(8)}"
-            job_id = self._job_id_for(step) if step and self.token else own
+            own = f"{self.prefix_for(self.token)}-{secrets.token_hex(8)}"
+            job_id = self._job_id_for(step, self.token) if step and self.token else own
             try:
                 return self._run_once(job_id, job, *words, **options)
             except lazyjoin.FailedError as error:
@@ -172,7 +171,7 @@ class Session:
         """Ends the jobs of earlier runs of a table's model, and waits for its other writers."""
         self._model = f"dbt-{digest(table)}"
         for job in self.client.jobs(JOBS_MAX):
-            is_earlier_run = job.id.startswith(f"{self.prefix}-")
+            is_earlier_run = job.id.startswith(f"{self._model}-")
             if job.state == "running" and (is_earlier_run or job.table == table):
                 logger.info(f"{'Ending' if is_earlier_run else 'Awaiting'} job `{job.id}`")
                 with ignoring("too_late"):
@@ -180,11 +179,11 @@ class Session:
                         self.client.cancel(job.id)
                 self._outcome_of(job.id)
 
-    def has_committed(self, step: str) -> bool:
-        return self._outcome_of(self._job_id_for(step)) == "committed"
+    def has_committed(self, step: str, token: str | None) -> bool:
+        return self._outcome_of(self._job_id_for(step, token)) == "committed"
 
-    def _job_id_for(self, step: str) -> str:
-        return self.client.job_id_for(f"{self.prefix}-{digest(step)}")
+    def _job_id_for(self, step: str, token: str | None) -> str:
+        return self.client.job_id_for(f"{self.prefix_for(token)}-{digest(step)}")
 
     def load(self, table: str, rows: pa.Table) -> lazyjoin.Summary:
         with tempfile.TemporaryDirectory() as folder:

@@ -17,32 +17,37 @@
   {% set is_replaced = should_full_refresh() or (existing is not none and existing.is_view) %}
   {#- The others give the same table however often they run. -#}
   {% set adds_rows = strategy in ['append', 'merge', 'delete+insert'] %}
-  {% set is_resumed = adds_rows and existing is not none and not is_replaced
-        and adapter.resume_attempt(this, select, not is_merged, pre_hooks | length > 0) %}
+  {% set is_new = existing is none or is_replaced %}
+  {% set attempt = {'is_resumed': adds_rows and existing is not none and adapter.resume_retry(this)} %}
+  {#- Only by its rows can a new run know the write of a model that has no filter on its table. -#}
+  {% set keeps_rows = adds_rows and not adapter.reads(select, this)
+        and not (is_new and 'is_incremental' in model.raw_code) %}
 
-  {% call lazyjoin_model(is_resumed) %}
-    {% if adds_rows %}
-      {% do adapter.begin_attempt(this, select) %}
+  {% call lazyjoin_model(attempt) %}
+    {% set query = lazyjoin_contracted(select) %}
+    {% set is_changed = not is_new and strategy != 'refresh' %}
+    {% if is_changed and ('validate' in options or 'max_unmatched' in options) %}
+      {#- These checks would count the old rows too, since a subquery filters only after the join. -#}
+      {% set query = adapter.with_values_for(this, query) %}
     {% endif %}
-    {% set select = lazyjoin_contracted(select) %}
-    {% if strategy == 'refresh' %}
-      {% do lazyjoin_write(this, select, refresh=not should_full_refresh(), replace=true) %}
-    {% elif existing is none or is_replaced %}
+    {% set fit = lazyjoin_fit(query) if is_changed %}
+    {% set written = adapter.begin_attempt(this, query, keeps_rows, not is_new, options) if adds_rows else query %}
+    {% set checked = {'validate': none, 'max_unmatched': none} if keeps_rows else {} %}
+    {% if written is none %}
+      {% do attempt.update(is_resumed=true) %}
+    {% elif strategy == 'refresh' %}
+      {% do lazyjoin_write(this, written, refresh=not should_full_refresh(), replace=true) %}
+    {% elif is_new %}
       {% do adapter.name_next_job() %}
       {#- If another run has made the table meanwhile, its rows must not be lost. -#}
-      {% do lazyjoin_write(this, select, replace=is_replaced) %}
+      {% do lazyjoin_write(this, written, replace=is_replaced, **checked) %}
     {% else %}
-      {% if 'validate' in options or 'max_unmatched' in options %}
-        {#- These checks need a query with one join, and the filter for new rows would be a second. -#}
-        {% set select = adapter.with_values_for(this, select) %}
-      {% endif %}
-      {% set fit = lazyjoin_fit(select) %}
-      {% set source = adapter.rows_to_merge(this, fit, select) if is_merged %}
-      {% call(target) lazyjoin_change(fit, select) %}
+      {% set source = adapter.rows_to_merge(this, fit, written) if is_merged %}
+      {% call(target) lazyjoin_change(fit, written) %}
         {% if strategy == 'insert_overwrite' %}
-          {% do lazyjoin_write(target, fit.new_rows(select), replace_partitions=true) %}
+          {% do lazyjoin_write(target, fit.new_rows(written), replace_partitions=true) %}
         {% elif not is_merged %}
-          {% do lazyjoin_write(target, fit.new_rows(select), append=true) %}
+          {% do lazyjoin_write(target, fit.new_rows(written), append=true, **checked) %}
         {% else %}
           {% set predicates = config.get('predicates') or config.get('incremental_predicates') or [] %}
           {% do lazyjoin_merge({
@@ -53,8 +58,9 @@
         {% endif %}
       {% endcall %}
     {% endif %}
+    {% do write(query) if keeps_rows %}
   {% endcall %}
-  {% do adapter.finish_attempt(this) %}
+  {% do adapter.finish_attempt(this, model.unique_id) %}
   {{ return({'relations': [this.incorporate(type='table')]}) }}
 {% endmaterialization %}
 

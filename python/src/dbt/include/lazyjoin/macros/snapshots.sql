@@ -25,7 +25,7 @@
       {% endcall %}
     {% endif %}
   {% endcall %}
-  {% do adapter.finish_attempt(this) %}
+  {% do adapter.finish_attempt(this, model.unique_id) %}
   {{ return({'relations': [this.incorporate(type='table')]}) }}
 {% endmaterialization %}
 

@@ -29,24 +29,26 @@
 {% endmaterialization %}
 
 
-{#- Runs its body between the model's hooks. If an earlier run has done so in part, only the remaining hooks run. -#}
-{% macro lazyjoin_model(is_resumed=false) %}
+{#- Runs its body between the model's hooks. If an earlier run has done so in part, only the remaining hooks run.
+    The body too may find that out. -#}
+{% macro lazyjoin_model(attempt={}) %}
   {% if config.get('sql_header') %}
     {% do exceptions.raise_compiler_error("lazyjoin has no sessions, so it takes no sql_header") %}
   {% endif %}
   {% do apply_grants(this, config.get('grants'), should_revoke=false) %}
   {% do persist_docs(this, model) %}
-  {% if is_resumed %}
-    {% do store_raw_result('main', message='rows were written by an earlier run', code='OK', rows_affected=0) %}
-  {% else %}
+  {% if not attempt.get('is_resumed') %}
     {{ run_hooks(pre_hooks, inside_transaction=false) }}
     {{ run_hooks(pre_hooks, inside_transaction=true) }}
     {{ caller() }}
   {% endif %}
+  {% if attempt.get('is_resumed') %}
+    {% do store_raw_result('main', message='rows were written by an earlier run', code='OK', rows_affected=0) %}
+  {% endif %}
 
   {% set hooks = post_hooks | selectattr('transaction') | list + post_hooks | rejectattr('transaction') | list %}
   {% set done = namespace(count=0) %}
-  {% for hook in hooks if is_resumed %}
+  {% for hook in hooks if attempt.get('is_resumed') %}
     {% set done.count = loop.index if adapter.has_committed(loop.index ~ hook.sql) else done.count %}
   {% endfor %}
   {% for hook in hooks %}

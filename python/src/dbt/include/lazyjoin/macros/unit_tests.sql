@@ -1,7 +1,7 @@
 {#- dbt makes each row of a fixture a branch of a UNION, which would be a stage of its own. -#}
 
 {% macro get_fixture_sql(rows, column_name_to_data_types) %}
-  {% set relation = defer_relation if defer_relation and not load_relation(this) else this %}
+  {% set relation = adapter.original_source(model) or (defer_relation if defer_relation and not load_relation(this) else this) %}
   {% set types, quoted = dict(column_name_to_data_types or {}), {} %}
   {% for column in adapter.get_columns_in_relation(relation) if not column_name_to_data_types %}
     {% do types.update({column.name | lower: column.data_type}) %}
