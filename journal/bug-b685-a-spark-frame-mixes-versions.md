@@ -1,6 +1,6 @@
 # B685: Spark's Delta frame of a served table mixes two versions
 
-It was found by an independent review by a model. It is open.
+It was found by an independent review by a model.
 
 **How it showed.** A frame of `format("delta")` had 15,000 rows partitioned by `p`. After a replacement that was partitioned by `q`, `p` had the values of `q`, and `q` was null.
 
@@ -17,12 +17,19 @@ schemas agree, but not the partitioning. A Delta table in a local folder does th
 
 The plugin could pin such frames, but those who have its jar already have `format("lazyjoin")`, which keeps its version.
 
-**What would fix it.** Neither change is built.
+**The fix** is the first and the third row together.
 
-1. The line for Spark that `keys s3` prints (`cli/src/s3.rs`) should pass `versionAsOf`. That keeps the promise for whoever follows it.
-2. `ServedLogWriter` (`storage/src/delta/served.rs`) could write the third row's log for Spark alone, under credentials that are made for it or under a second
-   name of the bucket. No data file changes, since none holds a partition column. A plain `load` would then fail, and never mix.
+1. A partitioned table has two logs. A request whose `User-Agent` names Hadoop's or EMR's client gets the third row's, and every other reader the old one.
+   They have different ETags. No data file changes. So a plain `load` fails when the partitioning changes, with nothing asked of its user.
+2. The line that `keys s3` prints passes `versionAsOf`, so that frame keeps its version.
 
-A frame that is not pinned still moves to a newer version of the same layout between two actions. No log can prevent that, since the request is that of a new reader.
+We also considered credentials or a bucket name for Spark alone, which would leave every existing job wrong. And a log with no partitions, over files to which
+the endpoint adds the partition columns, would suit every reader, but the endpoint would have to write each file's footer anew.
 
-**The test** that expects the wrong sums is `a_frame_keeps_its_version` in `testing/testbed/trials/served/tools.py`.
+**What remains.** A plain frame still moves to a newer version of the same layout between two actions, and then gives exactly that version's rows. No endpoint can
+prevent that: Spark keeps one log for all frames of a path, so an old frame's request is that of a new one. A Spark that reads through a client with another name gets the old log.
+
+**Cost.** A second log in memory where both kinds of reader open one version. Spark needs Delta 1.2 for a partitioned table.
+
+**The test** is `a_frame_never_mixes_versions` in `testing/testbed/trials/served/tools.py`. It takes a frame through seven changes, and first assumed wrongly that
+`q,p` and `p,q` are two layouts. The log lists partition columns in the schema's order, so they are one.

@@ -6,4 +6,7 @@
 
 **Cause,** by reading. The fix of [B76](bug-b76-a-forgotten-key-cannot-be-revoked.md) records a key's name in the key folder only for `keys issue`. An endpoint also never registers a reader's key with the leader.
 
-It is open.
+**Fix.** `keys s3` leaves a file `issued-s3-ACCESS_KEY_ID` with the name in its key folder, and `keys list` and `keys revoke` register those as they do certificates. The file has no secret.
+Credentials of an earlier release have no such file, and after a recovery are revoked by their id.
+
+**Test.** `credentials_for_s3_can_be_revoked_by_name_after_a_recovery` in `cases_readers.py`.

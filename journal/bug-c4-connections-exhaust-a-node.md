@@ -18,7 +18,7 @@ connections for readers, which mended the first case, but each of those could st
 - A coordinator reads a large request only when the budget of its sender's role has room, and charges large replies to readers
   until they are sent. Operators no longer share their connections with clients.
 
-The figures are in [docs/limits.md](../docs/reference/limits.md). The budgets are by role and not by key, so one reader can still crowd out other readers.
+The figures are in [docs/limits.md](../docs/reference/limits.md). The budgets were by role and not by key, which is [U19](bug-u19-one-reader-crowds-out-the-others.md).
 
 ## The tests
 

@@ -70,7 +70,7 @@ A signature needs a secret that the server knows, and readers need a certificate
 | In the catalog | It needs no file, but a recovery would lose it, and the catalog would hold its first secret. |
 | **`s3-ca.key`, in the key folder** | Each secret is an HMAC of its access key, which holds the id and the expiry. So nothing is stored, and revocation is that of any other key. The same key signs each gateway's certificate. |
 
-The price is that a gateway's machine can pose as any host to a program that trusts `s3-ca.crt`. Name constraints cannot help, since hosts are not known when it is made.
+The price is that a gateway's machine can pose as any host to a program that trusts `s3-ca.crt`. Name constraints cannot help, since hosts are not known when it is made. [U17](bug-u17-workers-held-the-s3-authority.md) later took the key off the workers.
 
 ## Sharing a worker
 

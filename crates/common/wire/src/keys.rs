@@ -103,6 +103,11 @@ pub fn issue_key(
     revocations::add(to, &revoked).map(|()| key)
 }
 
+/// Whether this is the folder of whoever issues keys, which no node of a real cluster should have.
+pub fn issues_keys(folder: &Path) -> bool {
+    folder.join(AUTHORITY_KEY_FILE).exists()
+}
+
 pub fn check_key_name(name: &str) -> Result<(), KeysError> {
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.@".contains(c);
     if !(1..=NAME_CHARS_MAX).contains(&name.len()) || !name.chars().all(is_plain) {

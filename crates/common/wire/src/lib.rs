@@ -28,6 +28,7 @@ mod receiver;
 mod revocations;
 mod security;
 mod sender;
+mod shares;
 mod socket;
 mod tls;
 mod token;
@@ -37,7 +38,9 @@ pub use connection::Connection;
 pub use decoding::decode_within;
 pub use dial::CONNECT_TIMEOUT;
 pub use error::{KeysError, WireError};
-pub use keys::{check_key_name, derive_keys, issue_key, keygen, keys_in, record_issued};
+pub use keys::{
+    check_key_name, derive_keys, issue_key, issues_keys, keygen, keys_in, record_issued,
+};
 pub use lazyjoin_model::Role;
 pub use listener::Listener;
 pub use meter::Meter;
@@ -47,5 +50,6 @@ pub use preamble::{PROTOCOL_VERSION, Purpose};
 pub use receiver::Receiver;
 pub use security::Security;
 pub use sender::Sender;
+pub use shares::{Share, Shares};
 pub use socket::Unacknowledged;
 pub use token::Token;

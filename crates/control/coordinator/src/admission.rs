@@ -8,10 +8,11 @@
 use std::sync::Arc;
 
 use lazyjoin_leader::check_schemas;
+use lazyjoin_model::KeyInfo;
 use lazyjoin_protocol::client::{Refusal, Reply, Request};
 use lazyjoin_protocol::sizes::encoded_bytes;
-use lazyjoin_wire::{Role, WireError, decode_within};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use lazyjoin_wire::{Role, Share, Shares, WireError, decode_within};
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 /// Any further connection is closed, and its client tries again. These limits leave most of a
@@ -50,75 +51,75 @@ pub(crate) struct Admission {
     clients: RoleBudget,
     /// For operators' commands, which come with a node's key.
     nodes: RoleBudget,
-    dry_runs: Semaphore,
+    dry_runs: Shares,
     schema_checks: Arc<Semaphore>,
 }
 
 struct RoleBudget {
-    connections: Semaphore,
-    request_bytes: Semaphore,
-    decoded_bytes: Semaphore,
-    reply_bytes: Semaphore,
-    reads: Semaphore,
+    connections: Shares,
+    request_bytes: Shares,
+    decoded_bytes: Shares,
+    reply_bytes: Shares,
+    reads: Shares,
     encodings: Semaphore,
 }
 
 impl Admission {
     pub fn new() -> Admission {
         let budget = |connections, request_bytes: usize, reads| RoleBudget {
-            connections: Semaphore::new(connections),
-            request_bytes: Semaphore::new(request_bytes),
-            decoded_bytes: Semaphore::new(DECODED_BUDGET_FACTOR * request_bytes),
-            reply_bytes: Semaphore::new(REPLY_BYTES_MAX),
-            reads: Semaphore::new(reads),
+            connections: Shares::with_reserve(connections),
+            request_bytes: Shares::with_reserve(request_bytes),
+            decoded_bytes: Shares::with_reserve(DECODED_BUDGET_FACTOR * request_bytes),
+            reply_bytes: Shares::with_reserve(REPLY_BYTES_MAX),
+            reads: Shares::in_turns(reads),
             encodings: Semaphore::new(ENCODINGS_AT_ONCE),
         };
         Admission {
             readers: budget(READERS_MAX, READERS_REQUEST_BYTES_MAX, READERS_READS_AT_ONCE),
             clients: budget(WRITERS_MAX, REQUEST_BYTES_MAX, READS_AT_ONCE),
             nodes: budget(WRITERS_MAX, REQUEST_BYTES_MAX, READS_AT_ONCE),
-            dry_runs: Semaphore::new(DRY_RUNS_AT_ONCE),
+            dry_runs: Shares::in_turns(DRY_RUNS_AT_ONCE),
             schema_checks: Semaphore::new(SCHEMA_CHECKS_AT_ONCE).into(),
         }
     }
 
     /// Returns a permit to hold while the client is connected, or `None` if there are too many
     /// clients.
-    pub fn connection(&self, role: Role) -> Option<SemaphorePermit<'_>> {
-        self.budget(role).connections.try_acquire().ok()
+    pub fn connection(&self, key: Option<&KeyInfo>) -> Option<Share> {
+        self.budget(key).connections.try_take(key, 1)
     }
 
     /// Waits for the memory to read a request of this size.
-    pub async fn request_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        self.budget(role).request_bytes.acquire_many(charge(bytes)?).await.ok()
+    pub async fn request_memory(&self, key: Option<&KeyInfo>, bytes: usize) -> Option<Share> {
+        Some(self.budget(key).request_bytes.take(key, charge(bytes)?).await)
     }
 
     /// Waits for the memory to decode a request of this size. Call it once the request has arrived,
     /// so that a slow sender holds none.
-    pub async fn decoded_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        let budget = Some(self.budget(role)).filter(|_| bytes > SMALL_REQUEST_BYTES)?;
-        budget.decoded_bytes.acquire_many(charge(decoded_bytes_max(bytes))?).await.ok()
+    pub async fn decoded_memory(&self, key: Option<&KeyInfo>, bytes: usize) -> Option<Share> {
+        let budget = Some(self.budget(key)).filter(|_| bytes > SMALL_REQUEST_BYTES)?;
+        Some(budget.decoded_bytes.take(key, charge(decoded_bytes_max(bytes))?).await)
     }
 
     /// Waits for the memory to pass on a reply of this size.
-    pub async fn reply_memory(&self, role: Role, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        self.budget(role).reply_bytes.acquire_many(charge(bytes)?).await.ok()
+    pub async fn reply_memory(&self, key: Option<&KeyInfo>, bytes: usize) -> Option<Share> {
+        Some(self.budget(key).reply_bytes.take(key, charge(bytes)?).await)
     }
 
     /// Returns the reply's frame, and the memory to hold while it is sent. It returns `None` if too
     /// many of this role have asked for large replies and are not taking them.
     pub async fn encode(
         &self,
-        role: Role,
+        key: Option<&KeyInfo>,
         reply: Reply,
-    ) -> Option<(Vec<u8>, Option<SemaphorePermit<'_>>)> {
+    ) -> Option<(Vec<u8>, Option<Share>)> {
         if let Ok(frame) = postcard::to_slice(&reply, &mut vec![0; SMALL_MESSAGE_BYTES]) {
             return Some((frame.to_vec(), None));
         }
-        let budget = self.budget(role);
+        let budget = self.budget(key);
         let _turn = budget.encodings.acquire().await;
         let (bytes, reply) = spawn_blocking(|| (encoded_bytes(&reply), reply)).await.ok()?;
-        let memory = budget.reply_bytes.try_acquire_many(charge(bytes)?).ok();
+        let memory = budget.reply_bytes.try_take(key, charge(bytes)?);
         let frame = memory.is_some().then(|| Vec::with_capacity(bytes));
         let frame = spawn_blocking(move || postcard::to_io(&reply, frame?).ok());
         Some((frame.await.ok()??, memory))
@@ -138,25 +139,24 @@ impl Admission {
         checked.map_err(|failure| failure.abridged().into())
     }
 
-    fn budget(&self, role: Role) -> &RoleBudget {
-        match role {
+    fn budget(&self, key: Option<&KeyInfo>) -> &RoleBudget {
+        match key.map_or(Role::Node, |it| it.role) {
             Role::Reader => &self.readers,
             Role::Client => &self.clients,
             Role::Node => &self.nodes,
         }
     }
 
-    /// Waits for a permit to hold until the reply is encoded, if the request needs one. Permits
-    /// are given in the order of asking.
-    pub async fn turn(&self, role: Role, request: &Request) -> Option<SemaphorePermit<'_>> {
+    /// Waits for a permit to hold until the reply is encoded, if the request needs one. Keys take turns.
+    pub async fn turn(&self, key: Option<&KeyInfo>, request: &Request) -> Option<Share> {
         let turns = match request {
             _ if request.dry_run().is_some() => &self.dry_runs,
             // A poll costs next to nothing, and would hold its permit while it waits for its job.
             Request::Job { .. } => return None,
-            _ if request.is_read_only() => &self.budget(role).reads,
+            _ if request.is_read_only() => &self.budget(key).reads,
             _ => return None,
         };
-        turns.acquire().await.ok()
+        Some(turns.take(key, 1).await)
     }
 }
 
@@ -184,13 +184,21 @@ mod tests {
     use std::pin::pin;
     use std::task::{Context, Waker};
 
+    use lazyjoin_model::KeyId;
+
     use super::*;
+
+    /// Each is another key, so that only the role's budget holds it back.
+    fn any(role: Role) -> KeyInfo {
+        KeyInfo { role, ..KeyInfo::unseen(KeyId(rand::random())) }
+    }
 
     #[test]
     fn a_reader_cannot_make_a_coordinator_hold_more_than_its_budget() {
         let admission = Admission::new();
         let read = |role, bytes| {
-            pin!(admission.request_memory(role, bytes))
+            let key = any(role);
+            pin!(admission.request_memory(Some(&key), bytes))
                 .poll(&mut Context::from_waker(Waker::noop()))
         };
         let held = Vec::from_iter((0..33).map(|_| read(Role::Reader, 1 << 20)));
@@ -205,10 +213,10 @@ mod tests {
         let mut held = Vec::new();
         for role in [Role::Reader, Role::Client, Role::Node] {
             for _ in 0..8 {
-                held.push(admission.encode(role, reply(60 << 20)).await.unwrap().1);
+                held.push(admission.encode(Some(&any(role)), reply(60 << 20)).await.unwrap().1);
             }
-            assert!(admission.encode(role, reply(60 << 20)).await.is_none());
-            assert!(admission.encode(role, reply(100)).await.is_some());
+            assert!(admission.encode(Some(&any(role)), reply(60 << 20)).await.is_none());
+            assert!(admission.encode(Some(&any(role)), reply(100)).await.is_some());
         }
     }
 
@@ -216,7 +224,8 @@ mod tests {
     fn requests_that_can_grow_when_they_are_decoded_take_turns() {
         let admission = Admission::new();
         let decode = |role, bytes| {
-            pin!(admission.decoded_memory(role, bytes))
+            let key = any(role);
+            pin!(admission.decoded_memory(Some(&key), bytes))
                 .poll(&mut Context::from_waker(Waker::noop()))
         };
         let largest = [60 << 20; 2].map(|bytes| decode(Role::Client, bytes));

@@ -6,9 +6,9 @@ use lazyjoin_model::{Address, Failure, KeyInfo, RecoveryState};
 use lazyjoin_protocol::client::{CoordinatorStatus, Refusal, Reply, Request, Response, Retirement};
 use lazyjoin_protocol::recovery::{RecoveryStatus, RecoveryStep};
 use lazyjoin_quorum::{MemberState, RollCallError};
-use lazyjoin_wire::{Connection, Role, WireError};
+use lazyjoin_wire::{Connection, Role, Share, WireError};
 use rand::seq::IteratorRandom;
-use tokio::sync::{SemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::term::Call;
@@ -36,7 +36,7 @@ async fn serve_caller(
     caller: Option<KeyInfo>,
 ) -> Result<Option<Relayed>, WireError> {
     let role = caller.as_ref().map_or(Role::Node, |key| key.role);
-    let Some(_admitted) = node.admission.connection(role) else { return Ok(None) };
+    let Some(_admitted) = node.admission.connection(caller.as_ref()) else { return Ok(None) };
     connection.set_frame_limit(match role {
         Role::Reader => READER_BYTES_MAX,
         // What a client sends may have to fit, with its plan, in one entry of the log.
@@ -44,7 +44,7 @@ async fn serve_caller(
         // A recovery brings back whatever such an entry has held.
         Role::Node => FRAME_BYTES_MAX,
     });
-    while let Ok(received) = timeout(IDLE_MAX, receive(node, connection, role)).await {
+    while let Ok(received) = timeout(IDLE_MAX, receive(node, connection, caller.as_ref())).await {
         let (frame, request_memory) = received?;
         let request = admission::decode(frame).await;
         let (is_read_only, mut turn) = (request.as_ref().is_ok_and(Request::is_read_only), None);
@@ -60,7 +60,9 @@ async fn serve_caller(
             Ok(Request::Relay) => match relay::connect(node, caller.clone()).await {
                 Ok(leader) => {
                     drop(request_memory);
-                    return relay::run(node, role, connection, leader).await.map(|()| None);
+                    return relay::run(node, caller.as_ref(), connection, leader)
+                        .await
+                        .map(|()| None);
                 }
                 Err(refusal) => Err(refusal),
             },
@@ -71,7 +73,7 @@ async fn serve_caller(
                 // A client sends nothing while it waits, so whatever comes means that it has gone.
                 turn = tokio::select! {
                     biased;
-                    turn = node.admission.turn(role, &request) => turn,
+                    turn = node.admission.turn(caller.as_ref(), &request) => turn,
                     _ = connection.next_frame_bytes() => break,
                 };
                 // The leader gives up only a dry run. Any other request keeps its connection and its
@@ -88,7 +90,7 @@ async fn serve_caller(
             }
         };
         drop(request_memory);
-        let encoded = node.admission.encode(role, reply).await;
+        let encoded = node.admission.encode(caller.as_ref(), reply).await;
         drop(turn);
         let sending = async {
             let Some((frame, _memory)) = encoded else {
@@ -106,15 +108,15 @@ async fn serve_caller(
 
 /// Reads a request's frame once the budget of its sender's role has room for it, and then waits for
 /// the room to decode it.
-async fn receive<'a>(
-    node: &'a Node,
+async fn receive(
+    node: &Node,
     connection: &mut Connection,
-    role: Role,
-) -> Result<(impl AsRef<[u8]> + Send + use<>, [Option<SemaphorePermit<'a>>; 2]), WireError> {
+    key: Option<&KeyInfo>,
+) -> Result<(impl AsRef<[u8]> + Send + use<>, [Option<Share>; 2]), WireError> {
     let bytes = connection.next_frame_bytes().await?;
-    let memory = node.admission.request_memory(role, bytes).await;
+    let memory = node.admission.request_memory(key, bytes).await;
     let frame = connection.recv_bytes().await?;
-    let decoded_memory = node.admission.decoded_memory(role, bytes).await;
+    let decoded_memory = node.admission.decoded_memory(key, bytes).await;
     Ok((frame, [memory, decoded_memory]))
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lazyjoin_model::KeyInfo;
 use lazyjoin_protocol::client::{Refusal, Reply, Request, Response};
-use lazyjoin_wire::{Connection, Purpose, Role, WireError};
+use lazyjoin_wire::{Connection, Purpose, WireError};
 use tokio::time::timeout;
 
 use crate::clients::IDLE_MAX;
@@ -36,12 +36,12 @@ pub(crate) async fn connect(node: &Node, client: Option<KeyInfo>) -> Result<Conn
 /// Runs until either end hangs up, or a frame has taken too long to come and to be passed on.
 pub(crate) async fn run(
     node: &Node,
-    role: Role,
+    key: Option<&KeyInfo>,
     client: &mut Connection,
     mut leader: Connection,
 ) -> Result<(), WireError> {
     client.send(&Reply::Ok(Response::Relaying)).await?;
-    while let Ok(passed) = timeout(IDLE_MAX, pass_frame(node, role, client, &mut leader)).await {
+    while let Ok(passed) = timeout(IDLE_MAX, pass_frame(node, key, client, &mut leader)).await {
         passed?;
     }
     Ok(())
@@ -49,16 +49,16 @@ pub(crate) async fn run(
 
 async fn pass_frame(
     node: &Node,
-    role: Role,
+    key: Option<&KeyInfo>,
     client: &mut Connection,
     leader: &mut Connection,
 ) -> Result<(), WireError> {
     let (_memory, from, to) = tokio::select! {
         bytes = client.next_frame_bytes() => {
-            (node.admission.request_memory(role, bytes?).await, client, leader)
+            (node.admission.request_memory(key, bytes?).await, client, leader)
         }
         bytes = leader.next_frame_bytes() => {
-            (node.admission.reply_memory(role, bytes?).await, leader, client)
+            (node.admission.reply_memory(key, bytes?).await, leader, client)
         }
     };
     to.send_bytes(&from.recv_bytes().await?).await

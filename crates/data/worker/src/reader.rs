@@ -19,6 +19,7 @@ use crate::input_checks::report_unreadable;
 use crate::input_stamp::InputStamp;
 use crate::node::{Node, Notice};
 use crate::store::StoredCopy;
+use crate::sums::Bookmark;
 
 pub const READ_BYTES: usize = 256 << 10;
 
@@ -130,6 +131,20 @@ impl CheckedReader {
         self.unread -= bytes.len() as u64;
         self.checksummer.update(&bytes);
         Ok(bytes)
+    }
+
+    /// Hashes a little more of the file. Readers that do so, at once or in turn, go on from where the furthest is.
+    pub fn hash_on(&mut self) -> Result<(), Fault> {
+        self.read(READ_BYTES)?;
+        let bytes = self.stats.bytes - self.unread;
+        if bytes.is_multiple_of(CHUNK_BYTES) || self.is_at_end() {
+            let file = (self.stats.checksum, InputStamp::of(&self.file.metadata));
+            let own = Bookmark { file, bytes, checksummer: std::mem::take(&mut self.checksummer) };
+            let furthest = self.node.sums.furthest(own, self.is_at_end());
+            self.unread = self.stats.bytes - furthest.bytes;
+            self.checksummer = furthest.checksummer;
+        }
+        Ok(())
     }
 
     /// Has the kernel fetch the next stretch in one request, if this read enters it.

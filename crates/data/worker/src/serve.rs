@@ -21,10 +21,9 @@ use lazyjoin_protocol::data::{
 use lazyjoin_protocol::session::Access;
 use lazyjoin_rows::{CHUNK_BYTES, Checksummer, ChunkSums, Content, StoredBlock};
 use lazyjoin_wire::{
-    Connection, Listener, Meter, Purpose, Role, WireError, decode_within, descriptor_limit,
+    Connection, Listener, Meter, Purpose, Role, Shares, WireError, decode_within, descriptor_limit,
 };
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -58,7 +57,7 @@ pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
     let mut connections = JoinSet::new();
     let outsiders_max = (descriptor_limit() / DESCRIPTORS_PER_OUTSIDER).max(1);
     let outsiders_max = outsiders_max.min(node.budget.outsiders_max);
-    let slots = |count: u64| Arc::new(Semaphore::new(count.min(CONNECTIONS_MAX as u64) as usize));
+    let slots = |count: u64| Shares::with_reserve(count.min(CONNECTIONS_MAX as u64) as usize);
     let [nodes, clients, readers] = [u64::MAX, outsiders_max, outsiders_max].map(slots);
     loop {
         tokio::select! {
@@ -71,8 +70,8 @@ pub async fn serve(node: &Arc<Node>, listener: &mut Listener) -> ! {
                     Role::Client => (&clients, KEPT_FOR_NODES),
                     Role::Reader => (&readers, KEPT_FOR_NODES),
                 };
-                let slot = slots.clone().try_acquire_owned();
-                if slot.is_err() || connections.len() >= CONNECTIONS_MAX - kept {
+                let slot = slots.try_take(connection.key(), 1);
+                if slot.is_none() || connections.len() >= CONNECTIONS_MAX - kept {
                     tracing::warn!(role = %connection.role(), "too many data connections");
                 } else if connection.purpose() == Purpose::Data {
                     let meter = Meter::default();
@@ -428,17 +427,16 @@ impl DataConnection {
         location: &Location,
         stats: FileStats,
     ) -> Result<Arc<ChunkSums>, Stop> {
-        let mut known = self.node.sums.get(stats.checksum);
-        let mut reader = None;
+        let (mut known, mut reader) = (None, None);
         loop {
-            if let Some(sums) = known {
+            if let Some(sums) = known.or_else(|| self.node.sums.get(stats.checksum)) {
                 return Ok(sums);
             }
             let (node, location) = (self.node.clone(), location.clone());
             let step = streams(&self.node, &location).run(move |cancelled| {
                 let open = || CheckedReader::open(node.clone(), location, stats);
                 let mut reader = reader.map_or_else(open, Ok)?;
-                reader.read(READ_BYTES)?;
+                reader.hash_on()?;
                 let sums = reader.is_at_end().then(|| reader.verify(cancelled)).transpose()?;
                 Ok::<_, Fault>((sums.map(|sums| node.sums.insert(sums)), Some(reader)))
             });

@@ -1,14 +1,19 @@
 //! A cache of the chunk checksums of recently read files, by the checksum of the whole file. A hit
 //! saves a scan from hashing its entire file before it reads a part. The oldest entry is evicted
 //! first.
+//!
+//! It also keeps how far such a hashing has come, since on a slow disk that outlasts the request that began it.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use lazyjoin_model::{Checksum, MIB};
-use lazyjoin_rows::ChunkSums;
+use lazyjoin_rows::{Checksummer, ChunkSums};
 
+use crate::input_stamp::InputStamp;
 use crate::pool::lock;
+
+const BOOKMARKS_MAX: usize = 64;
 
 pub struct SumsCache {
     bytes_max: u64,
@@ -20,6 +25,17 @@ struct State {
     sums: HashMap<Checksum, Arc<ChunkSums>>,
     oldest_first: VecDeque<Checksum>,
     bytes: u64,
+    /// The latest comes last.
+    bookmarks: VecDeque<Bookmark>,
+}
+
+/// The beginning of a file, which has been hashed.
+#[derive(Clone)]
+pub struct Bookmark {
+    /// The checksum that all of it should have, and its state on the disk.
+    pub file: (Checksum, InputStamp),
+    pub bytes: u64,
+    pub checksummer: Checksummer,
 }
 
 impl SumsCache {
@@ -29,6 +45,19 @@ impl SumsCache {
 
     pub fn get(&self, checksum: Checksum) -> Option<Arc<ChunkSums>> {
         lock(&self.state).sums.get(&checksum).cloned()
+    }
+
+    /// Returns the further of this bookmark and its file's earlier one, and keeps that unless it `is_last`.
+    pub fn furthest(&self, own: Bookmark, is_last: bool) -> Bookmark {
+        let bookmarks = &mut lock(&self.state).bookmarks;
+        let earlier = bookmarks.iter().position(|it| it.file == own.file);
+        let earlier = earlier.and_then(|at| bookmarks.remove(at));
+        let furthest = earlier.filter(|it| it.bytes > own.bytes).unwrap_or(own);
+        if bookmarks.len() == BOOKMARKS_MAX {
+            bookmarks.pop_front();
+        }
+        bookmarks.extend((!is_last).then(|| furthest.clone()));
+        furthest
     }
 
     pub fn insert(&self, sums: ChunkSums) -> Arc<ChunkSums> {

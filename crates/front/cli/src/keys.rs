@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use chrono::{DateTime, SecondsFormat, Utc};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lazyjoin_client::{Client, Error};
+use lazyjoin_gateway::Credentials;
 use lazyjoin_model::{Address, Failure, KeyId, KeyInfo, KeyRecord, Role};
 use lazyjoin_wire::{WireError, issue_key, keys_in, record_issued};
 use serde_json::{Value, json};
@@ -28,6 +29,9 @@ pub enum KeysCommand {
     /// Make credentials with which other programs read tables over S3, and show how to use them
     #[command(after_help = "Example:\n  lazyjoin keys s3 routing")]
     S3(crate::s3::CredentialsArgs),
+    /// Make the certificate with which a worker serves S3, signed by the s3-ca.key in --keys
+    #[command(after_help = "Example:\n  lazyjoin keys endpoint w1-keys/ w1.example.com")]
+    Endpoint(crate::s3::EndpointArgs),
     /// List the keys that the cluster knows, and when they expire
     #[command(after_help = "Example:\n  lazyjoin keys list")]
     List,
@@ -72,6 +76,7 @@ pub fn run(command: KeysCommand, cluster: &Cluster) -> CliResult {
         KeysCommand::S3(args) => {
             cluster.run_as_operator(async |client| crate::s3::issue(&args, folder, client).await)
         }
+        KeysCommand::Endpoint(args) => crate::s3::certify(&args, folder),
         KeysCommand::List => cluster.run_as_operator(async |client| list(client, folder).await),
         KeysCommand::Check => cluster.run_as_operator(check),
         KeysCommand::Revoke { key, force } => {
@@ -109,7 +114,8 @@ fn issue(args: &IssueArgs, folder: &Path, cluster: &Cluster) -> CliResult {
 
 /// The cluster's keys, and those of `folder`, which also has the names that a recovery has forgotten.
 async fn records(client: &Client, folder: &Path) -> Result<Vec<KeyRecord>, Error> {
-    let own = keys_in(folder);
+    let mut own = keys_in(folder);
+    own.extend(Credentials::recorded_in(folder));
     let described = |KeyRecord { key, is_revoked }| KeyRecord {
         key: own.iter().find(|it| it.id == key.id).cloned().unwrap_or(key),
         is_revoked,

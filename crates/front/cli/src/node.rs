@@ -153,7 +153,7 @@ pub fn worker_with(
                 let address = config.listen.clone();
                 let bound = Gateway::bind(config, &worker, coordinators, security.clone()).await;
                 let gateway = bound.map_err(|cause| {
-                    CliError::failed(format!("cannot listen on {address} for --s3-listen: {cause}"))
+                    CliError::failed(format!("cannot serve --s3-listen {address}: {cause}"))
                 })?;
                 _serving = Some(AbortOnDropHandle::new(tokio::spawn(gateway.serve())));
             }

@@ -1,10 +1,12 @@
-//! The flags with which a worker serves tables over S3, and `lazyjoin keys s3`, which makes readers' credentials.
+//! The flags with which a worker serves tables over S3, and the commands that make its certificate and readers' credentials.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use lazyjoin_client::Client;
-use lazyjoin_gateway::{Authority, AuthorityError, BUCKET, Config, Credentials, memory_share};
+use lazyjoin_gateway::{
+    Authority, AuthorityError, BUCKET, Config, Credentials, IdentitySource, memory_share,
+};
 use lazyjoin_model::{Address, MIB};
 use lazyjoin_protocol::client::LeaseRequest;
 use lazyjoin_worker::MEMORY_BYTES_MIN;
@@ -25,7 +27,7 @@ pub struct GatewayArgs {
     /// from `lazyjoin keys s3` [default: off]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     s3_listen: Option<Address>,
-    /// The address at which readers reach --s3-listen, which its certificate names
+    /// The address at which readers reach --s3-listen, which its certificate must name
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address, requires = "s3_listen")]
     s3_advertise: Option<Address>,
     /// How long a replaced version stays readable after the last request for it
@@ -40,6 +42,33 @@ pub struct CredentialsArgs {
     /// How long until they expire
     #[arg(long, value_name = "TIME", default_value = "365d", value_parser = humantime::parse_duration)]
     valid_for: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct EndpointArgs {
+    /// Where to write s3-endpoint.pem, which belongs in the worker's key folder
+    dir: PathBuf,
+    /// The names and IP addresses by which readers reach it, with no port
+    #[arg(required = true, value_name = "HOST", value_parser = parse_host)]
+    hosts: Vec<String>,
+    /// How long until it expires
+    #[arg(long, value_name = "TIME", default_value = "730d", value_parser = parse_lifetime)]
+    valid_for: Duration,
+}
+
+fn parse_host(text: &str) -> Result<String, &'static str> {
+    let is_label = |it: &str| {
+        !it.is_empty() && it.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+    };
+    let is_name = text.strip_prefix("*.").unwrap_or(text).split('.').all(is_label);
+    let is_address = text.trim_matches(['[', ']']).parse::<std::net::IpAddr>().is_ok();
+    (is_name || is_address).then(|| text.into()).ok_or("give a name or an IP address, with no port")
+}
+
+/// Apple's systems refuse a server's certificate that is valid for over 825 days.
+fn parse_lifetime(text: &str) -> Result<Duration, String> {
+    let length = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    (length.as_secs() <= 820 * 24 * 3600).then_some(length).ok_or("it can be at most 820d".into())
 }
 
 pub fn parse_lease(text: &str) -> Result<Duration, String> {
@@ -61,7 +90,7 @@ impl GatewayArgs {
         Ok(Some(Config {
             listen,
             advertise: self.s3_advertise,
-            authority: Authority::read(cluster.key_folder()?)?,
+            identity: IdentitySource::in_folder(cluster.key_folder()?)?,
             lease: self.s3_lease,
             memory_bytes: memory_share(memory_bytes),
         }))
@@ -80,6 +109,13 @@ pub fn check_servable(memory_bytes: u64, cluster: &Cluster) -> CliResult<()> {
     }))
 }
 
+/// It needs no cluster, since a worker needs the file to start.
+pub fn certify(args: &EndpointArgs, folder: &Path) -> CliResult {
+    let file = Authority::read(folder)?.certify(&args.hosts, args.valid_for, &args.dir)?;
+    let text = format!("wrote {} for {}", file.display(), args.hosts.join(", "));
+    Ok(Report { text, json: json!({ "file": file.to_string_lossy(), "hosts": args.hosts }) })
+}
+
 pub async fn issue(args: &CredentialsArgs, folder: &Path, client: &Client) -> CliResult {
     lazyjoin_wire::check_key_name(&args.name)?;
     let served = client.s3_endpoints().await?;
@@ -92,17 +128,16 @@ pub async fn issue(args: &CredentialsArgs, folder: &Path, client: &Client) -> Cl
     if !others.is_empty() {
         let others = short_list(&Vec::from_iter(others.iter().map(|it| &it.address)));
         let problem = format!(
-            "these endpoints were started with another s3-ca.key than that of --keys: {others}"
+            "these endpoints were certified by another s3-ca.key than that of --keys: {others}"
         );
         if own.is_empty() {
             return Err(CliError::bad_input(problem));
         }
         console::stderr(format_args!("warning: {problem}"));
     } else if own.is_empty() {
-        console::stderr(format_args!(
-            "warning: no worker serves S3 yet; give some the s3-ca.key of {} and --s3-listen",
-            folder.display()
-        ));
+        console::stderr(
+            "warning: no worker serves S3 yet; give some --s3-listen, and a file from `lazyjoin keys endpoint`",
+        );
     }
     let mut endpoints = Vec::from_iter(own.into_iter().map(|it| it.address));
     endpoints.sort();
@@ -116,6 +151,11 @@ pub async fn issue(args: &CredentialsArgs, folder: &Path, client: &Client) -> Cl
     let credentials = authority.issue(&args.name, args.valid_for);
     // Nobody gets credentials that cannot be revoked by their name.
     client.keys(vec![credentials.key.clone()]).await?;
+    if let Err(error) = credentials.record(folder) {
+        console::stderr(format_args!(
+            "warning: keep the key's id, since its name cannot be recorded: {error}"
+        ));
+    }
 
     // Readers who paste what they are given spread over the endpoints.
     let chosen = endpoints.get(credentials.key.id.0 as usize % endpoints.len().max(1));
@@ -171,7 +211,8 @@ fn recipes(
          --conf spark.executor.extraJavaOptions={trust}=lazyjoin.jks --conf {option}.endpoint={url} \
          --conf {option}.endpoint.region={REGION} --conf {option}.path.style.access=true \
          --conf {option}.access.key={id} --conf {option}.secret.key={secret}\n\
-         spark.read.format('delta').load('s3a://{table}')"
+         spark.read.format('delta').option('versionAsOf', \
+         spark.sql('DESCRIBE HISTORY delta.`s3a://{table}` LIMIT 1').first().version).load('s3a://{table}')"
     );
     [
         ("shell", "In the shell that starts DuckDB, Python or the AWS CLI", shell),

@@ -65,7 +65,7 @@ pub(crate) use expect_response;
 
 /// A handle on one cluster. Calls may run concurrently.
 pub struct Client {
-    coordinators: Vec<Address>,
+    coordinators: Box<dyn Fn() -> Vec<Address> + Send + Sync>,
     /// The quorum's members as a leader last gave them. They may have replaced all of those above.
     members: Mutex<Vec<Address>>,
     pub(crate) security: Security,
@@ -117,9 +117,17 @@ impl Timeouts {
 impl Client {
     /// Connects to nothing yet. Any one live coordinator is enough to find the rest.
     pub fn new(coordinators: Vec<Address>, security: Security) -> Client {
+        Client::following(move || coordinators.clone(), security)
+    }
+
+    /// For a client that may be idle while every coordinator is replaced. Each request asks `coordinators` afresh.
+    pub fn following(
+        coordinators: impl Fn() -> Vec<Address> + Send + Sync + 'static,
+        security: Security,
+    ) -> Client {
         let (members, marks, leader, idle_links) = Default::default();
         Client {
-            coordinators,
+            coordinators: Box::new(coordinators),
             members,
             security,
             uses_full_timeout: false,
@@ -185,7 +193,7 @@ impl Client {
             others_start += call.hold_time() + HEDGE_DELAY;
         }
         let mut others = self.members.lock().expect("not poisoned").clone();
-        others.extend(self.coordinators.iter().cloned());
+        others.extend((self.coordinators)());
 
         loop {
             search.wake(&call.last_move);

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Mutex, Weak};
 use std::time::SystemTime;
 
-use lazyjoin_model::KeyInfo;
-use lazyjoin_wire::Security;
+use lazyjoin_model::{KeyId, KeyInfo};
+use lazyjoin_wire::{Security, Shares};
 use lazyjoin_worker::Guest;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
@@ -12,16 +12,17 @@ use s3s::{S3Result, s3_error};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::authority::{Authority, key_of};
+use crate::authority::{Secret, key_of};
 use crate::names::BUCKET;
 use crate::refusal::Refusal;
+use crate::staleness::check_age;
 
 pub(crate) struct Access {
-    pub authority: Authority,
+    pub secret: Secret,
     pub security: Security,
     pub worker: Guest,
     /// The connections on which a signed request has come, the least recently used first.
-    pub peers: Mutex<Vec<Weak<Peer>>>,
+    pub peers: Mutex<Vec<(Weak<Peer>, KeyId)>>,
     pub peers_max: usize,
 }
 
@@ -48,15 +49,18 @@ impl Access {
     /// Readers keep many more connections than they use, so an idle one makes way for a new one.
     fn admit(&self, key: KeyInfo, peer: Arc<Peer>) -> Result<Reader, Refusal> {
         let (mut peers, own) = (self.peers.lock().expect("not poisoned"), Arc::downgrade(&peer));
-        peers.retain(|it| it.strong_count() > 0 && !it.ptr_eq(&own));
-        if peers.len() == self.peers_max {
-            let is_idle = |it: &Weak<Peer>| {
-                it.upgrade().is_none_or(|it| Arc::strong_count(&it.requests) == 1)
+        peers.retain(|(it, _)| it.strong_count() > 0 && !it.ptr_eq(&own));
+        let has_its_part =
+            peers.iter().filter(|it| it.1 == key.id).count() >= Shares::part_of(self.peers_max);
+        if has_its_part || peers.len() == self.peers_max {
+            let makes_way = |(it, id): &(Weak<Peer>, KeyId)| {
+                (!has_its_part || *id == key.id)
+                    && it.upgrade().is_none_or(|it| Arc::strong_count(&it.requests) == 1)
             };
-            let idle = peers.iter().position(is_idle).ok_or(Refusal::Busy("connections"))?;
-            peers.remove(idle).upgrade().inspect(|it| it.evicted.cancel());
+            let idle = peers.iter().position(makes_way).ok_or(Refusal::Busy("connections"))?;
+            peers.remove(idle).0.upgrade().inspect(|it| it.evicted.cancel());
         }
-        peers.push(own);
+        peers.push((own, key.id));
         peer.progress.notify_one();
         Ok(Reader { key, _request: peer.requests.clone(), peer })
     }
@@ -78,7 +82,7 @@ impl Access {
 impl S3Auth for &'static Access {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
         key_of(access_key).ok_or_else(|| s3_error!(InvalidAccessKeyId))?;
-        Ok(self.authority.secret_of(access_key).into())
+        Ok(self.secret.of(access_key).into())
     }
 }
 
@@ -88,6 +92,7 @@ impl S3Access for &'static Access {
         let key = request.credentials().and_then(|it| key_of(&it.access_key));
         let key =
             key.ok_or(Refusal::Denied("sign requests with credentials from `lazyjoin keys s3`"))?;
+        check_age(request.uri(), request.headers(), SystemTime::now())?;
         self.check_key(&key).await?;
         if request.s3_path().get_bucket_name().is_some_and(|it| it != BUCKET) {
             return Err(s3_error!(NoSuchBucket, "the only bucket is `{BUCKET}`"));

@@ -11,10 +11,10 @@ use lazyjoin_model::{DELTA_LOG_FOLDER, TableFile};
 use lazyjoin_storage::vector_file;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use s3s::dto::{
-    self, CommonPrefix, ETag, ETagCondition, EncodingType, GetBucketLocationInput,
-    GetBucketLocationOutput, GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput,
-    HeadObjectInput, HeadObjectOutput, ListBucketsInput, ListBucketsOutput, ListObjectsInput,
-    ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, Object, StreamingBlob,
+    self, CommonPrefix, ETag, EncodingType, GetBucketLocationInput, GetBucketLocationOutput,
+    GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput,
+    HeadObjectOutput, ListBucketsInput, ListBucketsOutput, ListObjectsInput, ListObjectsOutput,
+    ListObjectsV2Input, ListObjectsV2Output, Object, StreamingBlob,
 };
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::mpsc;
@@ -23,7 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::{Access, Reader};
 use crate::checks::check_file;
-use crate::delta_log::log_of;
+use crate::conditions::Conditions;
+use crate::delta_log::{Dialect, log_of};
 use crate::listing::{Page, Query};
 use crate::names::{BUCKET, Form, NOT_PLAIN, Name, Tag};
 use crate::refusal::Refusal;
@@ -56,29 +57,56 @@ impl Contents {
 }
 
 /// It has the form of an upload's in parts, so that no reader takes it for an MD5 sum.
-fn etag(Tag { number, digest }: Tag, name: &str) -> ETag {
-    ETag::Strong(format!("{:016x}-1", xxh3_64(format!("{number} {digest} {name}").as_bytes())))
+fn etag(version: &Version, name: &str, dialect: Dialect) -> ETag {
+    let Tag { number, digest } = version.tag;
+    let is_other =
+        name.starts_with(DELTA_LOG_FOLDER) && dialect.for_version(version) == Dialect::Spark;
+    let text = format!("{number} {digest} {name}");
+    ETag::Strong(format!("{:016x}-1", xxh3_64(text.as_bytes()) ^ u64::from(is_other)))
+}
+
+/// The part of an object that a request asks for, and its `Content-Range` unless that is all of it.
+fn part(asked: Option<dto::Range>, bytes: u64) -> S3Result<(Range<u64>, Option<String>)> {
+    let Some(range) = asked.map(|it| it.check(bytes)).transpose()? else {
+        return Ok((0..bytes, None));
+    };
+    let header = format!("bytes {}-{}/{bytes}", range.start, range.end - 1);
+    Ok((range, Some(header)))
+}
+
+/// The library has the same fields in two types.
+macro_rules! conditions_of {
+    ($input:expr) => {
+        Conditions {
+            if_match: $input.if_match,
+            if_none_match: $input.if_none_match,
+            if_modified_since: $input.if_modified_since,
+            if_unmodified_since: $input.if_unmodified_since,
+        }
+    };
 }
 
 impl Bucket {
     async fn find(
         &'static self,
         key: &str,
-        if_match: Option<ETagCondition>,
+        dialect: Dialect,
+        conditions: Conditions,
     ) -> S3Result<(Contents, ETag)> {
         let (table, name) = key.split_once('/').ok_or(Refusal::Absent)?;
-        let contents = self.contents(table, Name::parse(name).ok_or(Refusal::Absent)?).await?;
-        let etag = etag(contents.version.tag, name);
-        match if_match
-            .and_then(ETagCondition::into_etag)
-            .is_none_or(|it| it.value() == etag.value())
-        {
-            true => Ok((contents, etag)),
-            false => Err(s3_error!(PreconditionFailed)),
-        }
+        let parsed = Name::parse(name).ok_or(Refusal::Absent)?;
+        let contents = self.contents(table, parsed, dialect).await?;
+        let etag = etag(&contents.version, name, dialect);
+        conditions.check(&etag, contents.version.opened_at)?;
+        Ok((contents, etag))
     }
 
-    async fn contents(&'static self, table: &str, name: Name<'_>) -> Result<Contents, Refusal> {
+    async fn contents(
+        &'static self,
+        table: &str,
+        name: Name<'_>,
+        dialect: Dialect,
+    ) -> Result<Contents, Refusal> {
         let (tag, index) = match name {
             Name::Data(tag, index, _) | Name::Vector(tag, index) => (tag, index),
             Name::NotPlain => {
@@ -98,7 +126,7 @@ impl Bucket {
                     },
                     None => self.versions.latest(table).await,
                 }?;
-                let log = log_of(&version, &self.versions, &self.transfers).await?;
+                let log = log_of(&version, dialect, &self.versions, &self.transfers).await?;
                 let (_, made) = log.0.iter().find(|it| it.0 == file).ok_or(Refusal::Absent)?;
                 return Ok(Contents { version, made: made.clone(), stored: None });
             }
@@ -144,7 +172,7 @@ impl Bucket {
             };
             // An answer that has begun can no longer be refused.
             let patience = std::mem::replace(&mut queue_time_max, Duration::MAX);
-            let admission = timeout(patience, self.transfers.admit(&rest)).await;
+            let admission = timeout(patience, self.transfers.admit(Some(&reader.key), &rest)).await;
             let admission = admission.or(Err(Refusal::Busy("transfers")))?;
             self.access.check_key(&reader.key).await?;
             self.versions.renew(version).await?;
@@ -165,7 +193,7 @@ impl Bucket {
         Ok(())
     }
 
-    async fn list(&'static self, query: &Query<'_>) -> Result<Page, Refusal> {
+    async fn list(&'static self, query: &Query<'_>, dialect: Dialect) -> Result<Page, Refusal> {
         let Some((table, rest)) = query.prefix.split_once('/') else {
             if query.delimiter != Some("/") {
                 let reason =
@@ -194,7 +222,7 @@ impl Bucket {
         };
         let entry = |name: String, bytes: u64| {
             let object = Object {
-                e_tag: Some(etag(version.tag, &name)),
+                e_tag: Some(etag(&version, &name, dialect)),
                 last_modified: Some(version.opened_at.into()),
                 size: Some(bytes as i64),
                 ..Object::default()
@@ -202,7 +230,7 @@ impl Bucket {
             (format!("{table}/{name}"), object)
         };
         if rest.starts_with(DELTA_LOG_FOLDER) {
-            let log = log_of(&version, &self.versions, &self.transfers).await?;
+            let log = log_of(&version, dialect, &self.versions, &self.transfers).await?;
             let files = log
                 .0
                 .iter()
@@ -255,11 +283,10 @@ impl S3 for &'static Bucket {
             return Err(s3_error!(NotImplemented, "ask for a range, and not for a part"));
         }
         let reader = request.extensions.get::<Reader>().expect("it has been admitted").clone();
-        let (contents, etag) = bucket.find(&input.key, input.if_match).await?;
-        let (bytes, opened_at) = (contents.bytes(), contents.version.opened_at);
-        let asked = input.range.map(|it| it.check(bytes)).transpose()?;
-        let range = asked.clone().unwrap_or(0..bytes);
-        let length = range.end - range.start;
+        let (contents, etag) =
+            bucket.find(&input.key, Dialect::of(&request.headers), conditions_of!(input)).await?;
+        let (range, content_range) = part(input.range, contents.bytes())?;
+        let (length, opened_at) = (range.end - range.start, contents.version.opened_at);
 
         let (sender, mut pieces) = mpsc::channel(1);
         tokio::spawn(async move {
@@ -278,7 +305,7 @@ impl S3 for &'static Bucket {
             body: Some(StreamingBlob::wrap(stream::iter(first.map(Ok)).chain(rest))),
             accept_ranges: Some("bytes".into()),
             content_length: Some(length as i64),
-            content_range: asked.map(|it| format!("bytes {}-{}/{bytes}", it.start, it.end - 1)),
+            content_range,
             e_tag: Some(etag),
             last_modified: Some(opened_at.into()),
             ..GetObjectOutput::default()
@@ -289,10 +316,13 @@ impl S3 for &'static Bucket {
         &self,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
-        let (contents, etag) = self.find(&request.input.key, request.input.if_match).await?;
+        let (input, dialect) = (request.input, Dialect::of(&request.headers));
+        let (contents, etag) = self.find(&input.key, dialect, conditions_of!(input)).await?;
+        let (range, content_range) = part(input.range, contents.bytes())?;
         Ok(S3Response::new(HeadObjectOutput {
             accept_ranges: Some("bytes".into()),
-            content_length: Some(contents.bytes() as i64),
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
             e_tag: Some(etag),
             last_modified: Some(contents.version.opened_at.into()),
             ..HeadObjectOutput::default()
@@ -314,7 +344,8 @@ impl S3 for &'static Bucket {
             after: token.as_deref().or(input.start_after.as_deref()).unwrap_or_default(),
             keys_max: input.max_keys,
         };
-        let (page, spelling) = (self.list(&query).await?, Spelling(&input.encoding_type));
+        let page = self.list(&query, Dialect::of(&request.headers)).await?;
+        let spelling = Spelling(&input.encoding_type);
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: Some(spelling.of(query.prefix.into())),
@@ -343,7 +374,8 @@ impl S3 for &'static Bucket {
             after: input.marker.as_deref().unwrap_or_default(),
             keys_max: input.max_keys,
         };
-        let (page, spelling) = (self.list(&query).await?, Spelling(&input.encoding_type));
+        let page = self.list(&query, Dialect::of(&request.headers)).await?;
+        let spelling = Spelling(&input.encoding_type);
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(input.bucket),
             prefix: Some(spelling.of(query.prefix.into())),

@@ -117,7 +117,7 @@ impl Remote for StoredFile {
         let mut source = files.open(&files.table().files[self.index]);
         while !range.is_empty() {
             let fetching =
-                async { self.transfers.admit(&range).await.fetch(&mut source, &range).await };
+                async { self.transfers.admit(None, &range).await.fetch(&mut source, &range).await };
             let piece = self.runtime.block_on(fetching).map_err(io::Error::other)?;
             range.start += piece.len() as u64;
             sink(&piece)?;

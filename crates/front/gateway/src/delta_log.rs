@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
+use hyper::HeaderMap;
+use hyper::header::USER_AGENT;
 use lazyjoin_client::FileBytes;
 use lazyjoin_model::{KIB, MIB, TableFile};
 use lazyjoin_storage::{ServedFile, ServedLogWriter};
@@ -27,15 +29,43 @@ const TRAILER_BYTES: u64 = 8;
 const MEMORY_BYTES_PER_FETCH: u64 = 6 * MIB;
 const FETCHES_MAX: u64 = 32;
 
+/// Whose log it is. No one log of a partitioned table suits every reader.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Dialect {
+    Common,
+    /// Maps columns by name, which Polars refuses. Without that, a Spark frame would read a newer version's files
+    /// by its own partition columns.
+    Spark,
+}
+
+impl Dialect {
+    /// Spark reads through Hadoop's client, or EMR's, and each names itself.
+    pub fn of(headers: &HeaderMap) -> Dialect {
+        let agent = headers.get(USER_AGENT).map(|it| String::from_utf8_lossy(it.as_bytes()));
+        let agent = agent.unwrap_or_default().to_lowercase();
+        match ["hadoop", "emrfs"].iter().any(|it| agent.contains(it)) {
+            true => Dialect::Spark,
+            false => Dialect::Common,
+        }
+    }
+
+    pub fn for_version(self, version: &Version) -> Dialect {
+        let first = version.files.table().files.first();
+        if first.is_some_and(|it| !it.partition_values.is_empty()) { self } else { Dialect::Common }
+    }
+}
+
 pub(crate) async fn log_of(
     version: &Arc<Version>,
+    dialect: Dialect,
     versions: &'static Versions,
     transfers: &'static Transfers,
 ) -> LogOutcome {
+    let dialect = dialect.for_version(version);
     let start = || {
         let version = version.clone();
         let writing = tokio::spawn(async move {
-            let outcome = write(&version, versions, transfers).await;
+            let outcome = write(&version, dialect, versions, transfers).await;
             if outcome.as_ref().is_err_and(|it| !matches!(it, Refusal::Unservable(_))) {
                 versions.forget(&version);
             }
@@ -43,12 +73,17 @@ pub(crate) async fn log_of(
         });
         writing.map(|it| it.unwrap_or_else(|_| Err(Refusal::stopping()))).boxed().shared()
     };
-    let log = version.log.lock().expect("not poisoned").get_or_insert_with(start).clone();
+    let log = version.logs[dialect as usize].get_or_init(start).clone();
     let late = || Refusal::Unavailable("the table's log is still being made; try again".into());
     timeout(WAIT_MAX, log).await.map_err(|_| late())?
 }
 
-async fn write(version: &Arc<Version>, versions: &Versions, transfers: &Transfers) -> LogOutcome {
+async fn write(
+    version: &Arc<Version>,
+    dialect: Dialect,
+    versions: &Versions,
+    transfers: &Transfers,
+) -> LogOutcome {
     let unservable = |reason: String| {
         let (name, plain) = (&version.name, version.obstacle_to_plain.is_none());
         let remedy =
@@ -65,7 +100,8 @@ async fn write(version: &Arc<Version>, versions: &Versions, transfers: &Transfer
 
     let (table, tag) = (version.files.table(), version.tag);
     let has_vectors = version.lease.is_refreshed || table.vector_files().next().is_some();
-    let writer = ServedLogWriter::new(&version.name, tag.number, table, has_vectors);
+    let maps_columns = dialect == Dialect::Spark;
+    let writer = ServedLogWriter::new(&version.name, tag.number, table, has_vectors, maps_columns);
     let (mut writer, mut log_bytes) = (writer.map_err(unservable)?, 0);
     let footers = stream::iter(0..table.files.len()).map(|index| async move {
         versions.renew(version).await?;
@@ -123,7 +159,7 @@ async fn read(
 ) -> Result<Vec<u8>, Refusal> {
     let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
     while !range.is_empty() {
-        let piece = transfers.admit(&range).await.fetch(source, &range).await?;
+        let piece = transfers.admit(None, &range).await.fetch(source, &range).await?;
         range.start += piece.len() as u64;
         bytes.extend_from_slice(&piece);
     }

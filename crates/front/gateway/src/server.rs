@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use http_body_util::{BodyExt, Limited};
-use hyper::Method;
 use hyper::body::Incoming;
+use hyper::header::CONTENT_RANGE;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use lazyjoin_client::Client;
 use lazyjoin_model::Address;
@@ -23,14 +24,16 @@ use lazyjoin_worker::Worker;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpError, HttpResponse, S3Error};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::instrument::WithSubscriber;
 
 use crate::access::{Access, Peer};
-use crate::authority::Authority;
 use crate::bucket::Bucket;
+use crate::identity::{Identity, IdentitySource};
 use crate::limits::Limits;
 use crate::refusal::Refusal;
 use crate::transfers::Transfers;
@@ -45,13 +48,12 @@ const STALL_TIME_MAX: Duration = Duration::from_secs(60);
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const DISCARDED_BYTES_MAX: usize = 16 << 20;
 const TLS_BUFFER_BYTES_MAX: usize = 48 << 10;
-const CERTIFICATE_RENEWAL: Duration = Duration::from_secs(30 * 24 * 3600);
 
 pub struct Config {
     pub listen: Address,
     /// Where readers reach it, if not at `listen`.
     pub advertise: Option<Address>,
-    pub authority: Authority,
+    pub identity: IdentitySource,
     /// How long a replaced version stays readable after the last request for it.
     pub lease: Duration,
     /// From [`memory_share`](crate::memory_share).
@@ -62,9 +64,8 @@ pub struct Config {
 pub struct Gateway {
     listener: TcpListener,
     address: Address,
-    hosts: Vec<String>,
-    tls: TlsAcceptor,
-    access: &'static Access,
+    identity: watch::Receiver<Identity>,
+    _renewal: AbortOnDropHandle<()>,
     service: S3Service,
     limits: Limits,
 }
@@ -76,29 +77,26 @@ impl Gateway {
         coordinators: Vec<Address>,
         security: Security,
     ) -> io::Result<Gateway> {
-        let Config { listen, advertise, authority, lease, memory_bytes } = config;
+        let Config { listen, advertise, identity: source, lease, memory_bytes } = config;
         let listener = TcpListener::bind(&listen.0).await?;
         let (bound, own) = (listener.local_addr()?, worker.address());
         let named = if bound.ip().is_unspecified() { &own } else { &listen };
         let (host, _) = named.0.rsplit_once(':').expect("an address has a port");
         let direct = Address(format!("{host}:{}", bound.port()));
         let address = advertise.unwrap_or_else(|| direct.clone());
-        // A tunnel ends on the reader's own machine.
-        let hosts = [address.host(), direct.host(), "localhost", "127.0.0.1"];
-        let hosts = Vec::from(hosts.map(|it| it.trim_matches(['[', ']']).to_owned()));
-        let tls = authority.tls_for(&hosts)?.into();
+        let hosts = vec![address.host().to_owned(), direct.host().to_owned()];
+        let (latest, identity) = watch::channel(source.read(&hosts)?);
+        let _renewal = AbortOnDropHandle::new(tokio::spawn(source.follow(hosts, latest)));
+        let secret = identity.borrow().secret.clone();
 
         let limits = Limits::of(memory_bytes);
-        let endpoint = S3Endpoint { address: address.clone(), authority: authority.fingerprint() };
-        let client = leak(Client::new(coordinators, security.clone()));
+        let endpoint = S3Endpoint { address: address.clone(), authority: secret.fingerprint() };
+        let worker = worker.admit_gateway(endpoint);
+        let guest = worker.clone();
+        let known = move || [guest.coordinators(), coordinators.clone()].concat();
+        let client = leak(Client::following(known, security.clone()));
         let (peers, peers_max) = (Default::default(), limits.connections);
-        let access = leak(Access {
-            authority,
-            security,
-            worker: worker.admit_gateway(endpoint),
-            peers,
-            peers_max,
-        });
+        let access = leak(Access { secret, security, worker, peers, peers_max });
         let mut service = S3ServiceBuilder::new(leak(Bucket {
             access,
             versions: Versions::new(client, own, lease, limits.table_bytes),
@@ -106,14 +104,14 @@ impl Gateway {
         }));
         service.set_auth(access);
         service.set_access(access);
-        Ok(Gateway { listener, address, hosts, tls, access, service: service.build(), limits })
+        Ok(Gateway { listener, address, identity, _renewal, service: service.build(), limits })
     }
 
     /// Serves until it is dropped.
-    pub async fn serve(mut self) -> Infallible {
+    pub async fn serve(self) -> Infallible {
         tracing::info!(address = %self.address, "serving tables over S3");
         let (unsigned, mut connections) = (SlotPool::new(self.limits.connections), JoinSet::new());
-        let (mut accept_interval, mut certified_at) = (interval(ACCEPT_GAP), Instant::now());
+        let mut accept_interval = interval(ACCEPT_GAP);
         accept_interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             accept_interval.tick().await;
@@ -123,13 +121,9 @@ impl Gateway {
                 unsigned.evict_oldest();
                 continue;
             };
-            if certified_at.elapsed() > CERTIFICATE_RENEWAL {
-                let renewed =
-                    self.access.authority.tls_for(&self.hosts).expect("it has worked before");
-                (self.tls, certified_at) = (renewed.into(), Instant::now());
-            }
+            let tls = self.identity.borrow().tls.clone().into();
             let slot = unsigned.enter().await;
-            connections.spawn(handle(stream, self.tls.clone(), self.service.clone(), slot));
+            connections.spawn(handle(stream, tls, self.service.clone(), slot));
         }
     }
 }
@@ -186,5 +180,10 @@ async fn answer(
     let mut request = request.map(|_| Body::empty());
     request.extensions_mut().insert(peer);
     // The library logs an error for every object that a reader looks for in vain.
-    service.call(request).with_subscriber(tracing::Dispatch::none()).await
+    let mut response = service.call(request).with_subscriber(tracing::Dispatch::none()).await?;
+    // It gives that status only to `GetObject`.
+    if response.headers().contains_key(CONTENT_RANGE) {
+        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+    }
+    Ok(response)
 }

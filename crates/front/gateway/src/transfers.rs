@@ -1,14 +1,13 @@
 //! Fetches verified pieces of files within the gateway's memory, and gives way to joins.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lazyjoin_client::FileBytes;
-use lazyjoin_model::KIB;
+use lazyjoin_model::{KIB, KeyInfo};
+use lazyjoin_wire::{Share, Shares};
 use lazyjoin_worker::Guest;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -25,21 +24,21 @@ const TURN_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Transfers {
     worker: &'static Guest,
-    memory: Arc<Semaphore>,
+    memory: Shares,
     memory_permits: usize,
-    turns: Arc<Semaphore>,
+    turns: Shares,
 }
 
 /// The right to fetch one piece.
 pub(crate) struct Admission {
-    memory: OwnedSemaphorePermit,
+    memory: Share,
     sent: CancellationToken,
 }
 
 /// Holds a piece's memory until the last of its bytes has been written to a socket.
 struct Piece {
     bytes: Bytes,
-    _memory: OwnedSemaphorePermit,
+    _memory: Share,
     _sent: DropGuard,
 }
 
@@ -52,27 +51,27 @@ impl AsRef<[u8]> for Piece {
 impl Transfers {
     pub fn new(worker: &'static Guest, memory_bytes: u64) -> Transfers {
         let memory_permits = permits(memory_bytes) as usize;
-        let [memory, turns] = [memory_permits, TURNS].map(|it| Arc::new(Semaphore::new(it)));
+        let (memory, turns) = (Shares::with_reserve(memory_permits), Shares::in_turns(TURNS));
         Transfers { worker, memory, memory_permits, turns }
     }
 
     /// Whether a piece may be fetched while the one before it is still being sent.
     pub fn may_read_ahead(&self) -> bool {
-        self.memory.available_permits() > self.memory_permits / 2
+        self.memory.available() > self.memory_permits / 2
     }
 
-    /// Waits, in the order of arrival, until the first piece of `range` may be fetched.
-    pub async fn admit(&self, range: &Range<u64>) -> Admission {
+    /// Waits until the first piece of `range` may be fetched, for a reader or for the gateway itself.
+    pub async fn admit(&self, reader: Option<&KeyInfo>, range: &Range<u64>) -> Admission {
         let (piece, sent) = (FileBytes::first_piece(range), CancellationToken::new());
         if self.worker.cluster_has_joins() {
-            let turn = self.turns.clone().acquire_owned().await;
+            let turn = self.turns.take(reader, 1).await;
             let ending = timeout(TURN_TIME, sent.clone().cancelled_owned());
             tokio::spawn(async move { drop((ending.await, turn)) });
         }
         let bytes = piece.end - piece.start;
-        let memory = self.memory.clone().acquire_many_owned(permits(bytes + LINK_BYTES)).await;
+        let memory = self.memory.take(reader, permits(bytes + LINK_BYTES)).await;
         self.worker.pay(bytes as usize).await;
-        Admission { memory: memory.expect("it is never closed"), sent }
+        Admission { memory, sent }
     }
 }
 
@@ -93,7 +92,7 @@ impl Admission {
 
     /// Counts bytes that the gateway has made itself as this piece.
     pub fn hold(mut self, bytes: Bytes) -> Bytes {
-        drop(self.memory.split(permits(LINK_BYTES) as usize));
+        self.memory.give_back(permits(LINK_BYTES) as usize);
         Bytes::from_owner(Piece { bytes, _memory: self.memory, _sent: self.sent.drop_guard() })
     }
 }

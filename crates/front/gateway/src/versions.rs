@@ -2,7 +2,7 @@
 //!
 //! Any of them may be forgotten when no request is using it, and is then fetched again under its lease.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, Shared};
@@ -58,8 +58,8 @@ pub(crate) struct Version {
     pub obstacle_to_plain: Option<&'static str>,
     /// No earlier than its commit, whose time the catalog does not have.
     pub opened_at: SystemTime,
-    /// Present once somebody has asked for it.
-    pub log: Mutex<Option<Shared<BoxFuture<'static, LogOutcome>>>>,
+    /// For each dialect, once somebody has asked for it.
+    pub logs: [OnceLock<Shared<BoxFuture<'static, LogOutcome>>>; 2],
     renewal: tokio::sync::Mutex<Renewal>,
     _memory: OwnedSemaphorePermit,
 }
@@ -138,7 +138,7 @@ impl Versions {
     /// Call it when a file is out of reach. A recovery may give a version that lacks files others, but one with a log
     /// has had them all.
     pub fn doubt(&self, version: &Version) {
-        if version.log.lock().expect("not poisoned").is_none() {
+        if version.logs.iter().all(|it| it.get().is_none()) {
             self.forget(version);
         }
     }
@@ -195,7 +195,12 @@ impl Versions {
         }
         let memory = self.reserve(list_bytes(&lease), list_bytes(&lease)).await?;
         let request = self.request(name, Some(lease.sequence));
-        let files = self.client.open_leased(request, self.address.clone(), STALL_TIMEOUT).await?;
+        let files = self.client.open_leased(request, self.address.clone(), STALL_TIMEOUT).await;
+        let files = files.map_err(|error| match Refusal::from(error) {
+            // Its table may have a newer version, and must not be listed as empty.
+            Refusal::Absent => Refusal::Unavailable("the table has just changed; try again".into()),
+            refusal => refusal,
+        })?;
         let table = files.table();
         if table.is_in_object_storage() {
             return Err(Refusal::Unservable(Error::InObjects(name.into()).to_string()));
@@ -215,7 +220,7 @@ impl Versions {
             columns,
             checks: Checks::default(),
             opened_at: SystemTime::now(),
-            log: Mutex::default(),
+            logs: Default::default(),
             renewal: Renewal { tried_at: asked_at, granted_at: Some(asked_at) }.into(),
             _memory: memory,
         });

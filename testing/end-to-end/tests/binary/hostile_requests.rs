@@ -171,6 +171,8 @@ async fn readers_cannot_take_the_connections_of_others() {
             break;
         }
     }
+    shell.ok("keys issue other other --role reader");
+    shell.ok("tables --keys other");
     cluster.restart(cluster.workers().next().unwrap()).unwrap();
     cluster.wait_until_up().unwrap();
     shell.load_samples();
@@ -180,7 +182,7 @@ async fn readers_cannot_take_the_connections_of_others() {
 #[tokio::test]
 async fn a_worker_holds_few_and_small_unfinished_requests_of_readers_and_clients() {
     lazyjoin_wire::raise_descriptor_limit();
-    let (cluster, _shell) = cluster(2);
+    let (cluster, shell) = cluster(2);
     let worker = Address(cluster.address(cluster.workers().next().unwrap()).to_string());
     let request = |bytes| {
         let (location, stats) = (Location::Input("n".repeat(bytes)), FileStats::default());
@@ -200,6 +202,11 @@ async fn a_worker_holds_few_and_small_unfinished_requests_of_readers_and_clients
             assert!(held.len() <= 128, "the memory does not limit the connections");
         }
         assert!(held.len() > 100);
+        shell.ok(&format!("keys issue other other-{role} --role {role}"));
+        let other = Security::load(shell.path(&format!("other-{role}")), role).unwrap();
+        let mut connection = other.connect(&worker, Purpose::Data).await.unwrap();
+        connection.send(&request(1)).await.unwrap();
+        assert!(connection.recv::<Piece>().await.is_ok(), "one key has crowded out another");
     }
 }
 

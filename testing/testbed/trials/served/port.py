@@ -179,6 +179,8 @@ def limits(options, home):
             outcomes = {it.partition(";")[0] for it in outcomes if it and it.startswith("5")}
         busy = "503 SlowDown this worker is at its limit of "
         assert bodies and outcomes and outcomes <= {busy + "connections", busy + "transfers"}
+        other = site.s3(site.json("keys", "s3", "other"))
+        assert get(other, key) == whole, "one reader has crowded out another"
         assert site.usage()["peak_memory_bytes"] <= 128 * MIB
         for body in bodies:
             body.close()

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib.resources
+import itertools
 import os
 import shlex
 import socket
@@ -159,10 +160,10 @@ def plain_reads(tools, table):
 
 def failure(read, *arguments):
     try:
-        rows = read(*arguments).num_rows
+        rows = read(*arguments)
     except Exception as error:
         return str(error)
-    raise AssertionError(f"it gave {rows} rows")
+    raise AssertionError(f"it gave {rows}")
 
 
 def results(site, tools, valves):
@@ -230,15 +231,42 @@ def other_tables(site, tools):
     site.check("a plain read", plain_reads(tools, "nanos")[0](), table("nanos"))
 
 
-def a_frame_keeps_its_version(site, tools):
-    """Known issue B685. Its fix asserts that the sums stay as they were."""
-    rows = "SELECT i AS id, i % 3 AS p, i % 5 AS q FROM range(15000) t(i)"
-    site.run("sql", rows, "--into=moved", "--partition-by=p")
-    frame = eval(tools.example("spark", "moved").splitlines()[-1], {"spark": tools.session})
-    assert tuple(frame.selectExpr("sum(p)", "sum(q)").first()) == (15000, 30000)
-    site.run("sql", "FROM moved", "--into=moved", "--replace", "--partition-by=q")
-    sums = tuple(frame.selectExpr("sum(p)", "sum(q)").first())
-    assert sums == (30000, None), f"known issue B685 did not show as expected: {sums}"
+def a_frame_never_mixes_versions(site, tools):
+    """The printed line keeps its version. A plain frame gives the newest, or fails if its partitions differ."""
+
+    def sums(frame):
+        return tuple(frame.selectExpr("sum(p)", "sum(q)", "sum(s.l[0].a)").first())
+
+    def replace(rows, columns):
+        query = f"SELECT * FROM pool WHERE id < {rows}"
+        site.run(
+            "sql",
+            query,
+            "--into=moved",
+            "--replace",
+            *[f"--partition-by={columns}"][: len(columns)],
+        )
+        return rows, 2 * rows, rows
+
+    site.attach(
+        "pool",
+        "SELECT i AS id, i % 3 AS p, i % 5 AS q, {'l': [{'a': 1}]} AS s FROM range(150) t(i)",
+    )
+    layouts = ["p", "p", "q", "q,p", "p,q", "p", "", "q"]
+    before = replace(15, layouts[0])
+    kept = eval(tools.example("spark", "moved").splitlines()[-1], {"spark": tools.session})
+    for night, (old, new) in enumerate(itertools.pairwise(layouts), 2):
+        plain = tools.session.read.format("delta").load("s3a://lazyjoin/moved")
+        assert sums(plain) == before, old
+        before = replace(15 * night, new)
+        if sorted(old) == sorted(new):
+            assert sums(plain) == before
+        else:
+            assert "SCHEMA_CHANGE_SINCE_ANALYSIS" in failure(sums, plain), (old, new)
+    assert sums(kept) == (15, 30, 15)
+    site.run("sql", "DELETE FROM moved WHERE id = 7")
+    rows = site.duck.sql("FROM pool WHERE id < 120 AND id <> 7").to_arrow_table()
+    read_everywhere(site, tools, "moved", rows)
 
 
 def every_tool(options, home):
@@ -248,7 +276,7 @@ def every_tool(options, home):
         tools = Tools(options, site, {name: it.endpoint for name, it in valves.items()})
         try:
             other_tables(site, tools)
-            a_frame_keeps_its_version(site, tools)
+            a_frame_never_mixes_versions(site, tools)
             results(site, tools, valves)
         finally:
             tools.session.stop()

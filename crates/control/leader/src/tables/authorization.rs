@@ -40,12 +40,15 @@ impl Authorization {
                 // Another worker may have an unrelated file at the same path under its `--input`.
                 let is_it =
                     |file: &TableFile| file.stats == stats && file.holders.contains(&worker);
+                let tables = catalog.tables();
                 if cluster.hides_decisions() {
-                    let mut named = cluster.visible().all_named();
-                    named.any(|(_, version)| version.file_at(&location).is_some_and(is_it))
+                    let visible = cluster.visible();
+                    let leased = tables.leases().keys().filter(|&&it| !visible.hides_end_of(it));
+                    let leased = leased.filter_map(|&it| tables.version(it));
+                    let mut readable = visible.all_named().map(|it| it.1).chain(leased);
+                    readable.any(|version| version.file_at(&location).is_some_and(is_it))
                 } else {
                     // Several attaches may list the file, and one of them may be waiting for room.
-                    let tables = catalog.tables();
                     let leased = (tables.leases().keys())
                         .filter_map(|&it| Some((it, tables.version(it)?.file_at(&location)?)));
                     let readable =

@@ -38,14 +38,11 @@ impl Leases {
         cluster: &mut Proposer,
     ) {
         let (tables, now) = (cluster.catalog().tables(), cluster.fleet.now());
-        // A replacement that lacks its witnesses is shown only if the version before it cannot be had.
-        let shown = cluster.visible().named(&request.table).map(|it| rising(it.order));
-        let found = match request.sequence {
-            Some(sequence) => find(tables, &request.table, sequence),
-            None => shown
-                .and_then(|sequence| find(tables, &request.table, sequence))
-                .or(tables.named(&request.table)),
-        };
+        let shown = cluster.visible().named(&request.table);
+        let sequence = request.sequence.or(shown.map(|it| rising(it.order)));
+        let kept = sequence.and_then(|it| find(tables, &request.table, it));
+        // One whose replacement or drop lacks its witnesses is read as with no lease, until that is confirmed.
+        let found = kept.or(shown.filter(|it| sequence == Some(rising(it.order))));
         let Some(Version { table, order, record, .. }) = found else {
             let reply = Err(Failure::NoSuchTable(request.table).into());
             return match shown {
@@ -65,7 +62,7 @@ impl Leases {
             encoded_bytes: *held.encoded_bytes.get_or_insert_with(|| encoded_bytes(table) as u64),
         };
         let files = request.wants_files.then(|| (table.clone(), roster(cluster.observer())));
-        if tables.leases().get(&version).is_none_or(|&logged| logged < length) {
+        if kept.is_some() && tables.leases().get(&version).is_none_or(|&logged| logged < length) {
             cluster.log.must_apply(TableCommand::Lease { version, length });
         }
         let reply = Ok(Response::Leased(lease, files));

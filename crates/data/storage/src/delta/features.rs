@@ -93,6 +93,14 @@ impl Protocol {
         }
     }
 
+    /// In the form that the oldest readers know.
+    pub fn with_column_mapping(self) -> Protocol {
+        match self == Protocol::BASIC {
+            true => Protocol { min_reader_version: 2, min_writer_version: 5, ..self },
+            false => self.with("columnMapping"),
+        }
+    }
+
     /// The same, with only what the writer of a checkpoint must know.
     pub fn for_checkpoint(self) -> Protocol {
         let mut names = self.all_writer_features();

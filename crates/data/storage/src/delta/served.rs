@@ -30,6 +30,7 @@ const ACTIONS: [&str; 5] = ["txn", "add", "remove", "metaData", "protocol"];
 /// Over all files. A table with more files gets statistics for fewer columns, so that its log stays small.
 const STATISTICS_MAX: usize = 1 << 20;
 const ROW_GROUP_BYTES: usize = 512 << 10;
+const PHYSICAL_NAME: &str = "delta.columnMapping.physicalName";
 
 /// The files of a log's folder, by name and in the order of their names.
 pub type ServedLog = [(String, Bytes); 3];
@@ -47,7 +48,7 @@ pub struct ServedFile<'a> {
 pub struct ServedLogWriter {
     version: u64,
     columns: InPlace,
-    partition_columns: Vec<String>,
+    partition_keys: Vec<String>,
     indexed_columns: usize,
     commit: String,
     actions: u64,
@@ -60,7 +61,13 @@ impl ServedLogWriter {
     pub const FOOTER_MEMORY_BYTES: usize = 4 << 20;
 
     /// Fails with the reason why Delta's readers would not get the table's own values from its files.
-    pub fn new(name: &str, version: u64, table: &Table, has_vectors: bool) -> Result<Self, String> {
+    pub fn new(
+        name: &str,
+        version: u64,
+        table: &Table,
+        has_vectors: bool,
+        maps_columns: bool,
+    ) -> Result<Self, String> {
         let columns = InPlace::of(&table.schema).map_err(text)?;
         if let Some(obstacle) = columns.obstacle_to_delta() {
             return Err(obstacle);
@@ -73,8 +80,11 @@ impl ServedLogWriter {
             definition.enable_vectors();
         }
         let first = table.files.first().and_then(|it| columns.partition_of(&it.partition_values));
-        let partition_columns = Vec::from_iter(first.iter().flatten().map(|it| it.0.to_owned()));
-        definition.metadata["partitionColumns"] = partition_columns.clone().into();
+        definition.metadata["partitionColumns"] = first.iter().flatten().map(|it| it.0).collect();
+        if maps_columns {
+            map_columns(&mut definition, schema.json);
+        }
+        let partition_keys = definition.partition_keys().map_err(text)?;
 
         let schema = get_commit_schema().project(&ACTIONS).map_err(text)?;
         let schema: Arc<arrow_schema::Schema> =
@@ -96,7 +106,7 @@ impl ServedLogWriter {
         let mut writer = ServedLogWriter {
             version,
             columns,
-            partition_columns,
+            partition_keys: partition_keys.into_iter().map(|(key, _)| key).collect(),
             indexed_columns: INDEXED_COLUMNS.min(STATISTICS_MAX / table.files.len().max(1)),
             commit: format!("{info}\n{protocol}\n{metadata}\n"),
             actions: 0,
@@ -129,7 +139,7 @@ impl ServedLogWriter {
             columns,
         };
         let statistics = statistics_json(&data, &leaves, self.indexed_columns, &[]);
-        let mut add = addition(&data, self.partition_columns.iter(), statistics.clone(), 0);
+        let mut add = addition(&data, self.partition_keys.iter(), statistics.clone(), 0);
         match (file.vector(), &file.deletes[..]) {
             (_, []) => {}
             (Some(vector), [_]) => {
@@ -167,6 +177,37 @@ impl ServedLogWriter {
             self.checkpoint.flush().map_err(text)?;
         }
         Ok(())
+    }
+}
+
+/// Gives each column its own name as its physical one, but a partition column a name that states its position.
+/// Spark compares physical names before each action of a frame, and so refuses a version with other partitions.
+fn map_columns(definition: &mut Definition, mut schema: Value) {
+    let (partition_columns, mut last_id) = (definition.partition_columns(), 0);
+    number_fields(&mut schema, &mut last_id);
+    for field in schema["fields"].as_array_mut().into_iter().flatten() {
+        if let Some(at) = partition_columns.iter().position(|it| field["name"] == **it) {
+            let name = format!("_lazyjoin_partition_{}_of_{}", at + 1, partition_columns.len());
+            field["metadata"][PHYSICAL_NAME] = name.into();
+        }
+    }
+    definition.metadata["schemaString"] = schema.to_string().into();
+    let properties = &mut definition.metadata["configuration"];
+    properties["delta.columnMapping.mode"] = "name".into();
+    properties["delta.columnMapping.maxColumnId"] = last_id.to_string().into();
+    definition.protocol = definition.protocol.clone().with_column_mapping();
+    definition.has_column_mapping = true;
+}
+
+fn number_fields(kind: &mut Value, last_id: &mut u64) {
+    for field in kind.get_mut("fields").and_then(Value::as_array_mut).into_iter().flatten() {
+        *last_id += 1;
+        field["metadata"]["delta.columnMapping.id"] = (*last_id).into();
+        field["metadata"][PHYSICAL_NAME] = field["name"].clone();
+        number_fields(&mut field["type"], last_id);
+    }
+    for inner in ["elementType", "keyType", "valueType"] {
+        kind.get_mut(inner).into_iter().for_each(|it| number_fields(it, last_id));
     }
 }
 

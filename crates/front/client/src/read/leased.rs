@@ -9,7 +9,8 @@ use lazyjoin_protocol::client::{Lease, LeaseRequest, Request, Response, WorkerSt
 use lazyjoin_rows::CHUNK_BYTES;
 
 use super::chunks::ChunkParts;
-use super::holders::{Holders, Preference, Source};
+use super::holders::{Holders, Preference};
+use super::source::Source;
 use crate::leader::expect_response;
 use crate::{Client, Error, Timeouts};
 

@@ -1,7 +1,7 @@
 //! Reads one committed version of a table as Arrow batches.
 //!
 //! ```text
-//!  workers --chunks--> holders::Source --> chunks::ChunkedFile --> decode::rows --> batches
+//!  workers --chunks--> source::Source --> chunks::ChunkedFile --> decode::rows --> batches
 //!                      (async; fails over)  (cache)                 (blocking thread)
 //! ```
 //!
@@ -17,6 +17,7 @@ mod filter;
 mod holders;
 mod leased;
 mod numbered;
+mod source;
 mod vectors;
 
 use std::ops::RangeInclusive;
@@ -37,11 +38,12 @@ use tokio::task::spawn_blocking;
 
 use crate::{Client, Error};
 use chunks::ChunkedFile;
-pub(crate) use holders::IdleLinks;
+use holders::Holders;
 pub use holders::Preference;
-use holders::{Holders, Source};
 pub use leased::{FileBytes, LeasedFiles};
 pub use numbered::in_numbered_order;
+pub(crate) use source::IdleLinks;
+use source::Source;
 use vectors::Vectors;
 
 /// Enough to keep a link busy while some files are being decoded.

@@ -12,7 +12,8 @@ use roaring::RoaringTreemap;
 use tokio::sync::Mutex;
 
 use super::chunks::ChunkParts;
-use super::holders::{Holders, Source};
+use super::holders::Holders;
+use super::source::Source;
 use crate::Error;
 
 pub(super) struct Vectors<'a> {

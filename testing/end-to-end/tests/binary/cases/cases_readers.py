@@ -2,10 +2,17 @@
 
 import os
 import random
+import shutil
+import socket
+import socketserver
+import ssl
+import threading
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from itertools import product
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -13,6 +20,8 @@ import boto3
 import botocore.auth
 import botocore.config
 import botocore.exceptions
+import pyarrow as pa
+import pyarrow.parquet as pq
 import requests
 from cases_control import back_up, restore
 from cases_disks import disk, on_a_disk
@@ -21,12 +30,13 @@ from rig import (
     LONG_WAIT,
     Missed,
     Nodes,
+    arrow,
     awaited,
     case,
     cluster,
     end,
     known_issue,
-    patience,
+    run,
     stall_timeout,
     unless,
     until,
@@ -90,7 +100,6 @@ def served(coordinators: int = 1) -> Iterator[tuple[Nodes, Endpoint]]:
 
 
 @case
-@known_issue("B686", "got 200")
 def the_endpoint_refuses_what_was_signed_a_month_ago() -> str | None:
     then = datetime.now(UTC) - timedelta(days=30)
     with served() as (_, endpoint):
@@ -112,7 +121,6 @@ def the_endpoint_refuses_what_was_signed_a_month_ago() -> str | None:
 
 
 @case
-@known_issue("B690", "got 200")
 def the_endpoint_honours_the_conditions_and_ranges_of_s3() -> str | None:
     with served() as (_, endpoint):
         s3, file = endpoint.client(), endpoint.file()
@@ -131,7 +139,6 @@ def the_endpoint_honours_the_conditions_and_ranges_of_s3() -> str | None:
 
 
 @case
-@known_issue("B687", "got 503")
 def the_endpoint_follows_the_replacement_of_every_coordinator() -> str | None:
     with served(coordinators=3) as (nodes, endpoint):
         for seat, (old, new) in enumerate([("c0", "c3"), ("c1", "c4"), ("c2", "c5")]):
@@ -146,7 +153,6 @@ def the_endpoint_follows_the_replacement_of_every_coordinator() -> str | None:
 
 
 @case
-@known_issue("B688", "a request for 8 bytes was kept waiting", is_a_race=True)
 def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str | None:
     for name in "w0", "w1":
         noise = random.Random(1)
@@ -157,16 +163,69 @@ def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str |
         nodes.kill("w0")
         on_a_disk(nodes, "w0")
         file = endpoint.file()
-        disk("w0").set_rate(1e6)
-        reader = endpoint.client(read_timeout=patience(20))
-        found = status(reader.get_object, **file, Range="bytes=-8")
+        # The whole file then takes longer than the endpoint keeps a silent connection.
+        disk("w0").set_rate(3e5)
+        found = status(endpoint.client().get_object, **file, Range="bytes=-8")
         if found in (None, 503):
             return "a request for 8 bytes was kept waiting"
         return unless(found == 206, f"a request for 8 bytes got {found}")
 
 
 @case
-@known_issue("B689", "a reader got", is_a_race=True)
+def the_only_holder_of_a_cold_file_gets_further_with_each_try_of_a_reader() -> str | None:
+    noise = random.Random(1)
+    write("w0/input/t/0.parquet", pad=[noise.randbytes(1024) for _ in range(48 << 10)])
+    with cluster(2) as nodes:
+        endpoint = Endpoint(nodes)
+        nodes.must("attach", "t", "t", "--min-copies=1")
+        nodes.kill("w0")
+        on_a_disk(nodes, "w0")
+        file, reader = endpoint.file(), endpoint.client(read_timeout=3)
+        disk("w0").set_rate(6e6)
+        is_served = until(lambda: status(reader.get_object, **file, Range="bytes=-8") == 206)
+        return unless(is_served, "each try began to read the file afresh")
+
+
+class Trickle(socketserver.ThreadingTCPServer):
+    """Stands before a worker. Once it `is_slow` it passes on 15 kB/s, so the worker is never silent for long."""
+
+    daemon_threads, is_slow = True, False
+
+    def __init__(self, worker: str) -> None:
+        host, port = worker.split(":")
+        super().__init__((host, 0), socketserver.BaseRequestHandler)
+        self.worker, self.address = (host, int(port)), f"{host}:{self.server_address[1]}"
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        with suppress(OSError), socket.create_connection(self.worker) as worker:
+            threading.Thread(target=self.copy, args=(request, worker, False), daemon=True).start()
+            self.copy(worker, request, True)
+
+    def copy(self, source: socket.socket, sink: socket.socket, is_answer: bool) -> None:
+        with suppress(OSError):
+            while data := source.recv(1500):
+                time.sleep(len(data) / 15_000 * (is_answer and self.is_slow))
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+@case
+def the_endpoint_leaves_a_holder_that_only_trickles() -> str | None:
+    for name in "w1", "w2":
+        noise = random.Random(1)
+        write(f"{name}/input/t/0.parquet", pad=[noise.randbytes(1024) for _ in range(4 << 10)])
+    with cluster(2) as nodes, Trickle(nodes.address("w2")) as link:
+        endpoint = Endpoint(nodes)
+        nodes.start("w2", "--advertise", link.address)
+        nodes.wait_for(3)
+        nodes.must("attach", "t", "t")
+        file, link.is_slow = endpoint.file(), True
+        answer = endpoint.client().get_object(**file)["Body"].read()
+        return unless(answer == Path("w1/input/t/0.parquet").read_bytes(), "it gave other bytes")
+
+
+@case
 def a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses() -> str | None:
     others = ["w2", "w3", "w4", "w5"]
     with served(coordinators=3) as (nodes, endpoint):
@@ -180,7 +239,50 @@ def a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses() -> str |
             raise Missed("the replacement failed before it needed witnesses")
         if replaced.code != 3:
             return f"the replacement {replaced}"
+        answer = endpoint.client().get_object(**endpoint.file())["Body"].read()
+        if (rows := pq.read_table(pa.BufferReader(answer)).num_rows) != 1000:
+            return f"a reader got {rows} rows"
+        leased = arrow("cat", "t", "--lease=10m", *nodes.flags)
+        if getattr(leased, "num_rows", None) != 1000:
+            return f"a read under a lease got {leased}"
         found = status(endpoint.client().get_object, **CHECKPOINT)
+        return unless(found == 200, f"a reader got {found}")
+
+
+@case
+def a_worker_serves_s3_with_a_certificate_that_can_sign_no_other() -> str | None:
+    def shown() -> bytes | None:
+        trust = ssl.create_default_context(cafile="keys/s3-ca.crt")
+        with trust.wrap_socket(socket.create_connection((host, 7443)), server_hostname=host) as it:
+            names = {name for _, name in it.getpeercert()["subjectAltName"]}
+            assert names == {host, "localhost", "127.0.0.1"}, names
+            return it.getpeercert(binary_form=True)
+
+    with served() as (nodes, endpoint):
+        host = endpoint.address.removesuffix(":7443")
+        nodes.take_down("w0")
+        os.mkdir("own")
+        for name in "ca.crt", "node.crt", "node.key", "s3-ca.key":
+            shutil.copy(f"keys/{name}", "own")
+        usual, own = nodes.flags, [*nodes.flags[:-1], "own"]
+        for problem in "keep s3-ca.key off the workers", f"it is not for {host}":
+            flags = ["--listen", nodes.address("w0"), "--data=w0/data", *nodes.node_flags["w0"]]
+            if problem not in (refusal := run("worker", *flags, *own).stderr):
+                return f"a worker with no certificate of its own said: {refusal}"
+            nodes.must("keys", "endpoint", "own", "elsewhere.example")
+        os.remove("own/s3-ca.key")
+        nodes.must("keys", "endpoint", "own", host)
+        held, key = Path("own/s3-endpoint.pem").read_text(), Path("keys/s3-ca.key").read_text()
+        if key.splitlines()[2] in held:
+            return "the worker holds the authority's key"
+        nodes.flags = own
+        nodes.start("w0")
+        nodes.flags = usual
+        # The credentials are older than the certificate.
+        file, first = endpoint.file(), shown()
+        nodes.must("keys", "endpoint", "own", host)
+        awaited(lambda: shown() != first)
+        found = status(endpoint.client().get_object, **file)
         return unless(found == 200, f"a reader got {found}")
 
 
@@ -261,7 +363,6 @@ def a_lease_on_a_file_that_has_expired_does_not_hold_up_a_retirement() -> str | 
 
 
 @case
-@known_issue("B757", "exited 2")
 def credentials_for_s3_can_be_revoked_by_name_after_a_recovery() -> str | None:
     with served() as (nodes, endpoint):
         nodes.lose_coordinators()

@@ -222,6 +222,10 @@ cases! {
     the_endpoint_follows_the_replacement_of_every_coordinator,
     // B688
     the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold,
+    the_only_holder_of_a_cold_file_gets_further_with_each_try_of_a_reader,
+    the_endpoint_leaves_a_holder_that_only_trickles,
+    // U17
+    a_worker_serves_s3_with_a_certificate_that_can_sign_no_other,
     // B689
     a_table_is_served_as_it_was_while_its_replacement_lacks_witnesses,
     // B690
