@@ -13,4 +13,6 @@ It ran c1d61771, beside several builds and testers, at a load of 130 to 330 on 3
 Two more failures were seen once in other runs at such loads, and their logs were not kept, so they are not explained:
 
 - dbt's `test_simple_seed`, on bad6e1b7, got no columns for a table that it had just made. That would be a false `no_such_table`. Seven more runs passed.
+  Later, four clients made 1,198 tables and asked for each one's columns at once, through 122 pauses of workers and coordinators, and none was missing.
+  We had suspected the reads that hide unconfirmed commits, and found no way by reading for them to hide a reported one.
 - The trial `appends` failed while its binaries were being linked anew. Four more runs passed.

@@ -70,6 +70,14 @@ def test_debug_reaches_the_cluster(project: Project) -> None:
     assert dbtRunner().invoke(["debug", "--connection", *where]).success
 
 
+def test_a_hook_replaces_a_table_in_any_case(project: Project) -> None:
+    project.client.sql("SELECT 1 AS n", into=f"{project.schema}.audit")
+    hook = f"create or replace table {project.schema}.AUDIT as select 2 as n"
+    project.write("models/m.sql", f"{{{{ config(pre_hook='{hook}') }}}} select 1 as n")
+    project.run("run")
+    assert project.rows("audit") == [(2,)]
+
+
 def test_a_hook_drops_a_table_in_any_case(project: Project) -> None:
     project.client.sql("SELECT 1 AS n", into="Leftover")
     project.write(

@@ -208,6 +208,29 @@ def test_a_view_that_becomes_batches_keeps_every_batch_and_no_old_row(project: P
     assert [it.day for (it,) in project.rows("m")] == [1, 2, 3]
 
 
+def test_the_retry_of_a_full_refresh_keeps_the_batches_that_had_succeeded(project: Project) -> None:
+    config = "incremental_strategy='microbatch', event_time='day', batch_size='day'"
+    config += ", begin='2027-01-01'"
+    select = "select date '{{ model.batch.event_time_start.date() if model.batch }}' as day"
+    typo = "{{ ', typo' if model.batch and model.batch.event_time_start.day == 2 }}"
+    incremental(project, "m", config, select + typo)
+    days = ["--event-time-start=2027-01-01", "--event-time-end=2027-01-04"]
+    project.run("run", "--full-refresh", *days, succeeds=False)
+    project.run("retry", succeeds=False)
+    incremental(project, "m", config, select)
+    project.run("retry")
+    assert [it.day for (it,) in project.rows("m")] == [1, 2, 3]
+
+
+def test_the_tables_of_job_options_are_known_on_every_night(project: Project) -> None:
+    project.client.sql("SELECT 1 AS n", into=(news := f"{project.schema}.news"))
+    select = "select n {% if is_incremental() %} + (select max(n) from {{ this }}) {% endif %} as n"
+    incremental(project, "m", f"job_options={ {'tables': {'src': news}} }", f"{select} from src")
+    project.run("run")
+    project.run("run")
+    assert project.rows("m") == [(1,), (2,)]
+
+
 def test_a_validated_append_can_leave_out_known_keys(project: Project) -> None:
     project.client.sql("SELECT 1 AS id", into=(ids := f"{project.schema}.ids"))
     project.write(

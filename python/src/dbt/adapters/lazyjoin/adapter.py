@@ -75,12 +75,14 @@ class LazyjoinAdapter(BaseAdapter):
         self._finished: dict[str, tuple[str, str]] = {}
         """By node, the table and the token of each attempt that dbt has yet to report."""
         self._invocation = Invocation(get_invocation_id(), None, is_retry=False)
+        self._continued: set[str] = set()
         # Only dbt's main thread has the command, and only now are the results the earlier run's.
         command = click.get_current_context(silent=True)
         if command and command.info_name in (*WRITING_COMMANDS, "retry"):
             is_retry = command.info_name == "retry"
-            earlier = Results.of(config, command.obj["flags"].state if is_retry else None).author
-            self._invocation = Invocation(get_invocation_id(), earlier, is_retry)
+            earlier = Results.of(config, command.obj["flags"].state if is_retry else None)
+            self._invocation = Invocation(get_invocation_id(), earlier.author, is_retry)
+            self._continued = earlier.with_batches if is_retry else set()
             command.call_on_close(self._forget_reported)
 
     def _forget_reported(self) -> None:
@@ -155,6 +157,15 @@ class LazyjoinAdapter(BaseAdapter):
     def remember_view(self, relation: BaseRelation) -> None:
         with self.connections.session(f"note that {relation} is a view") as session:
             views.remember(session, _table(relation))
+
+    @available.parse_none
+    def continues_batches(self, node: str) -> bool:
+        """A retry runs only the batches that failed, though dbt still asks for a full refresh."""
+        return node in self._continued
+
+    @available.parse_none
+    def name_tables(self, tables: Mapping[str, str] | None) -> None:
+        self.connections.get_thread_connection().handle.tables = dict(tables or {})
 
     @available.parse_none
     def resume_retry(self, relation: BaseRelation) -> bool:

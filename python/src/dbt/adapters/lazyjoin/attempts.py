@@ -32,6 +32,8 @@ class Results:
 
     author: str | None
     successes: set[str]
+    with_batches: set[str]
+    """The models of which some batch has succeeded."""
 
     @classmethod
     def of(cls, config: Any, folder: Path | None = None) -> Self:
@@ -40,8 +42,12 @@ class Results:
         with suppress(FileNotFoundError, ValueError):
             found = json.loads(file.read_bytes())
             successes = {it["unique_id"] for it in found["results"] if it["status"] == "success"}
-            return cls(found["metadata"]["invocation_id"], successes)
-        return cls(None, set())
+            begun = (
+                it for it in found["results"] if (it.get("batch_results") or {}).get("successful")
+            )
+            author = found["metadata"]["invocation_id"]
+            return cls(author, successes, {it["unique_id"] for it in begun})
+        return cls(None, set(), set())
 
 
 @dataclass(frozen=True)

@@ -56,6 +56,8 @@ class LazyjoinConnections(BaseConnectionManager):
     ) -> tuple[AdapterResponse, agate.Table]:
         match classify(sql):
             case Create(table, query, replaces, may_exist):
+                with self.session(f"look for {table}") as session:
+                    table = session.spelling_of(table)
                 with self.allowing("table_exists", may_exist):
                     return self.write(query, into=table, replace=replaces), empty_table()
             case Drop(table, may_be_absent):
@@ -82,9 +84,7 @@ class LazyjoinConnections(BaseConnectionManager):
             self.allowing("no_such_table", may_be_absent),
             self.session(f"drop {table}") as session,
         ):
-            # A query's names ignore case, and `drop` does not.
-            alike = (it.name for it in session.client.tables() if it.name.lower() == table.lower())
-            session.client.drop(table if session.describe(table) else next(alike, table))
+            session.client.drop(session.spelling_of(table))
 
     @contextmanager
     def allowing(self, kind: str, is_allowed: bool = True) -> Iterator[None]:

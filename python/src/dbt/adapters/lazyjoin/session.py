@@ -75,6 +75,8 @@ class Session:
         """Of the model's attempt, which a later run may take up."""
         self.next_step: str | None = None
         """In an attempt it names the next job, so that a later run can ask about that."""
+        self.tables: dict[str, str] = {}
+        """Where the tables are that the model's options name."""
         self.is_in_doubt = False
         """Whether some job may commit although its call has failed."""
         self._retries = credentials.retries
@@ -88,16 +90,16 @@ class Session:
 
     def query(self, sql: str) -> pa.Table:
         sql, tables = for_cluster(sql)
-        return self.client.query(sql, tables=tables, **self._timeout)
+        return self.client.query(sql, tables=tables | self.tables, **self._timeout)
 
     def columns(self, sql: str, **options: Any) -> list[dict[str, str]]:
         sql, tables = for_cluster(sql)
-        into = f"dbt-{secrets.token_hex(8)}"
+        into, tables = f"dbt-{secrets.token_hex(8)}", tables | self.tables
         return list(self.client.dry_run_sql(sql, into=into, tables=tables, **options)["columns"])
 
     def write(self, sql: str, **options: Any) -> lazyjoin.Summary:
         sql, tables = for_cluster(sql)
-        tables |= options.pop("tables", {})
+        tables |= self.tables | options.pop("tables", {})
         return self.commit(self.client.sql, sql, tables=tables, **options)
 
     def commit(
@@ -200,6 +202,11 @@ class Session:
                 self._pause(POLL_SECONDS)
             return state
         return None
+
+    def spelling_of(self, table: str) -> str:
+        """A query's names ignore case, and the cluster's other commands do not."""
+        alike = [it.name for it in self.client.tables() if it.name.lower() == table.lower()]
+        return alike[0] if alike and table not in alike else table
 
     def describe(self, table: str) -> lazyjoin.TableDescription | None:
         with ignoring("no_such_table"):

@@ -14,7 +14,7 @@
 
   {% set select = sql.rstrip().rstrip(';') %}
   {% set existing = load_cached_relation(this) %}
-  {% set is_replaced = should_full_refresh() or (existing is not none and existing.is_view) %}
+  {% set is_replaced = lazyjoin_is_full_refresh() or (existing is not none and existing.is_view) %}
   {#- The others give the same table however often they run. -#}
   {% set adds_rows = strategy in ['append', 'merge', 'delete+insert'] %}
   {% set is_new = existing is none or is_replaced %}
@@ -70,7 +70,12 @@
   {% set is_refreshed = execute and model.config.get('incremental_strategy') == 'refresh' %}
   {{ return(execute and not is_refreshed and model.config.materialized == 'incremental'
             and load_cached_relation(this) is not none and load_cached_relation(this).is_table
-            and not should_full_refresh()) }}
+            and not lazyjoin_is_full_refresh()) }}
+{% endmacro %}
+
+
+{% macro lazyjoin_is_full_refresh() %}
+  {{ return(should_full_refresh() and not adapter.continues_batches(model.unique_id)) }}
 {% endmacro %}
 
 

@@ -40,7 +40,9 @@
   {% if not attempt.get('is_resumed') %}
     {{ run_hooks(pre_hooks, inside_transaction=false) }}
     {{ run_hooks(pre_hooks, inside_transaction=true) }}
+    {% do adapter.name_tables(lazyjoin_job_options().get('tables')) %}
     {{ caller() }}
+    {% do adapter.name_tables(none) %}
   {% endif %}
   {% if attempt.get('is_resumed') %}
     {% do store_raw_result('main', message='rows were written by an earlier run', code='OK', rows_affected=0) %}
