@@ -174,20 +174,22 @@ def the_endpoint_turns_to_another_holder_if_its_own_slow_disk_is_cold() -> str |
 @case
 def the_only_holder_of_a_cold_file_gets_further_with_each_try_of_a_reader() -> str | None:
     noise = random.Random(1)
-    write("w0/input/t/0.parquet", pad=[noise.randbytes(1024) for _ in range(48 << 10)])
+    write("w1/input/t/0.parquet", pad=[noise.randbytes(1024) for _ in range(48 << 10)])
     with cluster(2) as nodes:
         endpoint = Endpoint(nodes)
         nodes.must("attach", "t", "t", "--min-copies=1")
-        nodes.kill("w0")
-        on_a_disk(nodes, "w0")
+        # The endpoint's first check of a file would outlast its reader anyway.
         file, reader = endpoint.file(), endpoint.client(read_timeout=3)
-        disk("w0").set_rate(6e6)
+        endpoint.client().head_object(**file)
+        nodes.kill("w1")
+        on_a_disk(nodes, "w1")
+        disk("w1").set_rate(6e6)
         is_served = until(lambda: status(reader.get_object, **file, Range="bytes=-8") == 206)
         return unless(is_served, "each try began to read the file afresh")
 
 
 class Trickle(socketserver.ThreadingTCPServer):
-    """Stands before a worker. Once it `is_slow` it passes on 15 kB/s, so the worker is never silent for long."""
+    """Stands before a worker. Once it `is_slow` it passes on 16 kB/s, so the worker is never silent for long."""
 
     daemon_threads, is_slow = True, False
 
@@ -203,9 +205,12 @@ class Trickle(socketserver.ThreadingTCPServer):
             self.copy(worker, request, True)
 
     def copy(self, source: socket.socket, sink: socket.socket, is_answer: bool) -> None:
+        due = 0.0
         with suppress(OSError):
             while data := source.recv(1500):
-                time.sleep(len(data) / 15_000 * (is_answer and self.is_slow))
+                if is_answer and self.is_slow:
+                    due = max(due, time.monotonic() - 1) + len(data) / 16_000
+                    time.sleep(max(0, due - time.monotonic()))
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_RDWR)
 
@@ -333,7 +338,9 @@ def a_leased_version_of_a_dropped_table_is_not_served_after_a_restore() -> str |
 
 
 @case
-def the_files_that_left_a_table_wait_for_its_reader_and_outlast_a_recovery_meanwhile() -> str | None:
+def the_files_that_left_a_table_wait_for_its_reader_and_outlast_a_recovery_meanwhile() -> (
+    str | None
+):
     for day in range(3):
         write(f"w1/input/t/{day}.parquet", k=range(day, 100))
     with cluster(3) as nodes:
