@@ -91,7 +91,9 @@ impl File {
     pub fn state(&self, host: usize) -> FileState {
         let Times { born_at, modified_at, changed_at } = self.times;
         let inode = Inode { number: host as u64, born_at };
-        let write_mark = WriteMark(born_at.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ modified_at);
+        let write_mark = WriteMark(
+            (born_at << 8 | inode.number).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ modified_at,
+        );
         FileState { inode, modified_at, changed_at, write_mark }
     }
 }

@@ -72,6 +72,7 @@ impl Contents {
             landmarks: Default::default(),
             write_marks: Vec::new(),
             kept_until: None,
+            revision: 0,
             lineage: None,
         }
     }

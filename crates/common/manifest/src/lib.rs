@@ -58,6 +58,8 @@ pub struct Manifest {
     pub write_marks: Vec<(u32, WorkerId, WriteMark)>,
     /// Present if it lists only the files that have left the version's table. It overrules that of the whole version.
     pub kept_until: Option<Timestamp>,
+    /// Of two manifests of one commit, that with the higher one knows more of the owners.
+    pub revision: u32,
 }
 
 #[derive(Debug, thiserror::Error)]

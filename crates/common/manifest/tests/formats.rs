@@ -43,6 +43,7 @@ fn sample() -> Manifest {
         landmarks: Default::default(),
         write_marks: Vec::new(),
         kept_until: None,
+        revision: 0,
         lineage: None,
     }
 }
@@ -189,10 +190,10 @@ fn every_field_of_a_landmark_has_golden_bytes() {
 }
 
 #[test]
-fn the_marks_of_files_and_the_time_of_those_that_left_have_golden_bytes() {
-    let encode = |&(mark, until): &(WriteMark, Timestamp)| {
+fn the_marks_the_revision_and_the_time_of_a_replicated_table_have_golden_bytes() {
+    let encode = |&(mark, until, revision): &(WriteMark, Timestamp, u32)| {
         let (write_marks, kept_until) = (vec![(0, WorkerId(1), mark)], Some(until));
-        let manifest = Manifest { write_marks, kept_until, ..sample() };
+        let manifest = Manifest { write_marks, kept_until, revision, ..sample() };
         let bytes = manifest.encode().into_bytes();
         assert_eq!(decode(&bytes).unwrap(), manifest);
         bytes

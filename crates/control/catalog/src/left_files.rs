@@ -57,10 +57,9 @@ impl Tables {
         self.uncut.iter().filter(move |it| is_due(it.1)).map(|it| *it.0)
     }
 
-    /// The versions whose first manifests are out of date.
-    pub fn all_set_apart(&self) -> impl Iterator<Item = JobId> {
-        let uncut = self.uncut.iter().filter(|it| it.1.unconfirmed_at.is_none()).map(|it| *it.0);
-        uncut.chain(self.versions().filter(|it| it.kept_until().is_some()).map(|it| it.table.job))
+    pub fn is_set_apart(&self, version: &Version) -> bool {
+        let uncut = self.uncut.get(&version.table.job);
+        uncut.map_or(version.kept_until().is_some(), |it| it.unconfirmed_at.is_none())
     }
 
     /// The version as a recovery is to find it.

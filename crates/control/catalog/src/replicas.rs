@@ -3,7 +3,7 @@
 //! A file's `holders` are the workers that can serve it in either way, and nothing that reads a
 //! table needs to know more. Only what looks after the copies does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lazyjoin_model::{
     Failure, JobId, Landmark, Redundancy, SegmentId, Table, TableFile, Timestamp, WorkerId,
@@ -29,6 +29,9 @@ pub struct Replicas {
     /// Present if these files have [left](crate::left_files) another table. No copy of the user's then counts.
     #[serde(default)]
     pub kept_until: Option<Timestamp>,
+    /// How often its files have gained owners since the attach. Each time, its manifest is written again.
+    #[serde(default)]
+    pub revision: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ pub struct Replica {
     pub owners: Vec<WorkerId>,
     /// The workers that have a managed copy. Each is among the file's holders.
     pub stores: Vec<WorkerId>,
-    /// Those of the user's copies, where an attach has listed them.
+    /// Those of the user's copies, where an attach has listed them or a search has read them.
     #[serde(default)]
     pub write_marks: Vec<(WorkerId, WriteMark)>,
 }
@@ -69,8 +72,8 @@ impl Replicas {
                 )));
             }
         }
-        let (landmarks, is_restored, kept_until) = Default::default();
-        Ok(Replicas { folder, rule, files, landmarks, is_restored, kept_until })
+        let (landmarks, is_restored, kept_until, revision) = Default::default();
+        Ok(Replicas { folder, rule, files, landmarks, is_restored, kept_until, revision })
     }
 
     /// What is known of this file of its table.
@@ -121,6 +124,28 @@ impl Replicas {
             && see_one_disk(&self.landmarks, file, workers)
     }
 
+    /// Whether the table counts the copy with this mark already, as that of another worker.
+    pub fn counts_elsewhere(&self, file: &TableFile, worker: WorkerId, mark: WriteMark) -> bool {
+        let mut others = self.of(file).write_marks.iter().filter(|it| it.0 != worker);
+        others.any(|it| it.1 == mark && self.counts_on_input(file, it.0))
+    }
+
+    pub(crate) fn note_mark(&mut self, file: &TableFile, worker: WorkerId, mark: WriteMark) {
+        let marks = &mut self.of_mut(file).write_marks;
+        marks.retain(|it| it.0 != worker);
+        marks.push((worker, mark));
+    }
+
+    /// Has the next attach doubt the owners of each file of which no copy of the user's is left.
+    pub(crate) fn doubt_former_owners(&mut self, table: &Table) {
+        let has_own_copy =
+            |file: &&TableFile| file.holders.iter().any(|&it| self.counts_on_input(file, it));
+        let former =
+            table.files.iter().filter(|it| !has_own_copy(it)).flat_map(|it| &self.of(it).owners);
+        let former = BTreeSet::from_iter(former.copied());
+        self.landmarks.retain(|owner, _| !former.contains(owner));
+    }
+
     fn is_owner(&self, worker: WorkerId) -> bool {
         self.files.values().any(|it| it.owners.contains(&worker))
     }
@@ -136,6 +161,7 @@ impl Replicas {
         if new.is_empty() {
             return;
         }
+        self.revision += 1;
         // One that has lost its landmarks gets none that would vouch for its other files too.
         let mut own = self.landmarks.remove(&worker);
         if !self.is_owner(worker) {

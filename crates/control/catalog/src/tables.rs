@@ -7,7 +7,7 @@ use std::time::Duration;
 use lazyjoin_ledger::Rejection;
 use lazyjoin_model::{
     CommitOrder, Failure, JobId, Landmark, Lineage, Location, Record, Redundancy, Roster,
-    SegmentId, Table, TableFile, WorkerId, fallback_name, is_fallback_name,
+    SegmentId, Table, TableFile, WorkerId, WriteMark, fallback_name, is_fallback_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -387,11 +387,16 @@ impl Tables {
         positions: &[u32],
         worker: WorkerId,
         landmarks: Vec<Landmark>,
+        marks: &[WriteMark],
     ) {
         let Some(Version { table, replicas, .. }) = self.versions.get_mut(&version) else { return };
         let found = positions.iter().filter_map(|&at| table.files.get(at as usize));
         if let Some(replicas) = replicas {
             replicas.add_owner(worker, found.clone(), landmarks);
+            found
+                .clone()
+                .zip(marks)
+                .for_each(|(file, &mark)| replicas.note_mark(file, worker, mark));
         }
         let found = BTreeMap::from_iter(found.map(|it| (it.location.clone(), it.stats.checksum)));
         for file in self.views.values_mut().chain([table]).flat_map(Table::all_files_mut) {
@@ -405,6 +410,12 @@ impl Tables {
     pub(crate) fn note_owner_leaves(&mut self, worker: WorkerId) {
         for Version { table, replicas, .. } in self.versions.values_mut() {
             replicas.iter_mut().for_each(|it| it.note_owner_leaves(worker, table));
+        }
+    }
+
+    pub(crate) fn doubt_former_owners(&mut self) {
+        for Version { table, replicas, .. } in self.versions.values_mut() {
+            replicas.iter_mut().for_each(|it| it.doubt_former_owners(table));
         }
     }
 

@@ -193,6 +193,7 @@ fn restore(
         lineage,
         write_marks,
         kept_until,
+        revision,
         ..
     } = manifest.map_err(|it| Failure::CannotRecover(it.to_string()))?;
     let name = name.ok_or_else(|| Failure::CannotRecover("a table has no name".into()))?;
@@ -243,7 +244,8 @@ fn restore(
     if let Some(replicas) = &mut replicas {
         let present = |(owner, own)| Some((present_id(&owner)?, own));
         replicas.landmarks = landmarks.into_iter().filter_map(present).collect();
-        (replicas.is_restored, replicas.kept_until) = (true, kept_until);
+        (replicas.is_restored, replicas.kept_until, replicas.revision) =
+            (true, kept_until, revision);
         for (at, owner, mark) in write_marks {
             if let (Some(file), Some(owner)) = (table.files.get(at as usize), present_id(&owner)) {
                 replicas.of_mut(file).write_marks.push((owner, mark));

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use futures::{StreamExt, stream};
-use lazyjoin_model::FileStats;
+use lazyjoin_model::{FileStats, WriteMark};
 use lazyjoin_protocol::Fault;
-use lazyjoin_protocol::session::Presence;
+use lazyjoin_protocol::session::{FileState, Presence};
 use lazyjoin_rows::Checksummer;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,18 +40,22 @@ pub fn presence(node: &Node, path: &str) -> Presence {
     let has_failed = lock(&node.unreadable_inputs.0).contains(&xxh3_64(path.as_bytes()));
     match node.input.metadata(path) {
         Ok(_) if has_failed => Presence::Unknown,
-        Ok(it) if it.is_file() => Presence::Present { bytes: it.len(), inode: state_of(&it).inode },
+        Ok(it) if it.is_file() => {
+            let FileState { inode, write_mark, .. } = state_of(&it);
+            Presence::Present { bytes: it.len(), inode, write_mark }
+        }
         Ok(_) | Err(Fault::Missing | Fault::Escapes) => Presence::Absent,
         Err(_) => Presence::Unknown,
     }
 }
 
-/// Whether each of these files can be read, and is on its disk as it was when it was attached.
+/// Whether each of these files can be read, and is on its disk as it was when it was attached. Two workers that
+/// give the same mark have read one file.
 pub async fn verify(
     node: &Arc<Node>,
     files: Vec<(String, FileStats)>,
     watch: &InputWatch,
-) -> Vec<Result<(), Fault>> {
+) -> Vec<Result<WriteMark, Fault>> {
     let checks = stream::iter(files).map(|(path, stats)| {
         let shared = node.clone();
         for_question(node, Lane::InOrder, watch).run(move |cancelled| {
@@ -60,7 +64,7 @@ pub async fn verify(
             if (reader.metadata.len(), reader.sink.finish().checksum())
                 == (stats.bytes, stats.checksum)
             {
-                return Ok(());
+                return Ok(state_of(&reader.metadata).write_mark);
             }
             report_changed_input(&shared, &path, stats.checksum, &reader.metadata);
             Err(Fault::Changed)

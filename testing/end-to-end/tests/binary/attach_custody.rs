@@ -148,6 +148,40 @@ fn a_former_owner_does_not_speak_for_one_that_has_a_new_disk() {
     assert_eq!(shell.json(ATTACH)["rows"], 12_000);
 }
 
+/// Moves the first file to a worker that has its managed copy or has not, and retires that worker.
+fn moved_to_a_worker_that_retires(has_managed_copy: bool) -> (Cluster, Shell) {
+    let (cluster, shell, folder) = with_one_owner(4);
+    let first = fs::read(file(&folder, 0)).unwrap();
+    let copies = managed_copies(&cluster, &shell);
+    let copy = copies.iter().find(|it| fs::read(it).unwrap() == first).unwrap();
+    let is_meant =
+        |&it: &usize| copy.starts_with(cluster.data_dir(Node::Worker(it))) == has_managed_copy;
+    let heir = (1..4).find(is_meant).unwrap();
+    restore(&shell, &cluster.input_dir(heir).join("scans"), 0..1);
+    shell.ok("scrub");
+    wait_until(|| cluster.coordinators().any(|it| cluster.log(it).contains("files are found")));
+    delete(&folder, 0..1);
+    shell.ok("scrub");
+    wait_until(|| cluster.coordinators().any(|it| cluster.log(it).contains("files are missing")));
+    retire(heir, &cluster, &shell);
+    (cluster, shell)
+}
+
+#[test]
+fn a_file_outlives_the_worker_to_which_it_was_moved_though_that_had_its_managed_copy() {
+    let (_cluster, shell) = moved_to_a_worker_that_retires(true);
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+}
+
+#[test]
+fn a_recovery_remembers_the_worker_to_which_a_file_was_moved() {
+    let (cluster, shell) = moved_to_a_worker_that_retires(false);
+    shell.ok("load parcels parcels");
+    lose_coordinators(&cluster);
+    shell.ok("recover");
+    assert_eq!(shell.json(ATTACH)["rows"], 12_000);
+}
+
 #[test]
 fn files_expire_with_no_flag_after_one_of_their_owners_has_retired() {
     let (cluster, shell) = cluster(4);

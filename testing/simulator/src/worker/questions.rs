@@ -44,6 +44,7 @@ pub fn answer(
             let presence = |path| match hardware.disk.inputs.get(path) {
                 _ if !is_readable => Presence::Unknown,
                 Some(file) => Presence::Present {
+                    write_mark: file.state(host).write_mark,
                     bytes: file.content.stats.bytes,
                     inode: file.state(host).inode,
                 },
@@ -122,9 +123,9 @@ pub fn answer(
         Question::VerifyInputs(files) => {
             let verify = |(path, stats): (String, _)| {
                 let read = store.read_at(&Location::Input(path.clone()), stats, hardware, env);
-                let copy = read.is_ok().then_some(((host, path, stats.checksum), env.now));
+                let copy = read.is_ok().then(|| ((host, path.clone(), stats.checksum), env.now));
                 env.history.verified_inputs.extend(copy);
-                read.map(drop)
+                read.map(|_| hardware.disk.inputs[&path].state(host).write_mark)
             };
             Ok(Answer::InputsVerified(files.into_iter().map(verify).collect()))
         }

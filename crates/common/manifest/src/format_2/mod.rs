@@ -76,6 +76,8 @@ pub struct Contents {
     /// In milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     kept_until: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    revision: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -178,6 +180,7 @@ impl From<&Manifest> for Contents {
             lineage,
             write_marks,
             kept_until,
+            revision,
         } = manifest;
         let Table { job, schema, files, delete_files, origin, hidden } = table;
         let worker = |(address, site): &(Address, Site)| Worker {
@@ -213,6 +216,7 @@ impl From<&Manifest> for Contents {
                 .map(|&(file, owner, mark)| (file, owner.0, format!("{:x}", mark.0)))
                 .collect(),
             kept_until: kept_until.map(|it| it.0),
+            revision: Some(*revision).filter(|&it| it > 0),
         }
     }
 }
@@ -321,6 +325,7 @@ impl TryFrom<Contents> for Manifest {
                 .map(|(file, owner, mark)| Ok((*file, WorkerId(*owner), WriteMark(number(mark)?))))
                 .collect::<Result<_, ManifestError>>()?,
             kept_until: contents.kept_until.map(Timestamp),
+            revision: contents.revision.unwrap_or(0),
         })
     }
 }

@@ -89,6 +89,7 @@ pub enum Presence {
     Present {
         bytes: u64,
         inode: Inode,
+        write_mark: WriteMark,
     },
     Absent,
     /// The worker could not look.

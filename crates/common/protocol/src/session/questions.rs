@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lazyjoin_model::{
     Address, DeletionVector, Estimate, Fact, FileStats, InputState, JobId, KeySample, Landmark,
-    Marks, MountedDisk, SegmentId, TableFile, WitnessedPosition, WorkerId,
+    Marks, MountedDisk, SegmentId, TableFile, WitnessedPosition, WorkerId, WriteMark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -119,7 +119,7 @@ pub enum Answer {
     /// An unmounted one lists as empty.
     Listed(Vec<(String, u64)>, InputState),
     /// For each file that was asked about, whether it could be read and has its checksum.
-    InputsVerified(Vec<Result<(), Fault>>),
+    InputsVerified(Vec<Result<WriteMark, Fault>>),
     /// In the order of the question's paths.
     Located(Vec<Presence>),
     /// None, if a file has gone meanwhile.

@@ -11,8 +11,9 @@ use crate::unconfirmed::Unconfirmed;
 
 /// More than a cluster has workers.
 const STRAYS_MAX: usize = 4096;
-/// The version of the protocol from which an `--input` with nothing but empty folders counts as empty.
-const LOOKS_INTO_FOLDERS_SINCE: u16 = 20;
+/// The version of the protocol from which an `--input` with nothing but empty folders counts as empty, and a
+/// retirement logs that [an owner leaves](super::TableCommand::OwnerLeaves).
+const STRICTER_ATTACHES_SINCE: u16 = 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum QuorumCommand {
@@ -83,8 +84,12 @@ impl Catalog {
                 self.jobs.carry_over();
             }
             BeginProtocol(version) => {
-                if (self.protocol_version + 1..=version).contains(&LOOKS_INTO_FOLDERS_SINCE) {
+                if (self.protocol_version + 1..=version).contains(&STRICTER_ATTACHES_SINCE) {
                     self.inputs.note_seen_by_names();
+                    // A worker that has retired may have been their last owner.
+                    if self.roster.retired_count() > 0 {
+                        self.tables.doubt_former_owners();
+                    }
                 }
                 self.protocol_version = version;
                 self.jobs.note_other_release();

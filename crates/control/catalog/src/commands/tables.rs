@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lazyjoin_ledger::Rejection;
-use lazyjoin_model::{Ending, JobId, Landmark, SegmentId, WorkerId};
+use lazyjoin_model::{Ending, JobId, Landmark, SegmentId, WorkerId, WriteMark};
 use serde::{Deserialize, Serialize};
 
 use super::{Subject, Witnessing};
@@ -45,6 +45,9 @@ pub enum TableCommand {
         /// Chosen among the replicated files of which it was no owner until now.
         #[serde(default)]
         landmarks: Vec<Landmark>,
+        /// One for each of the files, unless an earlier release has logged this.
+        #[serde(default)]
+        marks: Vec<WriteMark>,
     },
     /// Keeps a version after its replacement, until [`TableCommand::EndLease`] or a drop of its table.
     Lease { version: JobId, length: Duration },
@@ -102,9 +105,9 @@ impl Catalog {
             Trim { segment, surplus, retained } => self.trim(segment, surplus, retained)?,
             MayHaveCommitted(job) => self.tables.forget_doubtful(job),
             Discard(job) => self.discard(job),
-            FoundInputs { version, worker, files, landmarks } => {
+            FoundInputs { version, worker, files, landmarks, marks } => {
                 if self.roster.get(worker).is_some() {
-                    self.tables.add_holder(version, &files, worker, landmarks);
+                    self.tables.add_holder(version, &files, worker, landmarks, &marks);
                 }
             }
             LostInputs { version, worker, files } => {

@@ -109,6 +109,7 @@ fn manifest_of(version: &Version, cluster: ClusterId, catalog: &Catalog) -> Mani
     Manifest {
         write_marks: write_marks.collect(),
         kept_until: version.kept_until(),
+        revision: version.replicas.as_ref().map_or(0, |it| it.revision),
         // A version may have been replaced by a command that is not logged yet, and may never be.
         name: Some(version.name.clone()),
         cluster: Some(cluster),

@@ -289,6 +289,7 @@ impl Leader {
             self.announce_heartbeats();
         }
         self.maintenance.delete_tombstoned(&mut self.cluster.proposer());
+        self.keepers.follow_catalog(self.cluster.log.catalog(), &self.cluster.outbox);
     }
 
     fn stop_ended_jobs(&mut self) {
@@ -481,7 +482,9 @@ impl Leader {
                 maintenance.input_search.answered(worker, answer, &mut cluster.decider())
             }
             Topic::Trim(segment) => {
-                if matches!(&answer, Answer::InputsVerified(it) if it.iter().any(Result::is_err)) {
+                if let Answer::InputsVerified(verdicts) = &answer
+                    && !maintenance.trimming.has_own_copy(segment, verdicts)
+                {
                     maintenance.input_search.lacks(worker, segment, cluster.log);
                 }
                 let is_lost = maintenance.trimming.answer(worker, segment, &answer);

@@ -151,7 +151,7 @@ impl Relisting {
                 let read = unread.drain(..unread.len().min(FILES_AT_ONCE));
                 for (path, verdict) in read.zip(verdicts) {
                     match verdict {
-                        Ok(()) => _ = self.unproven.remove(&path),
+                        Ok(_) => _ = self.unproven.remove(&path),
                         Err(Fault::Changed) => {}
                         Err(fault) => _ = self.doubts.insert(worker, format!("`{path}`: {fault}")),
                     }

@@ -14,7 +14,7 @@ use lazyjoin_catalog::{Catalog, TableCommand, Version};
 use lazyjoin_model::{Checksum, InputState, JobId, Location, SegmentId, WorkerId};
 use lazyjoin_protocol::session::{Answer, Order};
 
-use super::table_search::{Scope, TableSearch, counts_on_own_copy, position};
+use super::table_search::{Scope, TableSearch, counts_on_own_copy, has_known_copy, position};
 use crate::cluster::log::Log;
 use crate::cluster::outbox::Topic;
 use crate::cluster::views::{Decider, Observer};
@@ -124,8 +124,10 @@ impl InputSearch {
                 .flat_map(|it| version.table.files.iter().map(|file| it.of(file)));
             let owners = BTreeSet::from_iter(replicas.flat_map(|it| &it.owners));
             let mut held = BTreeMap::<_, usize>::new();
-            let holders = version.table.files.iter().flat_map(|file| &file.holders);
-            holders.for_each(|&holder| *held.entry(holder).or_default() += 1);
+            for file in &version.table.files {
+                let own = file.holders.iter().filter(|&&it| has_known_copy(version, file, it));
+                own.for_each(|&holder| *held.entry(holder).or_default() += 1);
+            }
             for (worker, scope, search) in &mut due {
                 let enough = match scope {
                     Scope::Replicated => 0,

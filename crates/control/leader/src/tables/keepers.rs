@@ -5,7 +5,7 @@
 //! lose their disks. Who keeps what is not logged: each worker lists its manifests when its session
 //! begins. A job that has outlasted an epoch may have committed twice, and a list does not say of which
 //! commit a manifest is. So a worker counts as its keeper only once it has been sent the manifest again.
-//! The same holds for a version that is set apart for the files that have left its table.
+//! The same holds for a replicated version whose manifest has had a later [`Edition`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,14 +27,20 @@ const RETRY_GAP: Duration = Duration::from_secs(30);
 /// Few manifests are sent at once, so that they never hold up the leader's link for long.
 const REPLACEMENTS_AT_ONCE_MAX: usize = 4;
 
+/// A replicated version's revision, and whether it is set apart for the files that have left its table.
+type Edition = (u32, bool);
+
 #[derive(Default)]
 pub(crate) struct Keepers {
     /// The manifests on each worker, as far as this leader has heard.
     kept: BTreeMap<WorkerId, BTreeSet<JobId>>,
     /// Those of them that each worker has stored for this leader since it last listed them.
     stored: BTreeMap<WorkerId, BTreeSet<JobId>>,
-    /// The versions that are known to be set apart, so that `stored` has only their later manifests.
-    set_apart: BTreeSet<JobId>,
+    /// Those that `stored` stands for, as of the catalog's sequence `followed`.
+    editions: BTreeMap<JobId, Edition>,
+    followed: u64,
+    /// The manifests of earlier editions that workers are still storing.
+    outdated: BTreeSet<(WorkerId, JobId)>,
     /// The manifests that each worker last listed as damaged or unreadable. They keep no table, but
     /// show that their jobs may have committed.
     damaged: BTreeMap<WorkerId, BTreeSet<JobId>>,
@@ -121,16 +127,26 @@ impl Keepers {
         self.report_kept(cluster.log);
     }
 
-    fn follow_catalog(&mut self, catalog: &Catalog) {
-        let known =
-            std::mem::replace(&mut self.set_apart, catalog.tables().all_set_apart().collect());
-        for job in self.set_apart.difference(&known) {
-            self.stored.values_mut().for_each(|jobs| _ = jobs.remove(job));
+    /// Stops counting the manifests that have just gone out of date. Call it after each input.
+    pub fn follow_catalog(&mut self, catalog: &Catalog, outbox: &Outbox) {
+        if std::mem::replace(&mut self.followed, catalog.sequence()) == self.followed {
+            return;
         }
+        let known = std::mem::replace(&mut self.editions, editions(catalog).collect());
+        for (&job, _) in self.editions.iter().filter(|it| known.get(it.0) != Some(it.1)) {
+            self.stored.values_mut().for_each(|jobs| _ = jobs.remove(&job));
+            self.asked_at.remove(&job);
+            let asked = outbox
+                .sessions()
+                .into_iter()
+                .filter(|&it| outbox.is_asking(it, |it| *it == Topic::Keep(job)));
+            self.outdated.extend(asked.map(|worker| (worker, job)));
+        }
+        self.outdated
+            .retain(|&(worker, job)| outbox.is_asking(worker, |it| *it == Topic::Keep(job)));
     }
 
     fn report_kept(&mut self, log: &mut Log) {
-        self.follow_catalog(log.catalog());
         if self.lacks_manifest {
             self.note_lack(log.catalog());
         }
@@ -174,8 +190,10 @@ impl Keepers {
     }
 
     pub fn answered(&mut self, worker: WorkerId, job: JobId, answer: &Answer, log: &mut Log) {
-        self.follow_catalog(log.catalog());
-        if *answer == Answer::Synced {
+        if self.outdated.remove(&(worker, job)) && *answer == Answer::Synced {
+            self.kept.entry(worker).or_default().insert(job);
+            self.asked_at.remove(&job);
+        } else if *answer == Answer::Synced {
             // A worker that is leaving may be asked for one that it has, which gains nothing.
             let is_new = self.kept.entry(worker).or_default().insert(job);
             let is_proof = self.stored.entry(worker).or_default().insert(job);
@@ -212,7 +230,11 @@ impl Keepers {
         let is_short = |&job: &JobId| {
             staying.iter().filter(|&&it| self.keeps(it, job, &rivalled)).count() < wanted
         };
-        let may_keep = |job: &JobId| self.kept.get(&leaver).is_some_and(|jobs| jobs.contains(job));
+        // A later edition may be the only one that names the worker as an owner.
+        let may_keep = |job: &JobId| {
+            self.kept.get(&leaver).is_some_and(|jobs| jobs.contains(job))
+                || self.editions.contains_key(job)
+        };
         jobs.filter(may_keep).filter(is_short).count() as u64
     }
 
@@ -227,7 +249,6 @@ impl Keepers {
             return;
         }
         self.reviewed_at = now;
-        self.follow_catalog(cluster.catalog());
         // The orders are not held back for the log, since they must not reach a later session.
         if cluster.log.is_witnessed(cluster.log.to_witness()) {
             self.review_doubtful(cluster.log, cluster.outbox);
@@ -274,7 +295,15 @@ fn rivalled(catalog: &Catalog) -> BTreeSet<JobId> {
     let is_whole = |it: &Version| !it.lacks_files();
     let jobs = catalog.jobs().with_rival_manifests();
     let jobs = jobs.filter(|&job| catalog.tables().version(job).is_some_and(is_whole));
-    jobs.chain(catalog.tables().all_set_apart()).collect()
+    jobs.chain(editions(catalog).map(|it| it.0)).collect()
+}
+
+/// Of the versions whose first manifests are out of date.
+fn editions(catalog: &Catalog) -> impl Iterator<Item = (JobId, Edition)> {
+    let edition = |it: &Version| {
+        Some((it.table.job, (it.replicas.as_ref()?.revision, catalog.tables().is_set_apart(it))))
+    };
+    catalog.tables().versions().filter_map(edition).filter(|it| it.1 != Edition::default())
 }
 
 fn is_awaiting(cluster: Observer, is_about: impl Fn(&Topic) -> bool) -> bool {

@@ -7,10 +7,10 @@
 //! A copy is gained or lost only on an answer about that very file. The listing only spares the leader from sending
 //! a million paths to a worker that has none of them. If it fails, all are sent.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lazyjoin_catalog::{TableCommand, Version};
-use lazyjoin_model::{Inode, JobId, Landmark, Location, Marks, TableFile, WorkerId};
+use lazyjoin_model::{Inode, JobId, Landmark, Location, Marks, TableFile, WorkerId, WriteMark};
 use lazyjoin_protocol::session::{Answer, Presence, Question};
 use lazyjoin_protocol::{Fault, is_lack_of_descriptors};
 use lazyjoin_scheduler::Fleet;
@@ -41,6 +41,8 @@ pub(super) struct TableSearch {
     /// The files that are to be read, and then those that have been.
     due: Vec<u32>,
     sound: Vec<u32>,
+    /// Those of the worker's copies, as they were last looked up or read.
+    marks: BTreeMap<u32, WriteMark>,
     /// The landmarks of other workers that this one has too, so that it sees the same disk.
     shared: Vec<(WorkerId, Landmark)>,
     landmarks: Vec<Landmark>,
@@ -56,9 +58,21 @@ enum Step {
 
 impl TableSearch {
     pub fn new(version: JobId, worker: WorkerId, scope: Scope) -> TableSearch {
-        let (unasked, asked, due, sound, shared, landmarks) = Default::default();
+        let (unasked, asked, due, sound, marks, shared, landmarks) = Default::default();
         let step = Step::Listing;
-        TableSearch { version, worker, scope, step, unasked, asked, due, sound, shared, landmarks }
+        TableSearch {
+            version,
+            worker,
+            scope,
+            step,
+            unasked,
+            asked,
+            due,
+            sound,
+            marks,
+            shared,
+            landmarks,
+        }
     }
 
     /// `None` once it is time to [finish](TableSearch::finish).
@@ -73,7 +87,7 @@ impl TableSearch {
             self.begin_locating(version, |_| false);
         }
         if self.step == Step::Locating && self.unasked.is_empty() {
-            let due = self.due.iter().copied().filter(|&it| !self.is_double(version, file(it)));
+            let due = self.due.iter().copied().filter(|&it| !self.is_double(version, it));
             (self.step, self.unasked) = (Step::Reading, due.collect());
         }
         if self.step == Step::Reading && self.unasked.is_empty() {
@@ -117,7 +131,10 @@ impl TableSearch {
                 for (at, presence) in asked.into_iter().zip(presences) {
                     let file = &version.table.files[at as usize];
                     match presence {
-                        Presence::Present { bytes, inode } if bytes == file.stats.bytes => {
+                        Presence::Present { bytes, inode, write_mark }
+                            if bytes == file.stats.bytes =>
+                        {
+                            self.marks.insert(at, write_mark);
                             if let Location::Input(path) = &file.location {
                                 inodes.insert((inode, path.as_str()));
                             }
@@ -138,7 +155,10 @@ impl TableSearch {
             (Step::Reading, Answer::InputsVerified(verdicts)) => {
                 for (at, verdict) in asked.into_iter().zip(verdicts) {
                     match verdict {
-                        Ok(()) => self.sound.push(at),
+                        Ok(mark) => {
+                            self.sound.push(at);
+                            self.marks.insert(at, mark);
+                        }
                         Err(Fault::Disk(reason)) if is_lack_of_descriptors(&reason) => {}
                         Err(_) => lost.push(at),
                     }
@@ -156,22 +176,25 @@ impl TableSearch {
     /// Returns the copies that count twice, and the command that credits those that were found.
     pub fn finish(self, version: &Version) -> (Vec<u32>, Option<TableCommand>) {
         let (worker, file) = (self.worker, |at: u32| &version.table.files[at as usize]);
-        let all = (0..version.table.files.len() as u32).take_while(|_| !self.shared.is_empty());
-        let doubles = all.filter(|&it| self.is_double(version, file(it))).collect();
+        let seen = (0..version.table.files.len() as u32).take_while(|_| !self.shared.is_empty());
+        let seen = BTreeSet::from_iter(seen.chain(self.marks.keys().copied()));
+        let doubles = seen.into_iter().filter(|&it| self.is_double(version, it)).collect();
         let is_new =
-            |&it: &u32| !file(it).holders.contains(&worker) && !self.is_double(version, file(it));
+            |&it: &u32| !has_known_copy(version, file(it), worker) && !self.is_double(version, it);
         let files = Vec::from_iter(self.sound.iter().copied().filter(is_new));
         let found = (!files.is_empty()).then(|| {
+            let marks = files.iter().map(|it| self.marks[it]).collect();
             let (version, landmarks) = (self.version, self.landmarks);
             tracing::info!(%worker, %version, files = files.len(), "attached files are found");
-            TableCommand::FoundInputs { version, worker, files, landmarks }
+            TableCommand::FoundInputs { version, worker, files, landmarks, marks }
         });
         (doubles, found)
     }
 
     fn begin_locating(&mut self, version: &Version, may_be_here: impl Fn(u32) -> bool) {
         let is_asked = |&(at, file): &(u32, &TableFile)| {
-            self.owns(version, file) || may_be_here(at) && !file.holders.contains(&self.worker)
+            self.owns(version, file)
+                || may_be_here(at) && !has_known_copy(version, file, self.worker)
         };
         let files = (0..).zip(&version.table.files).filter(is_asked).map(|it| it.0);
         (self.step, self.unasked) = (Step::Locating, files.collect());
@@ -191,10 +214,14 @@ impl TableSearch {
     }
 
     /// Whether the table already counts this worker's copy, as that of another which shares its disk.
-    fn is_double(&self, version: &Version, file: &TableFile) -> bool {
-        self.shared.iter().any(|(other, landmark)| {
-            counts_on_own_copy(version, file, *other) && landmark.covers(&file.location.to_string())
-        })
+    fn is_double(&self, version: &Version, at: u32) -> bool {
+        let (file, marked) =
+            (&version.table.files[at as usize], version.replicas.as_ref().zip(self.marks.get(&at)));
+        marked.is_some_and(|(replicas, &mark)| replicas.counts_elsewhere(file, self.worker, mark))
+            || self.shared.iter().any(|(other, landmark)| {
+                counts_on_own_copy(version, file, *other)
+                    && landmark.covers(&file.location.to_string())
+            })
     }
 
     fn owns(&self, version: &Version, file: &TableFile) -> bool {
@@ -204,11 +231,17 @@ impl TableSearch {
     fn is_due(&self, version: &Version, file: &TableFile, fleet: &Fleet) -> bool {
         match self.scope {
             Scope::Replicated => !file.holders.iter().any(|&it| fleet.is_live(it)),
-            _ if !file.holders.contains(&self.worker) => true,
+            _ if !has_known_copy(version, file, self.worker) => true,
             Scope::WithNoFileHere => false,
             Scope::WithAnyFileElsewhere => counts_on_own_copy(version, file, self.worker),
         }
     }
+}
+
+/// Whether the worker is a holder, and is known to have had the user's copy. One may have only a managed copy.
+pub(super) fn has_known_copy(version: &Version, file: &TableFile, worker: WorkerId) -> bool {
+    file.holders.contains(&worker)
+        && version.replicas.as_ref().is_none_or(|it| it.of(file).owners.contains(&worker))
 }
 
 /// Whether a replicated version counts on the worker's `--input` for this file.

@@ -12,7 +12,8 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_catalog::{Catalog, ManagedFile, TableCommand};
-use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId, WorkerState};
+use lazyjoin_model::{FileStats, JobId, Location, SegmentId, WorkerId, WorkerState, WriteMark};
+use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::session::{Answer, Order, Question};
 use lazyjoin_scheduler::Fleet;
 
@@ -41,6 +42,8 @@ struct Trim {
     /// Whether one of the three workers has left its session, or a retained copy has failed its
     /// verification.
     is_aborted: bool,
+    /// That of the user's copy which a retained holder has read.
+    own_copy: Option<WriteMark>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -71,12 +74,21 @@ impl Trimming {
         }
     }
 
+    /// Takes a reading of the user's copy, and returns whether it is sound and not the very file that the other holder has read.
+    pub fn has_own_copy(&mut self, segment: SegmentId, read: &[Result<WriteMark, Fault>]) -> bool {
+        let mark = read.first().and_then(|it| it.as_ref().ok()).copied();
+        let Some(trim) = self.trims.get_mut(&segment) else { return mark.is_some() };
+        let is_own = mark.is_some() && std::mem::replace(&mut trim.own_copy, mark) != mark;
+        trim.is_aborted |= !is_own;
+        is_own
+    }
+
     /// Returns whether the worker has turned out to lack the segment.
     pub fn answer(&mut self, worker: WorkerId, segment: SegmentId, answer: &Answer) -> bool {
         if let Some(trim) = self.trims.get_mut(&segment) {
             trim.awaited.retain(|&other| other != worker);
             trim.is_aborted |= *answer != Answer::MissingCopies(Vec::new())
-                && *answer != Answer::InputsVerified(vec![Ok(())]);
+                && !matches!(answer, Answer::InputsVerified(_));
         }
         matches!(answer, Answer::MissingCopies(missing) if missing.contains(&segment))
     }
@@ -153,7 +165,7 @@ impl Trim {
             .find(|&it| are_enough(segment, it, attainable, cluster.catalog()))?;
         let surplus = up.into_iter().rfind(|it| !retained.contains(it) && stores.contains(it))?;
         let (stats, phase, awaited) = (file.stats, TrimPhase::Verifying, retained.to_vec());
-        Some(Trim { stats, retained, surplus, phase, awaited, is_aborted: false })
+        Some(Trim { stats, retained, surplus, phase, awaited, is_aborted: false, own_copy: None })
     }
 
     /// Returns whether there is more to do.

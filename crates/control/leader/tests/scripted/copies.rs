@@ -380,6 +380,7 @@ fn a_table_that_is_recovered_late_takes_no_name_from_a_later_commit() {
         landmarks: Default::default(),
         write_marks: Vec::new(),
         kept_until: None,
+        revision: 0,
         lineage: None,
     };
     let step = |step| Input::Request(Ticket(rand::random()), Role::Node, Request::Recover(step));

@@ -333,7 +333,7 @@ fn a_repeat_of_an_attach_believes_only_what_a_mounted_input_has_shown() {
         script.answer(
             0,
             |it| matches!(it, Question::VerifyInputs(_)),
-            Answer::InputsVerified(vec![read]),
+            Answer::InputsVerified(vec![read.map(|()| lazyjoin_model::WriteMark(0))]),
         );
         script.witness_and_confirm();
         script.reply.expect("it was answered").err().map(|it| matches!(it, Refusal::Unproven(_)))

@@ -432,7 +432,7 @@ fn gone(status: &RecoveryStatus) -> BTreeSet<JobId> {
 
 /// Orders two manifests of one job. If a recovery renamed the table, the new name sorts later.
 fn rank(manifest: &Manifest) -> impl Ord {
-    (manifest.order, &manifest.name)
+    (manifest.order, &manifest.name, manifest.revision)
 }
 
 fn stored_files(manifest: &Manifest) -> impl Iterator<Item = (SegmentId, FileStats)> {
@@ -476,6 +476,7 @@ pub(super) mod tests {
             landmarks: Default::default(),
             write_marks: Vec::new(),
             kept_until: None,
+            revision: 0,
             lineage: None,
         }
     }

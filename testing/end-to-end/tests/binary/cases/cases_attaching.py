@@ -285,6 +285,28 @@ def rot_passes_for_no_new_file_when_its_file_is_moved_after_a_recovery() -> str 
         return unless(attach.code == 1 and "is damaged" in str(attach), f"the attach {attach}")
 
 
+@case
+def a_new_worker_on_a_shared_input_is_no_second_copy_whatever_was_touched() -> str | None:
+    """With no landmark left, a search knows the first file by its mark, and only a trim the second by its reading."""
+    for number in range(3):
+        write(f"shared/scans/{number}.parquet", k=[number])
+    write("shared/other/0.parquet", k=[0])
+    flags = ("--input", "shared")
+    with cluster(2, worker_flags=lambda _: flags) as nodes:
+        newest = "shared/scans/2.parquet"
+        changed_at = os.stat("shared/scans/1.parquet").st_ctime_ns
+        awaited(lambda: write(newest, k=[2]) or os.stat(newest).st_ctime_ns > changed_at)
+        nodes.must(*ATTACH)
+        os.remove(newest)
+        os.utime("shared/scans/1.parquet", (0, 0))
+        nodes.add("w2", flags=flags)
+        awaited(lambda: "attached files are found" in Path("c0.log").read_text())
+        awaited(lambda: all(len(holders) == 2 for holders in nodes.holders("scans")))
+        shutil.rmtree("shared/scans")
+        table = nodes.read("scans", stall_timeout(5))
+        return unless(table and len(table) == 3, "the table has lost its managed copies")
+
+
 def land_after(earlier: str, name: str) -> None:
     """Times advance only with the kernel's tick."""
     awaited(

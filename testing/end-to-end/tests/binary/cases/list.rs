@@ -318,6 +318,8 @@ cases! {
     // B834
     a_change_of_mode_does_not_let_rot_pass_for_a_rewrite,
     rot_passes_for_no_new_file_when_its_file_is_moved_after_a_recovery,
+    // B974
+    a_new_worker_on_a_shared_input_is_no_second_copy_whatever_was_touched,
     // U2
     the_files_that_left_a_table_go_after_seven_days_and_no_sooner,
     an_attach_that_lacks_room_names_the_drop_that_makes_some,
