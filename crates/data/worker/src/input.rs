@@ -88,6 +88,13 @@ impl OpenFile {
         Ok((OpenFile { threads: Some(threads), ..file }, path))
     }
 
+    /// Returns whether any later write to mapped memory will change the file's times. Only the first write to a
+    /// clean page does.
+    pub fn clean_pages(&self) -> bool {
+        let (Some(threads), file) = (&self.threads, self.file.clone()) else { return false };
+        waits::call(threads, move || file.sync_data()).is_ok_and(|it| it.is_ok())
+    }
+
     /// For a file on the data disk.
     pub fn of(file: File) -> io::Result<OpenFile> {
         let (metadata, requests) = (file.metadata()?, Arc::default());

@@ -339,6 +339,7 @@ async fn describe_file(
         {
             return Ok((Opened::Described(recalled), path, stamp, state));
         }
+        let stamp = stamp.filter(|_| file.clean_pages());
         if is_suspect {
             try_isolated(&shared, Input::Disk(&path, None), Work::Describe, cancelled, &steps)?;
         }

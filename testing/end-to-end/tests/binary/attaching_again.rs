@@ -99,6 +99,32 @@ fn a_rewrite_that_restores_the_size_and_the_time_is_read() {
     assert_has_value(&shell, 2);
 }
 
+fn map(file: &File) -> &'static mut [u8] {
+    let (bytes, fd) =
+        (file.metadata().unwrap().len() as usize, std::os::fd::AsRawFd::as_raw_fd(file));
+    // SAFETY: the file has this length for as long as the test runs, and only this slice writes to it.
+    unsafe {
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        let start = libc::mmap(std::ptr::null_mut(), bytes, access, libc::MAP_SHARED, fd, 0);
+        assert_ne!(start, libc::MAP_FAILED);
+        std::slice::from_raw_parts_mut(start.cast::<u8>(), bytes)
+    }
+}
+
+#[test]
+fn a_write_to_mapped_memory_that_was_dirty_at_the_last_attach_is_read() {
+    let (_cluster, shell, path) = one_file();
+    let file = File::options().read(true).write(true).open(&path).unwrap();
+    write_constant(&shell.path("new.parquet"), 2);
+    let (mapped, old) = (map(&file), fs::read(&path).unwrap());
+    mapped.copy_from_slice(&old);
+    wait_until_settled(&path);
+    shell.ok(ATTACH);
+    mapped.copy_from_slice(&fs::read(shell.path("new.parquet")).unwrap());
+    shell.ok(ATTACH);
+    assert_has_value(&shell, 2);
+}
+
 /// A write within the tick of the last one changes no time. So does a write to mapped memory that is dirty
 /// already, which is how a test can be sure to make one.
 #[test]
@@ -108,14 +134,7 @@ fn a_rewrite_that_changes_no_time_at_all_is_read_if_the_last_attach_came_just_af
     let stamp = || file.metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
     write_constant(&shell.path("new.parquet"), 2);
     let (old, new) = (fs::read(&path).unwrap(), fs::read(shell.path("new.parquet")).unwrap());
-    // SAFETY: the file has this length for as long as the test runs, and only this slice writes to it.
-    let mapped = unsafe {
-        let (access, fd) =
-            (libc::PROT_READ | libc::PROT_WRITE, std::os::fd::AsRawFd::as_raw_fd(&file));
-        let start = libc::mmap(std::ptr::null_mut(), old.len(), access, libc::MAP_SHARED, fd, 0);
-        assert_ne!(start, libc::MAP_FAILED);
-        std::slice::from_raw_parts_mut(start.cast::<u8>(), old.len())
-    };
+    let mapped = map(&file);
     // On a busy machine the attach may come late, or the kernel may clean the pages meanwhile.
     wait_until(|| {
         let began = std::time::Instant::now();

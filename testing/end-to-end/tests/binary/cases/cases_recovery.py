@@ -255,7 +255,9 @@ def a_recovery_finds_an_attached_file_that_has_moved() -> str | None:
         recovery = nodes.outcome("recover")
         if recovery.code:
             return f"recover {recovery}"
-        return unless(all(len(nodes.read(it) or []) == 400 for it in tables), "a table cannot be read")
+        return unless(
+            all(len(nodes.read(it) or []) == 400 for it in tables), "a table cannot be read"
+        )
 
 
 @case
