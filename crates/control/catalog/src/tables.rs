@@ -164,6 +164,8 @@ impl Tables {
             None => self.named(name).ok_or_else(|| Failure::NoSuchTable(name.into())),
             Some(job) => {
                 let current = self.version(*job).filter(|it| self.names.get(&it.name) == Some(job));
+                // One that has been cut down is another table, though it has the same id.
+                let current = current.filter(|it| it.kept_until().is_none() || it.name == name);
                 current.ok_or_else(|| Failure::InputWithdrawn(name.into()))
             }
         };
