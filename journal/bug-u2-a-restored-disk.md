@@ -14,4 +14,4 @@
 
 **Cost.** A folder that is removed and written anew with fewer files needs `--accept-deletions`, as one with new names always did. One more `statx` for each level of each folder.
 
-**What no rule sees.** A backup that is copied over a running worker's files with fresh times is a rewrite. So is a deletion after a rollback in place that is then written to. The table then has the older rows. We looked for a sign in the bytes, since such a file often equals one that has left within the week. But so does a file that its user changes back, and to refuse that would fail ordinary nights. [The net](a-net-under-the-attach.md) keeps the newer rows of both forms readable. `left_files` shows the first, and the simulator's `NIGHT_SEEDS` both.
+**What no rule sees.** A backup that is copied over a running worker's files with fresh times is a rewrite. So is a deletion after a rollback in place that is then written to. The table then has the older rows. We looked for a sign in the bytes, since such a file often equals one that has left within the week. But so does a file that its user changes back, and to refuse that would fail ordinary nights. [The net](a-net-under-the-attach.md) keeps the newer rows of both forms readable. `left_files` shows that for the first, and the simulator's `NIGHT_SEEDS` for both. `a_backup_that_is_copied_over_a_running_workers_file_changes_no_row` is expected to fail.

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::Path;
 
-use lazyjoin_testbed::{Cluster, Node};
+use lazyjoin_testbed::{Cluster, Node, known_issue};
 use serde_json::{Value, json};
 
 use crate::attach_inputs::place_scans;
@@ -80,6 +80,16 @@ fn deleted_and_overwritten_files_stay_readable_through_later_nights_until_their_
     lose_coordinators(&cluster);
     shell.ok("recover");
     assert_eq!(shell.tables(), ["both"]);
+}
+
+#[test]
+fn a_backup_that_is_copied_over_a_running_workers_file_changes_no_row() {
+    let (_cluster, shell, folder) = with_one_owner(3);
+    copy_an_older_file_over(0, &folder, &shell);
+    shell.spawn(ATTACH).wait();
+    known_issue("U2", "has other files", || {
+        assert_has("scans", &originals(&shell, [0, 1, 2, 3, 4, 5]), &shell)
+    });
 }
 
 #[test]
