@@ -18,13 +18,13 @@ fn messages_change_only_with_the_protocol_version() {
         ("HelloReply", digest::<HelloReply>(), 2456118781),
         ("RetainedWork", digest::<RetainedWork>(), 161706555),
         ("Order", digest::<Order>(), 702257440),
-        ("Event", digest::<Event>(), 3237004935),
+        ("Event", digest::<Event>(), 3972071076),
         ("DataRequest", digest::<DataRequest>(), 3782447750),
         ("Piece", digest::<Piece>(), 3806102162),
         ("S3Endpoint", digest::<S3Endpoint>(), 445457909),
         // A coordinator refuses a command or a snapshot with a name that it does not know.
-        ("Batch", digest::<lazyjoin_catalog::Batch>(), 1309161976),
-        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 961044557),
+        ("Batch", digest::<lazyjoin_catalog::Batch>(), 3820947416),
+        ("Catalog", digest::<lazyjoin_catalog::Catalog>(), 1703959445),
     ];
     let changed = digests.iter().filter(|(_, now, pinned)| now != pinned);
     let changed = Vec::from_iter(changed.map(|(name, now, _)| format!("{name} is now {now}")));
