@@ -501,10 +501,10 @@ fn a_file_whose_managed_copies_are_on_workers_that_a_recovery_missed_is_not_left
     let holders = holders_of_an_orphan(&cluster, &shell);
     holders.iter().for_each(|&it| cluster.kill(it));
     lose_coordinators(&cluster);
-    let absent = accepting(&cluster, &[&holders[..], &[Node::Worker(0)]].concat());
+    let absent = accepting(&cluster, &holders);
     shell.spawn(&format!("recover{absent}")).wait();
     let absent = || shell.json("status")["workers"].to_string().matches(r#""down""#).count();
-    wait_until(|| absent() == 3);
+    wait_until(|| absent() == 2);
     let attach = format!("{ATTACH} --allow-absent-workers --stall-timeout 10s");
     shell.fails(&attach, 1, &["lacks two managed copies"]);
     holders.iter().for_each(|&it| cluster.start_node(it).unwrap());
