@@ -20,10 +20,6 @@ A join into a new table wrote to the first, committed through the catalog and ex
 
 **Cost.** It is in the design's entry.
 
-## What is left
-
-An exact copy of the bucket can still pass for the catalog's: [B790](bug-b790-an-exact-copy-of-the-bucket.md).
-
 ## B513 to B518
 
 These were faults of the credentials that a catalog hands out, a feature that was taken out again before any release, and went with it.

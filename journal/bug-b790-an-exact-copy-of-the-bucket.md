@@ -1,14 +1,14 @@
-# B790: an exact copy of the bucket passes for the catalog's server (open)
+# B790: an exact copy of the bucket passed for the catalog's server
 
 **Found by** the model that fixed [B512](bug-b512-a-result-on-the-wrong-server.md), while it listed what that fix cannot see.
 
-**How it shows.** Your endpoint names a copy of the catalog's bucket, which has an existing table's current metadata file, and you may not create and drop a table in its namespace.
-The job commits files that are only in the copy. It then misses the catalog's new metadata file, and exits with 3. The table is unreadable until the files are copied back.
-So it is with any rights if the copy is on Amazon's own servers and has kept its times, and the catalog states no `s3.endpoint`.
+**How it showed.** Your endpoint names a copy of the catalog's bucket, and you may not create and drop a table in its namespace. The job committed files that were only in the copy, and exited with 3. The table was unreadable until they were copied back.
+So it was with any rights if the copy was on Amazon's own servers and had kept its times. Reading the code showed two more ways: a probe that a killed job had left counted if it could be dropped, and an old manifest list counted if the metadata file was denied.
 
-**Cause.** Nothing that can be read tells the two servers apart, and [the probe](proving-a-catalogs-server.md) is forbidden or is not made.
+**Cause.** An old file was taken for a proof, and a copy has all old files.
 
-**What was tried.** At first the probe needed a sign of doubt. It is now made for every endpoint but Amazon's, which left only these two cases.
-A commit that only sets a property would need no further right, and would make the catalog write a file. It was not built: a job that then fails would have changed its table, and each job into Glue would spend two of its versions.
+**Fix.** Only a file that the catalog has written at this job's request counts. A job that gets no [probe](proving-a-catalogs-server.md) touches its own table, and one that finds another's probe touches that. If it may do neither, it is refused.
 
-**Test.** `two_servers::nor_through_a_copy_if_the_catalog_forbids_a_probe`, which is expected to fail.
+**Tests.** `two_servers::nor_through_a_copy_if_the_catalog_forbids_a_probe`, and the one after it. The case of Amazon's servers was not run.
+
+**Cost.** A touch is two more versions of the table's metadata. On Amazon's servers, catalogs other than Glue and S3 Tables are now probed too.

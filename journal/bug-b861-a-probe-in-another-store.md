@@ -10,4 +10,4 @@
 
 **Test.** `two_servers::a_probe_in_another_kind_of_store_stops_no_join`.
 
-**Cost.** For such a catalog, an exact copy of the bucket passes, as in [B790](bug-b790-an-exact-copy-of-the-bucket.md).
+**Cost.** The job then touches its own table, as in [B790](bug-b790-an-exact-copy-of-the-bucket.md).

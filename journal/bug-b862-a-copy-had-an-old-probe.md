@@ -6,8 +6,8 @@
 
 **Cause.** The file of a probe that was found in the catalog counted as much as that of a new one.
 
-**Fix.** A probe that another job has made, and that cannot be dropped, does not let a table be staged. The table is created empty, and its own file is the proof. For a table that exists, this stays open as a part of [B790](bug-b790-an-exact-copy-of-the-bucket.md).
+**Fix.** A job that finds another's probe has the catalog write a new file of it, by the touch of [B790](bug-b790-an-exact-copy-of-the-bucket.md).
 
 **Test.** `two_servers::nor_through_a_copy_that_has_the_file_of_an_old_probe`.
 
-**Cost.** With such rights, a failed job leaves its new table empty, as in Glue.
+**Cost.** Two more requests, and two files of the probe that stay.

@@ -164,8 +164,42 @@ def copied_bucket():
 
 def copy_with_no_probe():
     right, wrong = copied()
+    for answer in [forbidden, lambda: Response("{}", 500)]:
+        right.hook = lambda it, answer=answer: PROBE.encode() in it.data and answer()
+        assert_all_refused(right, wrong, ["empty", "full"])
     right.hook = forbid_probes
+    copy_bucket(right, wrong)
+    wrong.hook = hide_what_is_missing(wrong)
     assert_all_refused(right, wrong, ["full"])
+    assert not right.catalog.table("full").properties
+
+    right.hook = lambda it: forbid_probes(it) or (b"set-properties" in it.data and forbidden())
+    wrong.hook = lambda request: None
+    assert_all_refused(right, wrong, ["full"])
+
+
+def hide_what_is_missing(server):
+    """As S3 answers those who may not list."""
+
+    def hook(request):
+        is_missing = request.path.removeprefix("/services/") not in server.objects()
+        return request.method in ("GET", "HEAD") and is_missing and store_error(403, "AccessDenied")
+
+    return hook
+
+
+def new_table_with_no_probe():
+    server, into = Server(), "--into=iceberg:lake.db.new"
+    server.hook = forbid_probes
+    server.run("sql", "SELECT (i || 'x')::BIGINT AS id FROM range(3) t(i)", into, code=2)
+    assert not server.catalog.tables
+    server.run("sql", "SELECT i AS id FROM range(3) t(i)", into)
+    assert server.ids("new") == [0, 1, 2] and not server.catalog.table("new").properties
+
+    right, wrong = copied()
+    right.hook = forbid_probes
+    right.write([5], "iceberg:lake.db.new", "--stall-timeout=20s", code=2, says="another server")
+    assert right.catalog.history("new") == []
 
 
 def copy_of_a_probe():
@@ -175,7 +209,12 @@ def copy_of_a_probe():
     copy_bucket(right, wrong)
     right.env["AWS_ENDPOINT_URL"] = wrong.url
     right.write([5], "iceberg:lake.db.new", "--stall-timeout=20s", code=2, says="another server")
-    assert right.catalog.history("new") == []
+    assert "new" not in right.catalog.tables
+
+    # A job that was killed has left it, and this one may drop it.
+    right.hook = lambda request: None
+    right.write([5], "iceberg:lake.db.new", "--stall-timeout=20s", code=2, says="another server")
+    assert set(right.catalog.tables) == {"first"}
 
 
 def probe_on_the_catalogs_disk():
@@ -209,8 +248,10 @@ def probe_amid_a_drop():
 def probe_that_fails():
     server = Server()
     server.fill("t", [1])
-    server.hook = lambda it: PROBE.encode() in it.data and Response("{}", 500)
-    server.write([2], "iceberg:lake.db.t", "--append", "--stall-timeout=5s")
+    for status in [500, 429, 404, 409]:
+        server.hook = lambda it, status=status: PROBE.encode() in it.data and Response("{}", status)
+        server.write([status], "iceberg:lake.db.t", "--append", "--stall-timeout=20s")
+    assert server.ids("t") == [1, 404, 409, 429, 500] and not server.catalog.table("t").properties
 
 
 def commit_with_files_elsewhere():

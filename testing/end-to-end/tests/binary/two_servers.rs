@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use lazyjoin_testbed::{Cluster, ClusterSpec, known_issue};
+use lazyjoin_testbed::{Cluster, ClusterSpec};
 
 use crate::harness::spec;
 use crate::s3::Lake;
@@ -35,9 +35,7 @@ fn nor_through_a_copy_of_the_bucket() {
 
 #[test]
 fn nor_through_a_copy_if_the_catalog_forbids_a_probe() {
-    known_issue("B790", "the catalog has the commit", || {
-        case_among(&cases(), "copy_with_no_probe")
-    });
+    case_among(&cases(), "copy_with_no_probe");
 }
 
 #[test]
@@ -74,7 +72,12 @@ fn nor_does_one_whose_file_goes_before_its_table() {
 
 #[test]
 fn nor_does_a_catalog_that_fails_to_create_any_table() {
-    known_issue("B863", "no progress", || case_among(&cases(), "probe_that_fails"));
+    case_among(&cases(), "probe_that_fails");
+}
+
+#[test]
+fn a_new_table_whose_catalog_forbids_a_probe_is_not_there_until_its_join_has_ended() {
+    case_among(&cases(), "new_table_with_no_probe");
 }
 
 #[test]

@@ -15,7 +15,9 @@ use lazyjoin_protocol::objects::{Publication, TableWrite};
 use serde_json::{Value, json};
 
 use super::conflicts::{Overlap, Replaced};
-use super::creation::{CREATED_BY, format_version, is_placeholder};
+use super::creation::{
+    CREATED_BY, create_unless_proved, format_version, is_placeholder, not_visible,
+};
 use super::deletes::describe_deletes;
 use super::lineage::{last_refresh, marked_refresh, refresh_numbers};
 use super::manifests::{ManifestsWriter, describe, files_per_manifest};
@@ -58,7 +60,13 @@ pub(crate) async fn intend(
 ) -> Result<Found<Intent>> {
     let (base, table): (Base, _) = (decode(&output.base)?, destination(write).await?);
     let buckets = &buckets.for_table(&write.table);
-    let metadata = rivals::load_final(buckets, &table).await?;
+    let mut metadata = rivals::load_final(buckets, &table).await?;
+    if metadata.is_none() && base.existing.is_none() {
+        check_site(buckets, write, &table, &output.folder, &base).await?;
+        if create_unless_proved(buckets, write, &table, &base).await? {
+            metadata = Some(rivals::load_final(buckets, &table).await?.ok_or_else(not_visible)?);
+        }
+    }
     if let Some(metadata) = &metadata
         && let Some(commit) = committed_earlier(write, metadata)?
     {
@@ -70,14 +78,11 @@ pub(crate) async fn intend(
     check_definition(write, &base, current)?;
     current.map(|it| check_defaults(write, it)).transpose()?;
     // This worker may not be the one that has prepared the job, and its server is the one that has the files.
-    match &metadata {
-        Some(metadata) => server::check_table(buckets, write, &table, metadata).await?,
-        None => server::check_staged(buckets, write, &table, &base).await?,
-    }
-    match (&base.existing, &metadata) {
-        (None, None) => check_site(buckets, write, &table, &output.folder, &base).await?,
-        (None, Some(it)) => check_created_meanwhile(buckets, write, &table, it).await?,
-        (Some(_), _) => {}
+    if let Some(metadata) = &metadata {
+        server::check_table(buckets, write, &table, metadata).await?;
+        if base.existing.is_none() {
+            check_created_meanwhile(buckets, write, &table, metadata).await?;
+        }
     }
     let identity = metadata.as_ref().map(|it| it.identity(MAIN_BRANCH));
     let fingerprint = Run::of(write, identity.as_slice()).fingerprint();

@@ -11,12 +11,11 @@ use lazyjoin_model::{
     Commit, Failure, HIDDEN_FOLDER, ICEBERG_PREFIX, Layout, Origin, Output, Rules, TableFormat,
     Url, WriteMode,
 };
-use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
 use serde_json::json;
 use uuid::Uuid;
 
-use super::creation::{create, format_version, is_placeholder};
+use super::creation::{create, format_version, is_placeholder, not_visible};
 use super::hint::STAGED_HINT;
 use super::lineage::{begins_a_history, last_refresh};
 use super::own_inputs::own_inputs;
@@ -100,8 +99,7 @@ pub(crate) async fn prepare(
             (base, property("write.data.path").cloned())
         }
         None => {
-            let not_yet = || Fault::StorageUnavailable("the new table is not visible yet".into());
-            let base = staged.ok_or_else(not_yet)?;
+            let base = staged.ok_or_else(not_visible)?;
             let data_path = base.properties.get("write.data.path").cloned();
             (base, data_path)
         }

@@ -1,19 +1,22 @@
 //! Proves that the server to which a worker writes a table's files is its catalog's. Two servers can have a bucket of
 //! one name, and a catalog commits files without looking for them.
 //!
-//! The proof is a metadata file that the catalog has written, seen through the worker's own endpoint. No request goes
-//! to an address that a catalog names. A staged table has no such file yet, and a copy of the bucket has them all. For
-//! those the catalog is asked for a *probe*: an empty table, which is dropped at once.
+//! The proof is a metadata file that the catalog has written *at this job's request*, seen through the worker's own
+//! endpoint, since a copy of the bucket has all older ones. No request goes to an address that a catalog names.
+//!
+//! The job asks for a *probe*: an empty table, which is dropped at once. If it gets none, it *touches* its own table:
+//! it sets a property and removes that again.
 //!
 //! See journal/proving-a-catalogs-server.md.
 
-use std::sync::PoisonError;
+use std::sync::{MutexGuard, PoisonError};
 
 use http::StatusCode;
-use lazyjoin_model::{StoreKind, Url};
+use lazyjoin_model::{JobId, StoreKind, Url};
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::TableWrite;
-use serde_json::json;
+use serde_json::{Value, json};
+use uuid::Uuid;
 
 use super::creation::{CREATED_BY, is_placeholder};
 use super::{Base, refused};
@@ -29,8 +32,7 @@ use crate::{Bucket, Buckets, Result};
 const PROBE: &str = "lazyjoin_probe";
 /// While another job drops a probe, its catalog may still show it when its file is gone. So one miss proves nothing.
 const PROBES_MAX: usize = 3;
-/// On Amazon's own servers, a metadata file may be a copy if it was stored this much later than its commit.
-const COPY_DELAY_MILLIS_MIN: i64 = 60_000;
+const TOUCHED: &str = "lazyjoin.probe";
 const ADVICE: &str =
     "give the catalog its server's `s3.endpoint` and keys, or set AWS_ENDPOINT_URL";
 
@@ -39,21 +41,19 @@ type Namespace<'a> = (&'a RestCatalog, &'a [String]);
 /// What the worker's server shows of a file.
 #[derive(Clone, Copy, PartialEq)]
 enum Sight {
-    Present {
-        stored_at_millis: i64,
-    },
+    Present,
     Missing,
     /// S3 denies a look for a missing file to those who may not list.
     Denied,
 }
 
-/// What shows that the worker's server is the catalog's.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Proof {
-    Sound,
-    /// The file of another job's probe that stays in the catalog. A copy of the bucket would have it too.
-    Stale,
-    None,
+/// What has come of asking the catalog for a file.
+enum Trial {
+    Seen,
+    /// With the refusal that this would justify.
+    Missed(Fault),
+    /// With what the job may not do.
+    Forbidden(String),
 }
 
 /// Refuses a job unless this worker reaches the server of its table. Call it only once the job is known not to have
@@ -66,62 +66,47 @@ pub(super) async fn check_table(
 ) -> Result<()> {
     let Table::InCatalog { catalog, namespace, name } = table else { return Ok(()) };
     let Some(bucket) = ambiguous_bucket(buckets, metadata.table.location())? else { return Ok(()) };
-    let mut sight = look(buckets, &metadata.location).await?;
-    if let (Sight::Denied, Some(snapshot)) = (sight, metadata.table.current_snapshot())
-        && let present @ Sight::Present { .. } = look(buckets, snapshot.manifest_list()).await?
-    {
-        sight = present;
-    }
-    let is_stated = is_stated(&bucket, catalog, metadata.endpoint.as_deref());
-    match sight {
-        Sight::Missing if is_current((catalog, namespace), name, metadata).await? => {
-            Err(elsewhere(write, metadata))
+    let namespace = (catalog, &namespace[..]);
+    match look(buckets, &metadata.location).await? {
+        Sight::Missing if is_current(namespace, name, metadata).await? => {
+            return Err(elsewhere(write, metadata));
         }
-        Sight::Missing => Err(changed()),
-        _ if is_stated == Some(true) => Ok(()),
-        Sight::Denied => Err(unproved(write, &format!("`{}` may not be read", metadata.location))),
-        Sight::Present { stored_at_millis } => {
-            let delay = stored_at_millis.saturating_sub(metadata.table.last_updated_ms());
-            let may_be_copy =
-                bucket.endpoint.is_some() || is_stated.is_some() || delay >= COPY_DELAY_MILLIS_MIN;
-            // One who may not create a table has no better proof than the file.
-            if may_be_copy && !write.is_dry_run {
-                probe(buckets, write, (catalog, namespace), &bucket).await?;
-            }
-            Ok(())
-        }
+        Sight::Missing => return Err(changed()),
+        _ if is_stated(&bucket, catalog, metadata.endpoint.as_deref()) => return Ok(()),
+        Sight::Present if write.is_dry_run => return Ok(()),
+        Sight::Present => {}
+        Sight::Denied => return Err(unproved(write, &unreadable(&metadata.location))),
     }
+    match probe(buckets, write, namespace, &bucket).await {
+        Ok(true) => return Ok(()),
+        Ok(false) | Err(Fault::StorageUnavailable(_)) => {}
+        Err(refusal) => return Err(refusal),
+    }
+    match touch(buckets, write, namespace, name, metadata).await? {
+        Trial::Seen => *proved_for(&bucket) = Some(write.job),
+        Trial::Missed(refusal) => return Err(refusal),
+        Trial::Forbidden(why) => return Err(unproved(write, &why)),
+    }
+    Ok(())
 }
 
-/// The same for a table that does not exist yet. It was staged on a sound proof, whose probe may have stayed.
-pub(super) async fn check_staged(
-    buckets: &Buckets,
-    write: &TableWrite,
-    table: &Table,
-    base: &Base,
-) -> Result<()> {
-    match table {
-        Table::InCatalog { catalog, namespace, .. }
-            if prove_staged(buckets, write, (catalog, namespace), base).await? == Proof::None =>
-        {
-            Err(unproved(write, &format!("the table `{PROBE}` may not be created or read")))
-        }
-        _ => Ok(()),
-    }
-}
-
-/// A dry run, which may create no probe, needs no proof.
+/// The same for a table that does not exist yet, and returns whether there is a proof. A dry run needs none.
 pub(super) async fn prove_staged(
     buckets: &Buckets,
     write: &TableWrite,
     namespace: Namespace<'_>,
     base: &Base,
-) -> Result<Proof> {
-    let Some(bucket) = ambiguous_bucket(buckets, &base.location)? else { return Ok(Proof::Sound) };
+) -> Result<bool> {
+    let Some(bucket) = ambiguous_bucket(buckets, &base.location)? else { return Ok(true) };
     let is_stated = is_stated(&bucket, namespace.0, base.stated_endpoint.as_deref());
-    match is_stated == Some(true) || write.is_dry_run {
-        true => Ok(Proof::Sound),
-        false => probe(buckets, write, namespace, &bucket).await,
+    if is_stated || write.is_dry_run || probe(buckets, write, namespace, &bucket).await? {
+        return Ok(true);
+    }
+    // Only the table's own file is left, which is of no use to one who may not see it.
+    let folder = format!("{}/metadata", base.location);
+    match look(buckets, &format!("{folder}/first.metadata.json")).await? {
+        Sight::Denied => Err(unproved(write, &unreadable(&folder))),
+        _ => Ok(false),
     }
 }
 
@@ -148,40 +133,37 @@ pub(super) async fn check_commit(
     Ok(())
 }
 
-/// Has the catalog write a file now. It fails if `bucket` lacks that.
+/// Returns whether the catalog has made a probe. It fails if `bucket` lacks that one's file.
 async fn probe(
     buckets: &Buckets,
     write: &TableWrite,
     namespace: Namespace<'_>,
     bucket: &Bucket,
-) -> Result<Proof> {
-    let proved_for = || bucket.proved_for.lock().unwrap_or_else(PoisonError::into_inner);
-    if *proved_for() == Some(write.job) {
-        return Ok(Proof::Sound);
+) -> Result<bool> {
+    if *proved_for(bucket) == Some(write.job) {
+        return Ok(true);
     }
     let mut miss = None;
     for _ in 0..PROBES_MAX {
-        match probe_once(buckets, write, namespace, bucket, &mut miss).await? {
-            Proof::None if miss.is_some() => {}
-            proof => {
-                if proof == Proof::Sound {
-                    *proved_for() = Some(write.job);
-                }
-                return Ok(proof);
+        match probe_once(buckets, write, namespace, bucket).await? {
+            Some(Trial::Seen) => {
+                *proved_for(bucket) = Some(write.job);
+                return Ok(true);
             }
+            Some(Trial::Missed(refusal)) => miss = Some(refusal),
+            Some(Trial::Forbidden(_)) | None => return Ok(false),
         }
     }
-    miss.map_or(Ok(Proof::None), Err)
+    Err(miss.expect("each try has missed"))
 }
 
-/// If `bucket` lacks the file of a probe that this call has created, `miss` gets the refusal.
+/// Returns `None` if the catalog has no table that can serve.
 async fn probe_once(
     buckets: &Buckets,
     write: &TableWrite,
     (catalog, namespace): Namespace<'_>,
     bucket: &Bucket,
-    miss: &mut Option<Fault>,
-) -> Result<Proof> {
+) -> Result<Option<Trial>> {
     let column = json!({ "id": 1, "name": "unused", "type": "long", "required": false });
     let body = json!({
         "name": PROBE,
@@ -194,46 +176,88 @@ async fn probe_once(
     let probe = match response.status {
         StatusCode::OK => parse(move || parse_loaded(&response.body)).await?,
         StatusCode::CONFLICT => match load((catalog, namespace), PROBE).await {
-            Err(Fault::StorageRefused(_)) => return Ok(Proof::None),
+            Err(Fault::StorageRefused(_)) => return Ok(None),
             loaded => loaded?.ok_or_else(changed)?,
         },
         _ => match catalog.refusal(&response) {
-            Fault::StorageRefused(_) => return Ok(Proof::None),
+            Fault::StorageRefused(_) => return Ok(None),
             outage => return Err(outage),
         },
     };
     if !is_placeholder(&probe.table) {
-        return Ok(Proof::None);
+        return Ok(None);
     }
     // A catalog may keep new tables in another kind of store, such as its own disk.
-    if !url(&probe.location).is_ok_and(|it| is_ambiguous(&it) && it.store() == bucket.root.store())
+    let file = url(&probe.location).ok();
+    let file = file.filter(|it| is_ambiguous(it) && it.store() == bucket.root.store());
+    let trial = match (&file, is_own) {
+        (None, _) => None,
+        (_, true) => Some(seek(buckets, write, (catalog, namespace), PROBE, &probe).await?),
+        (_, false) => Some(touch(buckets, write, (catalog, namespace), PROBE, &probe).await?),
+    };
+    if catalog.drop_table(namespace, PROBE).await?
+        && let (Some(Trial::Seen), Some(file)) = (&trial, file)
     {
-        catalog.drop_table(namespace, PROBE).await?;
-        return Ok(Proof::None);
+        // A writer need not be allowed to delete.
+        buckets.of(&file)?.delete(vec![path(&file)?]).await.ok();
     }
-    let sight = look(buckets, &probe.location).await?;
-    let is_current =
-        sight == Sight::Missing && is_current((catalog, namespace), PROBE, &probe).await?;
-    let is_dropped = catalog.drop_table(namespace, PROBE).await?;
-    match sight {
-        Sight::Denied => Ok(Proof::None),
-        Sight::Missing if is_current && is_own => {
-            *miss = Some(elsewhere(write, &probe));
-            Ok(Proof::None)
-        }
-        // Someone may have cleaned away the file of a probe that was left behind, so only a new one can tell.
-        Sight::Missing if is_current && !is_dropped => Ok(Proof::None),
-        Sight::Missing => Err(changed()),
-        Sight::Present { .. } if !is_own && !is_dropped => Ok(Proof::Stale),
-        Sight::Present { .. } => {
-            if is_dropped {
-                // A writer need not be allowed to delete.
-                let file = url(&probe.location)?;
-                buckets.of(&file)?.delete(vec![path(&file)?]).await.ok();
+    Ok(trial)
+}
+
+/// Has the catalog write a new metadata file of a table, which needs only the right to commit to that.
+async fn touch(
+    buckets: &Buckets,
+    write: &TableWrite,
+    (catalog, namespace): Namespace<'_>,
+    name: &str,
+    metadata: &Metadata,
+) -> Result<Trial> {
+    let commit = async |update: Value| {
+        let is_same = json!({ "type": "assert-table-uuid", "uuid": metadata.table.uuid() });
+        let identifier = json!({ "namespace": namespace, "name": name });
+        let body =
+            json!({ "identifier": identifier, "requirements": [is_same], "updates": [update] });
+        catalog.request(namespace, Some(name), Some(&body)).await
+    };
+    // A catalog need not write a file for a commit that changes nothing.
+    let set = json!({ "action": "set-properties", "updates": { TOUCHED: Uuid::new_v4() } });
+    let response = commit(set).await?;
+    let touched = match response.status {
+        StatusCode::OK => parse(move || parse_loaded(&response.body)).await?,
+        StatusCode::NOT_FOUND | StatusCode::CONFLICT => return Err(changed()),
+        _ => match catalog.refusal(&response) {
+            Fault::StorageRefused(why) => {
+                return Ok(Trial::Forbidden(format!("it takes no probe and no property ({why})")));
             }
-            Ok(Proof::Sound)
+            outage => return Err(outage),
+        },
+    };
+    let trial = seek(buckets, write, (catalog, namespace), name, &touched).await;
+    // The property means nothing, and the next touch removes it too.
+    commit(json!({ "action": "remove-properties", "removals": [TOUCHED] })).await.ok();
+    trial
+}
+
+/// Looks for a file that the catalog has just written.
+async fn seek(
+    buckets: &Buckets,
+    write: &TableWrite,
+    namespace: Namespace<'_>,
+    name: &str,
+    written: &Metadata,
+) -> Result<Trial> {
+    match look(buckets, &written.location).await? {
+        Sight::Present => Ok(Trial::Seen),
+        Sight::Denied => Ok(Trial::Forbidden(unreadable(&written.location))),
+        Sight::Missing if is_current(namespace, name, written).await? => {
+            Ok(Trial::Missed(elsewhere(write, written)))
         }
+        Sight::Missing => Err(changed()),
     }
+}
+
+fn proved_for(bucket: &Bucket) -> MutexGuard<'_, Option<JobId>> {
+    bucket.proved_for.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The bucket of `location`, if only the worker's settings say on which server that is.
@@ -245,10 +269,15 @@ fn is_ambiguous(url: &Url) -> bool {
     url.store() == StoreKind::S3 || url.store() == StoreKind::Azure && !url.bucket().contains('@')
 }
 
-/// Whether the catalog states the very address of `bucket`, if it states any. Another may be of the same server.
-fn is_stated(bucket: &Bucket, catalog: &RestCatalog, of_table: Option<&str>) -> Option<bool> {
-    let stated = of_table.or(catalog.stated_endpoint.as_deref())?;
-    Some(bucket.endpoint.as_deref() == Some(stated.trim_end_matches('/')))
+/// Whether the catalog states the very address of `bucket`, or both are Amazon's. Another may be of the same server.
+fn is_stated(bucket: &Bucket, catalog: &RestCatalog, of_table: Option<&str>) -> bool {
+    match of_table.or(catalog.stated_endpoint.as_deref()) {
+        Some(stated) => bucket.endpoint.as_deref() == Some(stated.trim_end_matches('/')),
+        None => {
+            let service = catalog.property("rest.signing-name");
+            bucket.endpoint.is_none() && matches!(service, Some("glue" | "s3tables"))
+        }
+    }
 }
 
 async fn look(buckets: &Buckets, file: &str) -> Result<Sight> {
@@ -260,9 +289,7 @@ async fn look(buckets: &Buckets, file: &str) -> Result<Sight> {
         found => found,
     };
     match found {
-        Ok(Some(it)) => {
-            Ok(Sight::Present { stored_at_millis: it.last_modified.timestamp_millis() })
-        }
+        Ok(Some(_)) => Ok(Sight::Present),
         Ok(None) => Ok(Sight::Missing),
         Err(denial) if is_denial(&denial) => Ok(Sight::Denied),
         Err(fault) => Err(fault),
@@ -287,6 +314,10 @@ fn elsewhere(write: &TableWrite, Metadata { location, .. }: &Metadata) -> Fault 
 
 fn changed() -> Fault {
     Fault::StorageUnavailable("the table changed while it was read".into())
+}
+
+fn unreadable(location: &str) -> String {
+    format!("`{location}` may not be read")
 }
 
 fn unproved(write: &TableWrite, why: &str) -> Fault {
