@@ -42,3 +42,7 @@ New tests, and marks of expected failure that were only removed, are left out.
 | `version.rs` and the golden files | Digests are pinned anew under protocol 20, which 8c22211a does not have. The golden files only gain lines. |
 | The recovery's `disputes.rs` and `interruptions.rs` | They follow the new steps, and share a rig. Their assertions are the same. |
 | Other tests of the catalog, the leader, the worker, the store and the gateway, and `hostile_requests.rs`, `choices.rs` and `make.py` | They gain fields, arguments or shared helpers. Their assertions are the same, or cover one more form. |
+
+## Since then
+
+`catalog_jobs.rs` has the checks that went with vended credentials and did not need them: a public bucket, a shared `write.data.path`, restarts within a job, and the search of all folders and logs for a secret.

@@ -20,6 +20,7 @@ mod bindings;
 mod browser;
 mod busy;
 mod cases;
+mod catalog_jobs;
 mod catalog_signing;
 mod checks;
 mod choices;
