@@ -161,6 +161,96 @@ def iceberg_compaction():
             assert iceberg_rows(service, name) == [(1, 10), *[(2, 20)] * code, (5, 50)]
 
 
+def delta_compaction():
+    def added(service, name, file, ids):
+        rows = pa.table({"c1": ids, "c2": [10 * it for it in ids]})
+        size = service.put(f"{name}/{file}", rows)
+        file = {"path": file, "size": size, "partitionValues": {}, "modificationTime": 0}
+        return {"add": file | {"dataChange": False}}
+
+    def two_files(service, name):
+        protocol = {"protocol": {"minReaderVersion": 2, "minWriterVersion": 5}}
+        files = [added(service, name, "0.parquet", [1, 2]), added(service, name, "1.parquet", [5])]
+        commit_to_delta(service, name, protocol, delta_columns("id", "v"), *files)
+        return f"s3://services/{name}"
+
+    def compact(file, ids, service, name):
+        log = service.s3.list_objects_v2(Bucket="services", Prefix=f"{name}/_delta_log/0")
+        if log["KeyCount"] > 1:
+            return
+        removed = {"remove": {"path": file, "dataChange": False}}
+        commit_to_delta(service, name, removed, added(service, name, "compacted.parquet", ids))
+
+    service, delete = Service(), "DELETE FROM t WHERE id = 2"
+    for file, ids, codes in [("1.parquet", [5], {0}), ("0.parquet", [1, 2], {0, 1})]:
+        rival = lambda *it, file=file, ids=ids: compact(file, ids, *it)  # noqa: E731
+        for name, code in before_each_request(service, two_files, rival, delete):
+            assert code in codes, (file, code)
+            assert delta_rows(service, name) == [(1, 10), *[(2, 20)] * code, (5, 50)]
+
+
+def table_made_again():
+    """The new table has a file of the same name, with the rows in the other order."""
+
+    def make_again(service, name):
+        del service.catalog.tables[name]
+        service.add(service.create(name), f"{name}/data/0.parquet", [2, 1], [20, 10])
+
+    service, words = Service(), ["DELETE FROM t WHERE id = 2", "--stall-timeout=15s"]
+    for name, code in before_each_request(service, iceberg_table, make_again, *words):
+        assert iceberg_rows(service, name) == [(1, 10), *[(2, 20)] * bool(code)], code
+        # From the intent on, the outcome is unknown until the stall timeout.
+        if code == 3:
+            break
+
+
+def plain_delta_table(service, kinds, partition=None, properties=None):
+    """It has `id`, with 1 and 2, and columns of these `kinds` that its file lacks."""
+    fields = [
+        {"name": name, "type": kind, "nullable": True, "metadata": {}}
+        for name, kind in ({"id": "long"} | kinds).items()
+    ]
+    metadata = delta_columns()["metaData"] | {
+        "schemaString": json.dumps({"type": "struct", "fields": fields}),
+        "partitionColumns": list(partition or {}),
+        "configuration": properties or {},
+    }
+    size = service.put("t/0.parquet", pa.table({"id": [1, 2]}))
+    file = {"path": "0.parquet", "size": size, "modificationTime": 0, "dataChange": True}
+    protocol = {"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}
+    added = {"add": file | {"partitionValues": partition or {}}}
+    commit_to_delta(service, "t", protocol, {"metaData": metadata}, added)
+    return "--table=t=s3://services/t", "--sole-writer"
+
+
+def odd_delta_columns():
+    service = Service()
+    table = plain_delta_table(service, {"nothing": "void", "code": "binary"}, {"code": "é/1"})
+    service.run("sql", "UPDATE t SET id = 3 WHERE id = 2", *table)
+    service.run("sql", "INSERT INTO t VALUES (4, NULL, 'a%20'), (5, NULL, NULL)", *table)
+    service.run("sql", "DELETE FROM t WHERE id = 1", *table)
+    service.run("sql", r"INSERT INTO t (code) VALUES ('\xFF')", *table, code=2, says="not UTF-8")
+    service.run("sql", "INSERT INTO t (code) VALUES ('')", *table, code=2, says="empty strings")
+    service.run("sql", "INSERT INTO t (nothing) VALUES (1)", *table, code=2, says="nothing")
+    assert delta_rows(service, "t") == [
+        (3, None, "é/1".encode()),
+        (4, None, b"a%20"),
+        (5, None, None),
+    ]
+
+
+def append_only():
+    service = Service()
+    table = plain_delta_table(service, {}, properties={"delta.appendOnly": "true"})
+    merge = (
+        "MERGE INTO t USING range(2, 4) ON id = range WHEN NOT MATCHED THEN INSERT VALUES (range)"
+    )
+    service.run("sql", merge, *table)
+    for statement in ["DELETE FROM t WHERE id = 1", f"{merge} WHEN MATCHED THEN UPDATE SET id = 9"]:
+        service.run("sql", statement, *table, code=2, says="may only insert")
+    assert delta_rows(service, "t") == [(1,), (2,), (3,)]
+
+
 def suffixes():
     service = Service()
     delta, in_catalog = delta_table(service, "d"), iceberg_table(service, "c")

@@ -42,6 +42,26 @@ fn a_compaction_fails_a_rewrite_of_an_iceberg_table_only_by_taking_its_files() {
 }
 
 #[test]
+fn nor_one_of_a_delta_table() {
+    case("delta_compaction");
+}
+
+#[test]
+fn a_statement_never_changes_a_table_that_has_taken_its_tables_name() {
+    case("table_made_again");
+}
+
+#[test]
+fn a_delta_table_with_a_void_column_or_partitions_of_bytes_can_be_changed() {
+    case("odd_delta_columns");
+}
+
+#[test]
+fn an_append_only_table_takes_a_merge_that_only_inserts() {
+    case("append_only");
+}
+
+#[test]
 fn a_commit_to_a_folder_keeps_the_specs_that_only_icebergs_own_library_accepts() {
     case("evolved_specs");
 }

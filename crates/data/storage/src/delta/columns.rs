@@ -109,9 +109,6 @@ fn target_part(
             let value = inner("value", it.value_type(), it.value_contains_null())?;
             (LogicalType::Map, "key_value", vec![key, value])
         }
-        DataType::Primitive(PrimitiveType::Void) => {
-            return Err(unsupported(&format!("the type {data_type} for `{name}`")));
-        }
         _ => return part(name, data_type, repetition, ColumnMappingMode::None),
     };
     group(name, repetition, Some(logical), vec![group(level, Repetition::REPEATED, None, parts)?])

@@ -109,6 +109,15 @@ impl Target {
                     present.join(",")
                 )));
             }
+            // Its readers disagree on how bytes are spelled there.
+            let is_binary = |name: &&String| {
+                find_column(&schema, name).is_some_and(|it| it["type"] == "binary")
+            };
+            if let Some(name) = asked.iter().find(is_binary) {
+                return Err(refusal(format!(
+                    "cannot partition a Delta table by the bytes of `{name}`"
+                )));
+            }
             definition.metadata["partitionColumns"] = asked.into();
         }
         let (mut layout, properties) =
@@ -252,16 +261,11 @@ impl Definition {
     fn layout(&self, schema: &Value) -> Result<Layout> {
         let field = |(key, field): (String, Value)| {
             let column = field["name"].as_str().unwrap_or_default();
-            match field["type"] == "binary" {
-                true => Err(refusal(format!(
-                    "cannot partition a Delta table by the bytes of `{column}`"
-                ))),
-                false => Ok(PartitionField { name: key, ..PartitionField::identity(column) }),
-            }
+            PartitionField { name: key, ..PartitionField::identity(column) }
         };
         Ok(Layout {
             schema: declare_target(&schema.to_string(), self.has_column_mapping)?,
-            partition_by: self.partition_keys()?.into_iter().map(field).collect::<Result<_>>()?,
+            partition_by: self.partition_keys()?.into_iter().map(field).collect(),
             stores_partition_columns: self.protocol.has("materializePartitionColumns")
                 || is_enabled(&self.metadata, "delta.writePartitionColumnsToParquet")
                 || is_enabled(&self.metadata, ICEBERG_COMPATIBLE),

@@ -128,11 +128,21 @@ impl Protocol {
         if let Some(name) = self.writer_features.iter().flatten().find(|it| !is_known(it)) {
             return Err(unsupported(&format!("the writer feature {name}")));
         }
-        if is_enabled(metadata, "delta.appendOnly") && mode != WriteMode::Append {
-            let reason = "the Delta table is append-only (delta.appendOnly); pass --append";
-            return Err(lazyjoin_protocol::Fault::Unreadable(reason.into()));
+        // A `MERGE` may only insert, which shows once its changes are known.
+        match mode {
+            WriteMode::Append | WriteMode::Rewrite => Ok(()),
+            _ => check_removable(metadata, "pass --append"),
         }
-        Ok(())
+    }
+}
+
+/// Fails if no row may leave a table with this `metaData` action.
+pub(super) fn check_removable(metadata: &Value, advice: &str) -> Result<()> {
+    match is_enabled(metadata, "delta.appendOnly") {
+        true => Err(lazyjoin_protocol::Fault::Unreadable(format!(
+            "the Delta table is append-only (delta.appendOnly); {advice}"
+        ))),
+        false => Ok(()),
     }
 }
 

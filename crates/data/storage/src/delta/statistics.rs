@@ -114,10 +114,31 @@ fn bound(scalar: &Scalar, rounding_micros: i64) -> Option<String> {
 /// A value of `partitionValues`, where the empty string means null. An instant names its zone, since
 /// Spark would otherwise read it in the zone of its session.
 pub(super) fn partition_text(value: &Option<Scalar>) -> Option<String> {
-    let text = scalar_text(value.as_ref()?).filter(|text| !text.is_empty())?;
+    let text = match value.as_ref()? {
+        Scalar::Binary(bytes) => String::from_utf8(bytes.clone()).ok(),
+        other => scalar_text(other),
+    };
+    let text = text.filter(|text| !text.is_empty())?;
     match value {
         Some(Scalar::Timestamp { is_utc: true, .. }) => Some(text.replace(' ', "T") + "Z"),
         _ => Some(text),
+    }
+}
+
+/// What such values are, if [`partition_text`] cannot state this one.
+pub(super) fn obstacle_to_partition(value: &Scalar) -> Option<&'static str> {
+    let bytes = match value {
+        Scalar::Text(text) => text.as_bytes(),
+        Scalar::Binary(bytes) => bytes,
+        _ => return None,
+    };
+    match str::from_utf8(bytes) {
+        Ok("") => Some(
+            "empty strings, which Delta would read as null; change them with --select, where \
+             nullif(…, '') makes them null",
+        ),
+        Ok(_) => None,
+        Err(_) => Some("bytes that are not UTF-8, which Delta's log cannot hold"),
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::{TryFutureExt, TryStreamExt};
 use lazyjoin_model::{
     Commit, DELTA_LOG_FOLDER, Failure, ForgottenState, Intent, JOB_FOLDER_PREFIX, JobId, Origin,
-    Output, Scalar, TableIdentity, Url, WriteMode,
+    Output, TableIdentity, Url, WriteMode,
 };
 use lazyjoin_protocol::Fault;
 use lazyjoin_protocol::objects::{
@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::authors::{Author, author};
 use super::commit::{self, OldJob, OldJobs};
 use super::definition::Target;
+use super::features::check_removable;
 use super::founding::{announce, check_site, check_vacant, delete_announcements};
 use super::identity::{Seen, identity};
 use super::listing::Newest;
@@ -33,7 +34,9 @@ use super::replaced::Replaced;
 use super::rivals::{
     RECENT_VERSIONS, Survey, can_be_overwritten, final_version, outlast_drafts, records,
 };
+use super::statistics::obstacle_to_partition;
 use super::{blocking, checkpoint, columns, symlinks, version_url};
+use crate::output::removed_by;
 use crate::output::{
     CHANGED_SINCE_READ, Details, Edit, Found, Named, Notes, Present, Receipt, Standing,
     check_binding, check_refreshable, intent_for, is_bound, refuse_rival, relies_on_all_rows,
@@ -194,6 +197,9 @@ pub(crate) async fn intend(
         if !own_edit.kept.is_empty() && !target.definition.takes_vectors() {
             return Err(conflict(write, first, "it turned deletion vectors off"));
         }
+        if !own_edit.kept.is_empty() || !removed_by(write)?.is_empty() {
+            check_removable(&target.definition.metadata, "a statement may only insert")?;
+        }
         commit::build(write, &own_intent, log, &own_edit, &old_jobs, details, |_| Ok(()))?;
         let replaced = Replaced::by(write.mode, &target.definition, &target.layout, &own_edit)?;
         if let Some(log) =
@@ -228,18 +234,15 @@ pub(crate) async fn intend(
     if let Some(latest) = latest {
         check_refreshable(write, maker).map_err(|why| conflict(write, latest, why))?;
     }
-    let empty = Some(Scalar::Text(String::new()));
     let mut files = edit.added.stream();
     while let Some(file) = files.try_next().await? {
-        if let Some(((_, field), _)) =
-            partition_keys.iter().zip(file.partition).find(|it| it.1 == empty)
-        {
-            let name = field["name"].as_str().unwrap_or_default();
-            return Err(Failure::BadJoin(format!(
-                "partition column `{name}` has empty strings, which Delta would read as null; change \
-                 them with --select, where nullif(…, '') makes them null"
-            ))
-            .into());
+        for ((_, field), value) in partition_keys.iter().zip(&file.partition) {
+            if let Some(what) = value.as_ref().and_then(obstacle_to_partition) {
+                let name = field["name"].as_str().unwrap_or_default();
+                return Err(
+                    Failure::BadJoin(format!("partition column `{name}` has {what}")).into()
+                );
+            }
         }
     }
     if has_symlinks {
