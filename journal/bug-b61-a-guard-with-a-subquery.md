@@ -64,6 +64,13 @@ The first version went by the written order, and missed `ON id = k WHERE s::INT 
 **The cost.** Such a request is twice as long. A key that fails for good may be tried twice, and a job that falls back for a lookup is spread by fewer keys. A null-safe key is then tested pair by pair.
 The leader knows a key's failure by its words, since a kind of its own would change the `error_kind` that programs see.
 
-**What remains.** The outer row guards no filter of a subquery, since a grouped subquery is computed for all keys at once. Nor does a condition guard a join's only key, or anything a subquery's computed column, a key of `ASOF`, or what a check depends on.
+**What remains.** No condition guards a join's only key, or anything a subquery's computed column, a key of `ASOF`, or what a check depends on.
 
-`another_table_guards_a_key` fails without this fix. `the_outer_row_guards_a_filter_of_a_subquery` is expected to fail.
+`another_table_guards_a_key` fails without this fix.
+
+## The outer row as a guard
+
+`EXISTS (FROM a WHERE id = k AND s::INT > 3)` failed on a row of `a` that no outer row asked for. Where such a subquery becomes a semi or anti join, a conjunct that can fail and follows a correlated one is now tested twice, like any other: leniently at its scan, and then in the join's condition.
+It costs what it costs in an `ON`. `the_outer_row_guards_a_filter_of_a_subquery` now passes.
+
+A subquery that gives a value is grouped for all keys before it meets an outer row, so it stays unguarded. It would need a semi join with the outer keys first, which reads the outer plan twice. `and_of_one_that_gives_a_value` is expected to fail.

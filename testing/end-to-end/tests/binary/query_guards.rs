@@ -143,8 +143,20 @@ fn an_or_of_large_tables_guards_its_keys() {
 
 #[test]
 fn the_outer_row_guards_a_filter_of_a_subquery() {
+    check(&[
+        "FROM c WHERE EXISTS (FROM a WHERE id = k AND s::INT > 3)",
+        "FROM c WHERE NOT EXISTS (FROM a WHERE id = k AND j < 4 AND s::INT > 3)",
+        "FROM c WHERE n IN (SELECT j FROM a WHERE id = k AND s::INT > 3)",
+        "FROM c WHERE EXISTS (FROM (FROM a WHERE id = k) WHERE s::INT > 3 AND 12 % j = 0)",
+    ]);
+    let unguarded = "FROM b WHERE EXISTS (FROM a WHERE id = k AND s::INT > 3)";
+    tables().fails(&format!("sql `{unguarded}` --into out"), 2, &["'none'"]);
+}
+
+#[test]
+fn and_of_one_that_gives_a_value() {
     let shell = tables();
-    let query = "FROM c WHERE EXISTS (FROM a WHERE id = k AND s::INT > 3)";
+    let query = "SELECT (SELECT count(*) FROM a WHERE id = k AND s::INT > 3) FROM c";
     lazyjoin_testbed::known_issue("B61", "'none'", || {
         shell.ok(&format!("sql `{query}` --into out"));
     });

@@ -26,7 +26,7 @@ pub fn lenient(conjunct: Expr) -> Expr {
 }
 
 /// The same test, which goes no further down than the `anchors` can.
-fn pinned(conjunct: Expr, anchors: impl IntoIterator<Item = Expr>) -> Expr {
+pub fn pinned(conjunct: Expr, anchors: impl IntoIterator<Item = Expr>) -> Expr {
     call(Template::test("$0"), [conjunct].into_iter().chain(anchors))
 }
 

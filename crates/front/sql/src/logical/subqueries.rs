@@ -169,7 +169,11 @@ impl Rewriter<'_> {
 
     /// Applies a test as a semi or anti join. Returns what must be true of a row besides.
     fn sift(&mut self, test: &Subquery, input: &mut LogicalPlan) -> Result<Option<Expr>> {
-        let pulled = self.pull_up(test, test.is_negated, input)?;
+        // Any other subquery is grouped, or is read by others too.
+        let is_paired = !self.is_checked
+            && (!test.is_negated || test.subjects.is_empty())
+            && !self.resolved.repeats.has_subquery(test.number);
+        let pulled = self.pull_up(test, test.is_negated, is_paired, input)?;
         let (mut equalities, mut rest) = (test.equalities(&pulled), None);
         // `NOT IN` also drops a row that is compared with a null. Counting the nulls spares a test of each pair.
         let can_count = correlated_keys(&mut pulled.conditions.clone()).is_ok()
@@ -219,7 +223,7 @@ impl Rewriter<'_> {
 
     /// Joins to `input` what it takes to compute the subquery's value, and returns that.
     fn value(&mut self, subquery: &Subquery, input: &mut LogicalPlan) -> Result<Expr> {
-        let pulled = self.pull_up(subquery, true, input)?;
+        let pulled = self.pull_up(subquery, true, false, input)?;
         match subquery.kind {
             Use::Scalar => self.scalar(pulled, subquery.data_type, input),
             _ => self.truth(subquery, pulled, input),
@@ -333,10 +337,11 @@ impl Rewriter<'_> {
         &mut self,
         subquery: &Subquery,
         minds_nulls: bool,
+        is_paired: bool,
         input: &LogicalPlan,
     ) -> Result<Pulled> {
         let plan = self.plan(subquery.plan.clone())?;
-        let mut pulled = self.pull(&plan)?;
+        let mut pulled = self.pull(&plan, is_paired)?;
         let is_distant = |it: &Expr| {
             Ok(matches!(it, Expr::OuterReferenceColumn(_, it) if !input.schema().has_column(it)))
         };
@@ -358,7 +363,8 @@ impl Rewriter<'_> {
         Ok(pulled)
     }
 
-    fn pull(&mut self, plan: &LogicalPlan) -> Result<Pulled> {
+    /// If it `is_paired`, a join tests each of its rows beside the outer ones, which can then guard its filters.
+    fn pull(&mut self, plan: &LogicalPlan, is_paired: bool) -> Result<Pulled> {
         if !is_correlated(plan)? {
             let values = plan.schema().columns().into_iter().map(Expr::Column).collect();
             return Ok(Pulled {
@@ -371,7 +377,9 @@ impl Rewriter<'_> {
         let [input] = plan.inputs()[..] else {
             return refuse("a reference to the outer query from within a subquery's join or UNION");
         };
-        let (mut below, columns) = (self.pull(input)?, input.schema().columns());
+        let is_paired =
+            is_paired && matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Filter(_));
+        let (mut below, columns) = (self.pull(input, is_paired)?, input.schema().columns());
         let values = below.values.clone();
         let lowered = |exprs: &[Expr]| {
             Vec::from_iter(exprs.iter().map(|it| substitute(it, &columns, &values)))
@@ -383,10 +391,17 @@ impl Rewriter<'_> {
             }
             LogicalPlan::Filter(it) => {
                 let conjuncts = split_conjunction(&it.predicate).into_iter();
-                let (outer, own) = conjuncts
-                    .map(|it| substitute(it, &columns, &values))
-                    .partition(Expr::contains_outer);
-                let conditions = [below.conditions, outer].concat();
+                let (mut conditions, mut own) = (below.conditions, Vec::new());
+                for conjunct in conjuncts.map(|it| substitute(it, &columns, &values)) {
+                    match conditions.first() {
+                        _ if conjunct.contains_outer() => conditions.push(conjunct),
+                        Some(guard) if is_paired && guards::can_fail(&conjunct, self.resolved) => {
+                            own.push(guards::lenient(conjunct.clone()));
+                            conditions.push(guards::pinned(conjunct, [guard.clone()]));
+                        }
+                        _ => own.push(conjunct),
+                    }
+                }
                 Ok(Pulled { plan: filtered(below.plan, own)?, values, conditions, is_total: false })
             }
             LogicalPlan::Aggregate(it) if !grouping_sets(it).is_empty() => {
