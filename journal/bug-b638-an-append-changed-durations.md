@@ -6,8 +6,8 @@
 
 **Cause.** Only a column's Arrow hint has the unit, and the conversion went by Parquet's types. The check that was meant to refuse durations asked a question that was true of them.
 
-**Fix.** The mapping of a result to a table scales durations at any depth, and fails on a value that would lose digits. `UPDATE` and `MERGE` also refuse a value that was computed in another unit, such as `wait + wait`.
+**Fix.** The mapping of a result to a table scales durations at any depth, and fails on a value that would lose digits.
 
-A plain integer still goes into a duration as it is, as in DuckDB, which sees both as `BIGINT`. So does a computed duration that an earlier stage has stored, since a computed column is a plain integer. See [The table owns its columns](the-table-owns-its-columns.md).
+A plain integer still goes into a duration as it is, as in DuckDB, which sees both as `BIGINT`. Computed durations were [B851](bug-b851-a-computed-duration-keeps-its-number.md).
 
 **Test.** The trials `columns-edits`, `columns-computed` and `columns-refused`.

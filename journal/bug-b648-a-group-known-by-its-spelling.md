@@ -4,11 +4,15 @@ An independent review by a model found it. With `ROLLUP (seen::DATE, seen)`, `da
 
 **Cause.** An expression is a group if both have the same templates, and otherwise is computed from the other groups. Under a plain `GROUP BY` both ways give one value. DuckDB decides after its parser has given several spellings one form.
 
-**Fix.** Under grouping sets the resolver gives them that form too (`resolve/spelling.rs`). A `HAVING` stays whole if it could be a group, and the bounds of a `RANGE` have templates that no user can write.
-Two rare forms are refused: a grouped expression within a subquery, and one value under two names.
-Comparing the evaluator's own trees was the wrong rule. It takes `day(t)` for `date_part('day', t)`, and DuckDB does not.
-My guesses at its parser were wrong in three places, which the test showed: `extract` has its part in capitals, `NOT (a < b)` is not `a >= b`, and macros such as `if` are expanded only outside `GROUP BY`.
+**The first fix** imitated that parser by a list of rewritings, from 55 pairs of spellings. It brought [B852](bug-b852-a-group-with-a-qualified-column.md) and then B964, in which a `nullif` among the groups kept an `if` from its group.
+A comparison of 442 ordered pairs then found 35 more pairs that differed, in both directions: DuckDB takes `j + -(1)` for `j + -1`, and does not take `j::TEXT` for `j::VARCHAR`. No list will end.
 
-**Test.** `under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb`. Other statements' plans are unchanged.
+**Fix.** The spelling can matter only if a group can be computed from other groups. There, an expression that has the group's *meaning* in another spelling is refused (`resolve/spelling.rs`).
+The meaning is the evaluator's tree, with constants folded and needless casts dropped. It was the wrong rule for taking two expressions for one, since it is coarser than DuckDB's. For a doubt that is just what is needed.
+A `HAVING` stays whole if it could be a group, and the bounds of a `RANGE` have templates that no user can write. A grouped expression within a subquery, and one value under two names, are refused too.
 
-**Left.** The list rests on a comparison of 55 pairs of spellings with DuckDB, in both orders. The second half of those added seven forms, so there may be more.
+**Test.** `under_grouping_sets_no_value_depends_on_a_spelling`. Its pairs used to be answered, and must now be refused, while each spelling beside itself must give DuckDB's rows.
+
+**Cost.** Such a statement must spell its expression alike in both places. Case, brackets, a table's name and `::` for `CAST` do not count.
+
+**Left.** Of the 442, one pair differs. DuckDB does not take `extract(DOW FROM t)` for `extract(dow FROM t)`, and our parser keeps no trace of the case. We take it for the group, as standard SQL does.

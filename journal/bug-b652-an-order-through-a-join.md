@@ -4,9 +4,12 @@ An independent review by a model found it. `FROM (… ORDER BY kg DESC) ranked, 
 
 **Cause.** The resolver took every join's rows for unordered.
 
-**Fix.** An `ORDER BY` counts through a cross join, and from the left of any join but a right or full one, so what relies on it is refused. DuckDB keeps it for the side that it probes, which depends on sizes, so no rule can be exact.
-The order of a series or of `VALUES` does not count through a join, nor does any for `any_value`. Those are common in statements that mean no order.
+**The first fix** refused whatever relied on such an order. That also refused statements whose `ORDER BY` was needless, and even `SELECT count(*) … LIMIT 1`.
 
-**Tests.** `an_order_that_comes_through_a_join_is_kept_or_refused`, and the refusals in `queries.rs`.
+**Fix.** A subquery in `FROM` also yields the keys of its order, and whatever relies on that sorts by them (`resolve/order.rs`). Keys that nothing reads are pruned like any column.
+The order counts through a cross join, and from the left of any join but a right or full one. DuckDB keeps it only for the side that it probes, but where it does not, any order is right. So the same rule serves with no join, where such statements were refused too.
+It is still refused where there are no keys: for a series and `VALUES`, and through `UNION ALL` and `unnest`.
 
-**Cost.** A statement with a needless `ORDER BY` in such a place must now drop it, or give its `LIMIT` an order.
+**Tests.** `an_order_that_comes_through_a_join_is_kept`, which accepts no refusal, and the refusals in `queries.rs`.
+
+**Cost.** A `LIMIT` over a needless `ORDER BY` reads all rows, and a `first` or `any_value` sorts each group.

@@ -1,9 +1,11 @@
-# B781: the least 64-bit timestamp is taken for `-infinity` (open)
+# B781: the least 64-bit timestamp was taken for `-infinity`
 
-An independent review by a model found it. DuckDB takes it for a day in 290309 BC. Its `-infinity` is one tick later.
+An independent review by a model found it. DuckDB takes it for a day in 290309 BC. Its `-infinity` is one tick later. Dates are alike.
 
-**Cause.** `Moment::of` takes all from the infinities outwards for infinite.
+**Cause.** `Moment::of` took all from the infinities outwards for infinite.
 
-**Not fixed.** Skipping files relies on casts keeping the order of their values. A finite value below `-infinity` would break that, and could lose rows of other values, so the statistics need a case for it first. No code was tried.
+**Fix.** Only those two values are infinite. A cast then no longer keeps the order of the two least values, on which skipping files relies. So a bound that is one of them counts as unknown after a cast.
 
-**Test.** `the_least_timestamp_is_finite` is expected to fail.
+**Test.** `the_least_timestamp_is_finite`.
+
+**Cost.** A file whose least value is `-infinity` is not skipped by a lower bound on a cast of that column.

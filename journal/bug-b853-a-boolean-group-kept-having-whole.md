@@ -6,4 +6,4 @@ A model that tested the binary found it. With `ROLLUP (k, is_late)`, `HAVING cou
 
 **Fix.** It stays whole only if a boolean group has an `AND` itself. Beside such a group, those subqueries are still refused.
 
-**Test.** `under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb`.
+**Test.** `under_grouping_sets_no_value_depends_on_a_spelling`.

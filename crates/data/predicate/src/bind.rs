@@ -3,7 +3,6 @@
 
 use std::collections::HashMap;
 use std::ptr;
-use std::sync::Arc;
 
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
@@ -13,7 +12,8 @@ use arrow_select::concat::concat;
 use crate::coerce::{self, convert, expect, expect_all, unify};
 use crate::evaluate::comparable;
 use crate::expr::{Expr, Node, VALUE_BYTES_MAX, call, only};
-use crate::syntax::{AS_STORED, Arithmetic, Comparison, Op, Term};
+use crate::syntax::{Comparison, Op, Term};
+use crate::units::{self, Unit};
 use crate::{Columns, Names, PredicateError, Result, Unresolved, arithmetic, excerpt, types};
 
 /// `BETWEEN`, `nullif`, `IN` and `CASE x` repeat an operand, so each level of them can double a
@@ -79,7 +79,7 @@ impl Binder<'_> {
             Term::Call(op, terms) => {
                 let operands =
                     terms.iter().map(|term| self.bind(term)).collect::<Result<Vec<_>>>()?;
-                let unit = common_unit(&operands)?.filter(|_| keeps_unit(op));
+                let unit = units::of_call(op, &operands)?;
                 let operands = match op {
                     Op::In | Op::Compare(_) | Op::NullSafeEqual => self.padded(op, operands)?,
                     _ => operands,
@@ -89,7 +89,7 @@ impl Binder<'_> {
                     Op::Between => self.between(terms, operands),
                     op => typed(op.clone(), operands),
                 };
-                call.map(|call| Expr { unit, ..call })
+                call.map(|call| Expr { unit: unit.filter(|_| call.data_type == Int64), ..call })
             }
         }?;
         self.count(matches!(term, Term::Call(..)), &expr)?;
@@ -141,7 +141,7 @@ impl Binder<'_> {
             let char_length = Some(length).filter(|_| path.len() == 1);
             return Ok(Expr { char_length, ..pad(column, length)? });
         }
-        Ok(Expr { unit: types::unit(&data_type), ..column })
+        Ok(Expr { unit: Unit::of(&data_type), ..column })
     }
 
     /// Pads the operands of a comparison to one length, if Spark does.
@@ -195,35 +195,6 @@ impl Binder<'_> {
             tests.insert(0, Expr::new(Node::InList(value.into(), sorted), Boolean));
         }
         typed(Op::Or, tests)
-    }
-}
-
-/// The unit of those operands that have one. Their numbers mean nothing together if the units differ.
-pub fn common_unit(operands: &[Expr]) -> Result<Option<Arc<str>>> {
-    let mut units = operands.iter().filter_map(|it| it.unit.clone());
-    let Some(first) = units.next() else { return Ok(None) };
-    match units.find(|other| *other != first) {
-        None => Ok(Some(first)),
-        Some(other) => Err(PredicateError::Types(format!(
-            "a count of {} cannot meet a count of {}; cast both to BIGINT, and scale one",
-            excerpt(&first),
-            excerpt(&other)
-        ))),
-    }
-}
-
-/// See [`crate::COUNTED_IN`].
-pub fn counted_in(mut operands: Vec<Expr>) -> Result<Expr> {
-    operands[1].unit = Some(operands[1].constant_text("the unit")?.into());
-    common_unit(&operands).map(|_| operands.swap_remove(0))
-}
-
-/// Multiplying and dividing are how a unit is changed, so they give a bare number.
-fn keeps_unit(op: &Op) -> bool {
-    use Arithmetic::{Add, Subtract};
-    match op {
-        Op::Named(name, _) => matches!(&**name, "abs" | "greatest" | "least" | AS_STORED),
-        _ => matches!(op, Op::Case | Op::Coalesce | Op::Arithmetic(Add | Subtract)),
     }
 }
 

@@ -32,6 +32,14 @@ pub fn cast(operand: Expr, to: &DataType, is_lenient: bool) -> Result<Expr> {
         (_, Utf8) if operand.declared == GEOMETRY => {
             Err(PredicateError::Types("a geometry cannot be cast to text; cast it to BLOB".into()))
         }
+        (_, Utf8) if types::is_zoned_time(&operand.declared) => {
+            let with_offset = |text: Option<&str>| Some(format!("{}+00", text?));
+            Function::new(move |it| {
+                Ok(Arc::new(StringArray::from_iter(it.texts(0).iter().map(with_offset))))
+            })
+            .growing(Growth::Times(2))
+            .call([plain(operand)?], Utf8)
+        }
         (Utf8, Utf8) => Ok(Expr { char_length: None, ..operand.declared_as(Utf8) }),
         // DuckDB writes some with the shortest digits, and others with all.
         (Float32, Utf8) => Err(PredicateError::Types(
@@ -104,7 +112,8 @@ pub fn unify(operands: Vec<Expr>) -> Result<Vec<Expr>> {
             return Err(PredicateError::Types(why.into()));
         }
         // DuckDB heeds the offset if the column is adjusted to UTC, and ignores it if not.
-        if matches!(common, Time64(_)) && operands.iter().any(is_text_with_offset) {
+        if matches!(types::widened(&common), Time64(_)) && operands.iter().any(is_text_with_offset)
+        {
             let why = "a time of day cannot be compared with text that has an offset";
             return Err(PredicateError::Types(why.into()));
         }

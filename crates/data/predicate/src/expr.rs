@@ -1,7 +1,5 @@
 //! The typed expression tree, which binding makes and evaluation walks.
 
-use std::sync::Arc;
-
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Decimal128Type, Int64Type};
 use arrow_array::{Array, ArrayRef};
@@ -10,7 +8,7 @@ use arrow_schema::DataType;
 use crate::cost::Cost;
 use crate::evaluate::Rows;
 use crate::syntax::Op;
-use crate::{PredicateError, Result, types};
+use crate::{PredicateError, Result, Unit, types};
 
 /// The limit on the bytes of all literals and intermediate values, apart from the text of columns.
 /// It bounds both the work of constant folding and the work that literals cause for each row.
@@ -31,7 +29,7 @@ pub struct Expr {
     /// The length of a top-level `CHAR` column.
     pub char_length: Option<usize>,
     /// What this integer counts, if it comes from a duration or the like and has not been cast.
-    pub unit: Option<Arc<str>>,
+    pub unit: Option<Unit>,
 }
 
 #[derive(Clone, Debug)]

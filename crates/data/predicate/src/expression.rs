@@ -8,7 +8,7 @@ use arrow_schema::DataType;
 use arrow_select::filter::filter;
 
 use crate::bind::{self, Bound};
-use crate::{Columns, Result, Syntax, TextNeed, coerce};
+use crate::{Columns, Result, Syntax, TextNeed, Unit, coerce};
 
 /// An expression whose names and types have been checked against some columns.
 #[derive(Clone, Debug)]
@@ -40,6 +40,11 @@ impl Expression {
     #[expect(clippy::misnamed_getters, reason = "the wider type is not the caller's concern")]
     pub fn data_type(&self) -> &DataType {
         &self.0.root.declared
+    }
+
+    /// What it counts, if it is a `BIGINT` that has been computed from a duration or the like.
+    pub fn unit(&self) -> Option<Unit> {
+        self.0.root.unit.clone().filter(|_| *self.data_type() == DataType::Int64)
     }
 
     /// As [`Predicate::weight`](crate::Predicate::weight). It also measures the memory of the tree.

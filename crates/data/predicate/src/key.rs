@@ -9,7 +9,7 @@ use crate::bind::{self, Bound};
 use crate::coerce::convert;
 use crate::expr::{Expr, Node};
 use crate::syntax::Op;
-use crate::{Columns, Expression, PredicateError, Result, Syntax, types};
+use crate::{Columns, Expression, PredicateError, Result, Syntax, types, units};
 
 /// One side of a computed key, whose names and types have been checked against its table.
 #[derive(Clone, Debug)]
@@ -40,7 +40,7 @@ impl KeyExpression {
             None => return refuse(format!("{} cannot meet {}; cast one", names[0], names[1])),
         };
         let roots = [left.0.root.clone(), right.0.root.clone()];
-        bind::common_unit(&roots)?;
+        units::check_common(&roots)?;
         let char_length = bind::common_char_length(&roots);
         let cast = |KeyExpression(bound)| -> Result<Expression> {
             let root = match char_length {

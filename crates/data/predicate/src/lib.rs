@@ -32,6 +32,7 @@ mod functions;
 mod key;
 mod like;
 mod literals;
+mod meaning;
 mod names;
 mod parse;
 mod prune;
@@ -41,6 +42,7 @@ mod syntax;
 mod text;
 mod time;
 mod types;
+mod units;
 
 use std::sync::atomic::AtomicBool;
 
@@ -63,14 +65,14 @@ pub use parse::is_comparison;
 pub use prune::Bounds;
 pub use statistics::Statistics;
 pub use syntax::{
-    AS_CHAR, AS_STORED, ASSIGNED, COUNTED_IN, ChoiceKind, ChoiceSyntax, IN_MICROSECONDS, Syntax,
-    TRUE_ON_ERROR,
+    AS_CHAR, AS_STORED, ASSIGNED, ChoiceKind, ChoiceSyntax, IN_MICROSECONDS, Syntax, TRUE_ON_ERROR,
 };
 pub use text::padding;
 pub use types::{
-    COLLATED, GEOMETRY, HUGEINT, JSON, UTC, UUID, char_length, character, counted, decimal,
-    instant, opaque, unit, widened, without_marks,
+    COLLATED, GEOMETRY, HUGEINT, JSON, UTC, UUID, char_length, character, decimal, instant,
+    is_zoned_time, opaque, widened, without_marks, zoned_time,
 };
+pub use units::Unit;
 
 /// An expression whose names and types have been checked against a table.
 #[derive(Clone, Debug)]
@@ -129,8 +131,8 @@ impl Predicate {
     /// Resolves column names and checks types. `columns` has the name and type of each of the
     /// table's columns.
     ///
-    /// A column's type is one of `Boolean`, an integer, [`counted`], a `Decimal128`, `Float32`, `Float64`, `Utf8`, [`character`],
-    /// `Binary`, [`UUID`], `Date32`, a `Time64`, an [`instant`] or a `Timestamp` with no zone in
+    /// A column's type is one of `Boolean`, an integer, a [`Unit`], a `Decimal128`, `Float32`, `Float64`, `Utf8`, [`character`],
+    /// `Binary`, [`UUID`], `Date32`, a `Time64`, a [`zoned_time`], an [`instant`] or a `Timestamp` with no zone in
     /// microseconds or nanoseconds, [`opaque`], and a `Struct` whose fields have these types. Its
     /// arrays have the [`widened`] form of that type.
     pub fn bind(syntax: &Syntax, columns: &Columns) -> Result<Predicate> {

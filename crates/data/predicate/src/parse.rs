@@ -19,8 +19,7 @@ use crate::functions::{Part, binding, is_volatile};
 use crate::like::{PATTERN_CHARS_MAX, Pattern};
 use crate::literals::{constant, interval_words, literal, null, quoted, signed_number, text};
 use crate::syntax::{
-    AS_CHAR, AS_STORED, ASSIGNED, Arithmetic, COUNTED_IN, Comparison, IN_MICROSECONDS, Op,
-    TRUE_ON_ERROR, Term,
+    AS_CHAR, AS_STORED, ASSIGNED, Arithmetic, Comparison, IN_MICROSECONDS, Op, TRUE_ON_ERROR, Term,
 };
 use crate::{PredicateError, Result, excerpt, types};
 
@@ -306,7 +305,6 @@ fn call(name: &str, terms: Vec<Term>) -> Option<Term> {
             };
             Op::Named(name.into(), refuse).of(terms)
         }
-        (COUNTED_IN, [_, _]) => Op::Named(name.into(), crate::bind::counted_in).of(terms),
         (AS_CHAR, [_, _]) => Op::Named(name.into(), crate::bind::as_char).of(terms),
         (TRUE_ON_ERROR, [_]) => Op::TrueOnError.of(terms),
         ("if", [_, _, _]) => Op::Case.of(terms),

@@ -14,7 +14,7 @@ use crate::cast::cast;
 use crate::evaluate::{Rows, comparable, partition_point};
 use crate::expr::{Expr, Node};
 use crate::syntax::{Comparison, Op};
-use crate::types;
+use crate::{time, types};
 
 /// What is known of one column in some rows. The bounds need not be values that actually occur.
 /// A writer's statistics become bounds only through [`crate::Statistics`].
@@ -132,7 +132,9 @@ fn bounds(expr: &Expr, columns: &[Bounds]) -> Bounds {
             if types::keeps_order(&operands[0].data_type, to) =>
         {
             let inner = bounds(&operands[0], columns);
-            let convert = |limit: Option<ArrayRef>| cast(&limit?, to, false).ok();
+            let convert = |limit: Option<ArrayRef>| {
+                cast(&limit.filter(|it| !time::is_least_or_next(it))?, to, false).ok()
+            };
             Bounds { least: convert(inner.least), greatest: convert(inner.greatest), ..inner }
         }
         Node::Call(Op::Pad(_), operands) => {

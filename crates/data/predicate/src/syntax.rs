@@ -19,8 +19,6 @@ pub const IN_MICROSECONDS: &str = "in_microseconds";
 /// The planner's function, for use within [`AS_STORED`], that gives a table's column new values. Its first argument
 /// says which of the columns after it a row takes, counted from 0, and any other number gives a null.
 pub const ASSIGNED: &str = "assigned";
-/// The planner's function that refuses a number which has been computed in another unit than its second argument names.
-pub const COUNTED_IN: &str = "counted_in";
 /// The planner's function that has text compared as a `CHAR` of the length that is its second argument.
 pub const AS_CHAR: &str = "as_char";
 /// The planner's function that is true where its argument is true or fails.

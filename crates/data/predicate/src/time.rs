@@ -41,7 +41,7 @@ impl Moment {
         };
         match data_type {
             Time64(_) => Moment::At { days: 0, nanos: ticks.saturating_mul(tick_nanos(data_type)) },
-            _ if ticks.saturating_abs() >= infinity(data_type) => {
+            _ if ticks.unsigned_abs() == infinity(data_type) as u64 => {
                 Moment::Infinite { sign: ticks.signum() }
             }
             Date32 => within(DAY_NANOS),
@@ -68,7 +68,8 @@ impl Moment {
         let half = (tick_nanos - i64::from(days < 0)) / 2;
         let within_day = nanos.checked_add(half)?.div_euclid(tick_nanos);
         let ticks = i128::from(days) * i128::from(DAY_NANOS / tick_nanos) + i128::from(within_day);
-        (ticks.abs() < infinity(to).into()).then_some(ticks as i64)
+        let infinity = i128::from(infinity(to));
+        (ticks.abs() < infinity || ticks == -infinity - 1).then_some(ticks as i64)
     }
 
     /// A day that the later month lacks becomes that month's last.
@@ -98,6 +99,14 @@ pub fn is_moment(data_type: &DataType) -> bool {
     matches!(data_type, Date32 | Timestamp(..) | Time64(_))
 }
 
+/// Whether the first value is a date or a timestamp that is at most `-infinity`. As in DuckDB, the least of each type
+/// is below that and yet finite, so a cast does not keep the order of those two.
+pub fn is_least_or_next(values: &dyn Array) -> bool {
+    let own = values.data_type();
+    matches!(own, Date32 | Timestamp(..))
+        && Moments::of(values).is_ok_and(|it| it.ticks.value(0) <= -infinity(own))
+}
+
 /// An array of dates, timestamps or times.
 pub struct Moments {
     pub ticks: Int64Array,
@@ -118,9 +127,9 @@ impl Moments {
     /// The ticks, with nulls for the infinities.
     pub fn finite(self) -> Int64Array {
         let infinity = infinity(&self.data_type) as u64;
-        match self.ticks.values().iter().all(|it| it.unsigned_abs() < infinity) {
+        match self.ticks.values().iter().all(|it| it.unsigned_abs() != infinity) {
             true => self.ticks,
-            false => self.ticks.unary_opt(|it| (it.unsigned_abs() < infinity).then_some(it)),
+            false => self.ticks.unary_opt(|it| (it.unsigned_abs() != infinity).then_some(it)),
         }
     }
 }

@@ -4,11 +4,10 @@
 //! family: all integers are `Int64`, for example, and all decimals have 38 digits.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use arrow_schema::DataType::{self, *};
 use arrow_schema::TimeUnit::{self, Microsecond, Nanosecond};
-use arrow_schema::{Field, Fields, IntervalUnit};
+use arrow_schema::{Fields, IntervalUnit};
 use sqlparser::ast::{self, ExactNumberInfo};
 
 use crate::{PredicateError, Result};
@@ -46,14 +45,13 @@ pub fn char_length(declared: &DataType) -> Option<usize> {
     if let FixedSizeList(_, length) = declared { Some(*length as usize) } else { None }
 }
 
-/// The type to declare for a column of integers that count some `unit`, whose values are given as `Int64`.
-pub fn counted(unit: &str) -> DataType {
-    List(Field::new(unit, Int64, false).into())
+/// SQL's `TIMETZ`: the type to declare for a time of day in UTC, whose values are given as `Time64`.
+pub fn zoned_time(unit: TimeUnit) -> DataType {
+    Duration(unit)
 }
 
-/// The inverse of [`counted`].
-pub fn unit(declared: &DataType) -> Option<Arc<str>> {
-    if let List(unit) = declared { Some(unit.name().as_str().into()) } else { None }
+pub fn is_zoned_time(declared: &DataType) -> bool {
+    matches!(declared, Duration(_))
 }
 
 /// The type of every decimal of this scale.
@@ -78,13 +76,14 @@ pub fn widened(narrow: &DataType) -> DataType {
         UInt64 | &HUGEINT => decimal(0),
         &JSON | FixedSizeList(..) => Utf8,
         &GEOMETRY => Binary,
+        Duration(unit) => Time64(*unit),
         Decimal128(_, scale) => decimal(*scale),
         integer if integer.is_integer() => Int64,
         other => other.clone(),
     }
 }
 
-/// The SQL type of a column that was declared with [`counted`], [`character`] or [`GEOMETRY`].
+/// The SQL type of a column that was declared with a [`Unit`](crate::Unit), [`character`] or [`GEOMETRY`].
 pub fn without_marks(declared: &DataType) -> DataType {
     if matches!(declared, List(_) | FixedSizeList(..) | &GEOMETRY) {
         widened(declared)
@@ -151,7 +150,8 @@ pub fn common(a: &DataType, b: &DataType) -> Option<DataType> {
         (Timestamp(a, zone), Timestamp(b, other)) => {
             Timestamp(*a.max(b), zone.clone().or(other.clone()))
         }
-        (Time64(_), Time64(_)) => Time64(Nanosecond),
+        (Duration(a), Duration(b)) => Duration(*a.max(b)),
+        (Time64(a) | Duration(a), Time64(b) | Duration(b)) => Time64(*a.max(b)),
         (stamp @ Timestamp(..), Date32) | (Date32, stamp @ Timestamp(..)) => stamp.clone(),
         _ => return None,
     })
@@ -234,7 +234,7 @@ pub fn name(data_type: &DataType) -> &'static str {
         Binary => "bytes",
         &GEOMETRY => "a geometry",
         Date32 => "a date",
-        Time64(_) => "a time",
+        Time64(_) | Duration(_) => "a time",
         Timestamp(_, None) => "a timestamp",
         Timestamp(..) => "a timestamp with a zone",
         &UUID => "a UUID",

@@ -123,7 +123,7 @@ pub use schema::{
     ColumnIdentity, DeclaredColumn, DeltaColumns, DeltaSchema, Fitting, InPlace, LayoutError,
     SchemaError, StoredAs, column_identities, columns, declare, evolved_column, folder_types_file,
     logical_type, merge_schema_into, partition_columns, plain_variant, scalar_text,
-    self_describing_nodes, split_untyped, unify,
+    self_describing_nodes, split_untyped, unify, with_units_of_all,
 };
 pub use sieve::{SieveBuilder, SieveKeys, sieve_keys};
 pub use steps::{

@@ -123,7 +123,7 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
         };
         json["stages"] = summary.stages.iter().map(stage).collect();
     }
-    if let Some(rows) = summary.changed_rows() {
+    if let Some(rows) = changed_rows(request, summary) {
         json["changed_rows"] = json!(rows);
     }
     if !summary.origins.is_empty() {
@@ -132,6 +132,15 @@ fn json(request: &JobRequest, summary: &Summary) -> Value {
     extend(&mut json, json!(summary.traffic));
     extend(&mut json, refresh_json(&refreshed(request, summary)));
     json
+}
+
+/// An `INSERT` has no stage of changes, since it writes only its new rows.
+fn changed_rows(request: &JobRequest, summary: &Summary) -> Option<u64> {
+    let Work::Join(join) = &request.work else { return None };
+    match lazyjoin_sql::check_syntax(&join.query.sql) {
+        Ok(Some((_, lazyjoin_model::WriteMode::Append))) => Some(summary.rows),
+        _ => summary.changed_rows(),
+    }
 }
 
 /// A job that has found its commit in its table knows only the totals.
@@ -165,7 +174,9 @@ fn text(request: &JobRequest, summary: &Summary) -> String {
         count(summary.files, "file"),
         describe_copies(summary.redundancy),
     );
-    text.extend(summary.changed_rows().map(|rows| format!("changed: {}\n", count(rows, "row"))));
+    text.extend(
+        changed_rows(request, summary).map(|rows| format!("changed: {}\n", count(rows, "row"))),
+    );
     text.extend(refresh_line(&refreshed(request, summary)));
     text.extend(written_version(request, summary).map(|version| format!("version: {version}\n")));
     text.extend(summary.file_list.as_ref().map(|list| format!("listed:  in {list}\n")));

@@ -130,11 +130,16 @@ fn rounding_the_greatest_double_does_not_make_it_zero() {
 }
 
 #[test]
-fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
+fn under_grouping_sets_no_value_depends_on_a_spelling() {
     let shell = Shell::empty();
     let rows = "SELECT i % 2 AS k, nullif(i % 3, 2) AS j, ' a' || i % 3 AS s, TIMESTAMP '2027-01-01 10:00' + to_days(i % 2) AS t";
     shell.write_query_table("t", &format!("{rows} FROM range(12) AS r(i)"));
-    let mut queries = Vec::new();
+    let query = |column: &str, group: &str, item: &str| {
+        format!(
+            "SELECT {item} AS v, {column}, count(*) AS n FROM t GROUP BY ROLLUP ({group}, {column})"
+        )
+    };
+    let (mut queries, mut in_doubt) = (Vec::new(), Vec::new());
     for (column, first, second) in [
         ("t", "t::DATE", "date(t)"),
         ("t", "extract(day FROM t)", "date_part('day', t)"),
@@ -146,6 +151,12 @@ fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
         ("j", "j IS NULL", "j IS UNKNOWN"),
         ("s", "trim('a' FROM s)", "trim(s, 'a')"),
         ("t", "day(t)", "date_part('day', t)"),
+        ("t", "extract(dow FROM t)", "date_part('DOW', t)"),
+        ("t", "t + INTERVAL 1 DAY", "t + INTERVAL (1) DAY"),
+        ("j", "j::TEXT", "j::VARCHAR"),
+        ("j", "j + -1", "j + -(1)"),
+        ("j", "j IN (1, 5)", "NOT (j NOT IN (1, 5))"),
+        ("j", "j::BOOLEAN IS TRUE", "j::BOOLEAN::BOOLEAN IS NOT DISTINCT FROM true"),
         ("t", "t AT TIME ZONE 'Europe/Oslo'", "timezone('Europe/Oslo', t)"),
         ("j", "coalesce(j, 9)", "ifnull(j, 9)"),
         ("j", "if(j > 0, 5, j + 1)", "CASE WHEN j > 0 THEN 5 ELSE j + 1 END"),
@@ -153,17 +164,28 @@ fn under_grouping_sets_an_expression_is_a_group_exactly_if_it_is_in_duckdb() {
         ("j", "j NOT IN (1, 5)", "NOT (j IN (1, 5))"),
         ("j", "j NOT BETWEEN 1 AND 5", "NOT (j BETWEEN 1 AND 5)"),
         ("j", "j <> 1", "NOT (j = 1)"),
-        ("j", "if(j > 0, 5, 6)", "IF(j > 0, 5, 6)"),
-        ("j", "nullif(j, 1)", "nullif(t.j, 1)"),
-        ("j", "if(j > 0, 5, 6)", "if((\"j\" > 0), 5, 6)"),
-        ("j", "j >= 1", "NOT (j < 1)"),
         ("s", "substring(s FROM 2 FOR 1)", "substring(s, 2, 1)"),
         ("s", "substr(s, 2)", "substring(s, 2)"),
         ("s", "trim(LEADING ' ' FROM s)", "ltrim(s, ' ')"),
     ] {
         for (group, item) in [(first, second), (second, first)] {
-            queries.push(format!("SELECT {item} AS v, {column}, count(*) AS n FROM t GROUP BY ROLLUP ({group}, {column})"));
+            queries.push(query(column, group, group));
+            in_doubt.push(query(column, group, item));
         }
+    }
+    crate::harness::in_parallel(&in_doubt, |it| {
+        shell.fails(&format!("sql `{it}`"), 2, &["another spelling"]);
+    });
+    for (column, first, second) in [
+        ("j", "if(j > 0, 5, 6)", "IF(j > 0, 5, 6)"),
+        ("j", "nullif(j, 1)", "nullif(t.j, 1)"),
+        ("j", "if(j > 0, 5, 6)", "if((\"j\" > 0), 5, 6)"),
+        ("j", "j >= 1", "NOT (j < 1)"),
+        ("t", "t::DATE", "CAST(t AS date)"),
+        ("t", "t::DATE", "year(t)"),
+        ("s", "left(s, 2)", "coalesce(left(s, 2)::VARCHAR, 'all')"),
+    ] {
+        queries.push(query(column, first, second));
     }
     queries.extend([
         "SELECT k, j FROM t GROUP BY ROLLUP (k > 0 AND j > 0, k, j) HAVING k > 0 AND j > 0",

@@ -47,6 +47,14 @@ OSLO, POINT = pa.timestamp("us", "Europe/Oslo"), pa.struct([("x", pa.int32()), (
 # For each column: its values by number, and another type in which a result may bring them.
 COLUMNS = {
     "small": (of(pa.int32(), lambda n: n), pa.int16()),
+    "truth": (of(pa.bool_(), lambda n: n % 2 == 0), None),
+    "tiny": (of(pa.uint8(), lambda n: n % 200), None),
+    "single": (of(pa.float32(), lambda n: n / 4), None),
+    "wide": (of(pa.decimal256(50, 2), lambda n: decimal.Decimal(n) / 4), None),
+    "day": (of(pa.date32(), lambda n: n), None),
+    "blob": (of(pa.large_binary(), lambda n: n.to_bytes(2)), pa.binary()),
+    "uuid": (of(pa.uuid(), lambda n: n.to_bytes(16)), None),
+    "json": (of(pa.json_(), lambda n: f"[{n}]"), None),
     "huge": (of(pa.uint64(), lambda n: 2**63 + n), None),
     "real": (of(pa.float64(), lambda n: n / 4), pa.float32()),
     "price": (of(pa.decimal128(20, 4), lambda n: decimal.Decimal(n) / 4), pa.decimal128(9, 2)),
@@ -181,6 +189,52 @@ def edits(options: argparse.Namespace, home: Path) -> None:
             every_edit(bench, INT96, count, use_deprecated_int96_timestamps=True)
 
 
+def lakes(options: argparse.Namespace, home: Path) -> None:
+    """The same in Delta and Iceberg, for the types that both have."""
+    lacked = {"clock", "coarse", "fine", "waits", "wide", "nanos", "huge"}
+    columns = {name: it for name, it in COLUMNS.items() if name not in lacked}
+    setting = ", ".join(f"{it} = new.{it}" for it in columns)
+    with Bench(options, home) as bench:
+
+        def stored(name, kind, ids, numbers):
+            load(bench, "new", rows(columns, ids, numbers))
+            location = f"file://{home}/lake/{kind}/{name}"
+            bench.json("sql", "FROM new", f"--into={location}", f"--format={kind}", "--sole-writer")
+            return location
+
+        def read(location):
+            bench.json("sql", f"FROM '{location}'", "--into=found", "--replace")
+            return bench.cat("found")
+
+        for kind in ["delta", "iceberg"]:
+            table = stored("t", kind, range(30), range(30))
+            before, expected = description(first := read(table)), by_id(first)
+            for at, (ids, statement, *flags) in enumerate(
+                [
+                    ([40, 41], "FROM new", f"--into={table}", "--append"),
+                    ([42, 43], "INSERT INTO t FROM new"),
+                    ([1, 7], f"UPDATE t SET {setting} FROM new WHERE t.id = new.id"),
+                    ([2, 44], "MERGE INTO t USING new ON t.id = new.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"),
+                    ([3, 4], "DELETE FROM t USING new WHERE t.id = new.id"),
+                ]
+            ):  # fmt: skip
+                # The new rows, as the format gives them back.
+                expected |= by_id(read(stored(at, kind, ids, [35, 36 + at])))
+                if statement.startswith("DELETE"):
+                    expected = {key: it for key, it in expected.items() if key not in ids}
+                bench.json(
+                    "sql",
+                    statement,
+                    *flags,
+                    f"--table=t={table}",
+                    f"--format={kind}",
+                    "--sole-writer",
+                )
+                found = read(table)
+                assert description(found) == before, (kind, statement)
+                assert by_id(found) == expected and len(found) == len(expected), (kind, statement)
+
+
 def computed(options: argparse.Namespace, home: Path) -> None:
     """Values that a statement computes."""
     with Bench(options, home) as bench:
@@ -219,7 +273,9 @@ def computed(options: argparse.Namespace, home: Path) -> None:
             pa.table({"id": [9], "wait": pa.array([3_600_000_000], pa.duration("us"))}),
         )
         update = "UPDATE t SET fine = {} FROM new WHERE t.id = 3".format
-        bench.json("sql", update("wait + wait"), code=2, says="a count of microseconds")
+        bench.json("sql", update("wait * 2"), code=2, says="computed from microseconds")
+        bench.json("sql", update("wait + wait"))
+        assert bench.cat("t", "--where=id = 3")["fine"].to_pylist() == [datetime.timedelta(hours=2)]
         bench.json("sql", update("wait::BIGINT * 1000"))
         assert bench.cat("t", "--where=id = 3")["fine"].to_pylist() == [datetime.timedelta(hours=1)]
 
@@ -421,5 +477,5 @@ def defaults(options: argparse.Namespace, home: Path) -> None:
 
 CASES: dict[str, Case] = {
     f"columns-{it.__name__}": it
-    for it in [edits, computed, wide, refused, metadata, exported, defaults]
+    for it in [edits, lakes, computed, wide, refused, metadata, exported, defaults]
 }

@@ -6,13 +6,14 @@ use arrow_array::cast::AsArray;
 use arrow_array::types::{Float64Type, Int64Type, IntervalMonthDayNano as Interval};
 use arrow_array::{ArrayRef, IntervalMonthDayNanoArray};
 use arrow_schema::DataType::{Date32, Float64, Int64, Time64, Timestamp};
+use arrow_schema::TimeUnit::Microsecond;
 
 use super::{Arguments, Binding, Function, Part};
-use crate::coerce::expect_all;
+use crate::coerce::{convert, expect_all};
 use crate::expr::Expr;
 use crate::syntax::Arithmetic;
 use crate::time::{self, DAY_NANOS, Moment, Moments, SECOND_NANOS};
-use crate::types::{INTERVAL, TIMESTAMP};
+use crate::types::{self, INTERVAL, TIMESTAMP};
 use crate::{PredicateError, Result};
 
 const DAY_MICROS: i64 = DAY_NANOS / 1000;
@@ -46,7 +47,7 @@ pub(super) fn nearest(number: f64) -> Option<i64> {
 
 /// Adds an interval to a timestamp or a time of day, or subtracts it.
 pub fn add(moment: Expr, kind: Arithmetic, interval: Expr) -> Result<Expr> {
-    let (sign, own, returns) = (sign(kind), moment.data_type.clone(), moment.data_type.clone());
+    let (sign, own, returns) = (sign(kind), moment.data_type.clone(), moment.declared.clone());
     let add = Function::new(move |it| {
         let (moments, intervals) = (Moments::of(&it.arrays[0])?, intervals(it, 1));
         time::each((it.rows, it.nulls()), &own, false, |row| {
@@ -85,7 +86,9 @@ pub fn at_time(date: Expr, time: Expr) -> Result<Expr> {
             dates.at(row).plus(0, times.at(row).finite()?.1).ticks(&TIMESTAMP)
         })
     });
-    add.call([date, time], TIMESTAMP)
+    let is_zoned = types::is_zoned_time(&time.declared);
+    let sum = add.call([date, time], TIMESTAMP)?;
+    if is_zoned { convert(sum, &types::instant(Microsecond)) } else { Ok(sum) }
 }
 
 /// `end - start`, for timestamps in microseconds.

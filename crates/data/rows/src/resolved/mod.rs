@@ -496,7 +496,7 @@ impl<'a> Scope<'a> {
     }
 
     pub fn types(&self) -> &Columns {
-        let typed = |field: &'a Field| (field.name(), Operand::type_of(field));
+        let typed = |field: &'a Field| (field.name(), Operand::type_with_units(field));
         self.types.get_or_init(|| Columns::new(&Vec::from_iter(self.fields.iter().map(typed))))
     }
 

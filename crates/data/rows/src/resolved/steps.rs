@@ -117,7 +117,8 @@ impl Scope<'_> {
                 let kept = self.fields[at].with(name, self.fields[at].is_nullable());
                 Ok(kept.with_renamed_references(renamed).rewritten())
             }
-            Selected::Computed(expression) => computed_field(name, expression.data_type()),
+            Selected::Computed(expression) => computed_field(name, expression.data_type())
+                .map(|it| it.remembering([expression.unit()])),
         };
         Ok((selected.iter().zip(columns).map(field).collect::<Result<_, _>>()?, selected))
     }

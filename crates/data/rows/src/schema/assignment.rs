@@ -30,6 +30,9 @@ impl Assignment {
         };
         let source = &source.with(column.name(), source.is_nullable());
         let mut own = column.allowing_nulls_of(source);
+        if own.metadata.units != source.metadata.units {
+            own = own.remembering([]);
+        }
         let mappings = map_result(&[own.with(own.name(), true)], std::slice::from_ref(source))?;
         if !source.means_what(column) {
             let (result, table) = (source.type_text(), column.type_text());

@@ -7,7 +7,7 @@ use arrow_array::types::{
 };
 use arrow_array::{Array, ArrayRef, GenericByteArray};
 use arrow_schema::{DataType, TimeUnit};
-use lazyjoin_predicate::{JSON, UUID, widened};
+use lazyjoin_predicate::{JSON, UUID, is_zoned_time, widened};
 use parquet::basic::{LogicalType, TimeUnit as StoredUnit, Type as Storage};
 
 use super::key::{build, decimal};
@@ -42,6 +42,12 @@ pub fn computed_field(name: &str, data_type: &DataType) -> Result<Field, Analysi
         &UUID => build((Storage::FIXED_LEN_BYTE_ARRAY, 16), Some(LogicalType::Uuid)),
         Date32 => plain(Storage::INT32, Some(LogicalType::Date)),
         Time64(it) => plain(Storage::INT64, Some(LogicalType::time(false, unit(it)))),
+        zoned
+            if is_zoned_time(zoned)
+                && let Time64(it) = widened(zoned) =>
+        {
+            plain(Storage::INT64, Some(LogicalType::time(true, unit(&it))))
+        }
         Timestamp(it, zone) => {
             plain(Storage::INT64, Some(LogicalType::timestamp(zone.is_some(), unit(it))))
         }

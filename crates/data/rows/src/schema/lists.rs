@@ -48,7 +48,10 @@ impl Field {
         let [repeated] = children else { return None };
         let is_standard = repeated.is_group() && node::repetition(repeated) == Repetition::REPEATED;
         let [element] = is_standard.then(|| repeated.get_fields())? else { return None };
-        Some(Field::of(node::relabel(element, "element", Repetition::OPTIONAL)))
+        Some(
+            Field::of(node::relabel(element, "element", Repetition::OPTIONAL))
+                .remembering(self.units()),
+        )
     }
 
     /// A list of its values.
@@ -58,7 +61,7 @@ impl Field {
             let list = Type::group_type_builder(name).with_repetition(Repetition::OPTIONAL);
             list.with_logical_type(Some(LogicalType::List)).with_fields(vec![repeated]).build()
         });
-        Field::of(list.expect("a list can hold any node").into())
+        Field::of(list.expect("a list can hold any node").into()).remembering(self.units())
     }
 }
 

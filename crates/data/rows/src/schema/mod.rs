@@ -37,6 +37,7 @@ mod recoding;
 mod scalar;
 mod spark_default;
 mod target;
+mod units;
 mod variant;
 mod widening;
 
@@ -87,6 +88,7 @@ pub use scalar::scalar_text;
 pub(crate) use scalar::{ScalarClass, ScalarType};
 pub use target::LayoutError;
 pub(crate) use target::{PartitionSource, map_result, partition_source};
+pub use units::with_units_of_all;
 pub use variant::plain_variant;
 pub(crate) use variant::{Primitive, Shape, Shredding, Typed};
 pub(crate) use widening::Widening;
@@ -302,7 +304,12 @@ impl Field {
             hint: Hint::clone(hint),
             metadata: Metadata { spark: members.remove(node.name()), ..Metadata::default() },
         };
-        self.node.get_fields().iter().zip(hints).map(field).collect()
+        let mut leaves = 0..;
+        let with_units = |it: Field| {
+            let own = leaves.by_ref().take(hint::leaves(&it.hint).len());
+            it.remembering(own.map(|at| self.metadata.units.at(at)))
+        };
+        self.node.get_fields().iter().zip(hints).map(field).map(with_units).collect()
     }
 
     /// Whether Arrow readers will read some of this column as a dictionary array.
@@ -380,7 +387,7 @@ impl Field {
 
     /// Whether the same stored value means the same in both. Neither may be nested.
     pub(crate) fn is_annotated_like(&self, other: &Field) -> bool {
-        logical_type(&self.node) == logical_type(&other.node)
+        node::are_annotated_alike(&self.node, &other.node)
             && self.has_int128() == other.has_int128()
     }
 

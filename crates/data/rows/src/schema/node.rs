@@ -26,7 +26,7 @@ pub fn normalise(node: &Type, depth: usize) -> Result<TypePtr> {
 /// the names that writers give to the inner levels of lists and maps.
 pub fn unify(ours: &TypePtr, theirs: &TypePtr) -> Option<TypePtr> {
     let repetition = common_repetition(ours, theirs)?;
-    if logical_type(ours) != logical_type(theirs) || is_interval(ours) != is_interval(theirs) {
+    if !are_annotated_alike(ours, theirs) || is_interval(ours) != is_interval(theirs) {
         return None;
     }
     if ours.is_group() && theirs.is_group() && ours.get_fields().len() == theirs.get_fields().len()
@@ -155,7 +155,6 @@ pub fn logical_type(node: &Type) -> Option<LogicalType> {
     let info = node.get_basic_info();
     match (info.logical_type_ref(), info.converted_type()) {
         (Some(LogicalType::Integer(int)), _) if int.is_signed && int.bit_width >= 32 => None,
-        (Some(LogicalType::Time(time)), _) => Some(LogicalType::time(false, time.unit)),
         (Some(LogicalType::_Unknown { .. }), _) => None,
         (Some(logical), _) => Some(logical.clone()),
         (None, Old::UTF8) => Some(LogicalType::String),
@@ -180,6 +179,20 @@ pub fn logical_type(node: &Type) -> Option<LogicalType> {
         (None, Old::UINT_64) => Some(LogicalType::integer(64, false)),
         (None, _) => None,
     }
+}
+
+/// Writers disagree on whether a time of day is adjusted to UTC, so among the files of a table the first decides.
+pub fn are_annotated_alike(ours: &Type, theirs: &Type) -> bool {
+    match (logical_type(ours), logical_type(theirs)) {
+        (Some(LogicalType::Time(ours)), Some(LogicalType::Time(theirs))) => {
+            ours.unit == theirs.unit
+        }
+        (ours, theirs) => ours == theirs,
+    }
+}
+
+pub fn is_zoned_time(node: &Type) -> bool {
+    matches!(logical_type(node), Some(LogicalType::Time(it)) if it.is_adjusted_to_u_t_c)
 }
 
 /// Whether it has the type that pyarrow, pandas and Polars give a column in which they saw no value.

@@ -11,7 +11,7 @@ use arrow_array::{
 use arrow_buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow_schema::{DataType, TimeUnit};
 use lazyjoin_predicate::{
-    COLLATED, GEOMETRY, JSON, UUID, character, counted, decimal, instant, opaque,
+    COLLATED, GEOMETRY, JSON, UUID, character, decimal, instant, opaque, zoned_time,
 };
 use parquet::basic::{LogicalType, Repetition, Type as Storage};
 
@@ -89,19 +89,35 @@ impl Operands {
 impl Operand {
     /// The type to bind names against: that of the column, with the fields of any structs.
     pub fn type_of(field: &Field) -> DataType {
-        Operand::declared_type(field, &field.leaves())
+        Operand::declared_type(field, &field.leaves(), false)
+    }
+
+    /// The same with the units that its integers remember, which only the binder heeds.
+    pub fn type_with_units(field: &Field) -> DataType {
+        Operand::declared_type(field, &field.leaves(), true)
     }
 
     /// `leaves` are the field's own, but taken from its column, since only that tells a `CHAR`.
-    fn declared_type(field: &Field, mut leaves: &[Leaf]) -> DataType {
+    fn declared_type(field: &Field, mut leaves: &[Leaf], remembers: bool) -> DataType {
         let char_length = leaves.first().and_then(|it| it.char_length);
         let child = |it: Field| {
             let own = leaves.split_off(..it.leaves().len()).expect("they are among the struct's");
-            arrow_schema::Field::new(it.name(), Operand::declared_type(&it, own), true)
+            arrow_schema::Field::new(it.name(), Operand::declared_type(&it, own, remembers), true)
         };
         match field.struct_fields() {
             fields if fields.is_empty() => match classify(field) {
-                _ if let Some(unit) = unit_of(field) => counted(&unit),
+                _ if let Some(unit) = field.unit_of_type() => unit.declared(),
+                Ok(Class::Integer { bits: 64, signed: true })
+                    if remembers && let Some(unit) = field.metadata.units.at(0) =>
+                {
+                    unit.declared()
+                }
+                Ok(Class::Temporal { scale, unit_nanos })
+                    if node::is_zoned_time(&field.node)
+                        && let (DataType::Time64(unit), _) = temporal(scale, unit_nanos) =>
+                {
+                    zoned_time(unit)
+                }
                 Ok(Class::Integer { bits, signed }) => integer(bits, signed),
                 Ok(Class::Text) if let Some(length) = char_length => character(length),
                 Ok(Class::Decimal { precision: precision @ ..=38, scale }) => {
@@ -270,21 +286,6 @@ fn integer(bits: i32, is_signed: bool) -> DataType {
         _ => (DataType::Int64, DataType::UInt64),
     };
     if is_signed { signed } else { unsigned }
-}
-
-/// What the column counts, if a predicate sees it as a bare integer though it is more.
-fn unit_of(field: &Field) -> Option<String> {
-    let interval = field.metadata.spark.as_ref().and_then(|it| it.interval());
-    let unit = match (field.value_type(), interval) {
-        (DataType::Duration(unit), _) => format!("{unit:?}s").to_lowercase(),
-        (DataType::Int32, Some(_)) => "months".to_owned(),
-        (_, Some(_)) => "microseconds".to_owned(),
-        _ => {
-            let details = field.hint.extension_type_metadata().unwrap_or("");
-            format!("{}{details}", field.hint.extension_type_name()?)
-        }
-    };
-    (Operand::of(field).data_type == DataType::Int64).then_some(unit)
 }
 
 /// The type in which a predicate sees a temporal column, and the nanoseconds in that type's unit.

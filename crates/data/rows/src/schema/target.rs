@@ -9,8 +9,7 @@ use parquet::basic::{LogicalType, Repetition, TimeUnit, Type as Storage};
 use parquet::schema::types::{Type, TypePtr};
 
 use super::{
-    Field, LeafMapping, ScalarType, Shredding, StoredAs, ValueSource, Widening, leaf, node,
-    unit_nanos, variant,
+    Field, LeafMapping, ScalarType, Shredding, StoredAs, ValueSource, Widening, leaf, node, variant,
 };
 
 /// Why a result cannot be written in a layout. Each message says what to do.
@@ -26,6 +25,11 @@ pub enum LayoutError {
         "column `{column}` is {result} in the result and {table} in the table; cast it with --select"
     )]
     Type { column: String, result: String, table: String },
+    #[error(
+        "column `{column}` counts {table} in the table, and its new values are computed from {result}; \
+         cast those to BIGINT, and scale them"
+    )]
+    Unit { column: String, result: String, table: String },
     #[error("a rule of the table cannot be applied: {0}")]
     Rule(String),
     #[error("--partition-by: there is no column `{0}`")]
@@ -55,13 +59,13 @@ pub fn map_result(
     let nodes = |fields: &[Field]| Vec::from_iter(fields.iter().map(|field| field.node.clone()));
     let mut leaves = Vec::new();
     map_members(&nodes(table), &nodes(result), &[], 0, &mut leaves)?;
-    let [wanted, own] =
-        [table, result].map(|it| Vec::from_iter(it.iter().flat_map(Field::duration_units)));
-    for (mapping, to) in leaves.iter_mut().zip(wanted) {
+    let own = Vec::from_iter(result.iter().flat_map(Field::units));
+    let named = |it| Field::units_of_type(it).into_iter().map(move |unit| (it.name(), unit));
+    for (mapping, (column, to)) in leaves.iter_mut().zip(table.iter().flat_map(named)) {
         if let Some(LeafMapping { leaf, source: ValueSource::Stored(widening) }) = mapping
-            && let Some((from, to)) = own[*leaf].zip(to)
+            && let Some((from, to)) = own[*leaf].as_ref().zip(to).filter(|(from, to)| *from != to)
         {
-            *widening = Widening::between_units(unit_nanos(from), unit_nanos(to));
+            *widening = super::units::conversion(column, from, &to)?;
         }
     }
     Ok(leaves)

@@ -295,6 +295,8 @@ impl Emitter {
             ));
         }
         let schema = unify(&mut stages, &schemas, &wanted)?;
+        let schema = lazyjoin_rows::with_units_of_all(&schema, &schemas[1..])
+            .expect("they have been resolved");
         self.results += 1;
         let name = format!("#{}", self.results);
         self.earlier.extend(stages.into_iter().map(|it| QueryStage { name: name.clone(), ..it }));

@@ -3,7 +3,7 @@
 
 use arrow_schema::DataType;
 use lazyjoin_model::Schema;
-use lazyjoin_predicate::{COUNTED_IN, char_length, unit};
+use lazyjoin_predicate::{char_length, is_zoned_time, widened};
 use sqlparser::ast::{Expr, Query, SetExpr, Value, Values};
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
@@ -38,8 +38,9 @@ impl Destination {
     }
 
     /// The writer pads the text of a `CHAR`, and refuses it if it is too long.
-    fn cast_type(&self) -> &DataType {
-        if char_length(&self.data_type).is_some() { &DataType::Utf8 } else { &self.data_type }
+    fn cast_type(&self) -> DataType {
+        let own = &self.data_type;
+        if char_length(own).is_some() || is_zoned_time(own) { widened(own) } else { own.clone() }
     }
 }
 
@@ -49,12 +50,8 @@ impl Resolver<'_> {
         let cast = match (value.data_type(), &to.data_type) {
             (DataType::Null, _) => return Ok(value.clone()),
             (own, wanted) if own == *wanted => Some(value.clone()),
-            (DataType::Int64, wanted) if let Some(unit) = unit(wanted) => {
-                let text = format!("{COUNTED_IN}({}, '{}')", hole(0), unit.replace('\'', "''"));
-                return self.typed_call(text, Kind::Other, &[value]).checked(&to.name);
-            }
-            _ if Template::cast(to.cast_type()).is_none() => Some(value.clone()),
-            _ => self.cast(value, to.cast_type()),
+            _ if Template::cast(&to.cast_type()).is_none() => Some(value.clone()),
+            _ => self.cast(value, &to.cast_type()),
         };
         let unfit =
             || SqlError::Unsupported(format!("a value of another type for {}", quote(&to.name)));
@@ -103,7 +100,7 @@ pub(super) fn with_casts<'a>(
     let mut values = values.clone();
     let is_null = |it: &Expr| matches!(it, Expr::Value(it) if it.value == Value::Null);
     for (at, column) in columns.enumerate() {
-        let Some(text) = Template::cast(column.cast_type()).map(|it| it.fill(&["NULL"])) else {
+        let Some(text) = Template::cast(&column.cast_type()).map(|it| it.fill(&["NULL"])) else {
             continue;
         };
         let cast =

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::failing::can_fail;
 use super::scope::Scope;
-use super::spelling::as_duckdb_parses;
+use super::spelling::Mention;
 use super::term::{Term, equal, equality, explain};
 use super::{Context, Resolver, SQL_BYTES_MAX, invalid};
 use crate::template::{
@@ -30,7 +30,7 @@ impl Resolver<'_> {
         let mut all = Vec::new();
         let mut conjuncts = chain(tree, &BinaryOperator::And);
         let has_and = |it: &Term| it.data_type() == DataType::Boolean && it.text.contains(" AND ");
-        if scope.sets.is_some() && scope.groups.into_iter().flatten().any(has_and) {
+        if scope.has_sets && scope.groups.into_iter().flatten().any(has_and) {
             // The whole may be a group. Only then, since its subqueries are no longer conjuncts.
             conjuncts = vec![tree];
         }
@@ -69,9 +69,6 @@ impl Resolver<'_> {
         if let Some(term) = self.subquery(tree, false, scope)? {
             return Ok(term);
         }
-        if let Some(tree) = scope.nearest_sets().and_then(|it| as_duckdb_parses(tree, it)) {
-            return self.term(&tree, scope, depth);
-        }
         let (text, trees) = match tree {
             Expr::Value(it) if it.value == Value::Null => {
                 return Ok(self.call(Template::null(), &[]));
@@ -105,7 +102,8 @@ impl Resolver<'_> {
             _ if terms.is_empty() => text.clone(),
             _ => text.to_lowercase(),
         };
-        let text = Template { text, ..Template::test("") }.fill(&fillings);
+        let root = Template { text, ..Template::test("") };
+        let text = root.fill(&fillings);
         let mut term = self.typed_call(text.clone(), kind(tree, &terms), &operands);
         if !operands.is_empty() && can_fail(tree, &terms, &term.data_type()) {
             self.resolved.fallible.insert(text.clone());
@@ -118,7 +116,10 @@ impl Resolver<'_> {
                 let text = first.clone();
                 term = self.typed_call(text, kind(tree, &terms), &operands);
             }
-            if scope.context.outer.and_then(Scope::nearest_sets).is_some() {
+            if scope.is_under_sets() && !term.is_constant() {
+                self.mentions.push(Mention::new(&term, tree, &root.text));
+            }
+            if scope.context.outer.is_some_and(Scope::is_under_sets) {
                 self.within_subtotals.insert(xxh3_128(term.sql.as_bytes()));
             }
         }

@@ -61,7 +61,7 @@ impl Resolver<'_> {
                     Tables {
                         sql,
                         columns: [left.columns, tables.columns].concat(),
-                        order: left.order.joined().max(tables.order.joined()),
+                        order: left.order.crossed(tables.order),
                     }
                 }
             });
@@ -80,7 +80,7 @@ impl Resolver<'_> {
                 named(self.table(table, parts(name)[0].span, context)?, own_name, alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
-                let relation = self.query(subquery, context)?;
+                let relation = self.query_in_from(subquery, context)?;
                 named(
                     Relation { sql: format!("({})", relation.sql), ..relation },
                     None,
@@ -106,7 +106,7 @@ impl Resolver<'_> {
             (with.as_deref(), &name)
         {
             if table.alias.name.value.eq_ignore_ascii_case(name) {
-                let relation = renamed(self.query(&table.query, context)?, &table.alias)?;
+                let relation = renamed(self.query_in_from(&table.query, context)?, &table.alias)?;
                 let number = self.resolved.repeats.add_copy(table.alias.name.span, place);
                 let mark = self.call(Template::test("").of_kind(Kind::With(number)), &[]);
                 let sql = format!("(SELECT * FROM ({}) WHERE {})", relation.sql, mark.sql);
@@ -192,9 +192,9 @@ impl Resolver<'_> {
         let words = if join.global { "ASOF" } else { words };
         let sql = format!("{} {words} JOIN {}{condition}", left.sql, right.sql);
         let order = match how {
-            _ if words == "CROSS" => left.order.joined().max(right.order.joined()),
+            _ if words == "CROSS" => left.order.clone().crossed(right.order.clone()),
             JoinType::Right | JoinType::Full => Order::None,
-            _ => left.order.joined(),
+            _ => left.order.clone().joined(),
         };
         let mut tables = Tables { sql, columns, order };
         for key in keys.iter().filter(|_| how.emits_pairs()) {
@@ -222,7 +222,7 @@ impl Resolver<'_> {
 
     /// Puts one column in the place of the two of a `USING`.
     fn merge(&mut self, tables: &mut Tables, key: &Sides<&Column>, how: JoinType) -> Result<()> {
-        let Tables { sql, columns, .. } = tables;
+        let Tables { sql, columns, order } = tables;
         let mut merged = Column::clone(if how == JoinType::Right { key.right } else { key.left });
         let members = |it: &Column| {
             if it.members.is_empty() { vec![it.term.clone()] } else { it.members.clone() }
@@ -239,7 +239,9 @@ impl Resolver<'_> {
                 let choice = Template { text, data_type: own.clone(), kind: Kind::Fence };
                 let choice = self.call(choice, &members).sql;
                 merged.term = self.column(&merged.name, own, 0)?;
-                let others = columns.iter().flat_map(|it| it.term.operands.keys());
+                let others =
+                    columns.iter().map(|it| &it.term).chain(order.keys().iter().map(|it| &it.0));
+                let others = others.flat_map(|it| it.operands.keys());
                 let others = joined(BTreeSet::from_iter(others), ", ");
                 *sql = format!("(SELECT {choice} AS {}, {others} FROM {sql})", merged.term.sql);
             } else {

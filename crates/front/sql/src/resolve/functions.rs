@@ -126,7 +126,7 @@ impl Resolver<'_> {
     pub(super) fn aggregate(
         &mut self,
         call: &Function,
-        &Arguments { name, list: arguments, is_distinct, order, .. }: &Arguments,
+        given @ &Arguments { name, list: arguments, is_distinct, order, .. }: &Arguments,
         over: Option<&Over>,
         scope: &Scope,
     ) -> Result<Term> {
@@ -135,11 +135,14 @@ impl Resolver<'_> {
             [key] if takes_order(name) => Some(key),
             _ => return Err(unsupported(call)),
         };
-        if scope.order.decides(name) && order.is_none() && takes_order(name) {
-            return Err(super::inherited_order(name));
+        if order.is_none() && takes_order(name) {
+            let keys = scope.order.keys_for(name)?;
+            if let (Some([value]), false) = (given.trees().as_deref(), keys.is_empty()) {
+                return self.first_by(call, name, value, keys, scope);
+            }
         }
-        let sets = over.and(scope.sets);
-        let (scope, mut terms) = (&Scope { groups: None, sets, ..scope.clone() }, Vec::new());
+        let has_sets = over.is_some() && scope.has_sets;
+        let (scope, mut terms) = (&Scope { groups: None, has_sets, ..scope.clone() }, Vec::new());
         let mut tuple = &[][..];
         for argument in arguments {
             match argument {

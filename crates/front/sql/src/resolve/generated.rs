@@ -101,7 +101,11 @@ impl Resolver<'_> {
             joined(kept, ", "),
             left.sql
         );
-        let relation = Relation { sql, columns: vec![(call.column(), column)], order: left.order };
+        let relation = Relation {
+            sql,
+            columns: vec![(call.column(), column)],
+            order: left.order.without_keys(),
+        };
         let own = named(relation, Some(call.name.clone()), call.alias)?;
         Ok(Tables { columns: [left.columns, own.columns].concat(), ..own })
     }

@@ -40,6 +40,16 @@ impl Groups {
         self.terms.is_empty() && self.sets.is_empty()
     }
 
+    /// Those that may be computed from other groups, which some set has as nulls.
+    pub fn computable_from_others(&self) -> impl Iterator<Item = &Term> {
+        let is_within = |part: &Term, whole: &Term| {
+            part.weight < whole.weight
+                && part.operands.keys().all(|it| whole.operands.contains_key(it))
+        };
+        let all = if self.sets.is_empty() { &[][..] } else { &self.terms };
+        all.iter().filter(move |whole| all.iter().any(|part| is_within(part, whole)))
+    }
+
     fn add(&mut self, term: &Term) -> usize {
         self.terms.iter().position(|it| it.sql == term.sql).unwrap_or_else(|| {
             self.terms.push(term.clone());

@@ -13,6 +13,7 @@ mod functions;
 mod generated;
 mod groups;
 mod naming;
+mod order;
 mod repeats;
 mod scope;
 mod select;
@@ -36,6 +37,7 @@ use crate::{Result, Setting, SqlError, Table, TableName, quote};
 pub use from::{NamedTable, own_name, table_name};
 use groups::Groups;
 pub use naming::Unique;
+use order::Order;
 use repeats::Repeats;
 use scope::Scope;
 use term::{Id, Term};
@@ -81,45 +83,18 @@ struct Resolver<'a> {
     spellings: HashMap<u128, String>,
     /// The hashes of the expressions in subqueries that are computed for the rows of grouping sets.
     within_subtotals: HashSet<u128>,
+    mentions: Vec<spelling::Mention>,
     /// What DataFusion takes for window functions in the queries that are being resolved, and whether each is an
     /// `unnest`.
     window_calls: Vec<(String, bool)>,
 }
 
-/// A query in plain SQL, and its columns under the user's names.
+/// A query in plain SQL, and its columns under the user's names. It also yields the keys of its order.
 #[derive(Clone)]
 struct Relation {
     sql: String,
     columns: Vec<(String, Term)>,
     order: Order,
-}
-
-/// The order in which DuckDB would pass rows on, where a statement could rely on that.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Order {
-    #[default]
-    None,
-    /// That of an `ORDER BY`, before a join.
-    Joined,
-    /// That of a series or of `VALUES`.
-    Generated,
-    Sorted,
-}
-
-impl Order {
-    fn is_some(self) -> bool {
-        self != Order::None
-    }
-
-    /// Whether it decides which row the function picks. After a join, nobody counts on that for `any_value`.
-    fn decides(self, function: &str) -> bool {
-        self.is_some() && !(self == Order::Joined && matches!(function, "any_value" | "arbitrary"))
-    }
-
-    /// What a join leaves of it, for the side that it reads row by row.
-    fn joined(self) -> Order {
-        if matches!(self, Order::Joined | Order::Sorted) { Order::Joined } else { Order::None }
-    }
 }
 
 /// What surrounds a query.
@@ -158,6 +133,7 @@ pub fn resolve(query: &Query, setting: &Setting) -> Result<Resolved> {
         copied_bytes: 0,
         spellings,
         within_subtotals: HashSet::new(),
+        mentions: Vec::new(),
         window_calls,
     };
     let Relation { sql, columns, .. } = match Write::of(query)? {
@@ -251,11 +227,6 @@ fn without_brackets(query: &Query) -> &Query {
 
 fn invalid<T>(message: impl Into<String>) -> Result<T> {
     Err(SqlError::Invalid(message.into()))
-}
-
-/// Rows have no order here, so what relies on that of a subquery would give other rows than in DuckDB.
-fn inherited_order(part: &str) -> SqlError {
-    SqlError::Unsupported(format!("`{part}` that takes its order from a subquery's ORDER BY"))
 }
 
 /// Refuses the first of these clauses that is present.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use sqlparser::ast::{Expr, GroupByExpr, Ident, NamedWindowDefinition};
+use sqlparser::ast::{Expr, Ident, NamedWindowDefinition};
 
 use super::expression::bare;
 use super::term::Term;
@@ -30,10 +30,12 @@ pub struct Scope<'a> {
     pub groups: Option<&'a [Term]>,
     /// The items of `GROUP BY` as written. Present in `HAVING` and `QUALIFY`.
     pub group_by: Option<&'a [Expr]>,
-    /// Present if its expressions are those of grouping sets, or are computed from their rows.
-    pub sets: Option<&'a GroupByExpr>,
+    /// Whether its expressions are those of grouping sets, or are computed from their rows.
+    pub has_sets: bool,
     pub windows: &'a [NamedWindowDefinition],
-    pub(super) order: Order,
+    /// That of the rows of `FROM`, which windows see unless those are grouped.
+    pub(super) order: &'a Order,
+    pub is_grouped: bool,
     pub(super) context: Context<'a>,
 }
 
@@ -51,9 +53,10 @@ impl<'a> Scope<'a> {
             aliases: &[],
             groups: None,
             group_by: None,
-            sets: None,
+            has_sets: false,
             windows: &[],
-            order: Order::None,
+            order: &Order::None,
+            is_grouped: false,
             context: context.clone(),
         }
     }
@@ -86,9 +89,9 @@ impl<'a> Scope<'a> {
         }
     }
 
-    /// Its [sets](Scope::sets), or those of an outer query.
-    pub fn nearest_sets(&self) -> Option<&GroupByExpr> {
-        self.sets.or_else(|| self.context.outer?.nearest_sets())
+    /// Whether it [has sets](Scope::has_sets), or an outer query has.
+    pub fn is_under_sets(&self) -> bool {
+        self.has_sets || self.context.outer.is_some_and(Scope::is_under_sets)
     }
 
     /// Whether a word such as `current_date` is a name here. As in DuckDB, no name of an outer query counts, and

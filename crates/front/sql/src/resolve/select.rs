@@ -25,6 +25,7 @@ struct Body<'a> {
     clauses: String,
     distinct: Option<&'a Distinct>,
     inherited: Order,
+    yields_keys: bool,
     /// How many of the resolver's `window_calls` belong to outer queries.
     outer_calls: usize,
 }
@@ -33,6 +34,24 @@ impl Resolver<'_> {
     pub(super) fn query<'a>(
         &mut self,
         query: &'a Query,
+        context: &Context<'a>,
+    ) -> Result<Relation> {
+        self.query_with(query, false, context)
+    }
+
+    /// The same, with further columns for the keys of its [`Order`].
+    pub(super) fn query_in_from<'a>(
+        &mut self,
+        query: &'a Query,
+        context: &Context<'a>,
+    ) -> Result<Relation> {
+        self.query_with(query, true, context)
+    }
+
+    fn query_with<'a>(
+        &mut self,
+        query: &'a Query,
+        yields_keys: bool,
         context: &Context<'a>,
     ) -> Result<Relation> {
         self.count_relation()?;
@@ -56,7 +75,7 @@ impl Resolver<'_> {
         ])?;
         let context = context.clone().with_tables_of(with.as_ref())?;
         if let SetExpr::Select(select) = &**body {
-            return self.nested(|it| it.select(select, Some(query), &context));
+            return self.nested(|it| it.select(select, Some(query), yields_keys, &context));
         }
         let Relation { sql, columns: items, order } = self.set(body, &context)?;
         let scope = Scope { aliases: &items.clone(), ..Scope::new(&[], &context) };
@@ -65,6 +84,7 @@ impl Resolver<'_> {
             clauses: format!("FROM ({sql})"),
             distinct: None,
             inherited: order,
+            yields_keys,
             outer_calls: self.window_calls.len(),
         };
         self.nested(|it| it.finish(body, Some(query), &scope))
@@ -74,17 +94,19 @@ impl Resolver<'_> {
         &mut self,
         select: &Select,
         query: Option<&Query>,
+        yields_keys: bool,
         context: &Context,
     ) -> Result<Relation> {
         refuse_other_dialects(select)?;
         let (from, outer_calls) = (self.from(&select.from, context)?, self.window_calls.len());
         let scope = Scope {
-            sets: Some(&select.group_by).filter(|it| has_sets(it)),
+            has_sets: has_sets(&select.group_by),
             windows: &select.named_window,
-            order: from.order,
+            order: &from.order,
+            is_grouped: !matches!(&select.group_by, GroupByExpr::Expressions(it, _) if it.is_empty()),
             ..Scope::new(&from.columns, context)
         };
-        let (mut items, mut aliases) = (Vec::new(), Vec::new());
+        let (mut items, mut aliases, first_mention) = (Vec::new(), Vec::new(), self.mentions.len());
         for item in &select.projection {
             items.extend(self.item(item, &Scope { aliases: &aliases, ..scope.clone() })?);
             if let SelectItem::ExprWithAlias { .. } = item {
@@ -100,7 +122,7 @@ impl Resolver<'_> {
             if select.from.is_empty() { String::new() } else { format!("FROM {}", from.sql) };
         if let Some(condition) = &select.selection {
             clauses +=
-                &self.condition("WHERE", condition, &Scope { sets: None, ..scope.clone() })?;
+                &self.condition("WHERE", condition, &Scope { has_sets: false, ..scope.clone() })?;
         }
         let groups = self.groups(&select.group_by, &items, &scope)?;
         if !groups.is_empty() {
@@ -125,10 +147,14 @@ impl Resolver<'_> {
                 clauses += &format!(" AND {}", self.call(Template::test("true"), &[numbered]).sql);
             }
         }
-        let inherited = if groups.is_empty() { from.order } else { Order::None };
+        let is_aggregated = !groups.is_empty()
+            || select.having.is_some()
+            || items.iter().any(|it| it.1.has_aggregate);
+        let inherited = if is_aggregated { Order::None } else { from.order.clone() };
         let distinct = select.distinct.as_ref();
-        let body = Body { items, clauses, distinct, inherited, outer_calls };
+        let body = Body { items, clauses, distinct, inherited, yields_keys, outer_calls };
         let relation = self.finish(body, query, &scope)?;
+        self.check_spellings(&groups, first_mention)?;
         self.check_subqueries_of(&groups).map(|()| relation)
     }
 
@@ -158,8 +184,8 @@ impl Resolver<'_> {
 
     /// Applies `DISTINCT`, `ORDER BY` and `LIMIT`.
     fn finish(&mut self, body: Body, query: Option<&Query>, scope: &Scope) -> Result<Relation> {
-        let Body { items, clauses, distinct, inherited, outer_calls } = body;
-        let order = self.order(query, &items, scope)?;
+        let Body { items, clauses, distinct, inherited, yields_keys, outer_calls } = body;
+        let mut order = self.order(query, &items, scope)?;
         let (skipped, limit) = query.map(limits).transpose()?.unwrap_or_default();
         let is_limited = skipped > 0 || limit.is_some();
         let on = match distinct {
@@ -174,13 +200,30 @@ impl Resolver<'_> {
             return Err(crate::SqlError::Unsupported(part.into()));
         }
         let needs_order = is_limited || !on.is_empty();
-        if needs_order && inherited.is_some() && order.is_empty() {
-            return Err(super::inherited_order(if is_limited { "LIMIT" } else { "DISTINCT ON" }));
-        }
-        let passed_on = if order.is_empty() { inherited } else { Order::Sorted };
+        let is_distinct = distinct == Some(&Distinct::Distinct);
+        let is_selected = |it: &(Term, String)| items.iter().any(|item| item.1.sql == it.0.sql);
+        let inherited = match inherited {
+            // The keys say nothing of the order of a list's elements.
+            _ if calls.iter().any(|it| it.1) => inherited.without_keys(),
+            // `DISTINCT` groups the rows.
+            Order::Sorted(keys) if is_distinct && !keys.iter().all(is_selected) => Order::None,
+            _ => inherited,
+        };
+        let passed_on = match order.is_empty() {
+            true if needs_order => {
+                order = inherited.keys_for(if is_limited { "LIMIT" } else { "DISTINCT ON" })?;
+                inherited
+            }
+            true => {
+                order.extend_from_slice(if yields_keys { inherited.keys() } else { &[] });
+                inherited
+            }
+            false => Order::Sorted(Vec::new()),
+        };
+        let yields_keys = yields_keys && (!is_distinct || order.iter().all(is_selected));
         let is_statement = query.is_some_and(|it| std::ptr::eq(it, self.statement));
         let numbered_rows_max = self.setting.numbered_rows_max.filter(|_| is_statement);
-        let needs_order = needs_order || numbered_rows_max.is_some();
+        let needs_order = needs_order || yields_keys || numbered_rows_max.is_some();
         // An aggregate in `ORDER BY` changes the rows, even if their order does not.
         let order =
             Vec::from_iter(order.into_iter().filter(|it| needs_order || it.0.has_aggregate));
@@ -196,7 +239,7 @@ impl Resolver<'_> {
         let on = Vec::from_iter(on.iter().map(&mut place));
         let order = Vec::from_iter(order.iter().map(|(term, direction)| (place(term), direction)));
         let mut relation = self.project(&all, &clauses)?;
-        if distinct == Some(&Distinct::Distinct) {
+        if is_distinct {
             refuse([("DISTINCT, with ORDER BY of what is not selected", all.len() > visible)])?;
             relation = self.distinct(relation)?;
         }
@@ -217,12 +260,20 @@ impl Resolver<'_> {
             relation = self
                 .project(&relation.columns, &format!("FROM ({}) QUALIFY {tests}", relation.sql))?;
         }
+        self.window_calls.truncate(outer_calls);
+        if yields_keys && !order.is_empty() {
+            let key = |&(at, direction): &(usize, &String)| {
+                (relation.columns[at].1.clone(), direction.clone())
+            };
+            relation.order = Order::Sorted(order.iter().map(key).collect());
+            relation.columns.truncate(visible);
+            return Ok(relation);
+        }
         if all.len() > visible {
             relation.columns.drain(visible..all.len());
             relation = self.project(&relation.columns, &format!("FROM ({})", relation.sql))?;
         }
-        self.window_calls.truncate(outer_calls);
-        Ok(Relation { order: passed_on, ..relation })
+        Ok(Relation { order: passed_on.without_keys(), ..relation })
     }
 
     fn number_tests(&mut self, number: &Term, skipped: u64, limit: Option<u64>) -> String {

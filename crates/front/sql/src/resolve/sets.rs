@@ -8,7 +8,7 @@ use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
 
 use super::chars::longest_char;
 use super::term::{Term, common_type, equal};
-use super::{Context, Relation, Resolver, invalid};
+use super::{Context, Order, Relation, Resolver, invalid};
 use crate::template::{Template, without_element};
 use crate::{Result, joined, quote, unsupported};
 
@@ -16,7 +16,9 @@ impl Resolver<'_> {
     pub(super) fn set<'a>(&mut self, set: &'a SetExpr, context: &Context<'a>) -> Result<Relation> {
         self.count_relation()?;
         let (operator, quantifier) = match set {
-            SetExpr::Select(select) => return self.nested(|it| it.select(select, None, context)),
+            SetExpr::Select(select) => {
+                return self.nested(|it| it.select(select, None, false, context));
+            }
             SetExpr::Query(query) => return self.query(query, context),
             SetExpr::SetOperation { op, set_quantifier, .. } => (op, set_quantifier),
             SetExpr::Values(values) => return self.values(values, context),
@@ -37,7 +39,7 @@ impl Resolver<'_> {
             Ok((self.set(it, context)?, self.relations - before))
         });
         let (mut branches, sizes): (Vec<_>, Vec<_>) = branches.collect::<Result<_>>()?;
-        let order = branches.iter().map(|it| it.order).max().unwrap_or_default();
+        let order = branches.iter().fold(Order::None, |all, it| all.united(&it.order));
 
         use SetQuantifier::{All, AllByName, ByName, Distinct, DistinctByName};
         if matches!(quantifier, ByName | AllByName | DistinctByName) {

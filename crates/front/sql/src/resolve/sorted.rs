@@ -9,9 +9,10 @@ use sqlparser::ast::{Expr, Function, OrderByExpr, OrderBySort, Value};
 
 use super::expression::bare;
 use super::functions::Arguments;
+use super::order::Keys;
 use super::scope::Scope;
 use super::term::Term;
-use super::{Resolver, inherited_order, invalid};
+use super::{Resolver, invalid};
 use crate::template::{Kind, Sorted, Sorting, Template, stored_type};
 use crate::{Result, SqlError, quote, unsupported};
 
@@ -29,7 +30,7 @@ impl Resolver<'_> {
         scope: &Scope,
     ) -> Result<Option<Term>> {
         let (scope, trees) = (
-            &Scope { groups: None, sets: None, ..scope.clone() },
+            &Scope { groups: None, has_sets: false, ..scope.clone() },
             given.trees().unwrap_or_default(),
         );
         let (value, fraction, is_descending) =
@@ -111,6 +112,32 @@ impl Resolver<'_> {
             .map(Some)
     }
 
+    /// `first`, `last` or `any_value`, in the order of these keys.
+    pub(super) fn first_by(
+        &mut self,
+        call: &Function,
+        name: &str,
+        value: &Expr,
+        keys: Keys,
+        scope: &Scope,
+    ) -> Result<Term> {
+        let scope = &Scope { groups: None, has_sets: false, ..scope.clone() };
+        let value = self.value(value, scope)?;
+        let (mut keys, mut order): (Vec<_>, Vec<_>) = keys.into_iter().map(parsed).unzip();
+        if name == "last" {
+            order.iter_mut().for_each(|it| *it = (!it.0, !it.1));
+        } else if name == "any_value" {
+            keys.insert(0, self.call(Template::test("$0 IS NULL"), &[&value]));
+            order.insert(0, (false, false));
+        }
+        let sorting = Sorting { order, value: Sorted::Picked(Template::test("$0 = 1").into()) };
+        let filter = call.filter.as_ref().map(|it| self.truth(it, scope)).transpose()?;
+        let operands = [&value].into_iter().chain(&keys).collect();
+        let picked =
+            self.sorted(call, sorting, (value.data_type(), false), operands, filter.as_ref())?;
+        Ok(Term { longest_char: value.longest_char, ..picked })
+    }
+
     /// A text if there is a separator, and otherwise a list.
     fn collected(
         &mut self,
@@ -120,12 +147,15 @@ impl Resolver<'_> {
         separator: Option<&str>,
         scope: &Scope,
     ) -> Result<Term> {
-        if scope.order.is_some() && given.order.is_empty() {
-            return Err(inherited_order(given.name));
-        }
         let value = self.value(value, scope)?;
-        let keys =
-            given.order.iter().map(|it| self.value(&it.expr, scope)).collect::<Result<Vec<_>>>()?;
+        let own = given.order.iter().map(|it| Ok((self.value(&it.expr, scope)?, direction(it)?)));
+        let (keys, order): (Vec<_>, Vec<_>) = match given.order {
+            // `DISTINCT` hashes the values, which ends their order.
+            [] if !given.is_distinct => {
+                scope.order.keys_for(given.name)?.into_iter().map(parsed).unzip()
+            }
+            _ => own.collect::<Result<_>>()?,
+        };
         if given.is_distinct && keys.iter().any(|it| it.sql != value.sql) {
             return invalid(format!(
                 "with DISTINCT, {} can be ordered only by its argument",
@@ -141,7 +171,6 @@ impl Resolver<'_> {
         };
         let value = value
             .ok_or_else(|| SqlError::Unsupported(format!("{}, of this type,", quote(call))))?;
-        let order = given.order.iter().map(direction).collect::<Result<_>>()?;
         let sorting = Sorting { order, value: Sorted::Collected(separator.map(str::to_owned)) };
         let filter = call.filter.as_ref().map(|it| self.truth(it, scope)).transpose()?;
         let operands = [&value].into_iter().chain(&keys).collect();
@@ -172,6 +201,11 @@ impl Resolver<'_> {
 fn direction(key: &OrderByExpr) -> Result<(bool, bool)> {
     super::functions::direction(&key.options)?;
     Ok((key.options.sort == Some(OrderBySort::Desc), key.options.nulls_first == Some(true)))
+}
+
+/// The same of an inherited key.
+fn parsed((key, direction): (Term, String)) -> (Term, (bool, bool)) {
+    (key, (direction.starts_with("DESC"), direction.ends_with("FIRST")))
 }
 
 fn as_fraction(tree: &Expr) -> Option<&str> {

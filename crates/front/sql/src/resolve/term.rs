@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use arrow_schema::DataType;
-use lazyjoin_predicate::{Columns, Expression, GEOMETRY, HUGEINT, PredicateError};
+use lazyjoin_predicate::{Columns, Expression, GEOMETRY, HUGEINT, PredicateError, Syntax, Unit};
 
 use super::Resolver;
 use crate::template::{Aggregation, Equality, Kind, Template, Windowing, hole};
@@ -79,6 +79,12 @@ impl Term {
         self.typed.clone().unwrap_or(DataType::Null)
     }
 
+    /// See [`Syntax::meaning`]. What the evaluator does not take means only itself.
+    pub fn meaning(&self) -> String {
+        let meaning = Syntax::parse(&self.text).and_then(|it| it.meaning(&columns_of(&[self])));
+        meaning.unwrap_or_else(|_| self.sql.clone())
+    }
+
     /// Fails unless the evaluator accepts it.
     pub fn checked(self, written: impl Display) -> Result<Term> {
         match self.typed {
@@ -141,6 +147,14 @@ impl Resolver<'_> {
         if term.data_type() == *to {
             return Some(term.clone());
         }
+        // A cast would make it forget what it counts.
+        if *to == DataType::Int64 && Unit::of(&term.data_type()).is_some() {
+            return Some(self.typed_call(
+                Template::test("coalesce($0)").text,
+                Kind::Strict,
+                &[term],
+            ));
+        }
         // SQL here has no name for a geometry, whose values are bytes.
         let to = if *to == GEOMETRY { &DataType::Binary } else { to };
         let cast = Template::cast(to)?;
@@ -179,12 +193,15 @@ fn type_of(template: &Template, operands: &[&Term]) -> Result<DataType, Predicat
     if template.equality().is_some_and(|it| matches!(it.compared_as, DataType::Struct(_))) {
         return Ok(DataType::Boolean);
     }
-    let text = applied(template, operands);
+    Expression::type_of(&applied(template, operands), &columns_of(operands))
+}
+
+fn columns_of(operands: &[&Term]) -> Columns {
     let columns = BTreeMap::from_iter(operands.iter().flat_map(|it| &it.operands));
     let names = Vec::from_iter(columns.keys().map(ToString::to_string));
     let columns =
         Vec::from_iter(names.iter().map(String::as_str).zip(columns.into_values().cloned()));
-    Expression::type_of(&text, &Columns::new(&columns))
+    Columns::new(&columns)
 }
 
 pub fn common_type(terms: &[&Term]) -> Option<DataType> {

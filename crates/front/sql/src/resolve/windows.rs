@@ -12,7 +12,7 @@ use super::functions::{Arguments, direction};
 use super::scope::Scope;
 use super::select::whole_number;
 use super::term::{Term, common_type};
-use super::{Resolver, inherited_order, invalid};
+use super::{Resolver, invalid};
 use crate::template::{Kind, Template, Windowing, hole};
 use crate::{Result, SqlError, joined, quote, unsupported};
 
@@ -35,18 +35,19 @@ impl Resolver<'_> {
         scope: &Scope,
     ) -> Result<Term> {
         use WindowFunction::*;
-        let (over, name) = (self.over(window, scope)?, given.name);
+        let (mut over, name) = (self.over(window, scope)?, given.name);
         let goes_by_rows =
             [over.frame.start, over.frame.end].iter().any(|it| matches!(it, FrameEdge::Rows(_)));
         let is_picking = matches!(name, "first" | "last" | "any_value" | "arbitrary");
         let is_aggregate = lazyjoin_rows::is_aggregate(name) && !is_picking;
         let is_rank = name.contains("rank") || name == "cume_dist";
-        if scope.order.decides(name)
-            && over.order.is_empty()
-            && !is_rank
-            && (goes_by_rows || !is_aggregate)
+        if over.order.is_empty() && !scope.is_grouped && !is_rank && (goes_by_rows || !is_aggregate)
         {
-            return Err(inherited_order(&format!("{name}()")));
+            over.order = scope.order.keys_for(&format!("{name}()"))?;
+            // With no ORDER BY, all rows are peers.
+            if !goes_by_rows && !over.order.is_empty() {
+                over.frame = Frame::WHOLE;
+            }
         }
         if !given.order.is_empty() || (is_aggregate && given.skips_nulls.is_some()) {
             return Err(unsupported(call));

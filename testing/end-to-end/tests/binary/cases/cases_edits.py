@@ -131,7 +131,6 @@ def a_time_with_microseconds_can_be_set_in_a_column_of_milliseconds() -> str | N
 
 
 @case
-@known_issue("B659", "is None")
 def an_insert_reports_its_changed_rows() -> str | None:
     write("t/0.parquet", id=[0])
     with loaded("t") as nodes:
@@ -140,15 +139,47 @@ def an_insert_reports_its_changed_rows() -> str | None:
 
 
 @case
-@known_issue("B851", "[3.6, 3600.0]")
 def a_computed_duration_gets_the_unit_of_its_table() -> str | None:
-    write("t/0.parquet", wait=pa.array([3600 * 10**9], pa.duration("ns")))
-    write("new/0.parquet", wait=pa.array([3600 * 10**6], pa.duration("us")))
+    fine, coarse = pa.duration("ns"), pa.duration("us")
+    write(
+        "t/0.parquet",
+        wait=pa.array([3600 * 10**9], fine),
+        waits=pa.array([[3600 * 10**9]], pa.list_(fine)),
+    )
+    write(
+        "new/0.parquet",
+        wait=pa.array([3600 * 10**6], coarse),
+        waits=pa.array([[3600 * 10**6]], pa.list_(coarse)),
+    )
+    values = [
+        "SELECT coalesce(wait, 0) AS wait FROM new",
+        "SELECT CASE WHEN wait > 0 THEN - (0 - wait) END AS wait FROM new",
+        "SELECT max(wait + 0) AS wait FROM new",
+        "SELECT lag(it, 0) OVER () AS wait FROM (SELECT DISTINCT abs(wait) AS it FROM new)",
+        "SELECT 0 AS wait WHERE false UNION ALL SELECT wait FROM new",
+        "SELECT unnest(waits) AS wait FROM new",
+        "SELECT wait::BIGINT * 1000 AS wait FROM new",
+    ]
     with loaded("t", "new") as nodes:
-        nodes.outcome("sql", "SELECT coalesce(wait, 0) AS wait FROM new", "--into=t", "--append")
-        counts = nodes.must("sql", "SELECT wait::BIGINT FROM t")["values"]
-        seconds = sorted(int(it) / 10**9 for [it] in counts)
-        return unless(set(seconds) == {3600}, f"the table has {seconds} seconds")
+        for query in values:
+            nodes.must("sql", query, "--into=t", "--append")
+            nodes.must("sql", f"INSERT INTO t (wait) VALUES (({query}))")
+        nodes.must("sql", values[0], "--into=stored")
+        nodes.must("sql", "FROM stored", "--into=t", "--append")
+        nodes.must("sql", "SELECT list(wait) AS waits FROM new", "--into=t", "--append")
+        nodes.must("sql", "UPDATE t SET wait = new.wait + 0 FROM new WHERE t.wait IS NULL")
+        merge = "MERGE INTO t USING new ON false WHEN NOT MATCHED THEN INSERT (wait) VALUES"
+        nodes.must("sql", f"{merge} (greatest(new.wait, 0))")
+        nodes.must("sql", "UPDATE t SET wait = wait * 2 // 2")
+        # It may be twice the time, or the same time in another unit.
+        for doubtful in ["wait * 2", "wait // 2", "sum(wait)", "avg(wait)"]:
+            query = f"SELECT {doubtful} AS wait FROM new"
+            for words in [[query, "--into=t", "--append"], [f"INSERT INTO t (wait) {query}"]]:
+                if (ended := nodes.outcome("sql", *words)).code != 2:
+                    return f"`{words[0]}` {ended}"
+        both = "SELECT wait::BIGINT FROM t UNION ALL SELECT unnest(waits)::BIGINT FROM t"
+        seconds = [int(it) / 10**9 for [it] in nodes.must("sql", both)["values"]]
+        return unless(seconds == [3600] * 20, f"the table has {seconds} seconds")
 
 
 @case

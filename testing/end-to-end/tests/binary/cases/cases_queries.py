@@ -7,7 +7,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
-from rig import ALONE, Outcome, arrow, case, known_issue, outcome, unless, write
+from rig import ALONE, Outcome, arrow, case, outcome, unless, write
 
 
 def table(name: str, query: str) -> None:
@@ -80,15 +80,25 @@ def a_geometry_as_text_is_not_its_bytes() -> str | None:
 
 
 @case
-def an_order_that_comes_through_a_join_is_kept_or_refused() -> str | None:
+def an_order_that_comes_through_a_join_is_kept() -> str | None:
     table("scans", "SELECT i % 40 AS depot, i % 40 * 7 % 40 AS kg FROM range(400) t(i)")
     ranked = "(SELECT depot, sum(kg) AS kg FROM scans GROUP BY depot ORDER BY kg DESC)"
+    hidden = "(SELECT depot FROM scans GROUP BY depot ORDER BY depot % 5 DESC, max(kg))"
     rows = f"{ranked}, (SELECT sum(kg) AS total FROM scans)"
     return difference(
         f"SELECT depot, total FROM {rows} LIMIT 3",
         f"SELECT depot, total, row_number() OVER () FROM {rows}",
         f"SELECT string_agg(depot) FROM {rows} WHERE kg > total * 0.044",
-        may_refuse=True,
+        f"SELECT first(depot), last(depot), any_value(nullif(depot, 17)), list(depot) FROM {rows}",
+        f"SELECT DISTINCT ON (depot % 3) depot FROM {rows}",
+        f"SELECT count(*) FROM {rows} LIMIT 1",
+        f"SELECT depot, lag(depot) OVER (), last_value(depot) OVER (), sum(kg) OVER (ROWS 1 PRECEDING) FROM {rows}",
+        f"WITH w AS {hidden} SELECT depot FROM w WHERE depot < (SELECT max(depot) FROM w) LIMIT 4 OFFSET 1",
+        f"SELECT depot FROM (SELECT depot + 1 AS depot FROM {hidden} WHERE depot > 3) LIMIT 5",
+        f"SELECT depot % 2, first(depot) FROM {hidden} GROUP BY 1",
+        f"SELECT depot FROM {hidden} LEFT JOIN (SELECT 3 AS depot) USING (depot) LIMIT 5",
+        f"SELECT * FROM (FROM {hidden} LIMIT 9) LIMIT 2",
+        f"SELECT count(*) FROM (SELECT DISTINCT depot % 7 FROM {hidden} JOIN scans USING (depot) LIMIT 5)",
     )
 
 
@@ -128,14 +138,32 @@ def the_memory_that_a_long_aggregate_asks_for_is_enough() -> str | None:
 
 
 @case
-@known_issue("B780", "and DuckDB")
 def a_time_with_a_zone_keeps_its_offset_as_text() -> str | None:
-    table("shifts", "SELECT TIMETZ '10:00:00+00' AS starts")
-    return difference("SELECT starts::VARCHAR FROM shifts", may_refuse=True)
+    starts = "TIMETZ '10:00:00+00' AS starts"
+    table("shifts", f"SELECT {starts}, TIME '11:00' AS plain, {{'first': starts}} AS parts")
+    values = ["starts", "plain", "starts::TIME", "starts + INTERVAL 1 HOUR", "parts.first"]
+    values += ["coalesce(starts, '09:00')", "greatest(starts, starts)", "max(starts)"]
+    values += ["DATE '2027-01-01' + starts", "starts || '!'", "string_agg(starts)"]
+    return difference(
+        *(f"SELECT ({it})::VARCHAR FROM shifts" for it in values),
+        "SELECT it::VARCHAR FROM (SELECT DISTINCT starts + INTERVAL 1 HOUR AS it FROM shifts)",
+        "SELECT starts::VARCHAR FROM (SELECT starts FROM shifts UNION SELECT NULL)",
+        "SELECT a.starts::VARCHAR FROM shifts a FULL JOIN shifts b USING (starts)",
+    )
 
 
 @case
-@known_issue("B781", "and DuckDB")
 def the_least_timestamp_is_finite() -> str | None:
-    write("times/0.parquet", t=pa.array([-(2**63)], pa.timestamp("us")))
-    return difference("SELECT isfinite(t) FROM times", may_refuse=True)
+    least = [-(2**63), 1 - 2**63, 0]
+    write("times/0.parquet", t=pa.array(least, pa.timestamp("us")))
+    write("early/0.parquet", t=pa.array(least[:2], pa.timestamp("us")))
+    values = ["t", "isfinite(t)", "year(t)", "t::DATE", "t::TIMESTAMPTZ", "epoch_us(t)"]
+    tests = ["t::DATE = '-infinity'", "t::DATE > '-infinity'", "t < '-infinity'"]
+    return difference(
+        *(f"SELECT ({it})::VARCHAR FROM times" for it in values),
+        *(
+            f"SELECT count(*) FILTER ({test}) = (SELECT count(*) FROM {it} WHERE {test}) FROM {it}"
+            for it in ["times", "early"]
+            for test in tests
+        ),
+    )

@@ -176,7 +176,7 @@ cases! {
     a_series_up_to_infinity_is_refused,
     a_geometry_as_text_is_not_its_bytes,
     // B652
-    an_order_that_comes_through_a_join_is_kept_or_refused,
+    an_order_that_comes_through_a_join_is_kept,
     // B653
     an_append_of_other_ordered_categories_leaves_a_table_that_can_be_read,
     // B654

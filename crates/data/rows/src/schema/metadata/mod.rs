@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::categories::Categories;
+use super::units::Remembered;
 use super::{Evolution, Field, StoredAs};
 pub use spark::{VERSION_KEY as SPARK_VERSION_KEY, footer_entries as spark_footer_entries};
 
@@ -27,6 +28,8 @@ pub struct Metadata {
     pub pandas: Option<pandas::Column>,
     pub geo: Option<geo::Column>,
     pub categories: Categories,
+    #[serde(default, skip_serializing_if = "Remembered::is_empty")]
+    pub units: Remembered,
     /// These six describe a table's files, and are not passed on to a result.
     #[serde(default)]
     pub evolution: Evolution,
@@ -123,7 +126,8 @@ pub fn unify(ours: &Field, theirs: &Field, node: &Type) -> Option<Metadata> {
     let pandas = [&ours.pandas, &theirs.pandas].into_iter().flatten().cloned();
     let (pandas, evolution) =
         (pandas.reduce(pandas::Column::unify), ours.evolution.max(theirs.evolution));
-    Some(Metadata { spark, pandas, geo, categories, evolution, ..Metadata::default() })
+    let units = ours.units.unify(&theirs.units);
+    Some(Metadata { spark, pandas, geo, categories, units, evolution, ..Metadata::default() })
 }
 
 /// The keys and JSON documents of pandas and GeoParquet, which Arrow's readers look for in a footer
