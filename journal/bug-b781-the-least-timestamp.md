@@ -5,6 +5,7 @@ An independent review by a model found it. DuckDB takes it for a day in 290309 B
 **Cause.** `Moment::of` took all from the infinities outwards for infinite.
 
 **Fix.** Only those two values are infinite. A cast then no longer keeps the order of the two least values, on which skipping files relies. So a bound that is one of them counts as unknown after a cast.
+A first version also let a sum give the least value. The differential test of expressions showed that DuckDB calls that an overflow.
 
 **Test.** `the_least_timestamp_is_finite`.
 

@@ -18,6 +18,7 @@ use crate::{PredicateError, Result};
 
 /// The longest text of an interval.
 const INTERVAL_TEXT_BYTES: usize = 80;
+const UUID_BYTES: usize = 16;
 
 /// `CAST`, or `TRY_CAST` if it `is_lenient`.
 pub fn cast(operand: Expr, to: &DataType, is_lenient: bool) -> Result<Expr> {
@@ -46,6 +47,11 @@ pub fn cast(operand: Expr, to: &DataType, is_lenient: bool) -> Result<Expr> {
             "a FLOAT cannot be cast to text; cast it to DOUBLE or DECIMAL first".into(),
         )),
         (Binary, Utf8) => to_text.growing(Growth::Times(4)).call([operand], Utf8),
+        (&types::UUID, Binary) => {
+            Function::new(|it| crate::cast::cast(&it.arrays[0], &Binary, false))
+                .growing(Growth::Fixed(UUID_BYTES))
+                .call([operand], Binary)
+        }
         (Interval(_), Utf8) => {
             to_text.growing(Growth::Fixed(INTERVAL_TEXT_BYTES)).call([operand], Utf8)
         }

@@ -68,8 +68,7 @@ impl Moment {
         let half = (tick_nanos - i64::from(days < 0)) / 2;
         let within_day = nanos.checked_add(half)?.div_euclid(tick_nanos);
         let ticks = i128::from(days) * i128::from(DAY_NANOS / tick_nanos) + i128::from(within_day);
-        let infinity = i128::from(infinity(to));
-        (ticks.abs() < infinity || ticks == -infinity - 1).then_some(ticks as i64)
+        (ticks.abs() < infinity(to).into()).then_some(ticks as i64)
     }
 
     /// A day that the later month lacks becomes that month's last.
@@ -136,6 +135,12 @@ impl Moments {
 
 /// Casts between dates, timestamps and times of day.
 pub fn cast(values: &dyn Array, to: &DataType, is_lenient: bool) -> Result<ArrayRef> {
+    // The least value can be kept, though no computation may give it.
+    if matches!((values.data_type(), to), (Timestamp(own, _), Timestamp(unit, _)) if own == unit)
+        || values.data_type() == to
+    {
+        return typed(Moments::of(values)?.ticks, to);
+    }
     let is_time_of_timestamp = matches!((values.data_type(), to), (Timestamp(..), Time64(_)));
     // What is rounded up to midnight starts the next day.
     let rounded =
