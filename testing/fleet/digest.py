@@ -6,6 +6,7 @@ hashes) x (sum of its right hashes). That form needs only the inputs, and only o
 Hashes are made odd, because multiplying by an even number modulo 2^64 could erase a change in the other factor.
 """
 
+import math
 import sys
 from collections import defaultdict
 from pathlib import Path
@@ -17,6 +18,8 @@ from check import columns, hashable, name
 
 MODULUS = 2**64
 SAMPLE_ROWS = 2_000_000
+# How far a machine's clock may be off.
+CLOCK_SECONDS = 0.5
 
 
 class BadFile(Exception):
@@ -99,6 +102,20 @@ def find_problems(machines, expected):
     problems = [f"{segment} is on one machine only" for segment, found in copies.items() if len(found) < 2]
     problems += [f"the copies of {segment} differ" for segment, found in copies.items() if found.count(found[0]) < len(found)]
     return problems + compare(total(found[0] for found in copies.values()), expected)
+
+
+def find_lapses(machines: list[dict[str, list[list[float]]]], segments: set[str]) -> list[str]:
+    """The segments that lacked a copy for a while. `machines` has, for each machine, the spans of time in which it stored each file."""
+    spans = defaultdict(list)
+    for files in machines:
+        for segment in files.keys() & segments:
+            spans[segment] += [(since - CLOCK_SECONDS, until + CLOCK_SECONDS, id(files)) for since, until in files[segment]]
+
+    def has_lapsed(stays: list[tuple[float, float, int]]) -> bool:
+        moments = [0, *(until for _, until, _ in stays if until < math.inf)]
+        return any(len({machine for since, until, machine in stays if since <= moment < until}) < 2 for moment in moments)
+
+    return [f"{segment} was on fewer than two machines for a while" for segment in sorted(segments) if has_lapsed(spans[segment])]
 
 
 def compare(found, expected):

@@ -29,6 +29,7 @@ def record(machine, outcome, summary, reports):
     description, workers = dataset.description(machine), [reports[host] for host in machine.workers]
     problems = [summary["error"]] if "error" in summary else [w["problem"] for w in workers if "problem" in w]
     problems = problems or digest.find_problems([w["segments"] for w in workers], description["expected"])
+    problems = problems or digest.find_lapses([w["spans"] for w in workers], {name for w in workers for name in w["segments"]})
     samples = [(w["reference_bytes_per_row"], digest.total(w["segments"].values())[0]) for w in workers if w["segments"]]
     bytes_per_row = sum(size * rows for size, rows in samples) / max(1, sum(rows for _, rows in samples))
     reference_bytes = round(bytes_per_row * description["expected"][0])

@@ -5,17 +5,20 @@ Every machine runs this at once, and they keep in step through what they post on
     every machine    the client      then
     wiped        ->  all-wiped       the nodes start, and the client attaches the tables
     ready        ->  timing          the join starts, and each victim inflicts its own faults
-                     end, version    the coordinators are killed
+                     end, version    the workers watch their stores while files move
+                     settled         the coordinators are killed
     stopped                          the workers digest their segments
     report       ->  checked         the client compares the digests, and prints the figures
 """
 
 import json
+import math
 import os
 import random
 import subprocess
 import time
 import zlib
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import nullcontext
 
@@ -24,13 +27,16 @@ import digest
 import events
 import figures
 from cold import cold
-from machine import processor_speed
+from machine import Machine, processor_speed
 
 SAMPLE_SECONDS = 1.0
 # The join starts this long after its start time is posted, so that every machine has read it.
 NOTICE_SECONDS = 2.0
 # The segments of tasks that another attempt beat are deleted just after the commit. Until then they look like doubled rows.
-SETTLE_SECONDS = 5.0
+# Rebalancing has begun by then too.
+SETTLE_SECONDS = 10.0
+REBALANCING_SECONDS_MAX = 300
+WATCH_SECONDS = 0.1
 UP_SECONDS_MAX = 120
 
 # The faults that a machine can inflict on itself.
@@ -105,9 +111,14 @@ def run_as_client(machine, scenario, run, placement):
     options = ["--placement", placement] + (["--copies-across", "machines"] if plan["setup"]["copies_across_machines"] else [])
     summary = machine.run_client("join", *dataset.TABLES, "--on", dataset.KEY, "--into", "result", *options, log=run)
     seconds = time.time() - start
-    board.post(f"{run}/end", start + seconds)
+    board.post(f"{run}/end", True)
     versions = {table["name"]: table["version"] for table in machine.run_client_or_exit("tables")["tables"]}
     board.post(f"{run}/version", versions.get("result"))
+    time.sleep(SETTLE_SECONDS)
+    deadline = time.monotonic() + REBALANCING_SECONDS_MAX
+    while machine.run_client_or_exit("status")["balance"]["state"] == "rebalancing" and time.monotonic() < deadline:
+        time.sleep(1)
+    board.post(f"{run}/settled", True)
     reports = dict(zip(machine.options.hosts[1:], board.gather(machine.options.hosts[1:], f"{run}/report")))
     outcome = {"run": run, "scenario": scenario, "placement": placement, "seconds": seconds, "calm_seconds": calm_seconds}
     outcome["victims"] = [machine.workers[victim] for fault in plan["faults"] for victim in fault["victims"]]
@@ -140,15 +151,17 @@ def run_as_node(machine, scenario, run):
     machine.set_health()
     report = {"samples": samples, "peak_memory_bytes": machine.peak_memory_bytes(), "cores": os.cpu_count(), "speed": speed, "segments": {}}
     version = board.read(machine.client, f"{run}/version")
+    with ThreadPoolExecutor(1) as pool:
+        spans = pool.submit(watch_store, machine, version, run) if machine.is_worker and version else None
+        # The log is read now, so that the figures leave out the moves.
+        report["worker"] = events.convert(machine.logs / f"{run}.log", timing["start"], machine.work / "events.parquet")
+        board.post_file(f"{run}/events", machine.work / "events.parquet")
     if not machine.is_worker:
-        time.sleep(max(0, end.result() + SETTLE_SECONDS - time.time()))
+        board.read(machine.client, f"{run}/settled")
         machine.kill("node")
         board.post(f"{run}/stopped", True)
-    elif version:
-        board.gather(machine.coordinators, f"{run}/stopped")
-        report |= check_store(machine, version, run)
-    report["worker"] = events.convert(machine.logs / f"{run}.log", timing["start"], machine.work / "events.parquet")
-    board.post_file(f"{run}/events", machine.work / "events.parquet")
+    elif spans:
+        report |= {"spans": spans.result()} | check_store(machine, version, run)
     return report
 
 
@@ -158,6 +171,28 @@ def own_steps(machine, plan, leader):
         return [{"at": step["at"], "health": step["health"][machine.workers.index(machine.host)]} for step in plan["steps"]]
     kills = [fault for fault in plan["faults"] if fault["harm"] == "kill-leader" and leader == f"{machine.host}:{machine.options.port}"]
     return [{"at": kill["from_seconds"], "health": {"is_lost": True}} for kill in kills]
+
+
+def watch_store(machine: Machine, version: str, run: str) -> dict[str, list[list[float]]]:
+    """The spans of time in which this worker may have had each segment, until the coordinators stop.
+
+    A copy that a move loses is soon repaired, so the last look alone would not show it.
+    """
+    spans, before, looked = defaultdict(list), set[str](), 0.0
+    with ThreadPoolExecutor(1) as pool:
+        stopped = pool.submit(machine.board.gather, machine.coordinators, f"{run}/stopped")
+        while True:
+            is_last, began = stopped.done(), time.time()
+            found = {path.name for path in (machine.data / "store" / version).glob("*.parquet")}
+            for name in found - before:
+                spans[name].append([looked, math.inf])
+            for name in before - found:
+                spans[name][-1][1] = time.time()
+            if is_last:
+                stopped.result()
+                return spans
+            before, looked = found, began
+            time.sleep(WATCH_SECONDS)
 
 
 def check_store(machine, version, run):

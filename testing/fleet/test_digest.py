@@ -1,5 +1,6 @@
 """Checks that the digest accepts a right result that is spread over machines, and rejects each kind of wrong one."""
 
+import math
 import tempfile
 import unittest
 from pathlib import Path
@@ -49,6 +50,17 @@ class DigestTest(unittest.TestCase):
         right = self.segments()
         self.assertTrue(digest.find_problems([right, {"s0": right["s0"]}], self.expected))
         self.assertTrue(digest.find_problems([right, self.segments("UPDATE answer SET y = 9 WHERE id = 20")], self.expected))
+
+    def test_a_move_must_make_its_copy_before_it_deletes_one(self):
+        def lapses(stays_until, comes_at):
+            spans = [0, math.inf], [0, stays_until], [comes_at, math.inf]
+            return digest.find_lapses([{"s": [span], "beaten": [[0, 5]]} for span in spans], {"s"})
+
+        self.assertFalse(lapses(stays_until=100, comes_at=99))
+        self.assertTrue(lapses(stays_until=100, comes_at=102))
+
+    def test_a_second_copy_that_comes_after_the_commit_fails(self):
+        self.assertTrue(digest.find_lapses([{"s": [[0, math.inf]]}, {"s": [[100, math.inf]]}], {"s"}))
 
     def test_an_unreadable_file_fails(self):
         path = self.write("segment", "FROM answer")
