@@ -11,3 +11,13 @@
 **Fix.** The case waits until the job is running. Its timing, load and assertion are unchanged. It then passed 64 of 64 runs, 16 at once.
 
 **The lesson.** One green run says little of a new test of processes: this one passed in both full runs before it landed. New ones are now run many times, side by side.
+
+**Independent review,** by a model that wrote none of this. The test was at fault, and the new one is as strict. These runs had a stall timeout of 15 s, so that a failure shows soon.
+
+| Wait | Binary | Result |
+|---|---|---|
+| old | 439b13bc | The refusal `no_such_job` ended it in 11 of 12 runs, and 9 failed |
+| new | 439b13bc | 8 of 8 passed, with the case's own stall timeout |
+| new | 8c22211a, which has B756 | 4 of 4 failed for B756's reason, each after seeing `running` |
+
+One gap was left: the wait also took `committed`, and the case then passed with no drain. It now starts afresh if the append has committed by the SIGTERM, and no longer waits out an append that has failed.

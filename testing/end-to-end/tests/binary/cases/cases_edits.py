@@ -10,6 +10,7 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from cases_control import state
 from rig import (
     ALONE,
     Missed,
@@ -204,9 +205,11 @@ def the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed() -> s
         nodes.must("attach", "new", "new", "--min-copies=1")
         words = ["sql", "FROM new", "--into=t", "--append", "--job-id=night", "--json"]
         append = nodes.begin(*words, stall_timeout(15))
-        awaited(lambda: nodes.outcome("job", "night").get("state") in ("running", "committed"))
+        awaited(lambda: append.poll() is not None or state(nodes, "night") == "running")
         for name in nodes.workers:
             nodes.processes[name].terminate()
+        if state(nodes, "night") == "committed":
+            raise Missed("the append may have committed before the drain")
         ended = end(append)
         return unless(ended.code == 0, f"the append {ended}")
 
@@ -280,3 +283,16 @@ def an_append_that_waits_for_a_rack_does_not_fail_the_others_of_its_table() -> s
     if failed and not overtaken:
         raise Missed(f"an append {failed[0]}")
     return f"{len(overtaken)} appends failed, and one {overtaken[0]}" if overtaken else None
+
+
+@case
+@known_issue("B995", "was replaced")
+def the_repeat_of_the_job_that_made_a_table_does_not_call_an_insert_a_replacement() -> str | None:
+    make = ["sql", "SELECT 0::BIGINT AS k", "--into=t", "--replace", "--job-id=first"]
+    with cluster(2) as nodes:
+        nodes.must(*make)
+        nodes.must("sql", "INSERT INTO t VALUES (1)")
+        repeat = nodes.outcome(*make)
+        return unless(
+            repeat.code in (0, 2) and "replaced" not in repeat.error, f"the repeat {repeat}"
+        )

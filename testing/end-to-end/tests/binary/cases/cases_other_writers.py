@@ -1,11 +1,16 @@
 """Delta and Iceberg tables in folders, which other programs have shaped or change meanwhile."""
 
+import io
 import json
 import os
+import threading
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
+import pyarrow.parquet as pq
+from cases_lake import bucket
 from deltalake import DeltaTable, write_deltalake
 from rig import (
     ALONE,
@@ -116,3 +121,36 @@ def a_repeat_that_finds_its_commit_in_the_table_reports_its_changed_rows() -> st
     outcome(*delete).must()
     changed = outcome(*delete).must().get("changed_rows")
     return unless(changed == 7, f"the repeat reports {changed} changed rows")
+
+
+@case
+@known_issue("B994", "mixed two versions", is_a_race=True)
+def a_file_of_a_delta_table_that_is_overwritten_during_a_job_is_not_read_in_two_versions() -> (
+    str | None
+):
+    def file(value: int) -> bytes:
+        rows, sink = pa.table({"k": [value] * 800_000}), io.BytesIO()
+        plain = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+        pq.write_table(rows, sink, row_group_size=200_000, **plain)
+        return sink.getvalue()
+
+    key, old, new, lock = "t/0.parquet", file(1), file(2), threading.Lock()
+
+    def overwrite_after_the_first_rows(request: Any) -> Any:
+        """The read of the footer begins in the last tenth."""
+        if request.command != "GET" or request.key != key:
+            return None
+        with lock:
+            answer = request.forward()
+            if int(request.headers["Range"][len("bytes=") :].split("-")[0]) < 0.9 * len(old):
+                lake.put(key, new)
+            return answer
+
+    with bucket() as lake:
+        lake.write_log("t", 0, lake.add("t", "0.parquet", body=old))
+        lake.fault = overwrite_after_the_first_rows
+        query = ["SELECT k, count(*) FROM t GROUP BY k", "--table=t=s3://lake/t/"]
+        job = outcome("sql", *query, "--memory=16MiB", "--threads=1", env=os.environ | lake.env)
+    if job.code:
+        return unless("has changed" in job.error, f"the job {job}")
+    return unless(len(job["values"]) == 1, f"the job mixed two versions: {job['values']}")

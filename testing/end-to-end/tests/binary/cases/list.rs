@@ -303,6 +303,10 @@ cases! {
     a_lease_on_a_file_that_has_expired_does_not_hold_up_a_retirement,
     // B755
     an_insert_leaves_a_table_its_rule_for_copies,
+    // B994
+    a_file_of_a_delta_table_that_is_overwritten_during_a_job_is_not_read_in_two_versions,
+    // B995
+    the_repeat_of_the_job_that_made_a_table_does_not_call_an_insert_a_replacement,
     // B756
     the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed,
     // B968
