@@ -196,6 +196,7 @@ impl<'a> LayoutWriter<'a> {
         let (mut pieces, mut files, mut end) = (Vec::new(), Vec::new(), first.stats.bytes);
         let (in_memory, mut builder) = (others.sorted_rows(), BlockBuilder::new(others.kinds));
         for (partition, number) in self.partitioner.into_sorted() {
+            context.check()?;
             let Buffered { rows, spilled_bytes, .. } = *others.partition(number);
             let long_rows = others.partition(number).long_rows.clone();
             let mut piece = if number == 0 {

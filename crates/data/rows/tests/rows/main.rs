@@ -15,6 +15,7 @@ mod null_safe;
 mod parking;
 mod pipeline;
 mod plain;
+mod recutting;
 mod refresh;
 mod remote;
 mod reproducible;

@@ -290,6 +290,8 @@ impl Inventory {
     fn rename_as_damaged(&self, copy: StoredCopy) {
         tracing::warn!(segment = %copy.segment, "a stored segment is damaged");
         let path = self.path_of(copy);
+        // A rename does nothing if both names are links to one file.
+        fs::remove_file(names::set_aside(&path)).ok();
         let renamed = fs::rename(&path, names::set_aside(&path));
         self.report_lost(copy, renamed.err().map(|_| Condition::ReportedLost));
         self.suspect_other_names(copy);
@@ -335,6 +337,20 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_damaged_file_loses_its_name_though_a_link_to_it_was_set_aside_before() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Disk::new(folder.path().into()));
+        let inventory = Inventory::new(disk, mpsc::unbounded_channel().0, Arc::default());
+        let copy = StoredCopy::new(SegmentId { job: JobId(1), serial: 0 }, &FileStats::default());
+        let path = inventory.path_of(copy);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "rot").unwrap();
+        fs::hard_link(&path, names::set_aside(&path)).unwrap();
+        inventory.set_aside(copy, path.metadata().unwrap().ino());
+        assert!(!path.exists() && names::set_aside(&path).exists());
+    }
 
     #[test]
     fn a_slow_call_on_one_file_holds_up_no_other_file() {

@@ -309,6 +309,8 @@ cases! {
     the_repeat_of_the_job_that_made_a_table_does_not_call_an_insert_a_replacement,
     // B756
     the_last_holders_of_a_table_drain_until_an_append_to_it_has_committed,
+    // B955
+    a_restarted_worker_reads_a_file_once_however_many_versions_name_it,
     // B968
     polars_reads_json_and_untyped_columns_of_a_result_as_those_of_its_input,
     // B972
