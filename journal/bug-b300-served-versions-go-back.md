@@ -22,6 +22,6 @@ Commits are already ordered across recoveries by the pair of the last recovery's
 **Cost.** Nothing that is stored changes, and a cluster that was never recovered has the same numbers. After a recovery they have 18 digits.
 
 **What is left.** If the clocks have jumped back, two epochs can be only 64 apart, which covers four million commands between two recoveries.
-A whole cluster that is restored from a backup cannot tell, so its numbers go back with its tables. The guide says so.
+A whole cluster that was restored from a backup could not tell, which [U13](bug-u13-versions-go-back-with-a-backup.md) has mended.
 
 **Test.** `a_version_that_follows_a_recovery_has_a_higher_number_than_those_before`.

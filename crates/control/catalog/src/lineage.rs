@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 use std::cell::LazyCell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use lazyjoin_model::{
     Applied, Expectation, Failure, ForgottenState, JobId, JobRequest, Lineage, Outcome, Summary,
@@ -136,7 +136,13 @@ impl Catalog {
         let replaced = LazyCell::new(|| self.replaced());
         for Ended { job, outcome } in [last].into_iter().chain(earlier) {
             let Outcome::Committed(summary) = outcome else { continue };
-            if !continues(&job.request) || job.id != last.job.id && !replaced.contains(&job.id) {
+            let is_earlier = job.id != last.job.id;
+            if !continues(&job.request) || is_earlier && !replaced.contains_key(&job.id) {
+                break;
+            }
+            // A recovery notes that a version has ended, and not whether by a drop.
+            if is_earlier && !self.drops.remembers_all_from(replaced[&job.id]) {
+                lineage.has_forgotten = true;
                 break;
             }
             lineage.applied.push(entry_of(job, summary));
@@ -150,10 +156,10 @@ impl Catalog {
         Cow::Owned(lineage)
     }
 
-    /// The versions that have lost their names otherwise than by a drop.
-    fn replaced(&self) -> HashSet<JobId> {
+    /// The versions that have lost their names otherwise than by a drop that is on record, each with the sequence of that.
+    fn replaced(&self) -> HashMap<JobId, u64> {
         let drops = HashSet::<_>::from_iter(self.drops.all());
-        self.recovery.ends().filter(|it| !drops.contains(it)).map(|(version, _)| version).collect()
+        self.recovery.ends().filter(|it| !drops.contains(it)).collect()
     }
 
     /// The job of this name and these arguments, if the table of the request contains it.

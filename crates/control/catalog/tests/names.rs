@@ -191,3 +191,30 @@ fn a_table_lists_a_bounded_number_of_its_appends_and_forgets_none_that_workers_h
         !jobs.0.tables().named("t").unwrap().lineage.as_ref().unwrap().applied[0].is_name_generated
     );
 }
+
+#[test]
+fn a_table_of_an_earlier_release_has_no_append_from_before_an_end_that_a_recovery_has_noted() {
+    let (mut catalog, redundancy) = (Catalog::default(), Redundancy::TwoMachines);
+    let append = |catalog: &mut Catalog, job| {
+        let mut request = request(&format!("job-{job}"), "t");
+        request.write.mode = Some(WriteMode::Append);
+        let (request, sources) = (Box::new(request), Default::default());
+        let submit = JobCommand::Submit {
+            expects: None,
+            job,
+            request: request.clone(),
+            redundancy,
+            plan: None,
+            sources,
+        };
+        catalog.apply(submit).unwrap();
+        let (table, summary) = (Table::new(job, Schema::default(), Vec::new()), Box::default());
+        catalog.apply(JobCommand::Publish { table, summary, confirmations: None }).unwrap();
+        request
+    };
+    let dropped = append(&mut catalog, JobId(1));
+    catalog.apply(lazyjoin_catalog::RecoveryCommand::Withdraw(vec![JobId(1)])).unwrap();
+    let later = [2, 3].map(|job| append(&mut catalog, JobId(job)));
+    assert_eq!(catalog.applied(&dropped), None);
+    assert!(later.iter().all(|it| catalog.applied(it).is_some()));
+}

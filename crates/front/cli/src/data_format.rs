@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use lazyjoin_coordinator::{Config, prepare_migration};
+use lazyjoin_model::WORKER_STAMP;
 use lazyjoin_stored::FORMAT;
 use lazyjoin_stored::migration::OLDEST_FORMAT;
 
@@ -22,9 +23,9 @@ const COORDINATOR: Formats = Formats {
     remedy: "carry the tables over: move every coordinator's --data aside, keep the workers', \
                 start all nodes with this release, and run `lazyjoin recover`",
 };
-/// Its stamp is [`lazyjoin_model::WORKER_STAMP`].
+/// Format 2 only adds files, but a release that ignored them would leave them to mislead a later recovery.
 const WORKER: Formats =
-    Formats { node: "worker", readable: 1..=1, remedy: "give this node an empty --data" };
+    Formats { node: "worker", readable: 1..=2, remedy: "give this node an empty --data" };
 
 struct Formats {
     node: &'static str,
@@ -36,7 +37,8 @@ struct Formats {
 
 pub fn open_worker(data: &Path) -> CliResult<()> {
     WORKER.stamps(data)?;
-    WORKER.stamp(data).ok();
+    // The first stamp is also what tells a worker's folder from a user's.
+    WORKER.stamp(data).and_then(|()| File::create(data.join(WORKER_STAMP))).ok();
     Ok(())
 }
 

@@ -58,6 +58,8 @@ pub(crate) enum Topic {
     Found(Vec<SegmentId>),
     /// To give these names to files that it stores under others.
     Relinked(Vec<SegmentId>),
+    /// Links to the last copies that a worker has in the folders of ended versions.
+    Salvage,
     /// To list or read attached files that the catalog does not credit to the worker.
     InputSearch,
     /// To verify copies that must outlive those of this retiring worker.

@@ -462,7 +462,11 @@ impl Leader {
                 self.submissions.answer(ticket, inquiry, worker, answer, jobs, cluster)
             }
             Topic::Keep(job) => self.keepers.answered(worker, job, &answer, cluster.log),
-            Topic::Manifests => self.keepers.listed(worker, answer, &mut cluster.proposer()),
+            Topic::Manifests => {
+                let garbage = self.keepers.listed(worker, answer, &mut cluster.proposer());
+                maintenance.delete_folders(worker, garbage, cluster.log)
+            }
+            Topic::Salvage => maintenance.salvaged(worker, answer, cluster.fleet.now()),
             Topic::DeleteOrphans(job) => {
                 self.cleanup.answer(worker, job, answer, &mut cluster.proposer())
             }

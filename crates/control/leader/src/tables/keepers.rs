@@ -19,7 +19,6 @@ use crate::cluster::log::Log;
 use crate::cluster::manifests::ask_keepers;
 use crate::cluster::outbox::{Outbox, Topic};
 use crate::cluster::views::{Decider, Observer, Proposer};
-use crate::interface::Action;
 
 const REVIEW_GAP: Duration = Duration::from_millis(500);
 /// How long to wait before trying again, after new keepers were asked in vain.
@@ -97,21 +96,25 @@ impl Keepers {
         outbox.ask(worker, Question::Manifests, Topic::Manifests);
     }
 
-    /// Takes a worker's list of manifests, and deletes each of its folders that has a tombstone.
+    /// Takes a worker's list of manifests, and returns each of its folders that has a tombstone.
     /// A folder may have no sound copy of a file, so the listing of its store would not reveal it.
-    pub fn listed(&mut self, worker: WorkerId, answer: Answer, cluster: &mut Proposer) {
+    pub fn listed(
+        &mut self,
+        worker: WorkerId,
+        answer: Answer,
+        cluster: &mut Proposer,
+    ) -> Vec<JobId> {
         let Answer::Manifests(jobs, damaged, absent) = answer else {
             self.stored.remove(&worker);
-            return drop(self.kept.remove(&worker));
+            self.kept.remove(&worker);
+            return Vec::new();
         };
         let folders = BTreeSet::from_iter(jobs.iter().chain(&damaged).chain(&absent).copied());
         self.damaged.insert(worker, BTreeSet::from_iter(damaged));
         let jobs = BTreeSet::from_iter(jobs);
         let tombstoned =
             cluster.catalog().tables().tombstones().filter(|job| folders.contains(job));
-        for job in Vec::from_iter(tombstoned) {
-            cluster.log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
-        }
+        let tombstoned = Vec::from_iter(tombstoned);
         let catalog = cluster.catalog();
         let unknown = unknown_among(jobs.iter().copied(), catalog);
         if unknown > 0 && !catalog.needs_recovery() {
@@ -125,6 +128,7 @@ impl Keepers {
         self.kept.insert(worker, jobs);
         self.listed.insert(worker, BTreeSet::new());
         self.report_kept(cluster.log);
+        tombstoned
     }
 
     /// Stops counting the manifests that have just gone out of date. Call it after each input.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lazyjoin_catalog::{TableCommand, Tables, Version};
-use lazyjoin_model::{CommitOrder, Failure, JobId};
+use lazyjoin_model::{Failure, JobId};
 use lazyjoin_protocol::client::{Lease, LeaseRequest, Response, WorkerStatus};
 use lazyjoin_protocol::sizes::encoded_bytes;
 
@@ -39,11 +39,11 @@ impl Leases {
     ) {
         let (tables, now) = (cluster.catalog().tables(), cluster.fleet.now());
         let shown = cluster.visible().named(&request.table);
-        let sequence = request.sequence.or(shown.map(|it| rising(it.order)));
+        let sequence = request.sequence.or(shown.map(rising));
         let kept = sequence.and_then(|it| find(tables, &request.table, it));
         // One whose replacement or drop lacks its witnesses is read as with no lease, until that is confirmed.
-        let found = kept.or(shown.filter(|it| sequence == Some(rising(it.order))));
-        let Some(Version { table, order, record, .. }) = found else {
+        let found = kept.or(shown.filter(|it| sequence == Some(rising(it))));
+        let Some(found @ Version { table, record, .. }) = found else {
             let reply = Err(Failure::NoSuchTable(request.table).into());
             return match shown {
                 Some(_) => cluster.log.reply(ticket, reply),
@@ -56,7 +56,7 @@ impl Leases {
         held.renewed_at = now;
         let lease = Lease {
             version,
-            sequence: rising(*order),
+            sequence: rising(found),
             is_refreshed: record.is_some(),
             files: (table.files.len() + table.hidden.len()) as u64,
             encoded_bytes: *held.encoded_bytes.get_or_insert_with(|| encoded_bytes(table) as u64),
@@ -102,15 +102,16 @@ impl Held {
     }
 }
 
-/// A version's [`Lease::sequence`]. The catalog's own begins again at a recovery, and a reader that has a table
-/// open looks only for higher numbers.
-fn rising(order: CommitOrder) -> u64 {
-    order.epoch.saturating_mul(SEQUENCES_PER_EPOCH).saturating_add(order.sequence)
+/// A version's [`Lease::sequence`]. The catalog's own goes back at a recovery and with a backup, and a reader that has
+/// a table open looks only for higher numbers. Either begins a new epoch.
+fn rising(Version { order, lineage, .. }: &Version) -> u64 {
+    let epoch = order.epoch.max(lineage.as_ref().map_or(0, |it| it.quorum_epoch));
+    epoch.saturating_mul(SEQUENCES_PER_EPOCH).saturating_add(order.sequence)
 }
 
 /// The version with this [`Lease::sequence`], if it has the name or is leased.
 fn find<'a>(tables: &'a Tables, name: &str, sequence: u64) -> Option<&'a Version> {
     let leased = tables.leases().keys().filter_map(|&version| tables.version(version));
     let mut candidates = tables.named(name).into_iter().chain(leased);
-    candidates.find(|it| it.name == name && rising(it.order) == sequence)
+    candidates.find(|it| it.name == name && rising(it) == sequence)
 }

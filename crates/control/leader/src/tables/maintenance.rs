@@ -16,6 +16,7 @@ use lazyjoin_scheduler::Step;
 
 use super::input_search::InputSearch;
 use super::repairs::Repairs;
+use super::salvage::Salvage;
 use super::table_search::Scope;
 use super::trimming::Trimming;
 use crate::cluster::log::Log;
@@ -48,6 +49,7 @@ pub(crate) struct Maintenance {
     /// The copies that were reported lost during their repair, before they were reported as made. A
     /// worker watches a file from when it has its name, and reports the copy only once that is synced.
     lost_early: BTreeSet<(WorkerId, SegmentId)>,
+    salvages: BTreeMap<WorkerId, Salvage>,
     repairs: Repairs,
     pub trimming: Trimming,
     pub input_search: InputSearch,
@@ -89,6 +91,7 @@ impl Maintenance {
 
     pub fn forget(&mut self, worker: WorkerId) {
         self.listed.remove(&worker);
+        self.salvages.remove(&worker);
         self.found.remove(&worker);
         self.unshown.remove(&worker);
         self.repairs.copies.forget(worker);
@@ -107,6 +110,7 @@ impl Maintenance {
     /// As [`Maintenance::take_inventory`], and none of the worker's copies counts until it is shown.
     pub fn take_first_inventory(&mut self, worker: WorkerId) {
         self.listed.remove(&worker);
+        self.salvages.entry(worker).or_default().await_listing();
         self.take_inventory(worker);
     }
 
@@ -174,8 +178,39 @@ impl Maintenance {
             self.unshown.insert(worker, unshown.collect());
             end_failed_uploads(worker, log);
         }
+        let mut salvage = self.salvages.remove(&worker).unwrap_or_default();
+        let has_shown = |other, segment| {
+            other != worker
+                && outbox.is_in_session(other)
+                && self.has_listed_store(other)
+                && !self.is_unshown(other, segment)
+        };
+        let links = salvage.links(&stored, log.catalog(), has_shown);
+        if !links.is_empty() && !outbox.is_asking(worker, |it| *it == Topic::Salvage) {
+            outbox.ask(worker, Question::Adopt(links), Topic::Salvage);
+        }
+        self.salvages.insert(worker, salvage);
         self.reconcile_store(worker, &stored, log, outbox);
         credited
+    }
+
+    pub fn salvaged(&mut self, worker: WorkerId, answer: Answer, now: Duration) {
+        self.salvages.entry(worker).or_default().linked(answer, now);
+    }
+
+    /// Has the worker delete these folders, which have tombstones, once it has [saved](Salvage) what tables lack.
+    pub fn delete_folders(
+        &mut self,
+        worker: WorkerId,
+        jobs: impl IntoIterator<Item = JobId>,
+        log: &mut Log,
+    ) {
+        let due = self.salvages.entry(worker).or_default().release(jobs, log.catalog());
+        // A recovery may have taken a tombstone back meanwhile.
+        let tombstones = log.catalog().tables().tombstones();
+        for job in BTreeSet::from_iter(tombstones.filter(|it| due.binary_search(it).is_ok())) {
+            log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
+        }
     }
 
     pub fn swept(&mut self, worker: WorkerId, job: JobId, answer: Answer, cluster: &mut Decider) {
@@ -234,6 +269,9 @@ impl Maintenance {
         }
         for ((job, worker), _) in self.sweeps.extract_if(.., |_, at| *at <= now) {
             cluster.outbox.ask(worker, Question::Inventory(Some(job)), Topic::Sweep(job));
+        }
+        for (&worker, salvage) in &mut self.salvages {
+            self.inventories_due.extend(salvage.due_at.take_if(|at| *at <= now).map(|_| worker));
         }
         self.ask_for_inventories(cluster.log.catalog(), cluster.outbox);
         self.input_search.review(&mut cluster.decider());
@@ -346,9 +384,7 @@ impl Maintenance {
         stored.iter().for_each(|copy| by_job.entry(copy.segment.job).or_default().push(copy));
         let tombstones = log.catalog().tables().tombstones();
         let tombstoned = BTreeSet::from_iter(tombstones.filter(|job| by_job.contains_key(job)));
-        for &job in &tombstoned {
-            log.when_safe(Action::Order(worker, Order::DeleteJob(job)));
-        }
+        self.delete_folders(worker, tombstoned, log);
         for (job, segments) in by_job {
             let Some(version) = log.catalog().tables().version(job) else { continue };
             let (mut orphans, mut found) = (Vec::new(), Vec::new());

@@ -14,6 +14,7 @@ mod placement;
 mod relinking;
 mod repairs;
 pub mod rules;
+mod salvage;
 pub mod showing;
 mod table_search;
 pub mod temporary;

@@ -94,3 +94,15 @@ fn a_version_that_follows_a_recovery_has_a_higher_number_than_those_before() {
         }
     }
 }
+
+#[test]
+fn a_version_that_follows_the_restore_of_a_whole_cluster_has_a_higher_number_than_those_it_has_lost()
+ {
+    let after_commits = |epoch, commits| {
+        let begin = lazyjoin_catalog::QuorumCommand::BeginEpoch(epoch);
+        let mut script = Script::with_two_workers().with_next_leader_after(begin.into());
+        (0..commits).for_each(|job| script.replace_table(&format!("job-{job}")));
+        script.lease(None).unwrap().sequence
+    };
+    assert!(after_commits(1_800_000_000_000, 3) < after_commits(1_800_000_000_064, 1));
+}

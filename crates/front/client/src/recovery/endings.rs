@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use lazyjoin_manifest::Manifest;
-use lazyjoin_model::{Ending, Fact};
+use lazyjoin_model::{CommitOrder, Ending, Fact};
 
 /// Nodes keep twice as many, so none of the latest this many has been forgotten.
 pub(super) const COMPLETE_MAX: usize = 10_000;
@@ -57,9 +57,10 @@ impl Endings {
     }
 }
 
-/// As [`Ending::at`]. A commit of an earlier release comes before every ending.
+/// As [`Ending::at`]. Of an earlier release's commit it is only known that it has followed its recovery.
 pub(super) fn committed_at(manifest: &Manifest) -> (u64, u64) {
-    manifest.lineage.as_ref().map_or((0, 0), |it| (it.quorum_epoch, manifest.order.sequence))
+    let CommitOrder { epoch, sequence } = manifest.order;
+    manifest.lineage.as_ref().map_or((epoch, 0), |it| (it.quorum_epoch, sequence))
 }
 
 /// Whether the log that has committed a version, which has its name now, is sure to have seen the other end.

@@ -213,6 +213,22 @@ fn an_earlier_releases_table_is_a_question_only_if_that_release_may_have_dropped
 }
 
 #[test]
+fn an_ending_does_not_cover_what_an_earlier_release_has_made_after_a_later_recovery() {
+    for (epoch, is_dropped) in [(0, true), (9, false)] {
+        let made = lazyjoin_manifest::Manifest {
+            order: CommitOrder { epoch, sequence: 1 },
+            ..manifest(1, &[])
+        };
+        let ending = Ending { table: Ending::hash_of(TABLE), since_epoch: 0, at: (5, 50) };
+        let (facts, manifests) = (vec![Fact::Ended(ending)], vec![(JobId(1), Ok(made))]);
+        let mut inventory = Inventory::default();
+        inventory.add(Address("w:1".into()), Ok(Store { facts, manifests, ..Store::default() }));
+        let report = plan(&lost_catalog(), &inventory, &Choices::default()).unwrap().1;
+        assert_eq!(report.tables.is_empty(), is_dropped);
+    }
+}
+
+#[test]
 fn a_replaced_version_that_a_worker_returns_with_is_left_out_though_no_record_of_it_is_left() {
     for (mode, has_restarted) in [(WriteMode::Replace, false), (WriteMode::Append, true)] {
         let mut world = World::default();

@@ -400,6 +400,25 @@ impl Inventory {
         self.holders.get(&file).map_or(&[], Vec::as_slice)
     }
 
+    /// For each of the manifest's files that no worker has under its own name, the ended version under whose name one has it.
+    /// A disk from a backup has the names of an earlier version, and the leader links those once the cluster works.
+    pub fn other_names(&self, manifest: &Manifest) -> BTreeMap<SegmentId, JobId> {
+        let mut lacking = BTreeMap::<_, Vec<_>>::new();
+        for (id, it) in
+            stored_files(manifest).filter(|(id, it)| self.holders_of(*id, it).is_empty())
+        {
+            lacking.entry((it.bytes, it.checksum.0)).or_default().push(id);
+        }
+        let held = self.holders.iter().take_while(|_| !lacking.is_empty());
+        let strays = held
+            .filter(|(it, holders)| self.dropped.contains(&it.segment.job) && !holders.is_empty());
+        let names = strays.flat_map(|(it, _)| {
+            let names = lacking.get(&(it.bytes, it.checksum)).into_iter().flatten();
+            names.map(|&name| (name, it.segment.job))
+        });
+        names.collect()
+    }
+
     /// Whether no worker has one of the files that the catalog lists for this version.
     pub fn lacks_catalogued_file(&self, version: JobId) -> bool {
         let mut files = self.catalogued_files.get(&version).into_iter().flatten();

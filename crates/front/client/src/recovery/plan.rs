@@ -200,6 +200,8 @@ pub fn plan(
             *orphans.entry(segment.job).or_default() += bytes * holders.len() as u64;
         }
     }
+    let sources = manifests.iter().flat_map(|it| inventory.other_names(it).into_values());
+    sources.for_each(|job| _ = orphans.remove(&job));
     let absent = inventory.absent.iter().filter(|(worker, _)| awaited.contains(worker));
     let lost = unchecked.iter().filter(|(_, job)| inventory.lacks_catalogued_file(*job));
     let mut changed_disks = inventory.changed_disks(status);
@@ -320,13 +322,17 @@ fn describe(
         let worker = workers.get(holder.0 as usize).and_then(Option::as_ref);
         worker.is_some_and(|(address, _)| present.contains(address))
     };
+    let other_names = inventory.other_names(manifest);
     let files_with = |copies: usize| {
+        let strays = |file: &TableFile| {
+            usize::from(manifest.stored_name(file).is_some_and(|it| other_names.contains_key(&it)))
+        };
         let managed = |file: &TableFile| {
             let name = manifest.replicated_folder.as_ref().and(manifest.stored_name(file));
             name.map_or(0, |name| inventory.holders_of(name, &file.stats).len())
         };
         let has = |file: &&TableFile| {
-            file.holders.iter().filter(is_present).count() + managed(file) == copies
+            file.holders.iter().filter(is_present).count() + managed(file) + strays(file) == copies
         };
         table.needed_files().filter(has).count() as u64
     };

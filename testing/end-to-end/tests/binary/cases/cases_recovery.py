@@ -432,3 +432,37 @@ def a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_inpu
             return f"the repeat {repeat}"
         other = nodes.outcome("sql", "FROM arrivals WHERE k > 5", *append[2:])
         return unless(other.code == 2, f"another statement under its id {other}")
+
+
+def loses_files_with_their_old_names(*others: str) -> str | None:
+    """Two workers are all that have `t`, and go back to a backup. The table has been edited since."""
+    write("rows/0.parquet", k=range(1000))
+    with cluster(2) as nodes:
+        nodes.must("load", "t", "rows")
+        nodes.add("w2", "w3", "w4")
+        restored = [*nodes.holders("t")[0], *others]
+        nodes.kill(*restored)
+        for name in restored:
+            shutil.copytree(f"{name}/data", f"{name}/backup")
+            nodes.start(name)
+        nodes.wait_for(5)
+        # This gives the file a new name, and adds none.
+        nodes.must("sql", "DELETE FROM t WHERE k < 0")
+        nodes.kill(*restored)
+        restore(*restored)
+        for name in restored:
+            nodes.start(name)
+        if others and (recovery := nodes.outcome("recover", "--delete-leftovers")).code:
+            return f"recover {recovery}"
+        rows = until(lambda: nodes.read("t", stall_timeout(5)))
+        return unless(rows and len(rows) == 1000, "the table cannot be read")
+
+
+@case
+def holders_from_a_backup_keep_the_files_that_an_edit_has_renamed() -> str | None:
+    return loses_files_with_their_old_names()
+
+
+@case
+def a_recovery_finds_the_files_that_an_edit_has_renamed_on_holders_from_a_backup() -> str | None:
+    return loses_files_with_their_old_names("c0")

@@ -295,6 +295,9 @@ cases! {
     an_early_backup_stays_disproved_when_its_coordinators_are_lost,
     // B890
     a_cancel_of_no_job_is_refused_for_good_whichever_reply_is_lost,
+    // B973
+    holders_from_a_backup_keep_the_files_that_an_edit_has_renamed,
+    a_recovery_finds_the_files_that_an_edit_has_renamed_on_holders_from_a_backup,
     // B752
     a_repeat_into_delta_reports_its_commit_after_a_recovery_and_a_change_of_input,
     // B753
