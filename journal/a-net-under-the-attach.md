@@ -45,4 +45,8 @@ Workers list manifests by job alone, so one with the whole manifest would pass f
 
 The simulator's `NIGHT_SEEDS` have a user who adds, moves, rewrites and deletes files, and disks that rot, roll back and are swapped, beside crashes, elections, a retirement and leaps of the clock. `oracle/custody.rs` wants the user's very files in the table or a refusal, no flag on an ordinary night, every file that left to last for its time and no longer, and the catalog's holders to be the disks'. Its disks have inodes and times, but no folders or mounts, which only `attach_custody` and `attach_nights` have.
 
+The simulator cannot run on 8c22211a, so its faults are planted. With `keep-nothing-that-leaves` and `take-rot-for-a-write` together, 358 of 400 seeds lost a file that had left, and 32 had a wrong table. With neither, 2,900 seeds passed.
+
+Two older oracles are stricter too. Every holder of a replicated attach must have listed or read its copy for that job, in the incarnation that the commit names, and a copy that is gone counts for 25 s. `commit-an-unread-managed-copy` then fails 84 of 100 seeds. A trim needs a reading of the very bytes of the user's copy, from the last 25 s. No planted bug shows that one.
+
 An older family found the one mistake, in seed 70000184. If the cut waited for a join, nothing had the repairs planned again, and the files that left stayed with one copy.
