@@ -10,12 +10,15 @@ use std::path::{Path, PathBuf};
 
 use lazyjoin_model::{MOUNTED_DISKS_MAX, MountedDisk};
 use lazyjoin_protocol::session::DiskReport;
+use lazyjoin_rows::Glob;
 
 use crate::input::Input;
 use crate::place::{MountId, Place};
 
 pub struct DiskCheck<'a> {
     input: &'a Input,
+    /// The folder or glob that is being listed.
+    attached: &'a str,
     root: Option<PathBuf>,
     state: RefCell<State>,
 }
@@ -29,14 +32,15 @@ struct State {
 }
 
 impl<'a> DiskCheck<'a> {
-    pub fn new(input: &'a Input, earlier: Vec<MountedDisk>) -> DiskCheck<'a> {
+    pub fn new(input: &'a Input, attached: &'a str, earlier: Vec<MountedDisk>) -> DiskCheck<'a> {
         let state = State { unmet: earlier, ..State::default() }.into();
-        DiskCheck { input, root: input.real_path("").ok(), state }
+        DiskCheck { input, attached, root: input.real_path("").ok(), state }
     }
 
     /// A folder that cannot be looked at fails the listing itself.
     pub fn enter(&self, folder: &str) {
         let (Some(root), Ok(real)) = (&self.root, self.input.real_path(folder)) else { return };
+        let depth = Path::new(folder).iter().count();
         let Ok(folder) = real.strip_prefix(root) else { return };
         let State { unmet, mounts, report } = &mut *self.state.borrow_mut();
         if mounts.len() < MOUNTED_DISKS_MAX
@@ -50,7 +54,9 @@ impl<'a> DiskCheck<'a> {
         }
         // Some programs remove a mount point when they unmount it, and a new container lacks the folders above it too.
         let is_removed = |path: &Path| {
-            let next = path.strip_prefix(folder).ok().and_then(|it| it.iter().next());
+            let below =
+                path.strip_prefix(folder).ok().filter(|it| may_select(self.attached, depth, it));
+            let next = below.and_then(|it| it.iter().next());
             let about = next.map(|name| real.join(name).symlink_metadata());
             about.is_some_and(|it| it.is_err_and(|it| it.kind() == ErrorKind::NotFound))
         };
@@ -66,6 +72,13 @@ impl<'a> DiskCheck<'a> {
     pub fn finish(self) -> DiskReport {
         self.state.into_inner().report
     }
+}
+
+/// Whether the listing would have gone down this path, from a folder that it has entered at this depth.
+fn may_select(attached: &str, depth: usize, below: &Path) -> bool {
+    let names = attached.split('/').filter(|name| !["", "."].contains(name));
+    let literal = names.take_while(|name| Glob::split(name).is_none());
+    literal.skip(depth).zip(below).all(|(name, own)| own == name)
 }
 
 /// Where the disk that brings this folder may be mounted, the nearest first. That of `--input` may be above it.

@@ -218,7 +218,7 @@ fn find_files(
 ) -> Result<(PackedPaths, Described), (String, Fault)> {
     let find = || {
         let survey = landmarks.map(|earlier| node.landmarks.survey(&node.input, earlier));
-        let check = DiskCheck::new(&node.input, disks);
+        let check = DiskCheck::new(&node.input, &folder, disks);
         let enter = |folder: String| {
             check.enter(&folder);
             survey.iter().for_each(|it| it.enter(&folder));

@@ -414,6 +414,13 @@ fn a_disk_is_missed_with_the_folders_above_its_mount_point_in_namespaces() {
     fs::remove_dir_all(shell.path("input/scans/site")).unwrap();
     let _worker = start_after("true", &cluster, &shell);
     shell.fails(attach, 1, &["mounted at `scans/site/disk`"]);
+
+    // A worker that lacks the attached folder looks at the one above, which has the way to that disk too.
+    fs::remove_dir_all(shell.path("input/scans")).unwrap();
+    restore(&shell, &shell.path("input/kept"), 0..1);
+    restore(&shell, &cluster.input_dir(0).join("other"), 0..1);
+    shell.ok("attach other other --min-copies 1");
+    shell.fails(attach, 1, &["mounted at `scans/site/disk`"]);
 }
 
 #[test]
