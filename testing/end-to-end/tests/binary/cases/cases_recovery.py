@@ -22,7 +22,6 @@ from rig import (
     case,
     cluster,
     end,
-    known_issue,
     outcome,
     preloading,
     stall_timeout,
