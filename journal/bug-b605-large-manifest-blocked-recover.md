@@ -17,7 +17,7 @@ The limit on its text follows from the same constant. If the leader refuses a ta
 
 **Cost.** An operator's key can make a coordinator read 256 MiB in one request, within the same budget as before. Nothing stored changes.
 
-One commit may still take only 250 MiB. By the review's arithmetic, a refreshed result of 64 TB gets there near its 40th night. That was neither run nor changed.
+One commit may still take only 250 MiB. [A projection](ninety-nights.md) keeps a refreshed result of 64 TB below that.
 
-**Tests.** `end-to-end/tests/binary/large_manifests.rs`. Its long test recovers a manifest of 1,048,576 attached files and drops that table, in 62 s with its set-up, in a development build on one busy machine.
+**Tests.** `end-to-end/tests/binary/large_manifests.rs`. Its long test recovers a manifest of 1,048,576 attached files and drops that table, in 62 s with its set-up, in a development build on one busy machine. At a load of 200 on 32 cores it once outlasted the test's patience.
 The manifest is written by the test. A real attach of so many files had not ended after 13 minutes there.

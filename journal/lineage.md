@@ -39,7 +39,7 @@ Replicas take their snapshots at different points, and replay the rest of their 
 differ. So only a job whose `Submit` states an expectation makes one, and the old check stays for the verdicts of old commands.
 
 A version with no lineage has its list read from the jobs that the catalog remembers: back through those that kept rows or [read the table](bug-b840-an-earlier-compaction-disowned-an-append.md), to the first that did neither, was dropped or was recovered.
-The first new edit stores that. Its test starts on the folders of a build that had edited, replaced and dropped tables.
+The first new edit stores that. Its tests start on the folders of release 8c22211a itself, which had appended to tables, deleted and updated rows by vectors, and replaced and dropped tables.
 
 ## What it costs
 
@@ -49,15 +49,19 @@ At its bounds it is about 1.5 MB, which every commit of that table copies once a
 ## The checks
 
 - The simulator's `HISTORY_SEEDS` race appends, inserts, rewrites, replacements, drops and repeats under faults. `oracle/batches.rs` models a table as a set of batches, for every family of seeds.
-- `client/recovery/histories.rs` adds recoveries, with the real plan and leader, one worker, and three records of ended versions. The simulator itself still runs no `recover`.
+- `client/recovery/histories.rs` adds recoveries, with the real plan and leader, one worker, and three records of ended versions.
+- `oracle/recoveries.rs` loses the coordinators in a side branch, whenever a disk's records change, and runs the real plan and a real leader on the simulated disks. Those keep three records of ended versions.
+  Each table must come back as confirmed or later, and each repeat must be answered as the model says. None of 600 seeds failed.
+  The run does not go on from a recovery, since the oracle's other checks rest on one log. Trials end once a disk has lost its records.
+- The audit's `rival_droppers` races appends, inserts, replacements, drops and repeats on real processes, and seeks one order that fits their times. On 8c22211a it found none, in both of two rounds.
 
 Three patches in `testing/planted` put the old rules for repeats, appends and drops back, and those seeds catch each. At first only one seed in 300 caught the drop, since
 a simulated client sent it right after its look-up. Some now pause in between.
 
-The suite runs 300 of those seeds. Of the next 1,500, none broke the serial order, but eight broke another promise, each by a plain append under faults. They are open:
+The suite runs 300 of those seeds. Of the next 1,500, none broke the serial order, but eight broke another promise, each by a plain append under faults. Five of them pass by now, which may only be another timing. These are open:
 
-| Seeds | The oracle says |
+| Seed | What its trace shows |
 |---|---|
-| 56000428, 56000620, 56000785 | The append has the rule of two machines where two racks are due. In the first, a second rack had just joined. An edit now keeps its table's rule, and `check_rule` has yet to allow for that. |
-| 56000686, 56001008, 56001496, 56001602 | It outlasts its stall timeout. In 56001008, one disk is full and another gives errors. |
-| 56000588 | It fails for a file that lacks two confirmed copies, and no fault justifies that. |
+| 56001008 | One disk is full and another gives errors, so the append cannot end. It cuts the same file again every so often, and its time of standstill then starts anew. |
+| 56001602 | The only holder of a recut file sends 5 kB/s, and its 2 MB are still on their way. The oracle counts no progress for a copy of such a file, so this is slowness and no hang. |
+| 56001496 | One worker's inbound link is slow, and segments are still being accepted. Why the oracle sees no progress was not found. |

@@ -412,7 +412,11 @@ def a_late_worker_stops_a_restored_cluster_that_has_been_recovered_without_it() 
         nodes.must("recover")
         nodes.start("w0")
         late = nodes.address("w0")
-        awaited(lambda: nodes.outcome("tables").code or late in str(nodes.outcome("status").get("workers")))
+        awaited(
+            lambda: (
+                nodes.outcome("tables").code or late in str(nodes.outcome("status").get("workers"))
+            )
+        )
         return undoes_the_delete(nodes)
 
 
