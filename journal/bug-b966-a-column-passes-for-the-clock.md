@@ -6,6 +6,6 @@
 
 **Cause.** `Note.new` takes every name that begins with `current_`, `now` or `today` for the clock. It also takes `://` in a comment or a text for a location.
 
-**Fix.** No run guesses from a query's text or inputs any more. It compares the rows, as for [B800](bug-b800-a-new-dbt-run-repeats-an-append.md), which has the cost.
+**Fix.** A run that may have read the clock now compares the rows, as for [B800](bug-b800-a-new-dbt-run-repeats-an-append.md), which has the cost.
 
 **Test.** `test_an_input_in_quotes_may_have_changed` in `python/dbt_tests/test_faults.py`, which now runs three nights where it had compared digests.

@@ -19,11 +19,12 @@ So it is `connection_named`, which dbt calls for each node before it compiles.
 
 **When a run takes an attempt up.** The first rule guessed, from the query's text and its inputs' versions, whether a new run would write the same rows, and dropped the note as the model ended.
 Each guess had a hole: quoted inputs (B871), rebuilt inputs (B800), a column called `current_depot` (B966), a text that `is_incremental()` changes (B962), and runs that die before they write results (B960, B961).
-The rule is now that **an attempt's records last until dbt has reported it, and nothing is guessed**.
+The rule is now that **an attempt's records last until dbt has reported it, and in doubt the rows decide**.
 
 - `dbt retry` continues an attempt if the note lists the invocation of the results that it retries, with the same variables and `--full-refresh`. A note lists its own run, the run whose results that found, and every retry since.
   A note from before those results is of an older night, and does not count.
 - Any other run compares rows. A model that does not read its own table stores its rows before it writes them, under the attempt's token. If they are exactly those of the unreported attempt before it, it takes that up.
+  So it does if the text and the inputs are surely the same: we first deleted that test, and sums of doubles were then appended twice (B980).
   A model with a filter on `this` needs no such record, and pays nothing.
 
 To skip a night wrongly is worse than to repeat one on the user's order, so rows that differ at all are a new night. If another job has changed the table since, the run stops and says so.

@@ -245,6 +245,34 @@ def test_a_merge_is_not_repeated(project: Project, command: str, is_filtered: bo
     assert [len(project.rows(it)) for it in ["log", "audit", "late"]] == [2, 1, 1]
 
 
+@pytest.mark.parametrize("cleared", ["day = {{ var('day') }}", "day < {{ var('day') }}"])
+def test_a_night_is_there_once_whatever_its_pre_hook_clears(project: Project, cleared: str) -> None:
+    hook = "{% if is_incremental() %} delete from {{ this }} where " + cleared + " {% endif %}"
+    with_hooks(project, f"{{{{ config(pre_hook={hook!r}) }}}} select {{{{ var('day') }}}} as day")
+    for day in [1, 2, 2]:
+        project.run("run", f"--vars={{day: {day}}}", succeeds=False)
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
+    project.run("retry")
+    assert project.rows("log").count((2,)) == 1
+
+
+@pytest.mark.parametrize(("command", "column"), [("run", "0.5::double"), ("retry", "now()")])
+def test_a_repeat_is_known_though_its_rows_would_differ(
+    project: Project, command: str, column: str
+) -> None:
+    variables = ["--vars={day: 2027-01-02, at: 2027-01-02 03:00:00}"]
+    with_hooks(project, f"select {column} as varying")
+    project.run("run", *variables, succeeds=False)
+    if command == "run":
+        # As if it were a sum, whose terms had come in another order.
+        names = [it.name for it in project.client.tables()]
+        (kept,) = [it for it in names if it.startswith(f"{project.schema}.log__dbt_rows_")]
+        project.client.sql(f'UPDATE "{kept}" SET varying = varying + 1e-15')
+    project.client.sql("SELECT 0 AS n WHERE false", into=f"{project.schema}.late")
+    project.run(command, *variables * (command == "run"))
+    assert len(project.rows("log")) == 1
+
+
 def test_a_new_column_does_not_erase_a_row_that_comes_at_the_last_moment(project: Project) -> None:
     model = "{{ config(materialized='incremental', on_schema_change='append_new_columns') }} select"
     project.write("models/log.sql", f"{model} 1 as id")

@@ -1,5 +1,6 @@
 """What dbt and the macros of `dbt.include.lazyjoin` ask of a cluster."""
 
+import json
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from dbt_common.clients.agate_helper import table_from_rows
 from dbt_common.contracts.constraints import ConstraintType
 from dbt_common.exceptions import DbtRuntimeError
 from dbt_common.invocation import get_invocation_id
+from dbt_common.utils.encoding import JSONEncoder
 
 from dbt.adapters.lazyjoin import copies, fitting, seeds, views
 from dbt.adapters.lazyjoin.attempts import (
@@ -174,7 +176,9 @@ class LazyjoinAdapter(BaseAdapter):
 
     def _settings(self) -> str:
         is_full = bool(getattr(get_flags(), "FULL_REFRESH", False))
-        return digest(sorted(self.config.cli_vars.items()), is_full)
+        # A retry gets its variables back from JSON, where a date is text.
+        variables = json.loads(json.dumps(self.config.cli_vars, cls=JSONEncoder))
+        return digest(json.dumps(variables, sort_keys=True), is_full)
 
     @available.parse_none
     def reads(self, sql: str, relation: BaseRelation) -> bool:
@@ -193,8 +197,9 @@ class LazyjoinAdapter(BaseAdapter):
         """Returns the query of the rows to write, or nothing if an earlier run has written them."""
         with self.connections.session(sql) as session:
             attempt = self._attempt(session, relation)
+            inputs = attempt.inputs_of(sql) if keeps_rows else ""
             token = attempt.keep_rows(sql, dict(options)) if keeps_rows else new_token()
-            if attempt.begin(token, self._settings(), keeps_rows and may_resume):
+            if attempt.begin(token, self._settings(), inputs, keeps_rows and may_resume):
                 return None
         return f"from {quote(attempt.rows_of(token))}" if keeps_rows else sql
 

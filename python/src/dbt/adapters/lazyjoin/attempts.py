@@ -16,14 +16,16 @@ import pyarrow as pa
 from dbt_common.exceptions import DbtRuntimeError
 
 import lazyjoin
-from dbt.adapters.lazyjoin.names import quote
-from dbt.adapters.lazyjoin.session import Session, ignoring
+from dbt.adapters.lazyjoin.names import quote, table_name
+from dbt.adapters.lazyjoin.session import Session, digest, ignoring
+from dbt.adapters.lazyjoin.statements import names_in, texts_in
 
 WRITE = "write"
 _NOTES = "__dbt_unfinished"
 _ROWS = "__dbt_rows_"
 _INVOCATIONS_MAX = 100
 _JOBS_LISTED_MAX = 1000
+_CLOCKS = ("now", "today", "current_", "get_current_", "localtime", "transaction_timestamp")
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,8 @@ class Note:
     """A retry of the results of any of these continues the attempt."""
     settings: str
     """What the command line has set."""
+    inputs: str
+    """Equal for two attempts only if their queries must give the same rows, but for rounding."""
 
 
 class Attempt:
@@ -84,8 +88,20 @@ class Attempt:
         note = self._note_of_retry()
         if not (note and note.settings == settings and self._has_written(note.token)):
             return False
-        self._take_up(note.token)
+        if self._has_hook_changed_table(note.token):
+            return False
+        self._session.token = note.token
         return True
+
+    def inputs_of(self, sql: str) -> str:
+        """Any doubt gives a new value, which leaves the decision to the rows."""
+        names, texts = names_in(sql), [*texts_in(sql), *self._session.tables.values()]
+        has_clock = any(it[-1].lower().startswith(_CLOCKS) for it in names)
+        if has_clock or any("://" in it or it.startswith(("iceberg:", "list:")) for it in texts):
+            return new_token()
+        read = {it.lower() for it in [*map(table_name, names), *texts]}
+        tables = self._session.client.tables()
+        return digest(sql, sorted(it.version for it in tables if it.name.lower() in read))
 
     def keep_rows(self, select: str, options: dict[str, object]) -> str:
         """Returns the token of a new attempt, whose rows are then in `rows_of` that."""
@@ -96,19 +112,19 @@ class Attempt:
     def rows_of(self, token: str) -> str:
         return self._table + _ROWS + token
 
-    def begin(self, token: str, settings: str, may_resume: bool) -> bool:
+    def begin(self, token: str, settings: str, inputs: str, may_resume: bool) -> bool:
         """Returns true if it has taken up an earlier attempt instead, which wrote the same rows."""
         session, kept = self._session, self._tokens_with_rows()
         try:
-            earlier = self._writer_of_same_rows(token, kept - {token}) if may_resume else None
-            if earlier:
-                self._take_up(earlier)
+            earlier = (
+                self._writer_of_same_rows(token, inputs, kept - {token}) if may_resume else None
+            )
         except Exception:
             session.drop(self.rows_of(token))
             raise
         session.token = earlier or token
         invocations = [self._invocation.earlier, self._invocation.id]
-        self._store(Note(session.token, list(filter(None, invocations)), settings))
+        self._store(Note(session.token, list(filter(None, invocations)), settings, inputs))
         for other in kept - {session.token}:
             session.drop(self.rows_of(other))
         return earlier is not None
@@ -132,24 +148,31 @@ class Attempt:
             if (token := self._session.token) and not self._has_written(token):
                 self.forget(token)
 
-    def _writer_of_same_rows(self, token: str, others: set[str]) -> str | None:
+    def _writer_of_same_rows(self, token: str, inputs: str, others: set[str]) -> str | None:
+        session, own = self._session, self.rows_of(token)
         for other in filter(self._has_written, others):
-            if _have_same_rows(self._session, self.rows_of(token), self.rows_of(other)):
+            rows, note = self.rows_of(other), self._note()
+            # A sum of doubles has other last digits each time.
+            is_repeat = note is not None and (note.token, note.inputs) == (other, inputs)
+            if not is_repeat and not _have_same_rows(session, own, rows):
+                continue
+            if not self._has_hook_changed_table(other) or _has_rows_of(session, self._table, rows):
                 return other
         return None
 
     def _has_written(self, token: str) -> bool:
         return self._session.has_committed(WRITE, token)
 
-    def _take_up(self, token: str) -> None:
+    def _has_hook_changed_table(self, token: str) -> bool:
+        """Whether a later run's pre-hook has, and so may have deleted the attempt's rows."""
         jobs = self._session.client.jobs(_JOBS_LISTED_MAX)
         last = next((it for it in jobs if (it.table, it.state) == (self._table, "committed")), None)
-        if last and not last.id.startswith(self._session.prefix_for(token)):
+        if last and not last.id.startswith(self._session.prefix_for(None)):
             raise DbtRuntimeError(
                 f"an unfinished run has written these rows, but job `{last.id}` has changed the "
                 f"table since; to write them again, drop the tables `{self._table}__dbt_*` first"
             )
-        self._session.token = token
+        return last is not None and not last.id.startswith(self._session.prefix_for(token))
 
     def _tokens_with_rows(self) -> set[str]:
         start, names = self.rows_of(""), (it.name for it in self._session.client.tables())
@@ -181,12 +204,27 @@ def note_retry_of_all(session: Session, invocation: Invocation) -> None:
 
 def _have_same_rows(session: Session, one: str, other: str) -> bool:
     """Whether two tables have the same columns, and each row equally often."""
-    one, other = quote(one), quote(other)
-    columns, others = (session.columns(f"from {it}") for it in (one, other))
-    if columns != others:
-        return False
+    columns, others = (session.columns(f"from {quote(it)}") for it in (one, other))
+    return columns == others and not _is_uneven(session, one, other, columns, "<> 0")
+
+
+def _has_rows_of(session: Session, table: str, rows: str) -> bool:
+    """By the columns that the table stores. A doubt leaves the rows to be written."""
+    stored, given = (session.columns(f"from {quote(it)}") for it in (table, rows))
+    names = {it["name"].lower() for it in stored}
+    shared = [it for it in given if it["name"].lower() in names]
+    with suppress(lazyjoin.BadInputError):
+        return not _is_uneven(session, rows, table, shared, "> 0")
+    return False
+
+
+def _is_uneven(
+    session: Session, one: str, other: str, columns: list[dict[str, str]], test: str
+) -> bool:
+    """Whether some row's count in `one`, less its count in `other`, passes the test."""
     items = ", ".join(f"{quote(it['name'])} as c{at}" for at, it in enumerate(columns))
-    both = f"select {items}, 1 as n from {one} union all select {items}, -1 from {other}"
+    both = f"select {items}, 1 as n from {quote(one)}"
+    both += f" union all select {items}, -1 from {quote(other)}"
     keys = ", ".join(f"c{at}" for at in range(len(columns)))
-    uneven = f"select 1 as one from ({both}) group by {keys} having sum(n) <> 0 limit 1"
-    return session.query(uneven).num_rows == 0
+    uneven = f"select 1 as one from ({both}) group by {keys} having sum(n) {test} limit 1"
+    return session.query(uneven).num_rows > 0

@@ -97,6 +97,12 @@ def names_in(sql: str) -> list[list[str]]:
     return [_parts(it["name"]) for it in _NAME_OR_OTHER.finditer(sql) if it["name"]]
 
 
+def texts_in(sql: str) -> list[str]:
+    """What stands between the quotes of each text."""
+    found = (it for it in _NAME_OR_OTHER.finditer(sql) if it["text"])
+    return [it["text"].split(it["tag"] or "'", 1)[1].removesuffix(it["tag"] or "'") for it in found]
+
+
 def for_cluster(sql: str) -> tuple[str, dict[str, str]]:
     """Returns the statement, and the `tables` that say which table each `main.NAME` is.
 
